@@ -1,0 +1,38 @@
+cmake_minimum_required(VERSION 3.25)
+project(harborline VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+
+option(HARBORLINE_TESTS "Build the tests and benchmarks" ON)
+option(HARBORLINE_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
+
+# No contraction: a recording must replay to the same log on every processor.
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -g1
+                    -fno-math-errno -fno-trapping-math -ffp-contract=off -fno-semantic-interposition)
+# g++ 12 raises these falsely inside std::vector and std::string.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-array-bounds;-Wno-restrict>")
+if(HARBORLINE_SANITIZE)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
+include(GNUInstallDirs)
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+harborline_add_each(src)
+if(HARBORLINE_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  harborline_add_each(tests)
+  harborline_add_each(bench)
+endif()

@@ -1,0 +1,1 @@
+harborline_library(base fmt::fmt PkgConfig::sodium absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector)

@@ -1,0 +1,56 @@
+// A region's durable state: what its leader commits and its replicas store.
+#pragma once
+
+#include <compare>
+#include <map>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace harborline {
+
+// These numbers are stored. Add to the end.
+enum class Table : std::uint8_t {
+  kRound,      // What changes every round: held dossiers, stamps and tracks.
+  kFlag,       // A flag raised here, with its evidence.
+  kClearance,  // An operator's clearing of flags.
+  kHeld,       // Custody: the hop count of a dossier held here.
+  kHome,       // Custody: a parked dossier, or a pointer to its holder.
+  kOutbox,     // Custody: a transfer not yet acknowledged.
+  kChannel,    // Custody: sequence numbers to and from another region.
+  kVouch,      // An operator's vouching for disks.
+  kLast = kVouch,
+};
+
+struct Key {
+  Table table{};
+  std::uint64_t id = 0;
+  std::uint64_t part = 0;
+
+  auto operator<=>(const Key&) const = default;
+  void fields(auto& io) { io(table, id, part); }
+};
+
+using State = std::map<Key, Bytes>;
+
+struct Change {
+  Key key;
+  std::optional<Bytes> value;  // Empty erases the key.
+
+  void fields(auto& io) { io(key, value); }
+};
+
+// Applied in order, all or none.
+using Changes = std::vector<Change>;
+
+inline void apply_changes(Changes changes, State& state) {
+  for (Change& change : changes) {
+    if (change.value) {
+      state.insert_or_assign(change.key, std::move(*change.value));
+    } else {
+      state.erase(change.key);
+    }
+  }
+}
+
+}  // namespace harborline

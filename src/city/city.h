@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "city/plane.h"
+
+namespace harborline {
+
+// A scene holds what belongs to its segment, and what is this near its line. More shows a driver more of
+// the road ahead, and costs packets.
+inline constexpr float kSceneMarginM = 50;
+// A region tracks what belongs to it, and what is this near its lines. More lets it judge farther
+// detections at its edge, and makes each report concern more regions.
+inline constexpr float kTrackingMarginM = 80;
+// A region keeps a vehicle until another's line is this much nearer. More means fewer handoffs in a weave.
+inline constexpr float kHysteresisM = 10;
+// A place farther than this from every road belongs to no segment.
+inline constexpr float kOffMapM = 1000;
+
+struct Segment {
+  std::string name;
+  std::vector<Vec2> line;
+  RegionId region{};
+};
+
+struct Building {
+  std::vector<std::vector<Vec2>> rings;  // The outline, then any courtyards. The first point is not repeated.
+};
+
+struct Wall {
+  Vec2 from;
+  Vec2 to;
+};
+
+// A raster of a set of places. It holds all of the set, and may overreach by one cell.
+class Area {
+ public:
+  bool contains(Vec2 place) const;
+};
+
+// The map. Immutable, and safe across threads. Areas are built on first use, so a node pays only for its own.
+class City {
+ public:
+  const Plane& plane() const;
+  std::span<const Segment> segments() const;
+  const Segment& segment(SegmentId id) const;
+  std::span<const Building> buildings() const;
+
+  std::size_t region_count() const;  // Region ids follow the streets: near ids are near places.
+  std::span<const SegmentId> segments_of(RegionId region) const;
+
+  // The segment whose line is nearest, or nothing off the map.
+  std::optional<SegmentId> segment_at(Vec2 place) const;
+  // As segment_at, but the nearest of `current`'s own while that is within kHysteresisM of being nearest.
+  std::optional<SegmentId> serving_segment(Vec2 place, RegionId current) const;
+
+  const Area& scene_area(SegmentId segment) const;
+  const Area& tracked_area(RegionId region) const;  // Includes the scene areas of its segments.
+  // Appends each region whose tracked area may come within `radius_m` of the place. Never too few.
+  void regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const;
+  // Appends, once each, the walls that may come within `radius_m` of the place.
+  void walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const;
+};
+
+}  // namespace harborline

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "region/counters.h"
+
+namespace harborline::host {
+
+struct Counters {
+  region::Counters regions;  // Summed over every region that the lane has led.
+  std::uint64_t datagrams = 0;
+  std::uint64_t relayed = 0;
+  std::uint64_t takeovers = 0;
+  std::uint64_t malformed_messages = 0;
+
+  // Gauges, refreshed about once a second.
+  std::uint32_t regions_led = 0;
+  std::uint32_t regions_degraded = 0;
+  std::uint32_t replicas_recovering = 0;
+  std::uint32_t dossiers_held = 0;
+  std::uint32_t second_tier_pairs = 0;
+  Duration clock_offset{};
+};
+
+}  // namespace harborline::host

@@ -1,0 +1,1 @@
+harborline_library(model hl_base absl::strings)

@@ -1,0 +1,80 @@
+// What a vehicle says, and who it is. Headings and axes here are relative to true north.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "model/object_class.h"
+
+namespace harborline {
+
+struct Detection {
+  std::optional<std::uint32_t> id;  // The sender's own track number: a hint.
+  ObjectClass kind = ObjectClass::kUnknown;
+  Vec2 offset;  // From the vehicle's reported position.
+  std::optional<Vec2> velocity;
+  std::optional<float> heading_deg;
+  Size size;
+  float sigma_m = 0.5F;
+  float confidence = 1;
+
+  void fields(auto& io) { io(id, kind, offset, velocity, heading_deg, size, sigma_m, confidence); }
+};
+
+struct Report {
+  WallTime measured;  // By the vehicle's clock.
+  LatLon position;
+  float heading_deg = 0;
+  float speed_mps = 0;
+  float sigma_m = 0.5F;
+  Size size;
+  float range_m = 80;
+  float fov_deg = 360;
+  std::vector<Detection> objects;
+
+  void fields(auto& io) {
+    io(measured, position, heading_deg, speed_mps, sigma_m, size, range_m, fov_deg, objects);
+  }
+};
+
+// Limits on a report, set well above what road vehicles bring.
+inline constexpr std::size_t kMaxDetections = 255;
+inline constexpr float kMaxOffsetM = 600;
+inline constexpr float kMaxSpeedMps = 150;
+inline constexpr float kMaxDimensionM = 100;
+
+// Why no report may say this, or nothing if it is well formed and within the limits.
+std::optional<std::string_view> fault_in(const Report& report);
+
+// What enrolment certifies of a vehicle's sensors. A report's own claims are clamped to it.
+struct SensorProfile {
+  float min_range_m = 0;  // The vehicle answers for this range and field of view, whatever it claims.
+  float min_fov_deg = 0;
+  float min_sigma_m = 0.1F;
+  float max_sigma_m = 1.0F;
+  float min_confidence = 0.5F;
+
+  bool operator==(const SensorProfile&) const = default;
+  void fields(auto& io) { io(min_range_m, min_fov_deg, min_sigma_m, max_sigma_m, min_confidence); }
+};
+
+struct Identity {
+  VehicleId vehicle{};
+  GroupId group{};
+  SensorProfile profile;
+
+  void fields(auto& io) { io(vehicle, group, profile); }
+};
+
+// One line of a recording.
+struct RecordedReport {
+  std::string vehicle;
+  std::string group;  // Empty when the vehicle is alone in its group.
+  WallTime arrives;
+  Report report;
+};
+
+}  // namespace harborline

@@ -1,0 +1,47 @@
+// What the service says back. Positions, velocities and headings are on the city's plane.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "model/object_class.h"
+
+namespace harborline {
+
+enum class Status : std::uint8_t { kUnverified, kVerified, kRefuted, kLast = kRefuted };
+
+constexpr std::string_view name_of(Status status) {
+  return status == Status::kVerified ? "verified" : status == Status::kRefuted ? "refuted" : "unverified";
+}
+
+struct SceneObject {
+  ObjectId id{};
+  ObjectClass kind = ObjectClass::kUnknown;
+  Status status = Status::kUnverified;
+  std::uint8_t witnesses = 0;  // Saturates at 255.
+  Vec2 position;
+  Vec2 velocity;
+  float heading_deg = 0;
+  Size size;
+  float existence = 0.5F;
+  float age_s = 0;  // Since a vehicle last saw it.
+
+  void fields(auto& io) {
+    io(id, kind, status, witnesses, position, velocity, heading_deg, size, existence, age_s);
+  }
+};
+
+// One frame of one segment, as vehicles get it.
+struct Scene {
+  SegmentId segment{};
+  FrameNumber frame{};
+  WallTime time;                     // The instant that the positions describe.
+  bool degraded = false;             // Made without trust.
+  bool truncated = false;            // Overload left objects out.
+  std::vector<SceneObject> objects;  // In rising order of id.
+
+  void fields(auto& io) { io(segment, frame, time, degraded, truncated, objects); }
+};
+
+}  // namespace harborline

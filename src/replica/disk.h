@@ -1,0 +1,28 @@
+// What a replica keeps on disk.
+#pragma once
+
+#include <memory>
+
+#include "base/ids.h"
+#include "base/state.h"
+
+namespace harborline::replica {
+
+enum class WriteId : std::uint64_t {};  // Rises by one with each write of a Registers.
+
+struct StoredReplica {
+  RegionId region{};
+  Bytes header;  // Promise, epoch, sequence and membership. Opaque to the store.
+  State state;
+};
+
+// One atomic step of one region's replica.
+struct DiskWrite {
+  WriteId id{};
+  RegionId region{};
+  bool wipe = false;                       // First erase all that the region has.
+  Bytes header;                            // Empty, with `wipe`, leaves no trace of the region.
+  std::shared_ptr<const Changes> changes;  // May be null.
+};
+
+}  // namespace harborline::replica

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+#include "model/route.h"
+
+namespace harborline::replica {
+
+enum class Role : std::uint8_t { kRecovering, kFollower, kCandidate, kLeader, kOut, kLast = kOut };
+
+struct ReplicaStatus {
+  Route route;
+  Role role{};
+  std::uint64_t sequence = 0;
+  bool has_majority = false;       // A leader's: it committed lately.
+  bool blank = false;              // It started with no state for the region, and has not caught up.
+  std::vector<NodeId> waiting_on;  // Members that it needs, or would like, to hear from.
+  std::string trouble;             // Empty, or what is stuck, in an operator's words.
+
+  void fields(auto& io) { io(route, role, sequence, has_majority, blank, waiting_on, trouble); }
+};
+
+}  // namespace harborline::replica

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "city/city.h"
+#include "model/evidence.h"
+#include "model/report.h"
+#include "trust/dossier.h"
+#include "trust/sensor_model.h"
+
+namespace harborline::trust {
+
+// A report that its region has accepted: well formed, on the map, and newer than the vehicle's last.
+struct Arrival {
+  const Identity& sender;
+  const Report& report;
+  Vec2 position;     // report.position on the plane.
+  Instant measured;  // report.measured on the region's monotonic time line, and never after `now`.
+};
+
+struct Judgement {
+  // The stamp that the report carries: the one passed in, or nothing if the vehicle has lost its position.
+  std::optional<Stamp> stamp;
+  // Raised just now. The region fills in their time of day, and publishes them once they are committed.
+  std::vector<FlagEvidence> flags;
+};
+
+struct Load {
+  std::uint32_t pairs = 0;
+  std::uint32_t sums = 0;
+  std::uint32_t second_tier = 0;
+};
+
+// Fusion and both tiers of trust for one region: no I/O, no clock, and the same calls give the same results.
+//
+// A vehicle's weight is the stamp passed in with its report, which is committed and never the dossier's own.
+class Engine {
+ public:
+  Engine(const City& city, RegionId region, const SensorModel& model);
+  ~Engine();
+
+  // Fuses a report from a vehicle whose dossier is held here, and judges it.
+  Judgement judge(const Arrival& arrival, const Stamp& committed, Dossier& dossier, Instant now);
+  // Fuses a report that nobody here can judge. It has no weight, and its objects still show.
+  void fuse_unjudged(const Arrival& arrival, Instant now);
+
+  // How far from the vehicle the latest of those two calls says anything.
+  float last_reach_m() const;
+  // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
+  bool write_last_view(const Area& area, Bytes& out) const;
+  // Fuses a neighbour's view. It replaces the vehicle's last, even one of the same instant. False if
+  // malformed.
+  bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
+                 const std::optional<Stamp>& committed, Instant now);
+
+  // Changes the weight of the vehicle's current report, if it has any, without waiting for its next.
+  void restamp(VehicleId vehicle, const Stamp& committed);
+  // The dossier is leaving. Moves into it whatever evidence is kept beside it, and drops the rest.
+  void close(VehicleId vehicle, Dossier& dossier, Instant now);
+
+  // The segment's objects at `now`, in rising order of id, with their committed existence. With `degraded`,
+  // all are unverified. False if overload left any out.
+  bool cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects);
+  // The vehicles whose current reports bear on the segment's scene.
+  void contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) const;
+
+  // Housekeeping, about every 100 ms, whether or not commits succeed.
+  Load end_round(Instant now);
+
+  // Sets aside the existence beliefs for the next commit. At most one commit is pending, and commits may come
+  // more often than rounds. Appends the tracks to `out`, unless that is null.
+  void prepare_commit(Instant now, Bytes* out);
+  // What prepare_commit set aside is now safe to use.
+  void committed();
+  // Adopts the tracks that an earlier leader saved `age` ago, as committed. False if malformed.
+  bool restore(ByteView saved, Duration age, Instant now);
+};
+
+}  // namespace harborline::trust

@@ -1,0 +1,1 @@
+harborline_test(base hl_model)
