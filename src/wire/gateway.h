@@ -5,61 +5,15 @@
 
 #include "base/bytes.h"
 #include "base/endpoint.h"
+#include "city/plane.h"
 #include "model/refusal.h"
 #include "model/report.h"
 #include "model/route.h"
 #include "model/scene.h"
-#include "wire/keys.h"
+#include "wire/datagram.h"
+#include "wire/messages.h"
 
 namespace harborline::wire {
-
-// The last scene that the client holds whole, which the answer may build on.
-struct Acknowledged {
-  SegmentId segment{};
-  FrameNumber frame{};
-
-  void fields(auto& io) { io(segment, frame); }
-};
-
-// An authenticated, well-formed report, as a node gets it and may relay it.
-struct Request {
-  Identity sender;
-  std::uint32_t sequence = 0;      // The client's name for the report. A resend has the same one.
-  RegionId region = kNoRegion;     // Where the client was last steered.
-  std::uint32_t route_digest = 0;  // Of the steering that it has.
-  bool resent = false;
-  std::optional<Acknowledged> acknowledged;
-  Report report;
-
-  void fields(auto& io) { io(sender, sequence, region, route_digest, resent, acknowledged, report); }
-};
-
-struct Contact {
-  NodeId node{};
-  Endpoint endpoint;
-  PublicKey key{};
-
-  void fields(auto& io) { io(node, endpoint, key); }
-};
-
-// Where to send next, and where to try after that.
-struct Steering {
-  RegionId region{};
-  std::uint32_t digest = 0;  // route_digest of its route.
-  std::vector<Contact> contacts;
-
-  void fields(auto& io) { io(region, digest, contacts); }
-};
-
-std::uint32_t route_digest(const Route& route);
-
-struct Answer {
-  std::uint32_t sequence = 0;
-  bool stale = false;
-  std::optional<Refusal> refusal;
-  std::optional<Steering> steering;  // Only when the client's is out of date.
-  ByteView scene;                    // From a SceneEncoder. Empty with a refusal.
-};
 
 // Encodes one segment's frames, each once for each base that clients hold. It lives in scene_codec.h.
 class SceneEncoder {

@@ -1,0 +1,1 @@
+harborline_library(wire hl_model)

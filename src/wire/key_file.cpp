@@ -1,0 +1,61 @@
+#include "wire/key_file.h"
+
+#include <absl/strings/escaping.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace harborline::wire {
+namespace {
+
+// Room for thousands of seeds.
+constexpr std::size_t kMaxFileBytes = 1 << 20;
+
+using Checksum = std::array<std::uint8_t, crypto_generichash_BYTES_MIN>;
+
+Checksum checksum_of(ByteView content) {
+  Checksum checksum{};
+  crypto_generichash(checksum.data(), checksum.size(), content.data(), content.size(), nullptr, 0);
+  return checksum;
+}
+
+std::string label_of(std::string_view kind) { return fmt::format("harborline-{}-1", kind); }
+
+}  // namespace
+
+void write_key_bytes(const std::filesystem::path& path, std::string_view kind, Bytes content) {
+  Writer{content}(checksum_of(content));
+  const std::string text = fmt::format("{}\n{}\n", label_of(kind),
+                                       absl::Base64Escape(std::string(content.begin(), content.end())));
+  std::string draft = path.string() + ".XXXXXX";
+  const int file = mkstemp(draft.data());  // With mode 0600.
+  const bool written = file >= 0 && write(file, text.data(), text.size()) == std::ssize(text) &&
+                       fsync(file) == 0 && rename(draft.c_str(), path.c_str()) == 0;
+  const int cause = errno;
+  if (file >= 0) close(file);
+  if (written) return;
+  unlink(draft.c_str());
+  throw Error("{}: can't be written: {}", path.string(), std::strerror(cause));
+}
+
+Bytes read_key_bytes(const std::filesystem::path& path, std::string_view kind) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw Error("{}: can't be read: {}", path.string(), std::strerror(errno));
+  std::string text(kMaxFileBytes, '\0');
+  text.resize(file.read(text.data(), std::ssize(text)).gcount());
+
+  const std::string label = label_of(kind);
+  const std::size_t start = text.find(label);
+  if (start == std::string::npos) throw Error("{}: not a key file that begins \"{}\"", path.string(), label);
+  std::string decoded;
+  if (absl::Base64Unescape(text.substr(start + label.size()), &decoded) &&
+      decoded.size() >= sizeof(Checksum)) {
+    const Bytes stored(decoded.end() - sizeof(Checksum), decoded.end());
+    Bytes content(decoded.begin(), decoded.end() - sizeof(Checksum));
+    if (std::ranges::equal(stored, checksum_of(content))) return content;
+  }
+  throw Error("{}: the key is damaged: its checksum does not match", path.string());
+}
+
+}  // namespace harborline::wire
