@@ -1,0 +1,77 @@
+// What the cluster file says: the nodes, the map, who may operate, revoked keys and settings. No I/O.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "city/city.h"
+#include "trust/sensor_model.h"
+#include "wire/messages.h"
+
+namespace harborline::cluster {
+
+inline constexpr std::size_t kReplicasPerRegion = 3;
+// Frame numbers have room for this many maps.
+inline constexpr std::uint32_t kMaxMapGenerations = 512;
+
+enum class Standing : std::uint8_t {
+  kActive,
+  kDrained,  // It still talks to the others, and is given no regions.
+  kRevoked,  // Its key opens no link.
+  kLast = kRevoked,
+};
+
+struct Node {
+  NodeId id{};
+  std::string name;
+  Endpoint endpoint;  // UDP for vehicles and TCP for links. The address is `host`, resolved on loading.
+  wire::PublicKey key{};
+  std::string host;
+  std::uint16_t metrics_port = 0;
+  Standing standing = Standing::kActive;
+
+  wire::Contact contact() const { return {id, endpoint, key}; }
+  void fields(auto& io) { io(id, name, host, endpoint.port, metrics_port, key, standing); }
+};
+
+struct Operator {
+  std::string name;
+  wire::PublicKey key{};
+
+  void fields(auto& io) { io(name, key); }
+};
+
+// For each region, its nodes, best first.
+using Placement = std::vector<std::vector<NodeId>>;
+
+// To build one in memory, set `city` and `nodes`, and call place_regions.
+struct Cluster {
+  std::uint64_t version = 1;
+  std::uint32_t map_generation = 0;  // Rises with each new map.
+  std::shared_ptr<const City> city;
+  trust::SensorModel sensor_model;
+  wire::PublicKey authority{};
+  std::vector<Node> nodes;  // In rising order of id. Revoked ones stay, so that no id is used twice.
+  std::vector<Operator> operators;
+  std::vector<std::pair<VehicleId, wire::PublicKey>> revoked_vehicles;  // Sorted.
+  Placement placement;
+
+  // Brings `placement` in line with the city and the active nodes, moving as little as it can.
+  void place_regions();
+  void revoke(VehicleId vehicle, const wire::PublicKey& key);
+
+  const Node* find(NodeId id) const;
+  // Of the nodes that are not revoked.
+  const Node* find(std::string_view name) const;
+  // The leader, two followers, and then a few spares. Empty if the city has no such region.
+  std::vector<NodeId> preferred_nodes(RegionId region) const;
+  // The regions that the node should lead or follow, in rising order.
+  std::vector<RegionId> regions_of(NodeId node) const;
+  // The region's preferred leader and followers.
+  std::vector<wire::Contact> contacts_of(RegionId region) const;
+  bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;
+};
+
+}  // namespace harborline::cluster

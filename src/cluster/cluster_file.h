@@ -1,0 +1,19 @@
+// A Cluster as its authority signed it. Nodes store these bytes and pass them on unchanged.
+#pragma once
+
+#include "cluster/cluster.h"
+
+namespace harborline::cluster {
+
+struct ClusterFile {
+  std::shared_ptr<const Bytes> bytes;
+  std::shared_ptr<const Cluster> cluster;
+};
+
+Bytes sign_cluster(const Cluster& cluster, const wire::SigningKey& authority);
+
+// Verifies and decodes, and resolves the nodes' host names. A name that doesn't resolve leaves its node with
+// an address of zeros. While the map is unchanged, the result shares `previous`'s city. Throws Error.
+ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous = nullptr);
+
+}  // namespace harborline::cluster

@@ -1,0 +1,73 @@
+// A cluster's directory. A node's machine needs only `cluster` and its own folder under `nodes`.
+//
+//   cluster             the signed cluster file, as last published from here
+//   authority.key       signs the cluster file and vehicles' certificates
+//   operator.key        opens the operator's links to the nodes
+//   vehicles.jsonl      the registry of enrolled vehicles
+//   nodes/NAME/key      the node's secret
+//   nodes/NAME/cluster  a newer cluster file, once the node has been passed one
+//   nodes/NAME/data/    its replicas
+//   nodes/NAME/pid      its process id
+//   nodes/NAME/log      its log, when `up` started it
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/cluster_file.h"
+
+namespace harborline::cluster {
+
+// What a node or an operator holds: its own secret, and whose signature it believes.
+struct MemberKey {
+  wire::SecretKey secret;
+  wire::PublicKey authority{};
+
+  void fields(auto& io) { io(secret, authority); }
+};
+
+class NodeFolder {
+ public:
+  explicit NodeFolder(std::filesystem::path root) : root_(std::move(root)) {}
+
+  const std::filesystem::path& root() const { return root_; }
+  std::filesystem::path cluster_path() const { return root_ / "cluster"; }
+  std::filesystem::path data_path() const { return root_ / "data"; }
+  std::filesystem::path pid_path() const { return root_ / "pid"; }
+  std::filesystem::path log_path() const { return root_ / "log"; }
+  std::filesystem::path key_path() const { return root_ / "key"; }
+
+  MemberKey key() const;
+  void write_key(const MemberKey& key) const;
+
+ private:
+  std::filesystem::path root_;
+};
+
+// Every reader throws Error, naming the file.
+class Directory {
+ public:
+  explicit Directory(const std::filesystem::path& root);
+
+  const std::filesystem::path& root() const { return root_; }
+  std::filesystem::path cluster_path() const { return root_ / "cluster"; }
+  std::filesystem::path registry_path() const { return root_ / "vehicles.jsonl"; }
+  NodeFolder node(std::string_view name) const { return NodeFolder(root_ / "nodes" / name); }
+  bool has_cluster() const;
+
+  wire::SigningKey authority() const;
+  void write_authority(const wire::SigningKey& authority) const;
+  MemberKey operator_key() const;
+  void write_operator_key(const MemberKey& key) const;
+
+  // As the operator sees it.
+  ClusterFile cluster_file() const;
+  // As a node sees it: the newer of the directory's and the node's own.
+  ClusterFile cluster_file(const NodeFolder& node) const;
+
+ private:
+  void require_cluster() const;
+
+  std::filesystem::path root_;
+};
+
+}  // namespace harborline::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/directory.h"
+#include "host/operator_messages.h"
+
+namespace harborline::link {
+
+using Question = decltype(host::OperatorRequest::body);
+using Reply = decltype(host::OperatorReply::body);
+
+// An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns newer
+// cluster files from the nodes and passes on its own. A node that is dead or paused holds up nothing but the
+// questions put to it. Safe across threads.
+class OperatorClient {
+ public:
+  // With `only` empty, it talks to every node, those added later too.
+  explicit OperatorClient(const cluster::Directory& directory, std::vector<NodeId> only = {});
+  ~OperatorClient();
+
+  // The newest that it has seen.
+  std::shared_ptr<const cluster::Cluster> cluster() const;
+
+  // Subscribes at every node, now and after each reconnection, so the feed follows failovers. It returns once
+  // the nodes within reach have the subscription, or after `timeout`. Call it at most once.
+  //
+  // `on_record` runs on the client's thread until the client is destroyed, and must not call the client. While
+  // it runs, nothing is read, and nodes drop the scenes that they can't send. Flags may come more than once.
+  void subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record,
+                 Duration timeout = 2s);
+
+  // One reply or, to AskStatus and AskFlags, one from each of the node's lanes. Empty if the node refused the
+  // link, lost it, or did not answer in time.
+  std::vector<Reply> ask(NodeId node, const Question& question, Duration timeout);
+  // Asks all at once. Nodes that gave no answer are left out.
+  std::map<NodeId, std::vector<Reply>> ask_all(const Question& question, Duration timeout);
+  // Asks one node after another until one replies. The question must be safe to repeat.
+  std::optional<Reply> ask_any(const Question& question, Duration timeout);
+  // ask_all(AskStatus), with each node's lanes joined.
+  std::map<NodeId, host::StatusReply> statuses(Duration timeout);
+
+ private:
+  class Worker;
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace harborline::link
