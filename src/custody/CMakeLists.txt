@@ -1,0 +1,1 @@
+harborline_library(custody hl_base)

@@ -1,0 +1,1 @@
+harborline_test(custody hl_custody)
