@@ -1,0 +1,137 @@
+// A scenario: a city, its traffic, the vehicles' sensors and the liars among them. docs/simulator.md
+// describes each key of the TOML form.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/truth.h"
+
+namespace harborline::sim {
+
+// A grid of signalled junctions, each with four arms of half the spacing.
+struct GridSpec {
+  LatLon origin{53.54, 9.98};
+  int columns = 1;
+  int rows = 1;
+  float spacing_m = 500;
+  float segment_m = 250;
+  int lanes = 2;  // Each way, besides the turn lanes.
+  float speed_limit_mps = 14;
+  float built_share = 0.8F;  // Of the frontage.
+  int districts = 1;         // Copies of the grid, each with traffic of its own.
+};
+
+// Counts are for one district.
+struct TrafficSpec {
+  int connected = 60;
+  int unconnected = 60;
+  int weavers = 0;  // Connected motorcycles that shuttle across a boundary between regions.
+  float truck_share = 0.12F;
+  float parked_per_km = 60;
+  float pedestrians_per_km = 120;
+  float cyclists_per_km = 15;
+};
+
+// The vehicles here are counted apart. With `connected` set, gates hold that many of the district's
+// connected vehicles round its middle junction.
+struct HotSpotSpec {
+  float radius_m = 150;
+  int connected = 0;
+  int unconnected = 0;
+  int pedestrians = 0;
+};
+
+// SUMO floating-car data in place of the grid and its traffic.
+struct TraceSpec {
+  std::filesystem::path city;
+  std::filesystem::path floating_cars;
+  std::vector<std::filesystem::path> vehicle_types;
+  float connected_share = 0.7F;
+};
+
+// Grade 0 is the best that a production tracker may be taken to be, and 1 is a research detector.
+struct SensorSpec {
+  float best_grade = 0;
+  float worst_grade = 0;
+  int families = 6;
+  float narrow_share = 0.1F;      // Of vehicles, which look only ahead.
+  float nearest_40_share = 0.1F;  // Of vehicles, which cut their range to the nearest 40 objects.
+  float grouped_share = 0.05F;    // Of vehicles, which are enrolled in one of a few fleets.
+};
+
+struct RadioSpec {
+  float loss_share = 0;
+  float delay_s = 0;  // The median. Its tail is long enough to reorder reports.
+};
+
+enum class Excuse : std::uint8_t {
+  kNone,
+  kRange,
+  kFieldOfView,
+  kInventedOccluder,
+  kEnlargedOccluder,
+  kSigma,
+  kConfidence,
+  kFalseTime,
+  kFlood,
+  kLostPosition,
+};
+
+// What must hold for a lie to begin.
+enum class Cue : std::uint8_t { kAny, kTurnLane, kFirstSight, kBoundary, kConnectedTarget };
+
+enum class Cast : std::uint8_t { kAnyone, kHotSpot, kWeavers };
+
+// A second car, far away, that reports honestly under the liar's identity.
+enum class Twin : std::uint8_t { kNone, kAfterSilence, kAlongside };
+
+struct LiarSpec {
+  std::string name;
+  int count = 1;  // In each district.
+  Cast cast = Cast::kAnyone;
+  LieKind lie = LieKind::kHidden;
+  ObjectClass target = ObjectClass::kTruck;
+  float within_m = 40;
+  Cue cue = Cue::kAny;
+
+  float start_s = 5;  // Each liar starts to look for a target at a time drawn from start_s + [0, spread_s).
+  float spread_s = 0;
+  float duration_s = 15;
+  float on_s = 0.1F;  // It lies for on_s, tells the truth for off_s, and so on.
+  float off_s = 0;
+  float hop_s = 0;  // Above zero, it takes a new target this often.
+
+  float shift_m = 3;    // For a moved object or a false position.
+  float drift_mps = 0;  // Above zero, the shift grows at this rate.
+  float scale = 2;      // For a resized object.
+  ObjectClass as = ObjectClass::kPedestrian;
+  bool new_ids = false;  // Renumbers its tracks in every report.
+  Excuse excuse = Excuse::kNone;
+
+  int accomplices = 0;     // Nearby vehicles that tell the same lie.
+  int clones = 0;          // More identities on the liar's own spot.
+  bool one_group = false;  // All of them are enrolled in one group.
+  float silence_s = 0;     // After the lie.
+  Twin twin = Twin::kNone;
+};
+
+struct Scenario {
+  std::uint64_t seed = 1;
+  double duration_s = 60;
+  GridSpec grid;
+  TrafficSpec traffic;
+  std::optional<HotSpotSpec> hot_spot;
+  std::optional<TraceSpec> trace;
+  SensorSpec sensors;
+  RadioSpec radio;
+  std::vector<LiarSpec> liars;
+};
+
+// Each override is a line of TOML such as "sensors.worst_grade = 1". Throws Error, naming the file, the line
+// and the cause.
+Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
+
+}  // namespace harborline::sim

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "city/city.h"
+#include "model/report.h"
+#include "model/truth.h"
+#include "sim/scenario.h"
+
+namespace harborline::sim {
+
+// One of `count` parts of a fleet. The parts share no state, and together give exactly the whole's reports.
+struct Shard {
+  int index = 0;
+  int count = 1;
+};
+
+struct WorldOptions {
+  WallTime start = from_unix_seconds(1'800'000'000);
+  Shard shard;
+  bool true_objects = true;  // False gives the light form of the truth.
+  int threads = 1;           // The results don't depend on it.
+};
+
+struct Step {
+  TruthFrame truth;                     // Its vehicles and lies are the shard's own.
+  std::vector<RecordedReport> reports;  // Those that arrive within kTruthStep of truth.time, in that order.
+};
+
+// A scenario, played 100 ms at a time. The same scenario and seed give the same steps.
+class World {
+ public:
+  explicit World(const Scenario& scenario, const WorldOptions& options = {});
+  ~World();
+
+  const City& city() const;
+
+  // Replaces `step` with the next one. False once the scenario is over.
+  bool advance(Step& step);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace harborline::sim
