@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "city/area.h"
+#include "city/plan.h"
 #include "city/plane.h"
 
 namespace harborline {
@@ -19,40 +20,30 @@ inline constexpr float kSceneMarginM = 50;
 inline constexpr float kTrackingMarginM = 80;
 // A region keeps a vehicle until another's line is this much nearer. More means fewer handoffs in a weave.
 inline constexpr float kHysteresisM = 10;
-// A place farther than this from every road belongs to no segment.
-inline constexpr float kOffMapM = 1000;
-
-struct Segment {
-  std::string name;
-  std::vector<Vec2> line;
-  RegionId region{};
-};
-
-struct Building {
-  std::vector<std::vector<Vec2>> rings;  // The outline, then any courtyards. The first point is not repeated.
-};
 
 struct Wall {
   Vec2 from;
   Vec2 to;
 };
 
-// A raster of a set of places. It holds all of the set, and may overreach by one cell.
-class Area {
- public:
-  bool contains(Vec2 place) const;
-};
-
-// The map. Immutable, and safe across threads. Areas are built on first use, so a node pays only for its own.
+// The map. Immutable, cheap to copy, and safe across threads. Areas are built on first use, so a node pays
+// only for its own.
 class City {
  public:
+  // Throws Error if the plan has no road, or is not whole.
+  explicit City(CityPlan plan);
+  // Groups the segments into regions, whatever their `region` says. Positions are on the origin's plane.
+  City(LatLon origin, std::vector<Segment> segments, std::vector<Building> buildings = {});
+
+  const CityPlan& plan() const;
   const Plane& plane() const;
   std::span<const Segment> segments() const;
   const Segment& segment(SegmentId id) const;
+  std::optional<SegmentId> segment_named(std::string_view name) const;
   std::span<const Building> buildings() const;
 
   std::size_t region_count() const;  // Region ids follow the streets: near ids are near places.
-  std::span<const SegmentId> segments_of(RegionId region) const;
+  std::span<const SegmentId> segments_of(RegionId region) const;  // In rising order, without retired ones.
 
   // The segment whose line is nearest, or nothing off the map.
   std::optional<SegmentId> segment_at(Vec2 place) const;
@@ -61,10 +52,15 @@ class City {
 
   const Area& scene_area(SegmentId segment) const;
   const Area& tracked_area(RegionId region) const;  // Includes the scene areas of its segments.
-  // Appends each region whose tracked area may come within `radius_m` of the place. Never too few.
+  // Appends, in rising order, each region whose tracked area may come within `radius_m` of the place.
+  // Never too few.
   void regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const;
   // Appends, once each, the walls that may come within `radius_m` of the place.
   void walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const;
+
+ private:
+  struct Indexed;
+  std::shared_ptr<const Indexed> map_;
 };
 
 }  // namespace harborline

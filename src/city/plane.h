@@ -6,6 +6,9 @@
 
 namespace harborline {
 
+// The plane serves places this near its origin. There, lengths are off by under 0.05%.
+inline constexpr float kPlaneReachM = 200'000;
+
 // The flat frame that a whole city shares, in metres from its origin. Cheap to copy, and safe across threads.
 class Plane {
  public:
@@ -23,5 +26,11 @@ class Plane {
   struct Projection;
   std::shared_ptr<const Projection> projection_;
 };
+
+// Turns true east and north into the plane's axes, given north_heading_deg(). Its negative turns them back.
+inline Vec2 turned_clockwise(Vec2 vector, float degrees) {
+  const Vec2 north = direction_of(degrees);
+  return {vector.x * north.y + vector.y * north.x, vector.y * north.y - vector.x * north.x};
+}
 
 }  // namespace harborline

@@ -1,0 +1,55 @@
+#include "base/file.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace harborline {
+namespace {
+
+[[noreturn]] void fail(const std::string& name) { throw Error("{}: {}", name, std::strerror(errno)); }
+
+FileHandle open(const std::filesystem::path& path, const char* mode, std::FILE* standard) {
+  if (path == "-") return {standard, [](std::FILE*) { return 0; }};
+  FileHandle file(std::fopen(path.c_str(), mode), [](std::FILE* opened) { return std::fclose(opened); });
+  if (!file) fail(path.string());
+  return file;
+}
+
+}  // namespace
+
+InputFile::InputFile(const std::filesystem::path& path)
+    : name_(path == "-" ? "standard input" : path.string()), file_(open(path, "rbe", stdin)) {}
+
+std::size_t InputFile::read_some(std::span<char> into) {
+  const ssize_t count = TEMP_FAILURE_RETRY(::read(fileno(file_.get()), into.data(), into.size()));
+  if (count < 0) fail(name_);
+  return static_cast<std::size_t>(count);
+}
+
+std::string InputFile::read_all(std::size_t max_bytes) {
+  std::string text;
+  std::array<char, 1 << 16> block{};
+  while (const std::size_t count = read_some(block)) {
+    text.append(block.data(), count);
+    if (text.size() > max_bytes) throw Error("{}: over the limit of {} MiB", name_, max_bytes >> 20);
+  }
+  return text;
+}
+
+OutputFile::OutputFile(const std::filesystem::path& path)
+    : name_(path == "-" ? "standard output" : path.string()), file_(open(path, "wbe", stdout)) {}
+
+void OutputFile::write(std::string_view text) {
+  if (!text.empty() && std::fwrite(text.data(), text.size(), 1, file_.get()) != 1) fail(name_);
+}
+
+void OutputFile::flush() {
+  if (std::fflush(file_.get()) != 0) fail(name_);
+}
+
+}  // namespace harborline

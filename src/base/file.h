@@ -1,0 +1,43 @@
+// Files that a user names. The name "-" is standard input or output. Every failure throws Error.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace harborline {
+
+using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+class InputFile {
+ public:
+  explicit InputFile(const std::filesystem::path& path);
+
+  // Waits for at least one byte, and returns how many it got: none at the end.
+  std::size_t read_some(std::span<char> into);
+  std::string read_all(std::size_t max_bytes);
+
+  const std::string& name() const { return name_; }
+
+ private:
+  std::string name_;
+  FileHandle file_;
+};
+
+class OutputFile {
+ public:
+  explicit OutputFile(const std::filesystem::path& path);
+
+  void write(std::string_view text);
+  // Call it last: the destructor flushes too, but can't report a full disk.
+  void flush();
+
+ private:
+  std::string name_;
+  FileHandle file_;
+};
+
+}  // namespace harborline

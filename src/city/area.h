@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "city/shapes.h"
+
+namespace harborline {
+
+// A raster of a set of places. It holds all of the set, and may overreach by one cell.
+class Area {
+ public:
+  Area() = default;
+  // The union of boxes, whose corners all lie on one lattice of `cell_m`.
+  Area(std::span<const Bounds> boxes, float cell_m);
+
+  bool contains(Vec2 place) const {
+    const Vec2 cell = (place - bounds_.low) * cells_per_m_;
+    if (!(cell.x >= 0 && cell.y >= 0 && cell.x < cells_.x && cell.y < cells_.y)) return false;
+    const auto column = static_cast<std::uint32_t>(cell.x);
+    const auto row = static_cast<std::uint32_t>(cell.y);
+    return (words_[row * words_per_row_ + column / 64] >> (column % 64) & 1) != 0;
+  }
+
+  // At a city's edge this reaches far from the road, as the places that belong to it do.
+  const Bounds& bounds() const { return bounds_; }
+
+ private:
+  void fill(const Bounds& box);
+
+  Bounds bounds_;
+  float cells_per_m_ = 1;
+  Vec2 cells_;  // Columns and rows.
+  std::uint32_t words_per_row_ = 0;
+  std::vector<std::uint64_t> words_;
+};
+
+}  // namespace harborline

@@ -1,0 +1,164 @@
+#include "city/city.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "base/error.h"
+#include "city/regions.h"
+#include "city/territory.h"
+
+namespace harborline {
+namespace {
+
+// A longer wall is indexed in parts, or it would be listed in a whole square of cells.
+constexpr float kLongestWallM = 250;
+
+bool is_on_the_plane(std::span<const Vec2> points) {
+  return std::ranges::all_of(points, [](Vec2 point) { return norm(point) <= kPlaneReachM; });
+}
+
+void check_shapes(const CityPlan& plan) {
+  if (std::ranges::all_of(plan.segments, &Segment::retired)) throw Error("the city has no roads");
+  for (const Segment& segment : plan.segments) {
+    if (segment.line.size() == 1) throw Error("segment '{}' has only one point", segment.name);
+    if (!is_on_the_plane(segment.line)) {
+      throw Error("segment '{}' is over {} km from the city's centre", segment.name, kPlaneReachM / 1000);
+    }
+  }
+  for (const Building& building : plan.buildings) {
+    if (!std::ranges::all_of(building.rings, is_on_the_plane)) {
+      throw Error("a building is over {} km from the city's centre", kPlaneReachM / 1000);
+    }
+  }
+}
+
+CityPlan with_regions(CityPlan plan) {
+  std::erase_if(plan.segments, [](const Segment& segment) { return segment.retired(); });
+  check_shapes(plan);
+  const std::size_t count = assign_regions(plan.segments);
+  if (count > raw(kNoRegion))
+    throw Error("the city needs {} regions, and the most is {}", count, raw(kNoRegion));
+  plan.region_count = static_cast<std::uint16_t>(count);
+  return plan;
+}
+
+std::vector<Wall> walls_of(std::span<const Building> buildings) {
+  std::vector<Wall> walls;
+  for (const Building& building : buildings) {
+    for (const std::vector<Vec2>& ring : building.rings) {
+      for (std::size_t corner = 0; corner < ring.size(); ++corner) {
+        each_short_part(ring[corner], ring[(corner + 1) % ring.size()], kLongestWallM,
+                        [&](Vec2 from, Vec2 to) {
+                          walls.push_back({from, to});
+                        });
+      }
+    }
+  }
+  return walls;
+}
+
+struct LazyArea {
+  std::once_flag built;
+  Area area;
+};
+
+}  // namespace
+
+struct City::Indexed {
+  explicit Indexed(CityPlan checked)
+      : plan(std::move(checked)),
+        plane(plan.origin),
+        roads(plan.segments),
+        walls(walls_of(plan.buildings)),
+        members(plan.region_count),
+        scene_areas(plan.segments.size()),
+        tracked_areas(plan.region_count) {
+    for (std::uint32_t id = 0; id < plan.segments.size(); ++id) {
+      const Segment& segment = plan.segments[id];
+      if (raw(segment.region) >= plan.region_count) throw Error("segment '{}' has no region", segment.name);
+      if (!ids.emplace(segment.name, SegmentId{id}).second)
+        throw Error("two segments are named '{}'", segment.name);
+      if (!segment.retired()) members[raw(segment.region)].push_back(SegmentId{id});
+    }
+  }
+
+  const Area& area(LazyArea& lazy, std::span<const SegmentId> own, float margin_m) const {
+    std::call_once(lazy.built, [&] { lazy.area = territory_of(own, margin_m, plan.segments, roads); });
+    return lazy.area;
+  }
+
+  CityPlan plan;
+  Plane plane;
+  RoadIndex roads;
+  Grid<Wall> walls;
+  absl::flat_hash_map<std::string_view, SegmentId> ids;
+  std::vector<std::vector<SegmentId>> members;
+  mutable std::vector<LazyArea> scene_areas;
+  mutable std::vector<LazyArea> tracked_areas;
+};
+
+City::City(CityPlan plan) {
+  check_shapes(plan);
+  map_ = std::make_shared<const Indexed>(std::move(plan));
+}
+
+City::City(LatLon origin, std::vector<Segment> segments, std::vector<Building> buildings)
+    : City(with_regions(
+          {.origin = origin, .segments = std::move(segments), .buildings = std::move(buildings)})) {}
+
+const CityPlan& City::plan() const { return map_->plan; }
+const Plane& City::plane() const { return map_->plane; }
+std::span<const Segment> City::segments() const { return map_->plan.segments; }
+const Segment& City::segment(SegmentId id) const { return map_->plan.segments.at(raw(id)); }
+std::span<const Building> City::buildings() const { return map_->plan.buildings; }
+std::size_t City::region_count() const { return map_->plan.region_count; }
+std::span<const SegmentId> City::segments_of(RegionId region) const { return map_->members.at(raw(region)); }
+
+std::optional<SegmentId> City::segment_named(std::string_view name) const {
+  const auto found = map_->ids.find(name);
+  return found == map_->ids.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<SegmentId> City::segment_at(Vec2 place) const { return serving_segment(place, kNoRegion); }
+
+std::optional<SegmentId> City::serving_segment(Vec2 place, RegionId current) const {
+  const auto nearest = map_->roads.nearest(place, kOffMapM);
+  if (!nearest) return std::nullopt;
+  if (current == kNoRegion || nearest->region == current) return nearest->segment;
+  return map_->roads.nearest(place, nearest->distance_m + kHysteresisM, current).value_or(*nearest).segment;
+}
+
+const Area& City::scene_area(SegmentId segment) const {
+  return map_->area(map_->scene_areas.at(raw(segment)), {&segment, 1}, kSceneMarginM);
+}
+
+const Area& City::tracked_area(RegionId region) const {
+  return map_->area(map_->tracked_areas.at(raw(region)), segments_of(region), kTrackingMarginM);
+}
+
+// A place within r of this one is within d + r of a road, where d is this one's distance from a road. So the
+// line that it belongs to is within d + 2r of here.
+void City::regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const {
+  const auto nearest = map_->roads.nearest(place, kOffMapM + radius_m);
+  if (!nearest) return;
+  const float reach_m = radius_m + std::clamp(nearest->distance_m + radius_m + 1, kTrackingMarginM, kOffMapM);
+  const auto first = static_cast<std::ptrdiff_t>(out.size());
+  map_->roads.stretches().each_in(Bounds::around(place, reach_m), [&](const Stretch& stretch) {
+    if (std::find(out.begin() + first, out.end(), stretch.region) == out.end() &&
+        stretch.distance_squared(place) <= reach_m * reach_m) {
+      out.push_back(stretch.region);
+    }
+  });
+  std::sort(out.begin() + first, out.end());
+}
+
+void City::walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const {
+  map_->walls.each_in(Bounds::around(place, radius_m), [&](const Wall& wall) {
+    if (norm_squared(place - nearest_between(wall.from, wall.to, place)) <= radius_m * radius_m) {
+      out.push_back(wall);
+    }
+  });
+}
+
+}  // namespace harborline

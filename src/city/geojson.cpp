@@ -1,0 +1,172 @@
+#include "city/geojson.h"
+
+#include <absl/strings/ascii.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace harborline {
+namespace {
+
+using nlohmann::json;
+
+const json& member(const json& object, const char* key) {
+  static const json kAbsent;
+  const auto found = object.find(key);
+  return found == object.end() ? kAbsent : *found;
+}
+
+std::string type_of(const json& object) {
+  const json& type = member(object, "type");
+  return type.is_string() ? absl::AsciiStrToLower(type.get_ref<const std::string&>()) : "";
+}
+
+// Empty for null, lists and objects.
+std::string text_of(const json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  return value.is_number() || value.is_boolean() ? value.dump() : "";
+}
+
+const json& as_list(const json& value) {
+  if (!value.is_array()) throw Error("its coordinates are missing, or are not nested as its type needs");
+  return value;
+}
+
+LatLon read_position(const json& position) {
+  if (as_list(position).size() < 2 || !position[0].is_number() || !position[1].is_number()) {
+    throw Error("a position is not [longitude, latitude]");
+  }
+  const LatLon place{position[1].get<double>(), position[0].get<double>()};
+  if (std::abs(place.lat) > 90 || std::abs(place.lon) > 180) {
+    throw Error("[{}, {}] is not a WGS84 [longitude, latitude]", place.lon, place.lat);
+  }
+  return place;
+}
+
+GeoLine read_positions(const json& positions) {
+  GeoLine line;
+  for (const json& position : as_list(positions)) line.push_back(read_position(position));
+  return line;
+}
+
+void add_line(const json& positions, Feature& feature) {
+  GeoLine line = read_positions(positions);
+  if (line.empty()) return;
+  if (line.size() == 1) throw Error("a line has only one point");
+  if (!feature.lines.empty() && feature.lines.back().back() == line.front()) {
+    feature.lines.back().insert(feature.lines.back().end(), line.begin() + 1, line.end());
+  } else {
+    feature.lines.push_back(std::move(line));
+  }
+}
+
+void add_polygon(const json& rings, Feature& feature) {
+  GeoPolygon& polygon = feature.polygons.emplace_back();
+  for (const json& ring : as_list(rings)) polygon.push_back(read_positions(ring));
+}
+
+void add_geometry(const json& geometry, Feature& feature) {
+  const std::string type = type_of(geometry);
+  const json& coordinates = member(geometry, "coordinates");
+  if (type == "linestring") {
+    add_line(coordinates, feature);
+  } else if (type == "multilinestring") {
+    for (const json& line : as_list(coordinates)) add_line(line, feature);
+  } else if (type == "polygon") {
+    add_polygon(coordinates, feature);
+  } else if (type == "multipolygon") {
+    for (const json& polygon : as_list(coordinates)) add_polygon(polygon, feature);
+  } else if (type != "point" && type != "multipoint" && !geometry.is_null()) {
+    throw Error("its geometry is not a point, a line or a polygon");
+  }
+}
+
+Feature read_feature(const json& source, std::size_t index) {
+  if (!source.contains("geometry")) throw Error("it has no \"geometry\"");
+  Feature feature;
+  const json& properties = member(source, "properties");
+  if (properties.is_object()) {
+    for (const auto& item : properties.items()) feature.properties[item.key()] = text_of(item.value());
+  }
+  feature.name = text_of(member(properties, "id"));
+  if (feature.name.empty()) feature.name = text_of(member(source, "id"));
+  if (feature.name.empty()) feature.name = std::to_string(index);
+
+  const json& geometry = member(source, "geometry");
+  if (type_of(geometry) == "geometrycollection") {
+    for (const json& part : member(geometry, "geometries")) add_geometry(part, feature);
+  } else {
+    add_geometry(geometry, feature);
+  }
+  return feature;
+}
+
+json parse_json(std::string_view text, std::string_view source) {
+  try {
+    return json::parse(text);
+  } catch (const json::exception& error) {
+    const std::string_view what = error.what();  // After the library's own code comes the line and the cause.
+    throw Error("{}: {:.200}", source, what.substr(what.find(']') + 2));
+  }
+}
+
+}  // namespace
+
+std::vector<Feature> parse_features(std::string_view text, std::string_view source) {
+  const json document = parse_json(text, source);
+  const json& list = member(document, "features");
+  if (!list.is_array())
+    throw Error("{}: not a GeoJSON FeatureCollection: it has no \"features\" list", source);
+  std::vector<Feature> features;
+  for (const json& feature : list) {
+    try {
+      features.push_back(read_feature(feature, features.size()));
+    } catch (const Error& error) {
+      throw Error("{}: feature {}: {}", source, features.size(), error.what());
+    }
+  }
+  return features;
+}
+
+LatLon centre_of(const std::vector<Feature>& features) {
+  const auto first =
+      std::ranges::find_if(features, [](const Feature& feature) { return !feature.lines.empty(); });
+  if (first == features.end()) return {};
+  const LatLon anchor = first->lines.front().front();
+  LatLon low = anchor;
+  LatLon high = anchor;
+  for (const Feature& feature : features) {
+    for (const GeoLine& line : feature.lines) {
+      for (const LatLon place : line) {
+        // A city may straddle the 180th meridian.
+        const double lon = anchor.lon + std::remainder(place.lon - anchor.lon, 360);
+        low = {std::min(low.lat, place.lat), std::min(low.lon, lon)};
+        high = {std::max(high.lat, place.lat), std::max(high.lon, lon)};
+      }
+    }
+  }
+  return {(low.lat + high.lat) / 2, std::remainder((low.lon + high.lon) / 2, 360)};
+}
+
+std::vector<Vec2> on_plane(const GeoLine& line, const Plane& plane) {
+  std::vector<Vec2> points;
+  points.reserve(line.size());
+  for (const LatLon place : line) points.push_back(plane.to_plane(place));
+  return points;
+}
+
+void append_buildings(const Feature& feature, const Plane& plane, std::vector<Building>& out) {
+  for (const GeoPolygon& polygon : feature.polygons) {
+    Building building;
+    for (const GeoLine& line : polygon) {
+      std::vector<Vec2> ring = on_plane(line, plane);
+      ring.erase(std::unique(ring.begin(), ring.end()), ring.end());
+      if (ring.size() > 1 && ring.front() == ring.back()) ring.pop_back();
+      if (ring.size() >= 3) building.rings.push_back(std::move(ring));
+    }
+    if (!building.rings.empty()) out.push_back(std::move(building));
+  }
+}
+
+}  // namespace harborline

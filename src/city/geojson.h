@@ -1,0 +1,35 @@
+// The lines and polygons of a GeoJSON file, before anything is known of what they stand for.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "city/plan.h"
+#include "city/plane.h"
+
+namespace harborline {
+
+using GeoLine = std::vector<LatLon>;
+using GeoPolygon = std::vector<GeoLine>;
+
+struct Feature {
+  std::string name;                               // `properties.id`, else its own `id`, else its index.
+  std::map<std::string, std::string> properties;  // Those that are text, numbers or truth values.
+  std::vector<GeoLine> lines;                     // Each has two or more points.
+  std::vector<GeoPolygon> polygons;
+};
+
+// Throws Error, naming `source` and the line or the feature.
+std::vector<Feature> parse_features(std::string_view text, std::string_view source);
+
+// The middle of the box around the features' lines.
+LatLon centre_of(const std::vector<Feature>& features);
+
+std::vector<Vec2> on_plane(const GeoLine& line, const Plane& plane);
+
+// Appends each of the feature's polygons that has an outline of three corners or more.
+void append_buildings(const Feature& feature, const Plane& plane, std::vector<Building>& out);
+
+}  // namespace harborline

@@ -1,0 +1,43 @@
+// A city as plain data: what the cluster file embeds, and what a City indexes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/geometry.h"
+#include "base/ids.h"
+
+namespace harborline {
+
+// A place farther than this from every road belongs to no segment.
+inline constexpr float kOffMapM = 1000;
+
+struct Segment {
+  std::string name;
+  std::vector<Vec2> line;
+  RegionId region{};
+
+  // A new map dropped it. It keeps its id, name and region, so that its frame numbers rise if it returns.
+  bool retired() const { return line.empty(); }
+  bool operator==(const Segment&) const = default;
+  void fields(auto& io) { io(name, line, region); }
+};
+
+struct Building {
+  std::vector<std::vector<Vec2>> rings;  // The outline, then any courtyards. The first point is not repeated.
+
+  bool operator==(const Building&) const = default;
+  void fields(auto& io) { io(rings); }
+};
+
+struct CityPlan {
+  LatLon origin;
+  std::uint16_t region_count = 0;
+  std::vector<Segment> segments;
+  std::vector<Building> buildings;
+
+  bool operator==(const CityPlan&) const = default;
+  void fields(auto& io) { io(origin, region_count, segments, buildings); }
+};
+
+}  // namespace harborline

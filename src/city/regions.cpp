@@ -1,0 +1,144 @@
+#include "city/regions.h"
+
+#include <set>
+#include <utility>
+
+#include "city/road_index.h"
+
+namespace harborline {
+namespace {
+
+// Lines this near are adjacent: their vehicles see each other, whether or not the lines meet.
+constexpr float kAdjacentM = 60;
+// A region under the first length joins a neighbour, if together they are under the second.
+constexpr float kScrapM = kRegionLengthM * 0.4F;
+constexpr float kLongestJoinedM = kRegionLengthM * 1.5F;
+
+// How far along a Hilbert curve over the box the place is. Near values are near places.
+std::uint32_t hilbert_rank(Vec2 place, const Bounds& box) {
+  constexpr std::uint32_t kLast = 0xFFFF;
+  const Vec2 scaled = (place - box.low) * (kLast / std::max({box.extent().x, box.extent().y, 1.0F}));
+  auto x = static_cast<std::uint32_t>(scaled.x);
+  auto y = static_cast<std::uint32_t>(scaled.y);
+  std::uint32_t rank = 0;
+  for (std::uint32_t half = (kLast + 1) / 2; half > 0; half /= 2) {
+    const bool east = (x & half) != 0;
+    const bool north = (y & half) != 0;
+    rank = rank * 4 + (east ? (north ? 2 : 3) : (north ? 1 : 0));
+    if (north) continue;
+    std::swap(x, y);
+    if (east) {
+      x = kLast - x;
+      y = kLast - y;
+    }
+  }
+  return rank;
+}
+
+class Grouping {
+ public:
+  explicit Grouping(std::span<const Segment> segments)
+      : segments_(segments), roads_(segments), group_of_(segments.size(), kNone) {
+    for (const Segment& segment : segments) {
+      lengths_m_.push_back(length_of(segment.line));
+      middles_.push_back(middle_of(segment.line));
+    }
+    for (const std::size_t seed : along_the_curve()) {
+      if (group_of_[seed] == kNone) grow_from(seed);
+    }
+    for (std::size_t group = 0; group < groups_.size(); ++group) join_if_scrap(group);
+    std::erase_if(groups_, [](const Group& group) { return group.members.empty(); });
+  }
+
+  struct Group {
+    std::vector<std::size_t> members;
+    float length_m = 0;
+  };
+  const std::vector<Group>& groups() const { return groups_; }
+
+ private:
+  static constexpr std::size_t kNone = SIZE_MAX;
+
+  std::vector<std::size_t> along_the_curve() const {
+    Bounds box;
+    for (const Vec2 middle : middles_) box.add(middle);
+    std::vector<std::size_t> order(middles_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {},
+                             [&](std::size_t index) { return hilbert_rank(middles_[index], box); });
+    return order;
+  }
+
+  std::set<std::size_t> neighbours_of(std::size_t index) const {
+    std::set<std::size_t> found;
+    const std::vector<Vec2>& line = segments_[index].line;
+    for (std::size_t point = 1; point < line.size(); ++point) {
+      each_short_part(line[point - 1], line[point], kAdjacentM, [&](Vec2 from, Vec2 to) {
+        roads_.stretches().each_in(Bounds::spanning(from, to).widened(kAdjacentM), [&](const Stretch& other) {
+          if (std::min(other.distance_squared(from), other.distance_squared(to)) <= kAdjacentM * kAdjacentM) {
+            found.insert(raw(other.segment));
+          }
+        });
+      });
+    }
+    return found;
+  }
+
+  void add(std::size_t index, std::size_t group) {
+    group_of_[index] = group;
+    groups_[group].members.push_back(index);
+    groups_[group].length_m += lengths_m_[index];
+  }
+
+  // Takes the free neighbours nearest the seed, while each brings the length nearer to a region's.
+  void grow_from(std::size_t seed) {
+    const std::size_t group = groups_.size();
+    groups_.emplace_back();
+    std::set<std::pair<float, std::size_t>> frontier{{0.0F, seed}};
+    while (!frontier.empty()) {
+      const std::size_t next = frontier.extract(frontier.begin()).value().second;
+      if (next != seed && groups_[group].length_m + lengths_m_[next] / 2 >= kRegionLengthM * 0.99F) continue;
+      add(next, group);
+      for (const std::size_t other : neighbours_of(next)) {
+        if (group_of_[other] == kNone) frontier.emplace(norm(middles_[other] - middles_[seed]), other);
+      }
+    }
+  }
+
+  void join_if_scrap(std::size_t scrap) {
+    if (groups_[scrap].length_m >= kScrapM) return;
+    std::size_t host = kNone;
+    float host_length_m = kLongestJoinedM - groups_[scrap].length_m;
+    for (const std::size_t member : groups_[scrap].members) {
+      for (const std::size_t other : neighbours_of(member)) {
+        const std::size_t group = group_of_[other];
+        if (group == scrap || groups_[group].length_m >= host_length_m) continue;
+        host = group;
+        host_length_m = groups_[group].length_m;
+      }
+    }
+    if (host == kNone) return;
+    for (const std::size_t member : std::exchange(groups_[scrap], {}).members) add(member, host);
+  }
+
+  std::span<const Segment> segments_;
+  RoadIndex roads_;
+  std::vector<float> lengths_m_;
+  std::vector<Vec2> middles_;
+  std::vector<std::size_t> group_of_;
+  std::vector<Group> groups_;
+};
+
+}  // namespace
+
+std::size_t assign_regions(std::vector<Segment>& segments) {
+  const Grouping grouping(segments);
+  std::size_t count = 0;
+  for (const Grouping::Group& group : grouping.groups()) {
+    for (const std::size_t member : group.members) segments[member].region = static_cast<RegionId>(count);
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace harborline

@@ -1,0 +1,1 @@
+harborline_test(city hl_city)
