@@ -70,7 +70,6 @@ void Custody::release(VehicleId vehicle, Bytes dossier, RegionId to, Instant now
   const Hop hop = let_go(vehicle) + 1;
   if (home(vehicle) == self_) record_at_home(vehicle, {hop, to});
   send({vehicle, hop, false, std::move(dossier)}, to, now);
-  urgent_ = true;
 }
 
 void Custody::park(VehicleId vehicle, Bytes dossier, Instant now) {
@@ -122,7 +121,6 @@ void Custody::prepare_commit(Changes& out) {
   writes_.clear();
   for (const RegionId peer : busy_) channels_.at(peer).prepare_commit();
   pending_ = std::exchange(open_, {});
-  urgent_ = false;
 }
 
 void Custody::committed(Instant now) {
@@ -146,7 +144,6 @@ void Custody::hold(VehicleId vehicle, Hop hop) {
   held_[vehicle] = hop;
   writes_[{Table::kHeld, raw(vehicle)}] = pack(hop);
   if (home(vehicle) == self_) record_at_home(vehicle, {hop, self_});
-  urgent_ = true;
 }
 
 // Its next holder will tell the home of a higher hop, so this one's notice is no longer needed.

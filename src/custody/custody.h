@@ -40,8 +40,6 @@ class Custody {
   // Resends what is unacknowledged. Call it about every 100 ms.
   void tick(Instant now);
 
-  // A vehicle is waiting for the next commit, so it is worth making before the round ends.
-  bool urgent() const { return urgent_; }
   // Appends all that changed since the last call. At most one commit is pending.
   void prepare_commit(Changes& out);
   void committed(Instant now);
@@ -90,7 +88,6 @@ class Custody {
   Writes writes_;
   Sayings open_;
   Sayings pending_;
-  bool urgent_ = false;
   std::vector<Letter> letters_;
 };
 

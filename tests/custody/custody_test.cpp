@@ -34,19 +34,13 @@ TEST_F(CustodyTest, OnlyTheHomeCreatesADossierAndOnlyOnce) {
   EXPECT_FALSE(city.wake(kHome, kVehicle));
 }
 
-TEST_F(CustodyTest, AHandoffTakesTwoUrgentCommitsAndOneLetter) {
+TEST_F(CustodyTest, AHandoffTakesOneCommitAndOneLetterToArrive) {
   settle_at(1);
   city.release(1, kVehicle, 2);
-  EXPECT_TRUE(city.custody(1).urgent());
   city.commit(1);
   ASSERT_EQ(city.post.size(), 1);
   city.deliver_all();
   EXPECT_EQ(city[2].held.at(kVehicle), kFlagged);
-  EXPECT_TRUE(city.custody(2).urgent());
-  city.commit(2);
-  city.tick(100ms);
-  city.deliver_all();
-  for (int region = 0; region < city.count(); ++region) EXPECT_FALSE(city.custody(region).urgent());
 }
 
 TEST_F(CustodyTest, NoLetterLeavesBeforeItsCommit) {
@@ -103,7 +97,6 @@ TEST_F(CustodyTest, AParkedDossierWakesAsItWas) {
     const VehicleId vehicle{raw(kVehicle) + 4 * holder};
     settle_at(holder, vehicle);
     city.park(holder, vehicle);
-    EXPECT_FALSE(city.custody(holder).urgent());
     city.run_rounds(3);
     city.take_over(kHome);
     EXPECT_EQ(city.custody(kHome).towards_holder(vehicle), std::nullopt);
