@@ -1,0 +1,3 @@
+find_package(simdjson REQUIRED)
+
+harborline_library(records hl_city simdjson::simdjson)

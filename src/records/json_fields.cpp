@@ -1,0 +1,42 @@
+#include "records/json_fields.h"
+
+namespace harborline::records {
+namespace {
+
+// Later than this, a time is surely in milliseconds.
+constexpr double kLatestTimeS = 1e11;
+
+}  // namespace
+
+JsonElement parse_json(std::string_view line) {
+  if (line.size() > kMaxLineBytes) throw Error("the line is over {} MiB long", kMaxLineBytes >> 20);
+  thread_local simdjson::dom::parser parser;
+  thread_local std::string padded;
+  padded.reserve(line.size() + simdjson::SIMDJSON_PADDING);
+  padded = line;
+  JsonElement root;
+  if (const auto error = parser.parse(padded).get(root)) {
+    throw Error("not one whole JSON object ({})", simdjson::error_message(error));
+  }
+  return root;
+}
+
+WallTime Field::time() const {
+  const double time_s = number();
+  if (std::abs(time_s) > kLatestTimeS) refuse("in Unix seconds");
+  return from_unix_seconds(time_s);
+}
+
+std::string Field::name() const {
+  if (const auto whole = if_it_is<std::int64_t>()) return std::to_string(*whole);
+  if (const auto large = if_it_is<std::uint64_t>()) return std::to_string(*large);
+  if (const auto fraction = if_it_is<double>()) return fmt::to_string(*fraction);
+  return std::string(as<std::string_view>("text or a number"));
+}
+
+void Field::refuse(std::string_view expected) const {
+  if (!value_) throw Error("\"{}\" is missing", key_);
+  throw Error("\"{}\" must be {}, not {:.40}", key_, expected, simdjson::minify(*value_));
+}
+
+}  // namespace harborline::records

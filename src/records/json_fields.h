@@ -1,0 +1,88 @@
+// Reads JSON objects whose fields are known. Faults are thrown as Error, with only their cause.
+#pragma once
+
+#include <absl/strings/match.h>
+#include <simdjson.h>
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "records/line_reader.h"
+
+namespace harborline::records {
+
+using JsonElement = simdjson::dom::element;
+
+// Valid until this thread parses another.
+JsonElement parse_json(std::string_view line);
+
+// The value of one field. Null is the same as absent. The typed reads throw if it is absent.
+class Field {
+ public:
+  Field() = default;
+  Field(std::string_view key, std::optional<JsonElement> value) : key_(key), value_(value) {}
+
+  explicit operator bool() const { return value_.has_value(); }
+  template <class T>
+  std::optional<T> if_it_is() const {
+    T value{};
+    return value_ && value_->get(value) == simdjson::SUCCESS ? std::optional<T>(value) : std::nullopt;
+  }
+
+  double number() const { return as<double>("a number"); }
+  float real() const { return static_cast<float>(std::clamp(number(), -1e30, 1e30)); }
+  float real_or(float absent) const { return value_ ? real() : absent; }
+  std::uint64_t count() const { return as<std::uint64_t>("a whole number"); }
+  std::uint32_t small_count_or_zero() const {
+    return value_ ? static_cast<std::uint32_t>(std::min<std::uint64_t>(count(), UINT32_MAX)) : 0;
+  }
+  bool is_true() const { return value_ && as<bool>("true or false"); }
+  std::string_view text() const { return as<std::string_view>("text"); }
+  simdjson::dom::array list() const { return as<simdjson::dom::array>("a list"); }
+  WallTime time() const;
+  std::string name() const;  // Text, or a number as text.
+
+  [[noreturn]] void refuse(std::string_view expected) const;
+
+ private:
+  template <class T>
+  T as(std::string_view expected) const {
+    T value{};
+    if (!value_ || value_->get(value) != simdjson::SUCCESS) refuse(expected);
+    return value;
+  }
+
+  std::string_view key_;
+  std::optional<JsonElement> value_;
+};
+
+// Picks the named fields out of an object in one pass, which is quickest if they come in this order. A key in
+// other letter case stands in for an absent one.
+template <std::size_t N>
+std::array<Field, N> pick(JsonElement element, const std::string_view (&keys)[N]) {
+  simdjson::dom::object object;
+  if (element.get(object) != simdjson::SUCCESS) throw Error("expected a JSON object");
+  std::array<Field, N> fields;
+  for (std::size_t index = 0; index < N; ++index) fields[index] = {keys[index], std::nullopt};
+  std::size_t expected = 0;
+  for (const auto [key, value] : object) {
+    if (value.is_null()) continue;
+    std::size_t index = expected;
+    while (index < N && keys[index] != key) ++index;
+    if (index == N) {
+      for (index = 0; index < N; ++index) {
+        if (keys[index].size() == key.size() &&
+            absl::EqualsIgnoreCase({keys[index].data(), key.size()}, {key.data(), key.size()}))
+          break;
+      }
+      if (index == N || (fields[index] && keys[index] != key)) continue;
+    }
+    fields[index] = {keys[index], value};
+    expected = index + 1;
+  }
+  return fields;
+}
+
+}  // namespace harborline::records

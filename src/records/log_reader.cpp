@@ -1,0 +1,174 @@
+#include "records/log_reader.h"
+
+#include <charconv>
+
+#include "records/json_fields.h"
+
+namespace harborline::records {
+namespace {
+
+template <class Number>
+std::optional<Number> number_in(std::string_view text, int base = 10) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
+  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+template <class Enum>
+Enum one_of(const Field& field, std::string_view choices) {
+  for (std::uint8_t value = 0; value <= raw(Enum::kLast); ++value) {
+    if (name_of(Enum{value}) == field.text()) return Enum{value};
+  }
+  field.refuse(choices);
+}
+
+ObjectClass class_in(const Field& kind) {
+  return parse_object_class(kind ? kind.text() : "").value_or(ObjectClass::kUnknown);
+}
+
+Duration span_in(const Field& milliseconds) {
+  return from_seconds(std::clamp(milliseconds.number(), -1e12, 1e12) / 1000);
+}
+
+class RecordParser {
+ public:
+  RecordParser(const City& city, VehicleNames& names) : city_(city), names_(names) {}
+
+  std::optional<Record> record(JsonElement element) const {
+    const std::string_view type = pick(element, {"type"})[0].text();
+    if (type == "scene") return scene(element);
+    if (type == "delivery") return delivery(element);
+    if (type == "load") return load(element);
+    if (type == "flag") return flag(element);
+    return std::nullopt;
+  }
+
+ private:
+  Vec2 place(const Field& lat, const Field& lon) const {
+    if (std::abs(lat.number()) > 90) lat.refuse("from -90 to 90");
+    return city_.plane().to_plane({lat.number(), lon.number()});
+  }
+
+  SegmentId segment_in(const Field& name) const {
+    const auto segment = city_.segment_named(name.name());
+    if (!segment) name.refuse("a segment of the city");
+    return *segment;
+  }
+
+  SceneObject object(JsonElement element) const {
+    const auto [id, kind, lat, lon, status, existence, witnesses, v_east, v_north, heading, length, width,
+                height, age] =
+        pick(element, {"id", "class", "lat", "lon", "status", "existence", "witnesses", "v_east", "v_north",
+                       "heading", "length", "width", "height", "age"});
+    const std::string name = id.name();
+    const Vec2 position = place(lat, lon);
+    const float north_deg = city_.plane().north_heading_deg(position);
+    const auto number = number_in<std::uint32_t>(name, 16);
+    return {.id = ObjectId{number ? *number : static_cast<std::uint32_t>(std::hash<std::string>{}(name))},
+            .kind = class_in(kind),
+            .status = one_of<Status>(status, "verified, unverified or refuted"),
+            .witnesses = static_cast<std::uint8_t>(std::min<std::uint64_t>(witnesses.count(), UINT8_MAX)),
+            .position = position,
+            .velocity = turned_clockwise({v_east.real_or(0), v_north.real_or(0)}, north_deg),
+            .heading_deg = heading.real_or(0) + north_deg,
+            .size = {length.real_or(0), width.real_or(0), height.real_or(0)},
+            .existence = existence.real(),
+            .age_s = age.real_or(0)};
+  }
+
+  Contributor contributor(JsonElement element) const {
+    const auto [vehicle, trust, flags, version, lat, lon] =
+        pick(element, {"vehicle", "trust", "flags", "version", "lat", "lon"});
+    Contributor result{.vehicle = names_.add(vehicle.name())};
+    if (trust) result.stamp = Stamp{version.count(), trust.real(), flags.small_count_or_zero()};
+    if (lat) result.position = place(lat, lon);
+    return result;
+  }
+
+  SceneRecord scene(JsonElement element) const {
+    const auto [segment, frame, t, stale, degraded, truncated, objects, vehicles] =
+        pick(element, {"segment", "frame", "t", "stale", "degraded", "truncated", "objects", "vehicles"});
+    SceneRecord result{.scene = {.segment = segment_in(segment),
+                                 .frame = FrameNumber{frame.count()},
+                                 .time = t.time(),
+                                 .degraded = degraded.is_true(),
+                                 .truncated = truncated.is_true()},
+                       .stale = stale.is_true()};
+    result.scene.objects.reserve(objects.list().size());
+    for (const JsonElement item : objects.list()) result.scene.objects.push_back(object(item));
+    for (const JsonElement item : vehicles.list()) result.vehicles.push_back(contributor(item));
+    return result;
+  }
+
+  FlagRecord flag(JsonElement element) const {
+    const auto [id, t, vehicle, kind, object_class, lat, lon, witnessed_by] =
+        pick(element, {"id", "t", "vehicle", "kind", "class", "lat", "lon", "witnessed_by"});
+    const std::string name = id.name();
+    FlagRecord result{.vehicle = names_.add(vehicle.name()),
+                      .serial = number_in<std::uint32_t>(name.substr(name.rfind('-') + 1)).value_or(0),
+                      .time = t.time(),
+                      .kind = one_of<FlagKind>(kind, "a kind of flag"),
+                      .object = class_in(object_class),
+                      .position = place(lat, lon)};
+    for (const JsonElement witness : witnessed_by.list()) {
+      result.witnessed_by.push_back(names_.add(Field("witnessed_by", witness).name()));
+    }
+    return result;
+  }
+
+  static LoadRecord load(JsonElement element) {
+    const auto [t, region, pairs, sums, second_tier, refused, reports, dossiers, slowest] =
+        pick(element, {"t", "region", "pairs", "sums", "second_tier", "refused", "reports", "dossiers",
+                       "slowest_answer_ms"});
+    const auto number =
+        region.text().starts_with('r') ? number_in<std::uint16_t>(region.text().substr(1)) : std::nullopt;
+    if (!number) region.refuse("a region's name, such as r7");
+    return {.region = RegionId{*number},
+            .time = t.time(),
+            .pairs = pairs.small_count_or_zero(),
+            .sums = sums.small_count_or_zero(),
+            .second_tier = second_tier.small_count_or_zero(),
+            .refused = refused.small_count_or_zero(),
+            .reports = reports.small_count_or_zero(),
+            .vehicles = dossiers.small_count_or_zero(),
+            .slowest_answer = slowest ? span_in(slowest) : Duration{}};
+  }
+
+  DeliveryRecord delivery(JsonElement element) const {
+    const auto [vehicle, t, latency, segment, frame, digest, stale, degraded] =
+        pick(element, {"vehicle", "t", "latency_ms", "segment", "frame", "digest", "stale", "degraded"});
+    DeliveryRecord result{.vehicle = names_.add(vehicle.name()),
+                          .time = t.time(),
+                          .digest = digest.small_count_or_zero(),
+                          .stale = stale.is_true(),
+                          .degraded = degraded.is_true()};
+    if (latency) {
+      result.latency = span_in(latency);
+      result.segment = segment_in(segment);
+      result.frame = FrameNumber{frame.count()};
+    }
+    return result;
+  }
+
+  const City& city_;
+  VehicleNames& names_;
+};
+
+}  // namespace
+
+std::optional<Record> parse_record(const Line& line, const City& city, VehicleNames& names) {
+  try {
+    return RecordParser(city, names).record(parse_json(line.text));
+  } catch (const Error& error) {
+    throw line.broken(error.what());
+  }
+}
+
+std::optional<Record> LogReader::next() {
+  while (const std::optional<Line> line = lines_.next()) {
+    if (std::optional<Record> record = parse_record(*line, city_, names_)) return record;
+  }
+  return std::nullopt;
+}
+
+}  // namespace harborline::records

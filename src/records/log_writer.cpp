@@ -1,0 +1,113 @@
+#include "records/log_writer.h"
+
+#include <fmt/format.h>
+
+#include "records/json_text.h"
+
+namespace harborline::records {
+namespace {
+
+// Seven decimals are about a centimetre.
+void put_place(Vec2 position, const Plane& plane, JsonText& json) {
+  const LatLon place = plane.to_lat_lon(position);
+  json.fixed<7>(R"(,"lat":)", place.lat).fixed<7>(R"(,"lon":)", place.lon);
+}
+
+void put(const SceneObject& object, const Plane& plane, JsonText& json) {
+  const float north_deg = plane.north_heading_deg(object.position);
+  const Vec2 velocity = turned_clockwise(object.velocity, -north_deg);
+  const float heading_deg = object.heading_deg - north_deg;
+  json.item()
+      .integer(R"({"id":")", raw(object.id), 16)
+      .raw(R"(","class":")")
+      .raw(name_of(object.kind))
+      .raw("\"");
+  put_place(object.position, plane, json);
+  json.raw(R"(,"status":")").raw(name_of(object.status));
+  json.fixed<3>(R"(","existence":)", object.existence).integer(R"(,"witnesses":)", object.witnesses);
+  json.fixed<2>(R"(,"v_east":)", velocity.x).fixed<2>(R"(,"v_north":)", velocity.y);
+  json.fixed<1>(R"(,"heading":)", heading_deg - 360 * std::floor((heading_deg + 0.05F) / 360));
+  json.fixed<2>(R"(,"length":)", object.size.length).fixed<2>(R"(,"width":)", object.size.width);
+  json.fixed<2>(R"(,"height":)", object.size.height).fixed<3>(R"(,"age":)", object.age_s).raw("}");
+}
+
+// Trust is not rounded, which could carry it across the threshold.
+void put(const std::optional<Stamp>& stamp, JsonText& json) {
+  if (stamp) {
+    json.exact(R"(,"trust":)", stamp->trust)
+        .integer(R"(,"flags":)", stamp->flags)
+        .integer(R"(,"version":)", stamp->version);
+  } else {
+    json.raw(R"(,"trust":null,"flags":null,"version":null)");
+  }
+}
+
+}  // namespace
+
+void LogFormat::append(const Record& record, std::string& out) const {
+  std::visit([&](const auto& body) { append(body, out); }, record);
+}
+
+void LogFormat::append(const SceneRecord& record, std::string& out) const {
+  const Scene& scene = record.scene;
+  const Plane& plane = city.plane();
+  JsonText json(out);
+  json.text(R"({"type":"scene","segment":)", city.segment(scene.segment).name);
+  json.integer(R"(,"frame":)", raw(scene.frame)).time(R"(,"t":)", scene.time + time_shift);
+  json.boolean(R"(,"stale":)", record.stale).boolean(R"(,"degraded":)", scene.degraded);
+  if (scene.truncated) json.raw(R"(,"truncated":true)");
+  json.raw(R"(,"objects":[)");
+  for (const SceneObject& object : scene.objects) put(object, plane, json);
+  json.raw(R"(],"vehicles":[)");
+  for (const Contributor& contributor : record.vehicles) {
+    json.item().text(R"({"vehicle":)", names.name_of(contributor.vehicle));
+    put(contributor.stamp, json);
+    put_place(contributor.position, plane, json);
+    json.raw("}");
+  }
+  json.raw("]}\n");
+}
+
+void LogFormat::append(const FlagRecord& flag, std::string& out) const {
+  const std::string vehicle = names.name_of(flag.vehicle);
+  JsonText json(out);
+  json.text(R"({"type":"flag","id":)", fmt::format("{}-{}", vehicle, flag.serial));
+  json.time(R"(,"t":)", flag.time + time_shift).text(R"(,"vehicle":)", vehicle);
+  json.text(R"(,"kind":)", name_of(flag.kind)).text(R"(,"class":)", name_of(flag.object));
+  put_place(flag.position, city.plane(), json);
+  json.raw(R"(,"witnessed_by":[)");
+  for (const VehicleId witness : flag.witnessed_by) json.item().text("", names.name_of(witness));
+  json.raw("]}\n");
+}
+
+void LogFormat::append(const LoadRecord& load, std::string& out) const {
+  JsonText json(out);
+  json.time(R"({"type":"load","t":)", load.time + time_shift).integer(R"(,"region":"r)", raw(load.region));
+  json.integer(R"(","pairs":)", load.pairs).integer(R"(,"sums":)", load.sums);
+  json.integer(R"(,"second_tier":)", load.second_tier).integer(R"(,"refused":)", load.refused);
+  json.integer(R"(,"reports":)", load.reports).integer(R"(,"dossiers":)", load.vehicles);
+  json.fixed<3>(R"(,"slowest_answer_ms":)", seconds(load.slowest_answer) * 1000).raw("}\n");
+}
+
+void LogFormat::append(const DeliveryRecord& delivery, std::string& out) const {
+  JsonText json(out);
+  json.text(R"({"type":"delivery","vehicle":)", names.name_of(delivery.vehicle));
+  json.time(R"(,"t":)", delivery.time + time_shift);
+  if (delivery.latency) {
+    json.fixed<3>(R"(,"latency_ms":)", seconds(*delivery.latency) * 1000);
+    json.text(R"(,"segment":)", city.segment(delivery.segment).name);
+    json.integer(R"(,"frame":)", raw(delivery.frame)).integer(R"(,"digest":)", delivery.digest);
+  } else {
+    json.raw(R"(,"latency_ms":null)");
+  }
+  json.boolean(R"(,"stale":)", delivery.stale).boolean(R"(,"degraded":)", delivery.degraded).raw("}\n");
+}
+
+void LogWriter::write(const Record& record) {
+  thread_local std::string line;
+  line.clear();
+  format_.append(record, line);
+  file_.write(line);
+}
+
+}  // namespace harborline::records

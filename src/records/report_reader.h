@@ -1,0 +1,27 @@
+// Reads a recording: JSON Lines, one report a line. docs/file-formats.md has the format.
+#pragma once
+
+#include "model/report.h"
+#include "records/line_reader.h"
+
+namespace harborline::records {
+
+// Replaces `out`, reusing its storage. Safe across threads. Throws BrokenLine, also for what fault_in()
+// finds, and then `out` means nothing.
+void parse_report(const Line& line, RecordedReport& out);
+
+class ReportReader {
+ public:
+  // "-" is standard input.
+  explicit ReportReader(const std::filesystem::path& path) : lines_(path) {}
+
+  // False at the end. Throws BrokenLine, after which the caller may count it and call again, or Error.
+  bool next(RecordedReport& out);
+
+  std::uint64_t bytes_read() const { return lines_.bytes_read(); }
+
+ private:
+  LineReader lines_;
+};
+
+}  // namespace harborline::records

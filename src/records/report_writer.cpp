@@ -1,0 +1,54 @@
+#include "records/report_writer.h"
+
+#include "records/json_text.h"
+
+namespace harborline::records {
+namespace {
+
+void put_given(Size size, JsonText& json) {
+  if (size.length > 0) json.fixed<2>(R"(,"length":)", size.length);
+  if (size.width > 0) json.fixed<2>(R"(,"width":)", size.width);
+  if (size.height > 0) json.fixed<2>(R"(,"height":)", size.height);
+}
+
+void put(const Detection& object, JsonText& json) {
+  const Detection defaults;
+  json.item().raw("{");
+  if (object.id) json.integer(R"("id":)", *object.id).raw(",");
+  json.text(R"("class":)", name_of(object.kind));
+  json.fixed<2>(R"(,"east":)", object.offset.x).fixed<2>(R"(,"north":)", object.offset.y);
+  if (object.velocity)
+    json.fixed<2>(R"(,"v_east":)", object.velocity->x).fixed<2>(R"(,"v_north":)", object.velocity->y);
+  if (object.heading_deg) json.fixed<1>(R"(,"heading":)", *object.heading_deg);
+  put_given(object.size, json);
+  if (object.sigma_m != defaults.sigma_m) json.fixed<2>(R"(,"sigma":)", object.sigma_m);
+  if (object.confidence != defaults.confidence) json.fixed<2>(R"(,"confidence":)", object.confidence);
+  json.raw("}");
+}
+
+}  // namespace
+
+void append_report(const RecordedReport& recorded, std::string& out) {
+  const Report& report = recorded.report;
+  JsonText json(out);
+  json.time(R"({"t":)", report.measured);
+  if (recorded.arrives != report.measured) json.time(R"(,"arrives":)", recorded.arrives);
+  json.text(R"(,"vehicle":)", recorded.vehicle);
+  if (!recorded.group.empty()) json.text(R"(,"group":)", recorded.group);
+  json.fixed<8>(R"(,"lat":)", report.position.lat).fixed<8>(R"(,"lon":)", report.position.lon);
+  json.fixed<2>(R"(,"heading":)", report.heading_deg).fixed<2>(R"(,"speed":)", report.speed_mps);
+  json.fixed<2>(R"(,"sigma":)", report.sigma_m);
+  put_given(report.size, json);
+  json.fixed<2>(R"(,"range":)", report.range_m).fixed<2>(R"(,"fov":)", report.fov_deg);
+  json.raw(R"(,"objects":[)");
+  for (const Detection& object : report.objects) put(object, json);
+  json.raw("]}\n");
+}
+
+void ReportWriter::write(const RecordedReport& recorded) {
+  line_.clear();
+  append_report(recorded, line_);
+  file_.write(line_);
+}
+
+}  // namespace harborline::records

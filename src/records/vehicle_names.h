@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <shared_mutex>
+#include <string>
+
+#include "base/ids.h"
+
+namespace harborline::records {
+
+// The service knows vehicles by id, and files know them by name. Safe across threads.
+class VehicleNames {
+ public:
+  // Quick for a name that it already has.
+  VehicleId add(std::string_view name);
+  // The id in hexadecimal, if the name was never added.
+  std::string name_of(VehicleId vehicle) const;
+
+ private:
+  mutable std::shared_mutex mutex_;
+  absl::flat_hash_map<VehicleId, std::string> names_;
+  absl::flat_hash_map<std::string, VehicleId> ids_;
+};
+
+}  // namespace harborline::records

@@ -1,0 +1,1 @@
+harborline_test(records hl_records)
