@@ -7,14 +7,11 @@
 
 #include "base/endpoint.h"
 #include "city/city.h"
+#include "cluster/placement.h"
 #include "trust/sensor_model.h"
 #include "wire/messages.h"
 
 namespace harborline::cluster {
-
-inline constexpr std::size_t kReplicasPerRegion = 3;
-// Frame numbers have room for this many maps.
-inline constexpr std::uint32_t kMaxMapGenerations = 512;
 
 enum class Standing : std::uint8_t {
   kActive,
@@ -32,6 +29,8 @@ struct Node {
   std::uint16_t metrics_port = 0;
   Standing standing = Standing::kActive;
 
+  bool is_revoked() const { return standing == Standing::kRevoked; }
+  bool is_resolved() const { return endpoint.address != Endpoint{}.address; }
   wire::Contact contact() const { return {id, endpoint, key}; }
   void fields(auto& io) { io(id, name, host, endpoint.port, metrics_port, key, standing); }
 };
@@ -42,9 +41,6 @@ struct Operator {
 
   void fields(auto& io) { io(name, key); }
 };
-
-// For each region, its nodes, best first.
-using Placement = std::vector<std::vector<NodeId>>;
 
 // To build one in memory, set `city` and `nodes`, and call place_regions.
 struct Cluster {
@@ -65,6 +61,12 @@ struct Cluster {
   const Node* find(NodeId id) const;
   // Of the nodes that are not revoked.
   const Node* find(std::string_view name) const;
+  // The node or operator that holds this key, unless it is revoked.
+  const Node* node_with(const wire::PublicKey& key) const;
+  const Operator* operator_with(const wire::PublicKey& key) const;
+  // For logs and messages, so it copes with an id that only a newer cluster file has.
+  std::string name_of(NodeId id) const;
+  std::vector<NodeId> active_nodes() const;
   // The leader, two followers, and then a few spares. Empty if the city has no such region.
   std::vector<NodeId> preferred_nodes(RegionId region) const;
   // The regions that the node should lead or follow, in rising order.

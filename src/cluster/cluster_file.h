@@ -5,6 +5,9 @@
 
 namespace harborline::cluster {
 
+// Nearly all of it is the map. The pilot takes under 1 MiB.
+inline constexpr std::size_t kMaxClusterFileBytes = 64 << 20;
+
 struct ClusterFile {
   std::shared_ptr<const Bytes> bytes;
   std::shared_ptr<const Cluster> cluster;

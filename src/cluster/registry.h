@@ -42,7 +42,6 @@ class Registry {
 
  private:
   void read_new_lines();
-  void append(const Enrolment& enrolment);
 
   std::filesystem::path path_;
   std::mutex mutex_;
@@ -63,6 +62,7 @@ class Issuer {
  private:
   wire::SigningKey authority_;
   std::shared_ptr<const Cluster> cluster_;
+  std::vector<NodeId> active_nodes_;
 };
 
 }  // namespace harborline::cluster

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.h"
+
+namespace harborline {
+
+enum class Readers : std::uint8_t { kOwner, kAll };
+
+// After a crash the file is either as it was or whole, and once this returns it is whole. Throws Error.
+void replace_file(const std::filesystem::path& path, ByteView content, Readers readers);
+
+// Makes a file's content, or a folder's list of names, survive a power cut. Throws Error.
+void sync_path(const std::filesystem::path& path);
+
+}  // namespace harborline

@@ -1,0 +1,1 @@
+harborline_library(cluster hl_city hl_wire)

@@ -1,0 +1,84 @@
+#include "cluster/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace harborline::cluster {
+namespace {
+
+template <class Item>
+const Item* first_of(const std::vector<Item>& items, const auto& matches) {
+  const auto found = std::ranges::find_if(items, matches);
+  return found == items.end() ? nullptr : &*found;
+}
+
+std::span<const NodeId> members_in(const std::vector<NodeId>& preferred) {
+  return std::span(preferred).first(std::min(kReplicasPerRegion, preferred.size()));
+}
+
+}  // namespace
+
+void Cluster::place_regions() { placement = place(placement, city->region_count(), active_nodes()); }
+
+void Cluster::revoke(VehicleId vehicle, const wire::PublicKey& key) {
+  if (is_revoked(vehicle, key)) return;
+  const std::pair entry{vehicle, key};
+  revoked_vehicles.insert(std::ranges::upper_bound(revoked_vehicles, entry), entry);
+}
+
+const Node* Cluster::find(NodeId id) const {
+  const auto found = std::ranges::lower_bound(nodes, id, {}, &Node::id);
+  return found != nodes.end() && found->id == id ? &*found : nullptr;
+}
+
+const Node* Cluster::find(std::string_view name) const {
+  return first_of(nodes, [&](const Node& node) { return node.name == name && !node.is_revoked(); });
+}
+
+const Node* Cluster::node_with(const wire::PublicKey& key) const {
+  return first_of(nodes, [&](const Node& node) { return node.key == key && !node.is_revoked(); });
+}
+
+const Operator* Cluster::operator_with(const wire::PublicKey& key) const {
+  return first_of(operators, [&](const Operator& each) { return each.key == key; });
+}
+
+std::string Cluster::name_of(NodeId id) const {
+  const Node* node = find(id);
+  return node != nullptr ? node->name : fmt::format("#{}", raw(id));
+}
+
+std::vector<NodeId> Cluster::active_nodes() const {
+  std::vector<NodeId> active;
+  for (const Node& node : nodes) {
+    if (node.standing == Standing::kActive) active.push_back(node.id);
+  }
+  return active;
+}
+
+std::vector<NodeId> Cluster::preferred_nodes(RegionId region) const {
+  return raw(region) < placement.size() ? placement[raw(region)] : std::vector<NodeId>{};
+}
+
+std::vector<RegionId> Cluster::regions_of(NodeId node) const {
+  std::vector<RegionId> regions;
+  for (std::size_t region = 0; region < placement.size(); ++region) {
+    if (std::ranges::count(members_in(placement[region]), node) > 0)
+      regions.push_back(static_cast<RegionId>(region));
+  }
+  return regions;
+}
+
+std::vector<wire::Contact> Cluster::contacts_of(RegionId region) const {
+  const std::vector<NodeId> preferred = preferred_nodes(region);
+  std::vector<wire::Contact> contacts;
+  for (const NodeId member : members_in(preferred)) contacts.push_back(find(member)->contact());
+  return contacts;
+}
+
+bool Cluster::is_revoked(VehicleId vehicle, const wire::PublicKey& key) const {
+  return std::ranges::binary_search(revoked_vehicles, std::pair{vehicle, key});
+}
+
+}  // namespace harborline::cluster

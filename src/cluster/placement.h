@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+
+namespace harborline::cluster {
+
+inline constexpr std::size_t kReplicasPerRegion = 3;
+// Nodes that stand by to replace a region's dead members.
+inline constexpr std::size_t kSparesPerRegion = 3;
+
+// For each region, its nodes, best first: the leader, the followers, and then the spares.
+using Placement = std::vector<std::vector<NodeId>>;
+
+// Evens out leaderships and replicas over `nodes`, keeping as much of `previous` as that allows. Regions with
+// near ids share a leader, so that their reports cross no link. One leader's regions have different
+// followers, so that its load spreads when it dies.
+Placement place(const Placement& previous, std::size_t region_count, const std::vector<NodeId>& nodes);
+
+}  // namespace harborline::cluster

@@ -1,0 +1,1 @@
+harborline_test(cluster hl_cluster)
