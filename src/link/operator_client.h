@@ -11,9 +11,9 @@ namespace harborline::link {
 using Question = decltype(host::OperatorRequest::body);
 using Reply = decltype(host::OperatorReply::body);
 
-// An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns newer
-// cluster files from the nodes and passes on its own. A node that is dead or paused holds up nothing but the
-// questions put to it. Safe across threads.
+// An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns
+// newer cluster files from the nodes and passes on its own. A node that is dead or paused holds up nothing
+// but the questions put to it. Safe across threads.
 class OperatorClient {
  public:
   // With `only` empty, it talks to every node, those added later too.
@@ -26,8 +26,9 @@ class OperatorClient {
   // Subscribes at every node, now and after each reconnection, so the feed follows failovers. It returns once
   // the nodes within reach have the subscription, or after `timeout`. Call it at most once.
   //
-  // `on_record` runs on the client's thread until the client is destroyed, and must not call the client. While
-  // it runs, nothing is read, and nodes drop the scenes that they can't send. Flags may come more than once.
+  // `on_record` runs on the client's thread until the client is destroyed, and must not call the client.
+  // While it runs, nothing is read, and nodes drop the scenes that they can't send. Flags may come more than
+  // once.
   void subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record,
                  Duration timeout = 2s);
 
@@ -40,6 +41,8 @@ class OperatorClient {
   std::optional<Reply> ask_any(const Question& question, Duration timeout);
   // ask_all(AskStatus), with each node's lanes joined.
   std::map<NodeId, host::StatusReply> statuses(Duration timeout);
+  // Why the link to the node failed. Empty if it has not.
+  std::string last_failure(NodeId node);
 
  private:
   class Worker;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "host/host.h"
+#include "link/framing.h"
+#include "link/sockets.h"
+
+namespace harborline::link {
+
+// How a connection treats a peer that is slow or silent.
+struct Tolerance {
+  Duration patience;                   // It breaks when nothing sent is acknowledged for this long.
+  bool probes;                         // It checks on the peer when there is nothing to send.
+  std::size_t fleeting_backlog_bytes;  // Past this, while the socket is full, fleeting messages are dropped.
+};
+
+// Patience covers two lost retransmissions. Less would find a healed partition sooner, and break sound links.
+inline constexpr Tolerance kBetweenNodes{600ms, false, 128 << 10};
+// A reader that writes a log may stall for a while, and wants every scene.
+inline constexpr Tolerance kWithOperators{5s, true, 8 << 20};
+// Past this a connection breaks. It holds the state of all of a node's regions, as a recovering peer needs.
+inline constexpr std::size_t kMaxBacklogBytes = 16 << 20;
+
+// An authenticated TCP connection. It belongs to the thread that runs its socket's io_context, and calls its
+// handlers only from there, never from inside one of its own methods.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct Handlers {
+    std::function<void(Connection&, const Message&)> on_message;
+    // Called once. The cause is empty if both ends said goodbye, in which case nothing was lost.
+    std::function<void(Connection&, const std::string& cause)> on_closed;
+  };
+
+  Connection(Socket socket, const Agreement& agreement, const Tolerance& tolerance, Handlers handlers);
+
+  void start();
+  // Queues the message until the next flush. False if it was dropped.
+  bool send(const Message& message, host::Delivery delivery = host::Delivery::kOrdered);
+  void flush();
+  // Sends no more, and closes once the peer has done the same.
+  void say_goodbye();
+  void abort(std::string cause);
+
+  bool can_send() const { return socket_.is_open() && !said_goodbye_; }
+  // Whether any message has gone either way since the last call.
+  bool take_used() { return std::exchange(used_, false); }
+
+ private:
+  void read();
+  void deliver(const Message& message);
+  void close_if_finished();
+  void report_closed(std::string cause);
+
+  Socket socket_;
+  Sealer sealer_;
+  Opener opener_;
+  Tolerance tolerance_;
+  Handlers handlers_;
+  bool socket_full_ = false;
+  bool said_goodbye_ = false;
+  bool heard_goodbye_ = false;
+  bool used_ = true;
+};
+
+}  // namespace harborline::link

@@ -1,0 +1,70 @@
+// A link's byte stream, with no I/O. Messages are gathered into batches, and each batch is sealed once:
+//
+//   batch    = size:u32  ChaCha20-Poly1305(message...)   with the count of earlier batches as its nonce
+//   message  = kind:u8  region:u16  size:LEB128  body
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/cluster_file.h"
+#include "link/handshake.h"
+
+namespace harborline::link {
+
+inline constexpr std::size_t kMaxMessageBytes = cluster::kMaxClusterFileBytes;
+
+enum class MessageKind : std::uint8_t {
+  kPayload,      // For a Host or an operator.
+  kHaveCluster,  // The version of the sender's cluster file.
+  kWantCluster,
+  kCluster,
+  kGoodbye,  // The sender's last message.
+  kLast = kGoodbye,
+};
+
+struct Message {
+  MessageKind kind{};
+  RegionId region = kNoRegion;
+  ByteView body;
+};
+
+class Sealer {
+ public:
+  explicit Sealer(const SessionKey& key) : key_(key) {}
+
+  void add(const Message& message);
+  // Seals what has been added, and returns all that is not yet sent.
+  ByteView unsent();
+  void sent(std::size_t bytes);
+  std::size_t backlog_bytes() const { return buffer_.size() - sent_bytes_; }
+
+ private:
+  void seal_batch();
+
+  SessionKey key_;
+  std::uint64_t batches_ = 0;
+  Bytes buffer_;
+  std::size_t sent_bytes_ = 0;
+  std::optional<std::size_t> open_batch_;  // Where it starts in the buffer.
+};
+
+class Opener {
+ public:
+  explicit Opener(const SessionKey& key);
+
+  // Where to put the next bytes of the stream. Never empty.
+  std::span<std::uint8_t> space() { return std::span(buffer_).subspan(filled_bytes_); }
+  // Delivers each message that the new bytes complete. False if the stream is forged or malformed.
+  bool received(std::size_t bytes, const std::function<void(const Message&)>& deliver);
+
+ private:
+  bool open_batch(std::span<std::uint8_t> sealed, const std::function<void(const Message&)>& deliver);
+
+  SessionKey key_;
+  std::uint64_t batches_ = 0;
+  Bytes buffer_;
+  std::size_t filled_bytes_ = 0;
+};
+
+}  // namespace harborline::link

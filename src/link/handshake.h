@@ -1,0 +1,59 @@
+// How two holders of listed keys prove them to each other and agree on fresh session keys. No I/O.
+//
+//   caller -> Hello    its listed key, and a new key e
+//   node   -> Welcome  a new key f, and a proof
+//   caller -> Proof
+//
+// Keys and proofs are BLAKE2b of DH(e, f), DH(e, node), DH(caller, f), the Hello, f and the node's key. So a
+// recording of a link can't be replayed, nor read with keys that are stolen later.
+#pragma once
+
+#include <optional>
+
+#include "wire/keys.h"
+
+namespace harborline::link {
+
+using SessionKey = std::array<std::uint8_t, 32>;
+using Proof = std::array<std::uint8_t, 32>;
+
+struct Hello {
+  // The last byte is the version of all that a link carries.
+  static constexpr std::array<std::uint8_t, 4> kProtocol{'H', 'B', 'L', 1};
+  static constexpr std::size_t kBytes = 70;
+
+  std::array<std::uint8_t, 4> protocol = kProtocol;
+  wire::PublicKey caller{};
+  std::uint16_t lane = 0;
+  wire::PublicKey ephemeral{};
+
+  void fields(auto& io) { io(protocol, caller, lane, ephemeral); }
+};
+
+struct Welcome {
+  static constexpr std::size_t kBytes = 64;
+
+  wire::PublicKey ephemeral{};
+  Proof proof{};
+
+  void fields(auto& io) { io(ephemeral, proof); }
+};
+
+// One end's view of what the handshake agreed.
+struct Agreement {
+  SessionKey send_key{};
+  SessionKey receive_key{};
+  Proof own_proof{};
+  Proof peer_proof{};
+
+  bool is_proved_by(const Proof& proof) const;
+};
+
+// Both give nothing if one of the peer's keys is of low order.
+std::optional<Agreement> agree_as_caller(const wire::SecretKey& own, const wire::SecretKey& ephemeral,
+                                         const Hello& hello, const wire::PublicKey& node,
+                                         const wire::PublicKey& node_ephemeral);
+std::optional<Agreement> agree_as_node(const wire::SecretKey& own, const wire::SecretKey& ephemeral,
+                                       const Hello& hello);
+
+}  // namespace harborline::link

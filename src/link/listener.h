@@ -1,0 +1,48 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <list>
+
+#include "link/handshake.h"
+#include "link/sockets.h"
+
+namespace harborline::link {
+
+// A caller that has proved its key.
+struct Admitted {
+  Socket socket;
+  Agreement agreement;
+  Hello hello;
+};
+
+// Accepts connections and shakes hands, so that strangers cost only the listener's thread.
+class Listener {
+ public:
+  struct Handlers {
+    std::function<bool(const wire::PublicKey&)> is_listed;
+    std::function<void(Admitted)> on_admitted;
+    std::function<void()> on_refused;
+  };
+
+  // Throws asio::system_error if the port is taken.
+  Listener(asio::io_context& io, const asio::ip::tcp::endpoint& local, const wire::SecretKey& key,
+           Handlers handlers);
+
+  std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  struct Visitor;
+
+  void accept();
+  void receive(Socket socket);
+  void welcome(const std::shared_ptr<Visitor>& visitor);
+  void dismiss(const std::shared_ptr<Visitor>& visitor);
+
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer pause_;
+  wire::SecretKey key_;
+  Handlers handlers_;
+  std::list<std::shared_ptr<Visitor>> visitors_;  // Not yet proved. Oldest first.
+};
+
+}  // namespace harborline::link

@@ -1,0 +1,144 @@
+#include "link/mesh.h"
+
+#include <asio/post.hpp>
+
+#include "link/cluster_exchange.h"
+
+namespace harborline::link {
+namespace {
+
+// The least time between dials that fail. Less hears a restarted peer sooner, and costs CPU while it is dead.
+constexpr Duration kRedialInterval = 50ms;
+
+}  // namespace
+
+Connection* Mesh::Peer::sender() const {
+  const auto found =
+      std::ranges::find_if(links, [](const Link& link) { return link.connection->can_send(); });
+  return found == links.end() ? nullptr : found->connection.get();
+}
+
+Mesh::Mesh(asio::io_context& io, const Caller& self, const Tolerance& tolerance, cluster::ClusterFile file,
+           Events& events)
+    : io_(io), self_(self), tolerance_(tolerance), file_(std::move(file)), events_(events) {}
+
+bool Mesh::send(NodeId to, RegionId region, ByteView message, host::Delivery delivery) {
+  Peer& peer = peers_[to];
+  if (Connection* sender = peer.sender()) {
+    if (!std::exchange(peer.needs_flush, true)) to_flush_.push_back(&peer);
+    return sender->send({MessageKind::kPayload, region, message}, delivery);
+  }
+  if (!peer.dial) dial(to, peer);
+  if (delivery == host::Delivery::kFleeting &&
+      (peer.failed_at || peer.waiting_bytes > tolerance_.fleeting_backlog_bytes)) {
+    return false;
+  }
+  if (peer.waiting_bytes > kMaxBacklogBytes) {
+    peer.waiting.clear();
+    peer.waiting_bytes = 0;
+    asio::post(io_, [this, to] { report_lost(to, "too much was waiting for the link"); });
+    return false;
+  }
+  peer.waiting.emplace_back(region, Bytes(message.begin(), message.end()));
+  peer.waiting_bytes += message.size() + sizeof peer.waiting.back();
+  return true;
+}
+
+void Mesh::flush() {
+  for (Peer* peer : to_flush_) {
+    peer->needs_flush = false;
+    if (Connection* sender = peer->sender()) sender->flush();
+  }
+  to_flush_.clear();
+}
+
+bool Mesh::may_link(NodeId id) const {
+  const cluster::Node* node = file_.cluster->find(id);
+  return node != nullptr && !node->is_revoked();
+}
+
+void Mesh::dial(NodeId id, Peer& peer) {
+  const auto on_linked = [this, id](Socket socket, const Agreement& agreement) {
+    add_link(id, std::nullopt, std::move(socket), agreement);
+  };
+  const auto on_failed = [this, id, &peer](const std::string& cause) {
+    peer.dial.reset();
+    peer.waiting = {};
+    peer.waiting_bytes = 0;
+    report_lost(id, cause);
+  };
+  const auto callee = may_link(id) ? std::optional(file_.cluster->find(id)->contact()) : std::nullopt;
+  peer.dial = std::make_shared<Dial>(io_, self_, callee, Dial::Handlers{on_linked, on_failed});
+  peer.dial->start(peer.failed_at ? *peer.failed_at + kRedialInterval - read_clocks().mono : 0us);
+}
+
+void Mesh::admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement) {
+  // A lane dials only when it has no link, so the one that it dialled before is dead.
+  for (const Link& link : peers_[from].links) {
+    if (link.callers_lane == lane && link.connection->can_send()) link.connection->abort("it dialled afresh");
+  }
+  add_link(from, lane, std::move(socket), agreement);
+}
+
+void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket socket,
+                    const Agreement& agreement) {
+  const auto on_message = [this, id](Connection& connection, const Message& message) {
+    if (message.kind == MessageKind::kPayload) return events_.on_message(id, message.region, message.body);
+    if (auto file = exchange_cluster(file_, connection, message)) events_.on_cluster_file(std::move(*file));
+  };
+  const auto on_end = [this, id](Connection& connection, const std::string& cause) {
+    on_closed(id, connection, cause);
+  };
+  const auto connection = std::make_shared<Connection>(std::move(socket), agreement, tolerance_,
+                                                       Connection::Handlers{on_message, on_end});
+  Peer& peer = peers_[id];
+  peer.links.push_back({connection, callers_lane});
+  if (const auto dial = std::exchange(peer.dial, nullptr)) dial->cancel();
+  connection->start();
+  if (!may_link(id)) connection->abort("it is revoked");
+  for (const auto& [region, message] : std::exchange(peer.waiting, {}))
+    connection->send({MessageKind::kPayload, region, message});
+  peer.waiting_bytes = 0;
+  announce_cluster(file_, *connection);
+  // Posted, so that it follows the report of any link that this one replaces.
+  asio::post(io_, [this, id, &peer] {
+    if (peer.sender() != nullptr && std::exchange(peer.failed_at, std::nullopt)) events_.on_link_restored(id);
+  });
+}
+
+void Mesh::on_closed(NodeId id, const Connection& connection, const std::string& cause) {
+  std::erase_if(peers_.at(id).links, [&](const Link& link) { return link.connection.get() == &connection; });
+  if (!cause.empty()) report_lost(id, cause);
+}
+
+void Mesh::report_lost(NodeId id, const std::string& cause) {
+  const bool news = !std::exchange(peers_.at(id).failed_at, read_clocks().mono);
+  events_.on_link_lost(id, cause, news);
+}
+
+void Mesh::set_cluster(cluster::ClusterFile file) {
+  file_ = std::move(file);
+  for (const auto& [id, peer] : peers_) {
+    for (const Link& link : peer.links) {
+      may_link(id) ? announce_cluster(file_, *link.connection) : link.connection->abort("it is revoked");
+    }
+  }
+}
+
+void Mesh::close_idle() {
+  for (const auto& [id, peer] : peers_) {
+    for (const Link& link : peer.links) {
+      if (link.connection->take_used()) continue;
+      link.connection->can_send() ? link.connection->say_goodbye()
+                                  : link.connection->abort("it never answered a goodbye");
+    }
+  }
+}
+
+std::size_t Mesh::link_count() const {
+  std::size_t count = 0;
+  for (const auto& [id, peer] : peers_) count += peer.links.size();
+  return count;
+}
+
+}  // namespace harborline::link

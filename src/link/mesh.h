@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "cluster/cluster_file.h"
+#include "link/connection.h"
+#include "link/dial.h"
+
+namespace harborline::link {
+
+// One thread's links to the nodes, each made when first needed. A connection carries both directions, whoever
+// dialled it. If both ends dial at once there are two, and each end keeps to the one that it had first.
+class Mesh {
+ public:
+  // Called from the io_context, never from inside a call to the Mesh.
+  class Events {
+   public:
+    virtual ~Events() = default;
+    virtual void on_message(NodeId from, RegionId region, ByteView message) = 0;
+    // A link broke or could not be made, so messages may be lost. `news` is false for a repeated failure.
+    virtual void on_link_lost(NodeId peer, const std::string& cause, bool news) = 0;
+    // The first link since a failure.
+    virtual void on_link_restored(NodeId peer) = 0;
+    // Not yet verified.
+    virtual void on_cluster_file(Bytes file) = 0;
+  };
+
+  Mesh(asio::io_context& io, const Caller& self, const Tolerance& tolerance, cluster::ClusterFile file,
+       Events& events);
+
+  // Queues the message until the next flush, or until the link is made. False if it was dropped.
+  bool send(NodeId to, RegionId region, ByteView message, host::Delivery delivery);
+  // One write for each link that has something queued.
+  void flush();
+  // Takes a connection that one of the peer's lanes dialled. The socket must be of this Mesh's io_context.
+  void admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement);
+  // Cuts off nodes that the file revokes, and tells the rest of it.
+  void set_cluster(cluster::ClusterFile file);
+  // Closes, with nothing lost, the links that have carried nothing since the last call.
+  void close_idle();
+
+  const cluster::ClusterFile& cluster_file() const { return file_; }
+  std::size_t link_count() const;
+
+ private:
+  struct Link {
+    std::shared_ptr<Connection> connection;
+    std::optional<std::uint16_t> callers_lane;  // Empty if this end dialled.
+  };
+  struct Peer {
+    std::vector<Link> links;
+    std::shared_ptr<Dial> dial;
+    std::vector<std::pair<RegionId, Bytes>> waiting;  // For the dial.
+    std::size_t waiting_bytes = 0;
+    std::optional<Instant> failed_at;  // Empty if nothing has failed since a link was last made.
+    bool needs_flush = false;
+
+    Connection* sender() const;
+  };
+
+  void dial(NodeId id, Peer& peer);
+  void add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket socket,
+                const Agreement& agreement);
+  void on_closed(NodeId id, const Connection& connection, const std::string& cause);
+  void report_lost(NodeId id, const std::string& cause);
+  bool may_link(NodeId id) const;
+
+  asio::io_context& io_;
+  Caller self_;
+  Tolerance tolerance_;
+  cluster::ClusterFile file_;
+  Events& events_;
+  absl::node_hash_map<NodeId, Peer> peers_;
+  std::vector<Peer*> to_flush_;
+};
+
+}  // namespace harborline::link

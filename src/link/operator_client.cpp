@@ -1,0 +1,218 @@
+#include "link/operator_client.h"
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
+#include <future>
+#include <set>
+#include <thread>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "link/mesh.h"
+
+namespace harborline::link {
+namespace {
+
+using Answers = std::map<NodeId, std::vector<Reply>>;
+
+constexpr std::uint64_t kSubscriptionId = 0;
+// How long ask_any gives each node. Less gets past a paused node sooner, and repeats more questions.
+constexpr Duration kTurn = 700ms;
+
+}  // namespace
+
+// Everything but `newest_` belongs to the worker's thread.
+class OperatorClient::Worker final : public Mesh::Events {
+ public:
+  Worker(const cluster::Directory& directory, std::vector<NodeId> only)
+      : only_(std::move(only)),
+        mesh_(io_, {directory.operator_key().secret}, kWithOperators, directory.cluster_file(), *this),
+        newest_(mesh_.cluster_file().cluster),
+        thread_([this] {
+          const auto keep_running = asio::make_work_guard(io_);
+          io_.run();
+        }) {}
+  ~Worker() override { io_.stop(); }
+
+  std::shared_ptr<const cluster::Cluster> cluster() const { return newest_.load(); }
+
+  std::vector<NodeId> nodes() const {
+    if (!only_.empty()) return only_;
+    const auto newest = cluster();
+    std::vector<NodeId> all;
+    for (const cluster::Node& node : newest->nodes) {
+      if (!node.is_revoked()) all.push_back(node.id);
+    }
+    return all;
+  }
+
+  std::string last_failure(NodeId node) {
+    return asio::post(io_, asio::use_future([&] { return failures_[node]; })).get();
+  }
+
+  void subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record) {
+    asio::post(io_, [this, subscription = std::move(subscription), on_record = std::move(on_record)] {
+      subscription_ = encode(host::OperatorRequest{kSubscriptionId, subscription});
+      on_record_ = on_record;
+      subscribe_where_missing();
+    });
+  }
+
+  Answers ask(const std::vector<NodeId>& nodes, const Question& question, Duration timeout) {
+    const auto inquiry = std::make_shared<Inquiry>(io_);
+    auto result = inquiry->result.get_future();
+    asio::post(io_, [&, inquiry] {
+      const std::uint64_t id = ++last_id_;
+      inquiries_[id] = inquiry;
+      inquiry->awaited.insert(nodes.begin(), nodes.end());
+      inquiry->by_lane = std::holds_alternative<host::AskStatus>(question) ||
+                         std::holds_alternative<host::AskFlags>(question);
+      inquiry->timer.expires_after(nodes.empty() ? 0us : timeout);
+      inquiry->timer.async_wait([this, id](asio::error_code) { finish(id); });
+      const Bytes request = encode(host::OperatorRequest{id, question});
+      for (const NodeId node : nodes) mesh_.send(node, kNoRegion, request, host::Delivery::kOrdered);
+      mesh_.flush();
+    });
+    return result.get();
+  }
+
+ private:
+  struct Inquiry {
+    explicit Inquiry(asio::io_context& io) : timer(io) {}
+
+    void stop_awaiting(NodeId node) {
+      awaited.erase(node);
+      if (awaited.empty()) timer.cancel();
+    }
+
+    asio::steady_timer timer;  // Its expiry or its cancelling ends the inquiry.
+    std::set<NodeId> awaited;
+    bool by_lane = false;
+    Answers answers;
+    std::promise<Answers> result;
+  };
+
+  void finish(std::uint64_t id) {
+    const auto inquiry = inquiries_.extract(id).mapped();
+    for (const NodeId node : inquiry->awaited) inquiry->answers.erase(node);
+    inquiry->result.set_value(std::move(inquiry->answers));
+  }
+
+  void subscribe_where_missing() {
+    for (const NodeId node : nodes()) subscribe_at(node);
+    mesh_.flush();
+  }
+
+  void subscribe_at(NodeId node) {
+    if (!subscription_.empty() && subscribed_.insert(node).second)
+      mesh_.send(node, kNoRegion, subscription_, host::Delivery::kOrdered);
+  }
+
+  void on_message(NodeId from, RegionId, ByteView message) override {
+    auto reply = decode<host::OperatorReply>(message);
+    if (!reply) return;
+    if (auto* record = std::get_if<Record>(&reply->body); record != nullptr && on_record_)
+      return on_record_(from, std::move(*record));
+    const auto found = inquiries_.find(reply->id);
+    if (found == inquiries_.end() || !found->second->awaited.contains(from)) return;
+    Inquiry& inquiry = *found->second;
+    auto& replies = inquiry.answers[from];
+    replies.push_back(std::move(reply->body));
+    if (!inquiry.by_lane || replies.size() >= reply->lanes) inquiry.stop_awaiting(from);
+  }
+
+  void on_link_lost(NodeId peer, const std::string& cause, bool) override {
+    failures_[peer] = cause;
+    for (const auto& [id, inquiry] : inquiries_) {
+      if (!inquiry->awaited.contains(peer)) continue;
+      inquiry->answers.erase(peer);
+      inquiry->stop_awaiting(peer);
+    }
+    // The mesh dials for it, and paces the dials that fail.
+    if (subscribed_.erase(peer) > 0 && !cluster()->find(peer)->is_revoked()) subscribe_at(peer);
+    mesh_.flush();
+  }
+
+  void on_link_restored(NodeId peer) override { failures_.erase(peer); }
+
+  void on_cluster_file(Bytes bytes) override {
+    const auto known = cluster();
+    try {
+      cluster::ClusterFile file = cluster::open_cluster(std::move(bytes), known->authority, known.get());
+      if (file.cluster->version <= known->version) return;
+      newest_ = file.cluster;
+      mesh_.set_cluster(std::move(file));
+      subscribe_where_missing();
+    } catch (const Error& error) {
+      fmt::print(stderr, "A node's cluster file is {}\n", error.what());
+    }
+  }
+
+  const std::vector<NodeId> only_;
+  asio::io_context io_{1};
+  Mesh mesh_;
+  std::atomic<std::shared_ptr<const cluster::Cluster>> newest_;
+  std::map<NodeId, std::string> failures_;
+  Bytes subscription_;
+  std::function<void(NodeId, Record&&)> on_record_;
+  std::set<NodeId> subscribed_;
+  std::uint64_t last_id_ = kSubscriptionId;
+  std::map<std::uint64_t, std::shared_ptr<Inquiry>> inquiries_;
+  std::jthread thread_;
+};
+
+OperatorClient::OperatorClient(const cluster::Directory& directory, std::vector<NodeId> only)
+    : worker_(std::make_unique<Worker>(directory, std::move(only))) {
+  allow_many_sockets();
+}
+
+OperatorClient::~OperatorClient() = default;
+
+std::shared_ptr<const cluster::Cluster> OperatorClient::cluster() const { return worker_->cluster(); }
+
+std::string OperatorClient::last_failure(NodeId node) { return worker_->last_failure(node); }
+
+void OperatorClient::subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record,
+                               Duration timeout) {
+  worker_->subscribe(std::move(subscription), std::move(on_record));
+  ask_all(host::AskStatus{}, timeout);  // Links are ordered, so a node that answers has the subscription.
+}
+
+std::vector<Reply> OperatorClient::ask(NodeId node, const Question& question, Duration timeout) {
+  return std::move(worker_->ask({node}, question, timeout)[node]);
+}
+
+Answers OperatorClient::ask_all(const Question& question, Duration timeout) {
+  return worker_->ask(worker_->nodes(), question, timeout);
+}
+
+std::optional<Reply> OperatorClient::ask_any(const Question& question, Duration timeout) {
+  const Instant deadline = read_clocks().mono + timeout;
+  const std::vector<NodeId> nodes = worker_->nodes();
+  for (std::size_t turn = wire::random_number() % nodes.size(); read_clocks().mono < deadline; ++turn) {
+    auto replies = ask(nodes[turn % nodes.size()], question, std::min(kTurn, deadline - read_clocks().mono));
+    if (!replies.empty()) return std::move(replies.front());
+  }
+  return std::nullopt;
+}
+
+std::map<NodeId, host::StatusReply> OperatorClient::statuses(Duration timeout) {
+  std::map<NodeId, host::StatusReply> statuses;
+  for (const auto& [node, replies] : ask_all(host::AskStatus{}, timeout)) {
+    for (const Reply& reply : replies) {
+      const auto* lane = std::get_if<host::StatusReply>(&reply);
+      if (lane == nullptr) continue;
+      const auto [entry, is_first] = statuses.try_emplace(node, *lane);
+      if (is_first) continue;
+      host::StatusReply& whole = entry->second;
+      whole.cluster_version = std::min(whole.cluster_version, lane->cluster_version);
+      whole.replicas.insert(whole.replicas.end(), lane->replicas.begin(), lane->replicas.end());
+      whole.serving.insert(whole.serving.end(), lane->serving.begin(), lane->serving.end());
+      if (abs(lane->clock_offset) > abs(whole.clock_offset)) whole.clock_offset = lane->clock_offset;
+    }
+  }
+  return statuses;
+}
+
+}  // namespace harborline::link
