@@ -58,8 +58,10 @@ City parse_city(std::string_view geojson, std::string_view source) {
   const Plane plane(centre_of(features));
   std::vector<Segment> segments;
   std::vector<Building> buildings;
-  for (const Feature& feature : features) {
-    for (const GeoLine& line : feature.lines) segments.push_back({feature.name, on_plane(line, plane)});
+  for (std::size_t index = 0; index < features.size(); ++index) {
+    const Feature& feature = features[index];
+    const std::string name = feature.id.empty() ? std::to_string(index) : feature.id;
+    for (const GeoLine& line : feature.lines) segments.push_back({name, on_plane(line, plane)});
     append_buildings(feature, plane, buildings);
   }
   number_repeated_names(segments);

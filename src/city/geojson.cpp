@@ -82,16 +82,16 @@ void add_geometry(const json& geometry, Feature& feature) {
   }
 }
 
-Feature read_feature(const json& source, std::size_t index) {
+Feature read_feature(const json& source) {
   if (!source.contains("geometry")) throw Error("it has no \"geometry\"");
   Feature feature;
   const json& properties = member(source, "properties");
-  if (properties.is_object()) {
-    for (const auto& item : properties.items()) feature.properties[item.key()] = text_of(item.value());
+  for (const json* group : {&member(properties, "tags"), &properties}) {
+    if (!group->is_object()) continue;
+    for (const auto& item : group->items()) feature.properties[item.key()] = text_of(item.value());
   }
-  feature.name = text_of(member(properties, "id"));
-  if (feature.name.empty()) feature.name = text_of(member(source, "id"));
-  if (feature.name.empty()) feature.name = std::to_string(index);
+  feature.id = text_of(member(properties, "id"));
+  if (feature.id.empty()) feature.id = text_of(member(source, "id"));
 
   const json& geometry = member(source, "geometry");
   if (type_of(geometry) == "geometrycollection") {
@@ -121,7 +121,7 @@ std::vector<Feature> parse_features(std::string_view text, std::string_view sour
   std::vector<Feature> features;
   for (const json& feature : list) {
     try {
-      features.push_back(read_feature(feature, features.size()));
+      features.push_back(read_feature(feature));
     } catch (const Error& error) {
       throw Error("{}: feature {}: {}", source, features.size(), error.what());
     }

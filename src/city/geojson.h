@@ -15,8 +15,8 @@ using GeoLine = std::vector<LatLon>;
 using GeoPolygon = std::vector<GeoLine>;
 
 struct Feature {
-  std::string name;                               // `properties.id`, else its own `id`, else its index.
-  std::map<std::string, std::string> properties;  // Those that are text, numbers or truth values.
+  std::string id;                                 // `properties.id`, else its own `id`, else empty.
+  std::map<std::string, std::string> properties;  // As text, with those under `tags`.
   std::vector<GeoLine> lines;                     // Each has two or more points.
   std::vector<GeoPolygon> polygons;
 };

@@ -1,0 +1,88 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "city/city_file.h"
+#include "cli/command.h"
+#include "importer/import.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Arguments {
+  std::string input;
+  std::string out = "-";
+  std::string polygons;
+  std::vector<double> origin;
+  importer::Options options;
+};
+
+importer::SourceText read_source(const std::string& path) {
+  InputFile file(path);
+  return {file.read_all(kMaxMapFileBytes), file.name()};
+}
+
+std::string summary_of(const City& city) {
+  double length_m = 0;
+  for (const Segment& segment : city.segments()) length_m += length_of(segment.line);
+  return fmt::format("{:.1f} km of road in {} segments and {} regions, and {} buildings\n", length_m / 1000,
+                     city.segments().size(), city.region_count(), city.buildings().size());
+}
+
+void run_import(Arguments& arguments) {
+  if (!arguments.polygons.empty()) arguments.options.sumo_polygons = read_source(arguments.polygons);
+  if (!arguments.origin.empty()) {
+    const LatLon origin{arguments.origin[0], arguments.origin[1]};
+    if (!(std::abs(origin.lat) <= 90 && std::abs(origin.lon) <= 180))
+      throw Error("--origin is not a latitude and a longitude");
+    arguments.options.sumo_origin = origin;
+  }
+  const City city = importer::import_city(read_source(arguments.input), arguments.options);
+  write_city(city, arguments.out);
+  // Regions are counted as a reader of the file will count them.
+  fmt::print(stderr, "{}", summary_of(parse_city(to_geojson(city), arguments.out)));
+}
+
+void run_show(const Arguments& arguments) {
+  const City city = read_city(arguments.input);
+  fmt::print("{}\n{:<8}{:>8}  segment\n", summary_of(city), "region", "metres");
+  for (std::uint16_t region = 0; region < city.region_count(); ++region) {
+    for (const SegmentId id : city.segments_of(RegionId{region})) {
+      fmt::print("r{:<7}{:>8.0f}  {}\n", region, length_of(city.segment(id).line), city.segment(id).name);
+    }
+  }
+}
+
+Action declare(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  app.require_subcommand(1);
+  CLI::App* importing =
+      app.add_subcommand("import", "Make a city file from a SUMO network or an OpenStreetMap GeoJSON export");
+  importing->add_option("map,--in", arguments->input, "The network or export")->required();
+  importing->add_option("--out", arguments->out, "The city file to write")->capture_default_str();
+  importing
+      ->add_option("--segment-length", arguments->options.longest_segment_m,
+                   "Cut and join streets to at most about this many metres")
+      ->check(CLI::Range(50, 5000))
+      ->capture_default_str();
+  importing->add_option("--polygons", arguments->polygons,
+                        "A SUMO polygon file with the network's buildings");
+  importing
+      ->add_option("--origin", arguments->origin,
+                   "LAT,LON of the point (0, 0) of a SUMO network that is not in UTM")
+      ->delimiter(',')
+      ->expected(2);
+  CLI::App* showing = app.add_subcommand("show", "Check a city file, and list its regions and segments");
+  showing->add_option("city,--city", arguments->input, "The city file")->required();
+  return [arguments, importing] {
+    importing->parsed() ? run_import(*arguments) : run_show(*arguments);
+    return 0;
+  };
+}
+
+const Command kCity("city", "Import or inspect a map", declare);
+
+}  // namespace
+}  // namespace harborline::cli

@@ -1,0 +1,27 @@
+#include "importer/import.h"
+
+#include "base/error.h"
+#include "importer/open_street_map.h"
+
+namespace harborline::importer {
+
+City import_city(const SourceText& source, const Options& options) {
+  const bool is_xml = source.text.find('<') < source.text.find('{');
+  if (!is_xml && (options.sumo_polygons || options.sumo_origin)) {
+    throw Error("{}: --polygons and --origin are only for a SUMO network", source.name);
+  }
+  StreetMap map = is_xml ? read_sumo(source, options.sumo_polygons, options.sumo_origin)
+                         : read_open_street_map(source.text, source.name);
+  std::vector<Segment> segments = segments_from(std::move(map.streets), options.longest_segment_m);
+  if (segments.empty()) {
+    throw Error("{}: it has no roads for motor traffic{}", source.name,
+                is_xml ? "" : " (lines with a \"highway\" tag)");
+  }
+  try {
+    return {map.origin, std::move(segments), std::move(map.buildings)};
+  } catch (const Error& error) {
+    throw Error("{}: {}", source.name, error.what());
+  }
+}
+
+}  // namespace harborline::importer

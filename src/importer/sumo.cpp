@@ -1,0 +1,189 @@
+#include "importer/sumo.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <GeographicLib/UTMUPS.hpp>
+#include <algorithm>
+#include <map>
+#include <pugixml.hpp>
+
+#include "base/error.h"
+#include "city/geojson.h"
+
+namespace harborline::importer {
+namespace {
+
+struct Point {
+  double x = 0;
+  double y = 0;
+};
+
+std::vector<std::string> words_of(const char* text) { return absl::StrSplit(text, ' ', absl::SkipEmpty()); }
+
+class XmlFile {
+ public:
+  explicit XmlFile(const SourceText& source) : source_(source) {
+    const pugi::xml_parse_result parsed = document_.load_buffer(source.text.data(), source.text.size());
+    if (!parsed) throw fault_at(parsed.offset, parsed.description());
+  }
+
+  pugi::xml_node root() const { return document_.document_element(); }
+  Error fault(pugi::xml_node node, std::string_view cause) const {
+    return fault_at(node.offset_debug(), cause);
+  }
+
+  // "x,y" or "x,y,z".
+  Point point(pugi::xml_node node, const std::string& text) const {
+    const std::vector<std::string> parts = absl::StrSplit(text, ',');
+    Point result;
+    if (parts.size() < 2 || !absl::SimpleAtod(parts[0], &result.x) ||
+        !absl::SimpleAtod(parts[1], &result.y) || !std::isfinite(result.x + result.y)) {
+      throw fault(node, fmt::format("'{:.40}' is not a position", text));
+    }
+    return result;
+  }
+
+  std::vector<Point> shape(pugi::xml_node node) const {
+    std::vector<Point> points;
+    for (const std::string& word : words_of(node.attribute("shape").value()))
+      points.push_back(point(node, word));
+    return points;
+  }
+
+ private:
+  Error fault_at(std::ptrdiff_t offset, std::string_view cause) const {
+    const std::string_view before =
+        std::string_view(source_.text).substr(0, std::max<std::ptrdiff_t>(offset, 0));
+    return Error("{}:{}: {}", source_.name, std::ranges::count(before, '\n') + 1, cause);
+  }
+
+  const SourceText& source_;
+  pugi::xml_document document_;
+};
+
+// From the network's own coordinates to the Earth's.
+class Location {
+ public:
+  Location(const XmlFile& file, std::optional<LatLon> origin) {
+    if (origin) {
+      plane_.emplace(*origin);
+      return;
+    }
+    const pugi::xml_node node = file.root().child("location");
+    const std::vector<std::string> words = words_of(node.attribute("projParameter").value());
+    const auto zone =
+        std::ranges::find_if(words, [](const std::string& word) { return word.starts_with("+zone="); });
+    if (std::ranges::count(words, "+proj=utm") == 0 || zone == words.end() ||
+        !absl::SimpleAtoi(zone->substr(zone->find('=') + 1), &zone_)) {
+      throw file.fault(node,
+                       "the network is not in UTM. Say where its point (0, 0) is, with --origin LAT,LON");
+    }
+    north_ = std::ranges::count(words, "+south") == 0;
+    offset_ = file.point(node, node.attribute("netOffset").value());
+  }
+
+  GeoLine on_earth(const std::vector<Point>& points) const {
+    GeoLine line;
+    for (const Point point : points) {
+      LatLon& place = line.emplace_back();
+      if (plane_) {
+        place = plane_->to_lat_lon({static_cast<float>(point.x), static_cast<float>(point.y)});
+      } else {
+        GeographicLib::UTMUPS::Reverse(zone_, north_, point.x - offset_.x, point.y - offset_.y, place.lat,
+                                       place.lon);
+      }
+    }
+    return line;
+  }
+
+ private:
+  std::optional<Plane> plane_;
+  int zone_ = 0;
+  bool north_ = true;
+  Point offset_;
+};
+
+bool carries_motor_traffic(pugi::xml_node lane) {
+  const pugi::xml_attribute allow = lane.attribute("allow");
+  const std::vector<std::string> listed = words_of((allow ? allow : lane.attribute("disallow")).value());
+  return std::ranges::any_of(
+      std::array{"passenger", "bus", "taxi", "truck", "delivery"}, [&](const char* kind) {
+        return (std::ranges::count(listed, kind) + std::ranges::count(listed, "all") > 0) == !allow.empty();
+      });
+}
+
+// Edges with a function are the insides of junctions, crossings and the like.
+bool is_road(pugi::xml_node edge) {
+  const auto lanes = edge.children("lane");
+  return std::string_view(edge.attribute("function").as_string("normal")) == "normal" &&
+         std::any_of(lanes.begin(), lanes.end(), carries_motor_traffic);
+}
+
+using Junctions = std::map<std::string_view, pugi::xml_node>;
+
+// With no shape, an edge runs straight between its junctions.
+std::vector<Point> line_of(pugi::xml_node edge, const Junctions& junctions, const XmlFile& file) {
+  std::vector<Point> line = file.shape(edge);
+  if (line.size() >= 2) return line;
+  line.clear();
+  for (const char* end : {"from", "to"}) {
+    const auto found = junctions.find(edge.attribute(end).value());
+    if (found == junctions.end())
+      throw file.fault(edge, fmt::format("the edge's '{}' junction is not in the file", end));
+    const pugi::xml_node junction = found->second;
+    line.push_back(file.point(
+        junction, fmt::format("{},{}", junction.attribute("x").value(), junction.attribute("y").value())));
+  }
+  return line;
+}
+
+Feature buildings_in(const XmlFile& file, const Location& location) {
+  Feature buildings;
+  for (const pugi::xml_node polygon : file.root().children("poly")) {
+    if (!std::string_view(polygon.attribute("type").value()).starts_with("building")) continue;
+    GeoLine outline;
+    if (polygon.attribute("geo").as_bool()) {
+      for (const Point point : file.shape(polygon)) outline.push_back({point.y, point.x});
+    } else {
+      outline = location.on_earth(file.shape(polygon));
+    }
+    buildings.polygons.push_back({outline});
+  }
+  return buildings;
+}
+
+}  // namespace
+
+StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& polygons,
+                    std::optional<LatLon> origin) {
+  const XmlFile file(network);
+  if (std::string_view(file.root().name()) != "net") {
+    throw file.fault(file.root(), "not a SUMO network. OpenStreetMap data must be exported as GeoJSON");
+  }
+  const Location location(file, origin);
+  Junctions junctions;
+  for (const pugi::xml_node junction : file.root().children("junction"))
+    junctions.emplace(junction.attribute("id").value(), junction);
+
+  StreetMap map;
+  std::vector<Feature> roads;
+  for (const pugi::xml_node edge : file.root().children("edge")) {
+    if (!is_road(edge)) continue;
+    map.streets.push_back(
+        {edge.attribute("id").value(), {}, edge.attribute("from").value(), edge.attribute("to").value()});
+    try {
+      roads.push_back({.lines = {location.on_earth(line_of(edge, junctions, file))}});
+    } catch (const GeographicLib::GeographicErr& error) {
+      throw file.fault(edge, error.what());
+    }
+  }
+  map.origin = centre_of(roads);
+  const Plane plane(map.origin);
+  for (std::size_t index = 0; index < roads.size(); ++index)
+    map.streets[index].line = on_plane(roads[index].lines.front(), plane);
+  if (polygons) append_buildings(buildings_in(XmlFile(*polygons), location), plane, map.buildings);
+  return map;
+}
+
+}  // namespace harborline::importer

@@ -1,0 +1,1 @@
+harborline_test(importer hl_importer)

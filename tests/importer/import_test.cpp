@@ -1,0 +1,117 @@
+#include "importer/import.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/error.h"
+
+namespace harborline::importer {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Street street(const std::string& id, Vec2 from, Vec2 to) {
+  return {id, {from, to}, fmt::format("{},{}", from.x, from.y), fmt::format("{},{}", to.x, to.y)};
+}
+
+std::vector<std::string> described(std::span<const Segment> segments) {
+  std::vector<std::string> lines;
+  for (const Segment& segment : segments)
+    lines.push_back(fmt::format("{} {:.0f}", segment.name, length_of(segment.line)));
+  return lines;
+}
+
+TEST(Streets, ShortOnesJoinStraightOnThroughACrossing) {
+  const auto segments = segments_from({street("west", {-90, 0}, {0, 0}), street("east", {40, 0}, {0, 0}),
+                                       street("north", {0, 0}, {0, 60}), street("south", {0, -5}, {0, 0})},
+                                      300);
+  EXPECT_THAT(described(segments), ElementsAre("north 65", "west 130"));
+}
+
+TEST(Streets, ALongOneIsCutIntoEqualParts) {
+  EXPECT_THAT(described(segments_from({street("a", {0, 0}, {750, 0})}, 300)),
+              ElementsAre("a/1 250", "a/2 250", "a/3 250"));
+}
+
+TEST(Streets, ATwoWayStreetIsOneSegmentAndAStubIsNone) {
+  const auto segments = segments_from(
+      {street("-7", {99, 0}, {0, 0}), street("7", {0, 0}, {99, 0}), street("stub", {50, 0}, {50, 4})}, 300);
+  EXPECT_THAT(described(segments), ElementsAre("7 99"));
+}
+
+TEST(Streets, ARingOfScrapsBecomesOneSegment) {
+  const auto segments = segments_from({street("a", {0, 0}, {15, 0}), street("b", {15, 0}, {15, 15}),
+                                       street("c", {15, 15}, {0, 15}), street("d", {0, 15}, {0, 0})},
+                                      300);
+  ASSERT_EQ(segments.size(), 1);
+  EXPECT_EQ(length_of(segments.front().line), 60);
+}
+
+TEST(Streets, NamesSurviveReorderingAndADistantEdit) {
+  std::mt19937 random(3);
+  std::vector<Street> streets;
+  for (float x = 0; streets.size() < 60;) {
+    const float end = x + std::uniform_real_distribution<float>(5, 200)(random);
+    streets.push_back(street(std::to_string(streets.size()), {x, 0}, {end, 0}));
+    x = end;
+  }
+  const auto before = described(segments_from(streets, 300));
+  streets.erase(streets.begin());
+  std::ranges::shuffle(streets, random);
+  const auto after = described(segments_from(streets, 300));
+  EXPECT_LE(std::ranges::count_if(
+                before, [&](const std::string& name) { return std::ranges::count(after, name) == 0; }),
+            2);
+}
+
+TEST(OpenStreetMap, KeepsRoadsAndBuildingsAndNothingElse) {
+  const std::string line = R"("geometry":{"type":"LineString","coordinates":[[9.97,53.54],[9.973,53.54]]}})";
+  const std::string area =
+      R"("geometry":{"type":"Polygon","coordinates":[[[9.97,53.541],[9.971,53.541],[9.971,53.542],[9.97,53.541]]]}})";
+  const City city = import_city({R"({"features":[{"properties":{"@id":"way/1","highway":"footway"},)" + line +
+                                     R"(,{"id":"way/2","properties":{"tags":{"highway":"primary"}},)" + line +
+                                     R"(,{"properties":{"leisure":"park","building":null},)" + area +
+                                     R"(,{"properties":{"building":"roof"},)" + area +
+                                     R"(,{"properties":{"building":"yes"},)" + area + "]}",
+                                 "export"});
+  EXPECT_THAT(described(city.segments()), ElementsAre("way/2 199"));
+  EXPECT_EQ(city.buildings().size(), 1);
+}
+
+SourceText network(std::string_view projection, std::string_view edge_end = "b") {
+  return {fmt::format(R"(<net>
+    <location netOffset="-500000,-4982950.4" projParameter="{}"/>
+    <edge id=":a_0" function="internal"><lane/></edge>
+    <edge id="main" from="a" to="{}"><lane allow="pedestrian"/><lane disallow="pedestrian"/></edge>
+    <edge id="-main" from="b" to="a"><lane allow="bus"/></edge>
+    <edge id="path" from="a" to="c" shape="0,0 -80,0"><lane allow="pedestrian bicycle"/></edge>
+    <junction id="a" x="0" y="0"/><junction id="b" x="0" y="200"/></net>)",
+                      projection, edge_end),
+          "net.xml"};
+}
+
+TEST(Sumo, RoadsLandWhereTheirUtmZoneSays) {
+  const SourceText polygons{R"(<additional><poly type="building.yes" shape="9,9 30,9 30,30 9,9"/>
+    <poly type="water" shape="9,9 30,9 30,30 9,9"/></additional>)",
+                            "poly.xml"};
+  const City city = import_city(network("+proj=utm +zone=32 +ellps=WGS84"), {.sumo_polygons = polygons});
+  ASSERT_THAT(described(city.segments()), ElementsAre("main 200"));
+  EXPECT_LT(norm(city.segments().front().line.front() - city.plane().to_plane({45, 9})), 0.05);
+  EXPECT_EQ(city.buildings().size(), 1);
+}
+
+TEST(Sumo, AnUnprojectedNetworkNeedsAnOrigin) {
+  EXPECT_THAT([] { import_city(network("!")); }, ThrowsMessage<Error>(HasSubstr("--origin")));
+  EXPECT_NEAR(import_city(network("!"), {.sumo_origin = LatLon{10, 20}}).plane().origin().lon, 20, 1e-6);
+}
+
+TEST(Sumo, AFaultNamesTheLine) {
+  EXPECT_THAT([] { import_city(network("+proj=utm +zone=32", "gone")); },
+              ThrowsMessage<Error>(HasSubstr("net.xml:4: the edge's 'to'")));
+}
+
+}  // namespace
+}  // namespace harborline::importer
