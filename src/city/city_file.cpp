@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
 
@@ -23,9 +24,10 @@ std::string coordinates_of(std::span<const Vec2> points, const Plane& plane) {
 }
 
 std::string feature_of(const Segment& segment, const Plane& plane) {
-  return fmt::format(
-      R"({{"type":"Feature","properties":{{"id":{}}},"geometry":{{"type":"LineString","coordinates":{}}}}})",
-      nlohmann::json(segment.name).dump(), coordinates_of(segment.line, plane));
+  return fmt::format(R"({{"type":"Feature","properties":{{"id":{},"harborline_region":{}}},)"
+                     R"("geometry":{{"type":"LineString","coordinates":{}}}}})",
+                     nlohmann::json(segment.name).dump(), raw(segment.region),
+                     coordinates_of(segment.line, plane));
 }
 
 std::string feature_of(const Building& building, const Plane& plane) {
@@ -37,6 +39,42 @@ std::string feature_of(const Building& building, const Plane& plane) {
   return fmt::format(
       R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":[{}]}}}})",
       fmt::join(rings, ","));
+}
+
+RegionId region_of(const Feature& feature) {
+  const auto found = feature.properties.find("harborline_region");
+  if (found == feature.properties.end() || found->second.empty()) return kNoRegion;
+  double number = 0;
+  if (!absl::SimpleAtod(found->second, &number) || !(number >= 0 && number < raw(kNoRegion)) ||
+      number != std::floor(number)) {
+    throw Error("harborline_region '{:.40}' is not a whole number under {}", found->second, raw(kNoRegion));
+  }
+  return static_cast<RegionId>(static_cast<std::uint16_t>(number));
+}
+
+// Closes the gaps in the regions' numbers.
+City with_given_regions(CityPlan plan) {
+  std::map<RegionId, RegionId> numbers;
+  for (const Segment& segment : plan.segments) numbers[segment.region];
+  for (auto& [given, closed] : numbers) closed = RegionId{plan.region_count++};
+  for (Segment& segment : plan.segments) segment.region = numbers[segment.region];
+  return City(std::move(plan));
+}
+
+City city_of(const FeatureCollection& collection) {
+  CityPlan plan{.origin = collection.origin.value_or(centre_of(collection.features))};
+  const Plane plane(plan.origin);
+  for (std::size_t index = 0; index < collection.features.size(); ++index) {
+    const Feature& feature = collection.features[index];
+    const std::string name = feature.id.empty() ? std::to_string(index) : feature.id;
+    for (const GeoLine& line : feature.lines)
+      plan.segments.push_back({name, on_plane(line, plane), region_of(feature)});
+    append_buildings(feature, plane, plan.buildings);
+  }
+  number_repeated_names(plan.segments);
+  if (std::ranges::count(plan.segments, kNoRegion, &Segment::region) == 0)
+    return with_given_regions(std::move(plan));
+  return {plan.origin, std::move(plan.segments), std::move(plan.buildings)};
 }
 
 }  // namespace
@@ -54,19 +92,9 @@ void number_repeated_names(std::vector<Segment>& segments) {
 }
 
 City parse_city(std::string_view geojson, std::string_view source) {
-  const std::vector<Feature> features = parse_features(geojson, source);
-  const Plane plane(centre_of(features));
-  std::vector<Segment> segments;
-  std::vector<Building> buildings;
-  for (std::size_t index = 0; index < features.size(); ++index) {
-    const Feature& feature = features[index];
-    const std::string name = feature.id.empty() ? std::to_string(index) : feature.id;
-    for (const GeoLine& line : feature.lines) segments.push_back({name, on_plane(line, plane)});
-    append_buildings(feature, plane, buildings);
-  }
-  number_repeated_names(segments);
+  const FeatureCollection collection = parse_features(geojson, source);
   try {
-    return {plane.origin(), std::move(segments), std::move(buildings)};
+    return city_of(collection);
   } catch (const Error& error) {
     throw Error("{}: {}", source, error.what());
   }
@@ -83,8 +111,10 @@ std::string to_geojson(const City& city) {
     if (!segment.retired()) features.push_back(feature_of(segment, city.plane()));
   }
   for (const Building& building : city.buildings()) features.push_back(feature_of(building, city.plane()));
-  return fmt::format("{{\"type\":\"FeatureCollection\",\"features\":[\n{}\n]}}\n",
-                     fmt::join(features, ",\n"));
+  const LatLon origin = city.plane().origin();
+  return fmt::format(R"({{"type":"FeatureCollection","harborline_origin":[{},{}],"features":[)"
+                     "\n{}\n]}}\n",
+                     origin.lon, origin.lat, fmt::join(features, ",\n"));
 }
 
 void write_city(const City& city, const std::filesystem::path& path) {

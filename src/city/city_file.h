@@ -15,7 +15,7 @@ inline constexpr std::size_t kMaxMapFileBytes = std::size_t{512} << 20;
 City read_city(const std::filesystem::path& path);
 City parse_city(std::string_view geojson, std::string_view source);
 
-// One feature a line. It holds neither the origin nor the regions, which reading works out afresh.
+// One feature a line. Reading it gives the same origin and regions, and places to a millimetre.
 std::string to_geojson(const City& city);
 // A path of "-" is standard output.
 void write_city(const City& city, const std::filesystem::path& path);

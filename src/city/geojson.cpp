@@ -113,7 +113,7 @@ json parse_json(std::string_view text, std::string_view source) {
 
 }  // namespace
 
-std::vector<Feature> parse_features(std::string_view text, std::string_view source) {
+FeatureCollection parse_features(std::string_view text, std::string_view source) {
   const json document = parse_json(text, source);
   const json& list = member(document, "features");
   if (!list.is_array())
@@ -126,7 +126,12 @@ std::vector<Feature> parse_features(std::string_view text, std::string_view sour
       throw Error("{}: feature {}: {}", source, features.size(), error.what());
     }
   }
-  return features;
+  const json& origin = member(document, "harborline_origin");
+  try {
+    return {std::move(features), origin.is_null() ? std::nullopt : std::optional(read_position(origin))};
+  } catch (const Error& error) {
+    throw Error("{}: harborline_origin: {}", source, error.what());
+  }
 }
 
 LatLon centre_of(const std::vector<Feature>& features) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,8 +22,13 @@ struct Feature {
   std::vector<GeoPolygon> polygons;
 };
 
+struct FeatureCollection {
+  std::vector<Feature> features;
+  std::optional<LatLon> origin;  // From `harborline_origin`.
+};
+
 // Throws Error, naming `source` and the line or the feature.
-std::vector<Feature> parse_features(std::string_view text, std::string_view source);
+FeatureCollection parse_features(std::string_view text, std::string_view source);
 
 // The middle of the box around the features' lines.
 LatLon centre_of(const std::vector<Feature>& features);

@@ -41,8 +41,7 @@ void run_import(Arguments& arguments) {
   }
   const City city = importer::import_city(read_source(arguments.input), arguments.options);
   write_city(city, arguments.out);
-  // Regions are counted as a reader of the file will count them.
-  fmt::print(stderr, "{}", summary_of(parse_city(to_geojson(city), arguments.out)));
+  fmt::print(stderr, "{}", summary_of(city));
 }
 
 void run_show(const Arguments& arguments) {

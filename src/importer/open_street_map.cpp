@@ -48,7 +48,7 @@ std::string id_of(const Feature& feature, const GeoLine& line) {
 }  // namespace
 
 StreetMap read_open_street_map(std::string_view geojson, std::string_view source) {
-  std::vector<Feature> features = parse_features(geojson, source);
+  std::vector<Feature> features = parse_features(geojson, source).features;
   for (Feature& feature : features) {
     if (!is_road(feature)) feature.lines.clear();
   }

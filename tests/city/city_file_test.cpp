@@ -50,12 +50,20 @@ TEST(CityFile, ACityMayStraddleTheDateLine) {
 }
 
 TEST(CityFile, WhatIsWrittenReadsBackWithAMarkInFront) {
-  const City city({53.54, 9.97}, {{"a \"b\"", {{-100, 0}, {100, 0}}}},
+  const City city({53.54, 9.97}, {{"a \"b\"", {{-100, 0}, {900, 0}}}},
                   {{{{{0, 10}, {40, 10}, {40, 50}, {0, 50}}, {{10, 20}, {20, 20}, {20, 30}}}}});
   const City copy = parse_city("\xEF\xBB\xBF" + to_geojson(city), "map");
   EXPECT_THAT(names_in(copy), ElementsAre("a \"b\""));
   ASSERT_THAT(copy.buildings().front().rings, ElementsAre(testing::SizeIs(4), testing::SizeIs(3)));
   EXPECT_LT(norm(copy.buildings().front().rings[1][2] - Vec2{20, 30}), 0.01);
+}
+
+TEST(CityFile, GivenRegionsCountOnlyIfEverySegmentHasOne) {
+  const std::string given = fmt::format(
+      R"({{"properties":{{"harborline_region":9}},{0}}},{{"properties":{{"harborline_region":9}},{0}}})",
+      kLine);
+  EXPECT_EQ(city_of(given).region_count(), 1);
+  EXPECT_EQ(city_of(fmt::format("{},{{{}}}", given, kLine)).region_count(), 3);
 }
 
 TEST(CityFile, AFaultNamesTheFileThePlaceAndTheCause) {
