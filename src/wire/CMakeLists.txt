@@ -1,1 +1,1 @@
-harborline_library(wire hl_model)
+harborline_library(wire hl_model hl_plane)

@@ -1,6 +1,11 @@
+// The sealed datagram: a clear header, a random nonce, and one piece of a message, encrypted.
 #pragma once
 
-#include <cstddef>
+#include <functional>
+#include <variant>
+
+#include "base/codec.h"
+#include "wire/certificate.h"
 
 namespace harborline::wire {
 
@@ -10,5 +15,86 @@ inline constexpr std::size_t kMaxDatagramBytes = 1200;
 // A vehicle's datagram has Request::region here in the clear, 16 bits little-endian, so that a node can hand
 // it to the right thread unopened.
 inline constexpr std::size_t kRegionHintOffset = 1;
+
+// Nonces and tickets come from it, so outside simulation it must be unpredictable.
+using Random = std::function<std::uint64_t()>;
+
+enum class RunId : std::uint64_t {};  // Drawn by a client each time that it starts.
+enum class Ticket : std::uint64_t {
+};  // Drawn by a node for a run. It dies with the node's memory of the run.
+
+// From a vehicle that the node may not know.
+struct CertifiedHeader {
+  static constexpr std::uint8_t kType = 0x10;  // The protocol's version, then the kind of datagram.
+  RegionId region{};
+  RunId run{};
+  Certificate certificate;
+
+  void fields(auto& io) { io(region, run, certificate); }
+};
+
+// From a vehicle that the node has answered.
+struct TicketedHeader {
+  static constexpr std::uint8_t kType = 0x11;
+  RegionId region{};
+  Ticket ticket{};
+
+  void fields(auto& io) { io(region, ticket); }
+};
+
+struct AnswerHeader {
+  static constexpr std::uint8_t kType = 0x12;
+  NodeId node{};
+  RunId run{};
+
+  void fields(auto& io) { io(node, run); }
+};
+
+using Header = std::variant<CertifiedHeader, TicketedHeader, AnswerHeader>;
+
+using CipherKey = std::array<std::uint8_t, 32>;
+
+// One key for each direction, so that a datagram can't be turned back on its sender.
+struct SharedKeys {
+  CipherKey receive{};
+  CipherKey send{};
+};
+
+// Empty if the other's key is degenerate.
+std::optional<SharedKeys> agree_as_vehicle(const SecretKey& key, const PublicKey& own, const PublicKey& node);
+std::optional<SharedKeys> agree_as_node(const SecretKey& key, const PublicKey& own, const PublicKey& vehicle);
+
+struct Piece {
+  std::uint32_t counter = 0;  // Rises by one with each datagram of a sender.
+  std::uint8_t index = 0;
+  std::uint8_t count = 1;
+  ByteView bytes;
+
+  void fields(auto& io) { io(counter, index, count); }
+};
+
+// A datagram, parsed but not yet believed.
+struct Sealed {
+  Header header;
+  ByteView header_bytes;
+  ByteView rest;
+};
+
+std::optional<Sealed> parse_datagram(ByteView datagram);
+
+// Empty unless it was sealed under this key. The piece's bytes lie in `buffer`.
+using OpenBuffer = std::array<std::uint8_t, kMaxDatagramBytes>;
+std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer);
+
+// Appends the message's datagrams back to back, all but the last kMaxDatagramBytes long, and advances
+// `counter` past them.
+void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
+                  const Random& random, Bytes& out);
+
+// Calls `visit` with each of the datagrams that seal_message appended.
+void for_each_datagram(ByteView datagrams, auto visit) {
+  for (std::size_t start = 0; start < datagrams.size(); start += kMaxDatagramBytes)
+    visit(datagrams.subspan(start, std::min(kMaxDatagramBytes, datagrams.size() - start)));
+}
 
 }  // namespace harborline::wire

@@ -1,29 +1,15 @@
 #pragma once
 
-#include <functional>
-#include <variant>
+#include <absl/container/flat_hash_map.h>
 
-#include "base/bytes.h"
-#include "base/endpoint.h"
-#include "city/plane.h"
-#include "model/refusal.h"
-#include "model/report.h"
-#include "model/route.h"
-#include "model/scene.h"
+#include <memory>
+
 #include "wire/datagram.h"
+#include "wire/guards.h"
 #include "wire/messages.h"
+#include "wire/scene_codec.h"
 
 namespace harborline::wire {
-
-// Encodes one segment's frames, each once for each base that clients hold. It lives in scene_codec.h.
-class SceneEncoder {
- public:
-  SceneEncoder(std::string segment_name, const Plane& plane);
-  void push(const Scene& scene);
-  // The latest frame, against `acknowledged` if that is a recent one of this segment, and else whole. Valid
-  // until the next push.
-  ByteView encode(const std::optional<Acknowledged>& acknowledged);
-};
 
 struct Incomplete {};  // A fragment, or a datagram that only introduces its sender.
 
@@ -31,13 +17,15 @@ struct Incomplete {};  // A fragment, or a datagram that only introduces its sen
 // I/O.
 class Gateway {
  public:
+  using Opened = std::variant<const Request*, Incomplete, Refusal>;
+
   // `revoked` is asked again of every known sender after revocations_changed.
   Gateway(NodeId self, const SecretKey& key, const PublicKey& authority,
-          std::function<bool(VehicleId, const PublicKey&)> revoked, std::function<std::uint64_t()> random);
+          std::function<bool(VehicleId, const PublicKey&)> revoked, Random random);
+  ~Gateway();
 
-  // The request is valid until the next call.
-  std::variant<const Request*, Incomplete, Refusal> open(ByteView datagram, const Endpoint& from,
-                                                         Instant now);
+  // The request is valid until the next call. A refusal here is to be counted, and never answered.
+  Opened open(ByteView datagram, const Endpoint& from, Instant now);
   // Appends the answer's datagrams to `out`, back to back. All but the last are kMaxDatagramBytes long.
   // Appends nothing if the vehicle is not known here.
   void seal(VehicleId vehicle, const Answer& answer, Bytes& out);
@@ -45,6 +33,49 @@ class Gateway {
   void revocations_changed();
   // Forgets idle senders. Call it about once a second.
   void sweep(Instant now);
+
+  std::size_t known_senders() const { return senders_.size(); }
+  // Each costs about a hundred ordinary datagrams.
+  std::uint64_t certificates_checked() const { return certificates_checked_; }
+
+ private:
+  struct Run;
+  struct Sender;
+
+  // Only a check that fails is charged, so enrolled vehicles never use these up. The first keeps one forger
+  // from spending the second, which holds forgeries from every address together to a tenth of a core.
+  static constexpr Rate kFailedChecksPerAddress{.per_second = 5, .burst = 5};
+  static constexpr Rate kFailedChecks{.per_second = 1000, .burst = 50};
+  static constexpr std::size_t kAddressBuckets = 4096;
+
+  Opened open_certified(const CertifiedHeader& header, const Sealed& sealed, const Endpoint& from,
+                        Instant now);
+  Opened open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now);
+  std::variant<Sender*, Refusal> admit(const Certificate& certificate, const Sealed& sealed,
+                                       const Endpoint& from, Instant now);
+  Run& run_of(Sender& sender, RunId id);
+  Opened accept(Sender& sender, Run& run, const Piece& piece, RegionId region, Instant now);
+  void forget_if(const std::function<bool(const Sender&)>& condition);
+
+  NodeId self_;
+  SecretKey key_;
+  PublicKey public_key_;
+  PublicKey authority_;
+  std::function<bool(VehicleId, const PublicKey&)> revoked_;
+  Random random_;
+
+  absl::flat_hash_map<VehicleId, std::unique_ptr<Sender>> senders_;
+  absl::flat_hash_map<Ticket, Sender*> tickets_;
+  std::vector<Allowance<kFailedChecksPerAddress>> failed_by_address_{kAddressBuckets};
+  Allowance<kFailedChecks> failed_;
+  std::uint64_t certificates_checked_ = 0;
+  std::uint32_t counter_;
+  Instant next_sweep_ = Instant::min();
+
+  OpenBuffer buffer_{};
+  Bytes joined_;
+  Bytes answer_;
+  Request request_;
 };
 
 }  // namespace harborline::wire

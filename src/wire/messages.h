@@ -29,6 +29,8 @@ struct Request {
   Report report;
 
   void fields(auto& io) { io(sender, sequence, region, route_digest, resent, acknowledged, report); }
+  // What a vehicle sends ahead of its report. The rest is in the datagram's header.
+  void head_fields(auto& io) { io(sequence, route_digest, resent, acknowledged); }
 };
 
 struct Contact {
@@ -48,6 +50,7 @@ struct Steering {
   void fields(auto& io) { io(region, digest, contacts); }
 };
 
+// Never zero, which is what a client that was never steered sends.
 std::uint32_t route_digest(const Route& route);
 
 struct Answer {
@@ -56,6 +59,9 @@ struct Answer {
   std::optional<Refusal> refusal;
   std::optional<Steering> steering;  // Only when the client's is out of date.
   ByteView scene;                    // From a SceneEncoder. Empty with a refusal.
+
+  // What a node sends between the ticket and the scene.
+  void head_fields(auto& io) { io(sequence, stale, refusal, steering); }
 };
 
 }  // namespace harborline::wire

@@ -1,0 +1,1 @@
+harborline_library(client hl_wire Threads::Threads)

@@ -1,0 +1,128 @@
+#include "client/client.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/error.h"
+#include "client/core.h"
+#include "client/udp_socket.h"
+
+namespace harborline::client {
+namespace {
+
+// Shorter than any wait for an answer, so the thread learns of a new report's deadline before it is due.
+constexpr Duration kLongestSleep = 25ms;
+
+// Unlike the steady clock, this one runs on while the machine is suspended.
+Instant read_boot_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
+}
+
+PlacedObject place_object(const SceneObject& object, const Plane& plane, float north_heading_deg) {
+  const Vec2 north = direction_of(north_heading_deg);
+  return {.id = object.id,
+          .kind = object.kind,
+          .status = object.status,
+          .witnesses = object.witnesses,
+          .position = plane.to_lat_lon(object.position),
+          .velocity = {cross(object.velocity, north), dot(object.velocity, north)},
+          .heading_deg = std::fmod(object.heading_deg - north_heading_deg + 360, 360.0F),
+          .size = object.size,
+          .existence = object.existence,
+          .age_s = object.age_s};
+}
+
+PlacedScene place_scene(const wire::HeldFrame& held, const Plane& plane) {
+  const Scene scene = wire::scene_of(held.frame);
+  PlacedScene placed{.segment = held.setting.segment_name,
+                     .frame = scene.frame,
+                     .time = scene.time,
+                     .degraded = scene.degraded,
+                     .truncated = scene.truncated};
+  placed.objects.reserve(scene.objects.size());
+  for (const SceneObject& object : scene.objects)
+    placed.objects.push_back(place_object(object, plane, plane.north_heading_deg(object.position)));
+  return placed;
+}
+
+}  // namespace
+
+class Client::Connection final : Driver {
+ public:
+  explicit Connection(const wire::Credentials& credentials)
+      : core_(credentials, *this),
+        socket_(credentials.seeds.front().endpoint),
+        thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+  void submit(const Report& report) {
+    const Instant now = read_boot_clock();
+    const std::lock_guard lock(mutex_);
+    if (const auto fault = core_.submit(report, now, now)) throw Error("the report is refused: {}", *fault);
+    socket_.flush();
+  }
+
+  std::optional<PlacedScene> read(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    if (!arrival_.wait_for(lock, timeout, [&] { return unread_.held != nullptr; })) return std::nullopt;
+    const Delivered scene = std::exchange(unread_, {});
+    if (plane_.origin() != scene.held->setting.origin) plane_ = Plane(scene.held->setting.origin);
+    const Plane plane = plane_;
+    lock.unlock();
+
+    PlacedScene placed = place_scene(*scene.held, plane);
+    const Instant now = read_boot_clock();
+    placed.age = now - scene.due;
+    placed.stale = scene.stale(now);
+    return placed;
+  }
+
+  std::optional<Refusal> refusal() const {
+    const std::lock_guard lock(mutex_);
+    return refusal_;
+  }
+
+ private:
+  void send(const Endpoint& to, ByteView datagram) override { socket_.send(to, datagram); }
+  std::uint64_t random() override { return wire::random_number(); }
+  void refused(Refusal cause) override { refusal_ = cause; }
+  void deliver(const Delivered& scene) override {
+    unread_ = scene;
+    refusal_.reset();
+    arrival_.notify_one();
+  }
+
+  void run(const std::stop_token& stop) {
+    for (Duration sleep{}; !stop.stop_requested(); socket_.await_input(sleep)) {
+      const std::lock_guard lock(mutex_);
+      const Instant now = read_boot_clock();
+      socket_.receive([&](ByteView datagram) { core_.on_datagram(datagram, now); });
+      core_.tick(now);
+      socket_.flush();
+      sleep = std::min(core_.next_deadline(), now + kLongestSleep) - now;
+    }
+  }
+
+  mutable std::mutex mutex_;
+  std::condition_variable arrival_;
+  Core core_;
+  UdpSocket socket_;
+  Delivered unread_;
+  Plane plane_{LatLon{}};
+  std::optional<Refusal> refusal_;
+  std::jthread thread_;
+};
+
+Client::Client(const std::filesystem::path& credentials)
+    : connection_(std::make_unique<Connection>(wire::read_credentials(credentials))) {}
+
+Client::~Client() = default;
+
+void Client::submit(const Report& report) { connection_->submit(report); }
+std::optional<PlacedScene> Client::read(Duration timeout) { return connection_->read(timeout); }
+std::optional<Refusal> Client::refusal() const { return connection_->refusal(); }
+
+}  // namespace harborline::client

@@ -1,0 +1,58 @@
+// The vehicle's library: submit an object list, and read the scene of the road segment around it.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "model/refusal.h"
+#include "model/report.h"
+#include "model/scene.h"
+
+namespace harborline::client {
+
+// Velocity and heading are relative to true north.
+struct PlacedObject {
+  ObjectId id{};
+  ObjectClass kind = ObjectClass::kUnknown;
+  Status status = Status::kUnverified;
+  std::uint8_t witnesses = 0;
+  LatLon position;
+  Vec2 velocity;
+  float heading_deg = 0;
+  Size size;
+  float existence = 0;
+  float age_s = 0;  // From when a vehicle last saw it to the scene's time.
+};
+
+struct PlacedScene {
+  std::string segment;
+  FrameNumber frame{};
+  WallTime time;   // The instant that the positions describe.
+  Duration age{};  // From the submission of the report that it answers until it was read.
+  bool stale = false;
+  bool degraded = false;   // Made without trust.
+  bool truncated = false;  // Overload left objects out.
+  std::vector<PlacedObject> objects;
+};
+
+// A thread of its own receives and resends. Safe across threads.
+class Client {
+ public:
+  // The file that enrolment wrote for this vehicle. Throws Error.
+  explicit Client(const std::filesystem::path& credentials);
+  ~Client();
+
+  // Sends at once. Throws Error, naming the fault, for a report that no node would accept.
+  void submit(const Report& report);
+  // The newest scene that hasn't been read, waiting up to `timeout` for one. Whether it is stale is judged
+  // now, on this machine's monotonic clock.
+  std::optional<PlacedScene> read(Duration timeout);
+  // Why a node refused a report, if one has since the last scene.
+  std::optional<Refusal> refusal() const;
+
+ private:
+  class Connection;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace harborline::client

@@ -1,0 +1,203 @@
+#include "client/core.h"
+
+#include "wire/report_codec.h"
+
+namespace harborline::client {
+namespace {
+
+constexpr std::size_t kMaxPending = 64;
+// More tries can ride out a longer takeover, and multiply the load on a region that is already slow.
+constexpr std::size_t kMaxAttempts = 4;
+// With no service for this long, a seed is asked too. Sooner finds a moved region faster, and costs relays.
+constexpr Duration kAskSeedEvery = 300ms;
+// Fallbacks hear of a vehicle at a random time within this of its being steered, so that vehicles steered
+// together don't come together. Shorter protects an earlier failover.
+constexpr Duration kIntroduceWithin = 1s;
+// A node that restarts forgets. Shorter reminds it sooner, for two datagrams each time.
+constexpr Duration kIntroduceEvery = 30s;
+
+}  // namespace
+
+Core::Core(const wire::Credentials& credentials, Driver& driver)
+    : driver_(driver),
+      sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
+      itinerary_(credentials.seeds, driver.random()),
+      next_sequence_(static_cast<std::uint32_t>(driver.random())) {}
+
+void Core::prepare(std::optional<wire::Steering> steering, Instant now) {
+  if (follow(steering, now)) {
+    introduce(0, now);
+  } else {
+    transmit(itinerary_.first(), {});
+  }
+}
+
+std::optional<std::string_view> Core::submit(const Report& report, Instant due, Instant now) {
+  if (const auto fault = fault_in(report)) return fault;
+  if (pending_.size() == kMaxPending) settle_oldest(1);
+  Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++, .due = due, .base = base_});
+  pending.record = {sealer_.vehicle(), report.measured};
+  wire::write_report(report, pending.report);
+
+  send(pending, itinerary_.first(), now);
+  if (itinerary_.first_in_doubt() && itinerary_.steering().contacts.size() > 1)
+    send(pending, itinerary_.next_fallback(), now);
+  if (now >= ask_seed_at_) {
+    send(pending, itinerary_.next_seed(), now);
+    ask_seed_at_ = Instant::max();
+  }
+  ask_seed_at_ = std::min(ask_seed_at_, now + kAskSeedEvery);
+  if (now >= introduce_at_) introduce(1, now);
+  return std::nullopt;
+}
+
+void Core::on_datagram(ByteView datagram, Instant now) {
+  std::optional<Sealer::Opened> opened = sealer_.open(datagram);
+  if (!opened) return;
+  const wire::Answer& answer = opened->answer;
+  const auto pending = std::ranges::find(pending_, answer.sequence, &Pending::sequence);
+  if (pending == pending_.end()) {
+    // Another contact was quicker with the latest report, but this one is alive.
+    if (answer.sequence + 1 == next_sequence_ && !answer.refusal) itinerary_.served_by(opened->node);
+    return;
+  }
+  note_answer(*pending, *opened, now);
+  if (answer.refusal) {
+    on_refusal(*pending, *opened, *answer.refusal, now);
+  } else {
+    on_scene(*pending, *opened, now);
+  }
+}
+
+void Core::tick(Instant now) {
+  while (!pending_.empty() && now >= pending_.front().expiry()) settle_oldest(1);
+  for (Pending& pending : pending_) {
+    if (now < pending.resend_at) continue;
+    // A silent node may have restarted, and forgotten the ticket.
+    for (const Attempt& attempt : pending.attempts) sealer_.drop_ticket(attempt.node);
+    if (pending.attempts.front().node == itinerary_.first().node) itinerary_.doubt_first();
+    resend(pending, now);
+  }
+}
+
+Instant Core::next_deadline() const {
+  Instant deadline = pending_.empty() ? Instant::max() : pending_.front().expiry();
+  for (const Pending& pending : pending_) deadline = std::min(deadline, pending.resend_at);
+  return deadline;
+}
+
+void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
+  const wire::Steering& steering = itinerary_.steering();
+  wire::Request head{
+      .sequence = pending.sequence, .route_digest = steering.digest, .resent = !pending.attempts.empty()};
+  if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
+  if (head.resent) {
+    sealer_.drop_ticket(to.node);
+    driver_.resent();
+  }
+  thread_local Bytes message;
+  message.clear();
+  Writer writer(message);
+  head.head_fields(writer);
+  writer.append(pending.report.data(), pending.report.size());
+  transmit(to, message);
+  pending.attempts.push_back({to.node, steering.region, now});
+  pending.resend_at = now + round_trip_.patience();
+}
+
+void Core::resend(Pending& pending, Instant now) {
+  pending.resend_at = Instant::max();
+  if (pending.attempts.size() >= kMaxAttempts || now + round_trip_.slow() / 2 > pending.due + kDeadline)
+    return;
+  // Steering may have named a new leader since the report first left.
+  const bool first_tried = std::ranges::count(pending.attempts, itinerary_.first().node, &Attempt::node) > 0;
+  send(pending, first_tried ? itinerary_.next_fallback() : itinerary_.first(), now);
+}
+
+void Core::transmit(const wire::Contact& to, ByteView message) {
+  thread_local Bytes datagrams;
+  datagrams.clear();
+  sealer_.seal(to, itinerary_.steering().region, message, datagrams);
+  wire::for_each_datagram(datagrams, [&](ByteView datagram) { driver_.send(to.endpoint, datagram); });
+}
+
+void Core::introduce(std::size_t first_contact, Instant now) {
+  for (const wire::Contact& contact : std::span(itinerary_.steering().contacts).subspan(first_contact))
+    transmit(contact, {});
+  introduce_at_ = now + kIntroduceEvery;
+}
+
+bool Core::follow(std::optional<wire::Steering>& steering, Instant now) {
+  if (!steering || !itinerary_.steer(std::move(*steering))) return false;
+  introduce_at_ = now + Duration{static_cast<Duration::rep>(driver_.random() % kIntroduceWithin.count())};
+  return true;
+}
+
+void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now) {
+  // With two tries at one node there is no telling which was answered.
+  if (std::ranges::count(pending.attempts, opened.node, &Attempt::node) != 1) return;
+  const Attempt& attempt = *std::ranges::find(pending.attempts, opened.node, &Attempt::node);
+  sealer_.keep_ticket(opened.node, attempt.region, opened.ticket);
+  if (!opened.answer.refusal) round_trip_.add(now - attempt.sent);
+}
+
+void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now) {
+  driver_.refused(cause);
+  const bool steered = follow(opened.answer.steering, now);
+  if (cause != Refusal::kUnserved) {
+    // Any other node would say the same. The report stays open, since another copy may yet be answered.
+    pending.resend_at = Instant::max();
+    served_by(opened.node);
+  } else if (steered || pending.attempts.size() == 1) {
+    resend(pending, now);
+  }
+}
+
+void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
+  std::optional<wire::HeldFrame> decoded = wire::decode_scene(opened.answer.scene, pending.base.get());
+  if (!decoded) {
+    base_ = pending.base = nullptr;
+    return resend(pending, now);
+  }
+  const wire::FrameHead head = decoded->frame.head;
+  const auto [last, first_of_segment] = last_frames_.try_emplace(decoded->setting.segment_name, head.number);
+  const bool deposed = head.number < last->second;
+  if (deposed || head.degraded) {
+    if (opened.node == itinerary_.first().node) itinerary_.doubt_first();
+  } else {
+    served_by(opened.node);
+  }
+  if (deposed) {
+    if (pending.attempts.size() == 1) resend(pending, now);
+    return;
+  }
+  follow(opened.answer.steering, now);
+
+  Delivered scene{nullptr, pending.due, opened.answer.stale};
+  if (first_of_segment || head.number > last->second) {
+    last->second = head.number;
+    scene.held = base_ = std::make_shared<const wire::HeldFrame>(std::move(*decoded));
+    driver_.deliver(scene);
+  }
+  if (!pending.record.latency || !head.degraded) {
+    pending.record = {sealer_.vehicle(), pending.record.time, now - pending.due, head.segment,
+                      head.number,       head.digest,         scene.stale(now),  head.degraded};
+  }
+  // A degraded scene is worth one try elsewhere, and leaves the report open until its deadline.
+  if (head.degraded) pending.resend_at = Instant::max();
+  if (head.degraded && pending.attempts.size() == 1) resend(pending, now);
+  // No answer to an older report could be newer than this one, so those are settled as they stand.
+  settle_oldest(&pending - pending_.data() + (head.degraded ? 0 : 1));
+}
+
+void Core::served_by(NodeId node) {
+  itinerary_.served_by(node);
+  ask_seed_at_ = Instant::max();
+}
+
+void Core::settle_oldest(std::size_t count) {
+  for (const Pending& pending : std::span(pending_).first(count)) driver_.settle(pending.record);
+  pending_.erase(pending_.begin(), pending_.begin() + static_cast<std::ptrdiff_t>(count));
+}
+
+}  // namespace harborline::client

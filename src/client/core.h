@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "client/itinerary.h"
+#include "client/round_trip.h"
+#include "client/sealer.h"
+#include "model/records.h"
+#include "wire/scene_codec.h"
+
+namespace harborline::client {
+
+// A scene for the application. Its frame number is above all that came before it for its segment.
+struct Delivered {
+  std::shared_ptr<const wire::HeldFrame> held;
+  Instant due;  // Of the report that it answers.
+  bool marked_stale = false;
+
+  bool stale(Instant now) const { return marked_stale || now - due > kDeadline; }
+};
+
+// A Core's way to the world. No call may re-enter the Core.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+
+  virtual void send(const Endpoint& to, ByteView datagram) = 0;
+  virtual std::uint64_t random() = 0;
+  virtual void deliver(const Delivered& /*scene*/) {}
+  // Once for each report submitted, in their order.
+  virtual void settle(const DeliveryRecord& /*record*/) {}
+  virtual void refused(Refusal /*cause*/) {}
+  virtual void resent() {}
+};
+
+// All that a vehicle's client decides, with no I/O and no clock.
+class Core {
+ public:
+  // A report that has had no scene for this long is settled as unanswered.
+  static constexpr Duration kGiveUpAfter = 1s;
+
+  Core(const wire::Credentials& credentials, Driver& driver);
+
+  // Optional: introduces the vehicle ahead of its first report, to the nodes of its region if it knows them.
+  void prepare(std::optional<wire::Steering> steering, Instant now);
+  // Freshness and latency count from `due`. A report with a fault is not sent, and the fault is returned.
+  std::optional<std::string_view> submit(const Report& report, Instant due, Instant now);
+  void on_datagram(ByteView datagram, Instant now);
+  // Call it by next_deadline, which is Instant::max() when every report is settled.
+  void tick(Instant now);
+  Instant next_deadline() const;
+
+  // Every answer has it in the clear, so that many cores can share a socket.
+  wire::RunId run() const { return sealer_.run(); }
+
+ private:
+  struct Attempt {
+    NodeId node{};
+    RegionId region{};
+    Instant sent;
+  };
+
+  struct Pending {
+    std::uint32_t sequence = 0;
+    Instant due;
+    Bytes report;
+    std::shared_ptr<const wire::HeldFrame> base;
+    std::vector<Attempt> attempts;
+    Instant resend_at = Instant::max();
+    DeliveryRecord record;  // The best so far.
+
+    Instant expiry() const { return due + (record.latency ? kDeadline : kGiveUpAfter); }
+  };
+
+  void send(Pending& pending, const wire::Contact& to, Instant now);
+  void resend(Pending& pending, Instant now);
+  void transmit(const wire::Contact& to, ByteView message);
+  void introduce(std::size_t first_contact, Instant now);
+  bool follow(std::optional<wire::Steering>& steering, Instant now);
+  void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
+  void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
+  void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
+  void served_by(NodeId node);
+  void settle_oldest(std::size_t count);
+
+  Driver& driver_;
+  Sealer sealer_;
+  Itinerary itinerary_;
+  RoundTrip round_trip_;
+  std::uint32_t next_sequence_;
+  std::vector<Pending> pending_;  // Oldest first.
+  std::shared_ptr<const wire::HeldFrame> base_;
+  // By name, which outlasts a change of map. It has no more entries than the city has segments.
+  absl::flat_hash_map<std::string, FrameNumber> last_frames_;
+  Instant introduce_at_ = Instant::max();
+  Instant ask_seed_at_ = Instant::max();
+};
+
+}  // namespace harborline::client

@@ -1,0 +1,55 @@
+#include "client/fleet.h"
+
+#include "base/error.h"
+#include "client/fleet_worker.h"
+
+namespace harborline::client {
+
+FleetCounters& FleetCounters::operator+=(const FleetCounters& other) {
+  reports += other.reports;
+  resends += other.resends;
+  datagrams_sent += other.datagrams_sent;
+  bytes_sent += other.bytes_sent;
+  datagrams_received += other.datagrams_received;
+  bytes_received += other.bytes_received;
+  std::ranges::transform(refusals, other.refusals, refusals.begin(), std::plus{});
+  late_sends += other.late_sends;
+  latest_send = std::max(latest_send, other.latest_send);
+  return *this;
+}
+
+Fleet::Fleet(const FleetOptions& options) {
+  if (options.threads == 0) throw Error("a fleet needs at least one thread");
+  while (workers_.size() < options.threads) workers_.push_back(std::make_unique<FleetWorker>(options.radio));
+}
+
+Fleet::~Fleet() = default;
+
+void Fleet::enrol(wire::Credentials credentials, std::optional<wire::Steering> steering) {
+  FleetWorker& worker = worker_of(credentials.certificate.identity.vehicle);
+  worker.enrol({std::move(credentials), std::move(steering)});
+}
+
+void Fleet::submit(VehicleId vehicle, Report report, Instant due) {
+  worker_of(vehicle).submit({due, vehicle, std::move(report)});
+}
+
+std::vector<DeliveryRecord> Fleet::take_deliveries() {
+  std::vector<DeliveryRecord> deliveries;
+  for (const auto& worker : workers_) worker->take_deliveries(deliveries);
+  return deliveries;
+}
+
+void Fleet::wait() {
+  for (const auto& worker : workers_) worker->wait();
+}
+
+FleetCounters Fleet::counters() const {
+  FleetCounters total;
+  for (const auto& worker : workers_) total += worker->counters();
+  return total;
+}
+
+FleetWorker& Fleet::worker_of(VehicleId vehicle) { return *workers_[raw(vehicle) % workers_.size()]; }
+
+}  // namespace harborline::client

@@ -1,0 +1,197 @@
+#include "client/fleet_worker.h"
+
+#include <sys/prctl.h>
+
+#include <utility>
+
+#include "base/error.h"
+
+namespace harborline::client {
+namespace {
+
+// How often an idle thread looks for new reports. Longer wakes it less, and needs them further ahead.
+constexpr Duration kLongestSleep = 1ms;
+// A report may leave this late, to share a wake-up with others. The wait counts in its latency.
+constexpr Duration kTimerSlack = 200us;
+// Sending and receiving take turns, so that a backlog of one doesn't starve the other.
+constexpr int kReportsPerTurn = 64;
+constexpr int kBatchesPerTurn = 8;
+
+}  // namespace
+
+FleetWorker::FleetWorker(const Radio& radio)
+    : radio_(radio), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void FleetWorker::enrol(Enrolment enrolment) {
+  if (enrolment.credentials.seeds.empty()) throw Error("a vehicle has no node to report to");
+  const std::lock_guard lock(mutex_);
+  if (!opened_) opened_ = std::make_unique<UdpSocket>(enrolment.credentials.seeds.front().endpoint);
+  ++unfinished_;
+  new_enrolments_.push_back(std::move(enrolment));
+}
+
+void FleetWorker::submit(Submission submission) {
+  std::unique_lock lock(mutex_);
+  progress_.wait(lock, [&] { return unfinished_ < Fleet::kMaxWaitingReports; });
+  ++unfinished_;
+  new_submissions_.push_back(std::move(submission));
+}
+
+void FleetWorker::take_deliveries(std::vector<DeliveryRecord>& out) {
+  const std::lock_guard lock(mutex_);
+  out.insert(out.end(), deliveries_.begin(), deliveries_.end());
+  deliveries_.clear();
+}
+
+void FleetWorker::wait() {
+  std::unique_lock lock(mutex_);
+  progress_.wait(lock, [&] { return unfinished_ == 0; });
+}
+
+FleetCounters FleetWorker::counters() const {
+  const std::lock_guard lock(mutex_);
+  return published_;
+}
+
+void FleetWorker::run(const std::stop_token& stop) {
+  prctl(PR_SET_TIMERSLACK, std::chrono::nanoseconds{kTimerSlack}.count());
+  while (!stop.stop_requested()) {
+    exchange();
+    now_ = read_clocks().mono;
+    if (socket_ == nullptr) {
+      std::this_thread::sleep_for(kLongestSleep);
+      continue;
+    }
+    receive();
+    ring_alarms();
+    send_due_reports();
+    socket_->flush();
+    if (!enrolments_.empty()) enrol_next();
+    socket_->await_input(next_event() - read_clocks().mono);
+  }
+}
+
+void FleetWorker::exchange() {
+  thread_local std::vector<Submission> taken;
+  {
+    const std::lock_guard lock(mutex_);
+    socket_ = opened_.get();
+    std::ranges::move(std::exchange(new_enrolments_, {}), std::back_inserter(enrolments_));
+    std::swap(new_submissions_, taken);
+    deliveries_.insert(deliveries_.end(), settled_.begin(), settled_.end());
+    unfinished_ -= finished_;
+    published_ = counters_;
+  }
+  if (std::exchange(finished_, 0) > 0) progress_.notify_all();
+  settled_.clear();
+  if (taken.empty()) return;
+
+  std::ranges::stable_sort(taken, {}, &Submission::due);
+  const auto unmoved =
+      std::ranges::upper_bound(submissions_, taken.front().due, {}, &Submission::due) - submissions_.begin();
+  std::ranges::move(taken, std::back_inserter(submissions_));
+  std::ranges::inplace_merge(submissions_.begin() + unmoved, submissions_.end() - std::ssize(taken),
+                             submissions_.end(), {}, &Submission::due);
+  taken.clear();
+}
+
+void FleetWorker::receive() {
+  const auto on_datagram = [this](ByteView datagram) {
+    ++counters_.datagrams_received;
+    counters_.bytes_received += datagram.size();
+    now_ = read_clocks().mono;
+    cross_radio(std::nullopt, datagram);
+  };
+  for (int batch = 0; batch < kBatchesPerTurn && socket_->receive(on_datagram); ++batch) {
+  }
+  while (!in_flight_.empty() && in_flight_.front().lands <= now_) {
+    const InFlight landed = std::move(in_flight_.front());
+    in_flight_.pop_front();
+    land(landed.to, landed.datagram);
+  }
+}
+
+void FleetWorker::send(const Endpoint& to, ByteView datagram) {
+  ++counters_.datagrams_sent;
+  counters_.bytes_sent += datagram.size();
+  cross_radio(to, datagram);
+}
+
+void FleetWorker::cross_radio(const std::optional<Endpoint>& to, ByteView datagram) {
+  if (radio_.loss > 0 && static_cast<double>(random()) * 0x1p-64 < radio_.loss) return;
+  if (radio_.round_trip <= Duration{}) return land(to, datagram);
+  in_flight_.push_back({now_ + radio_.round_trip / 2, to, {datagram.begin(), datagram.end()}});
+}
+
+void FleetWorker::land(const std::optional<Endpoint>& to, ByteView datagram) {
+  if (to) return socket_->send(*to, datagram);
+  const auto sealed = wire::parse_datagram(datagram);
+  const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
+  const auto known = header != nullptr ? by_run_.find(header->run) : by_run_.end();
+  if (known == by_run_.end()) return;
+  vehicles_[known->second].core->on_datagram(datagram, now_);
+  set_alarm(known->second);
+}
+
+void FleetWorker::settle(const DeliveryRecord& record) {
+  settled_.push_back(record);
+  ++finished_;
+}
+
+void FleetWorker::ring_alarms() {
+  while (!alarms_.empty() && alarms_.top().first <= now_) {
+    const auto [instant, index] = alarms_.top();
+    alarms_.pop();
+    Vehicle& vehicle = vehicles_[index];
+    if (vehicle.alarm != instant) continue;
+    vehicle.alarm = Instant::max();
+    vehicle.core->tick(now_);
+    set_alarm(index);
+  }
+}
+
+void FleetWorker::set_alarm(std::size_t index) {
+  Vehicle& vehicle = vehicles_[index];
+  const Instant deadline = vehicle.core->next_deadline();
+  if (deadline >= vehicle.alarm) return;
+  vehicle.alarm = deadline;
+  alarms_.emplace(deadline, index);
+}
+
+void FleetWorker::send_due_reports() {
+  for (int count = 0; count < kReportsPerTurn && !submissions_.empty() && submissions_.front().due <= now_;
+       ++count) {
+    const Submission& next = submissions_.front();
+    while (!by_id_.contains(next.vehicle)) enrol_next();
+    const std::size_t index = by_id_.at(next.vehicle);
+    ++counters_.reports;
+    counters_.late_sends += now_ - next.due > FleetCounters::kLateSend ? 1 : 0;
+    counters_.latest_send = std::max(counters_.latest_send, now_ - next.due);
+    if (vehicles_[index].core->submit(next.report, next.due, now_))
+      settle({next.vehicle, next.report.measured});
+    set_alarm(index);
+    submissions_.pop_front();
+  }
+}
+
+void FleetWorker::enrol_next() {
+  invariant(!enrolments_.empty(), "a vehicle is enrolled before it submits");
+  Enrolment& enrolment = enrolments_.front();
+  Driver& driver = *this;
+  Core& core = *vehicles_.emplace_back(Vehicle{std::make_unique<Core>(enrolment.credentials, driver)}).core;
+  by_id_[enrolment.credentials.certificate.identity.vehicle] = by_run_[core.run()] = vehicles_.size() - 1;
+  core.prepare(std::move(enrolment.steering), now_);
+  socket_->flush();
+  enrolments_.pop_front();
+  ++finished_;
+}
+
+Instant FleetWorker::next_event() const {
+  Instant next = enrolments_.empty() ? now_ + kLongestSleep : now_;
+  if (!submissions_.empty()) next = std::min(next, submissions_.front().due);
+  if (!alarms_.empty()) next = std::min(next, alarms_.top().first);
+  if (!in_flight_.empty()) next = std::min(next, in_flight_.front().lands);
+  return next;
+}
+
+}  // namespace harborline::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <functional>
+
+#include "base/endpoint.h"
+#include "wire/datagram.h"
+
+namespace harborline::client {
+
+// A non-blocking UDP socket that sends and receives in batches. What can't be sent is lost, as on the air.
+class UdpSocket {
+ public:
+  // Of the IP version that reaches `peer`.
+  explicit UdpSocket(const Endpoint& peer);
+  ~UdpSocket();
+  UdpSocket(const UdpSocket&) = delete;
+  UdpSocket& operator=(const UdpSocket&) = delete;
+
+  // Leaves with the next flush, or when the batch is full.
+  void send(const Endpoint& to, ByteView datagram);
+  void flush();
+  // Takes one batch of what has arrived. True if there may be more.
+  bool receive(const std::function<void(ByteView)>& on_datagram);
+  // Until there is something to receive. Another thread may send meanwhile.
+  void await_input(Duration timeout) const;
+
+ private:
+  static constexpr std::size_t kBatch = 32;
+
+  struct Batch {
+    Batch();
+
+    std::array<mmsghdr, kBatch> headers{};
+    std::array<iovec, kBatch> parts{};
+    std::array<sockaddr_in6, kBatch> addresses{};
+    std::array<wire::OpenBuffer, kBatch> payloads{};
+  };
+
+  bool ipv4_;
+  int descriptor_;
+  Batch out_;
+  Batch in_;
+  std::size_t queued_ = 0;
+};
+
+}  // namespace harborline::client

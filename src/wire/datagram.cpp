@@ -1,0 +1,107 @@
+#include "wire/datagram.h"
+
+#include <sodium.h>
+
+#include "base/error.h"
+
+namespace harborline::wire {
+namespace {
+
+constexpr std::size_t kNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
+constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
+constexpr std::size_t kPieceHeaderBytes = 6;
+constexpr std::size_t kSealBytes = kNonceBytes + kPieceHeaderBytes + kTagBytes;
+
+void write_header(const Header& header, Bytes& out) {
+  std::visit([&](const auto& kind) { Writer{out}(kind.kType, kind); }, header);
+}
+
+}  // namespace
+
+std::optional<SharedKeys> agree_as_vehicle(const SecretKey& key, const PublicKey& own,
+                                           const PublicKey& node) {
+  SharedKeys keys;
+  if (crypto_kx_client_session_keys(keys.receive.data(), keys.send.data(), own.data(), key.bytes.data(),
+                                    node.data()) != 0)
+    return std::nullopt;
+  return keys;
+}
+
+std::optional<SharedKeys> agree_as_node(const SecretKey& key, const PublicKey& own,
+                                        const PublicKey& vehicle) {
+  SharedKeys keys;
+  if (crypto_kx_server_session_keys(keys.receive.data(), keys.send.data(), own.data(), key.bytes.data(),
+                                    vehicle.data()) != 0)
+    return std::nullopt;
+  return keys;
+}
+
+std::optional<Sealed> parse_datagram(ByteView datagram) {
+  if (datagram.size() > kMaxDatagramBytes) return std::nullopt;
+  Reader reader(datagram);
+  std::uint8_t type = 0;
+  reader(type);
+  Sealed sealed;
+  switch (type) {
+    case CertifiedHeader::kType:
+      reader(sealed.header.emplace<CertifiedHeader>());
+      break;
+    case TicketedHeader::kType:
+      reader(sealed.header.emplace<TicketedHeader>());
+      break;
+    case AnswerHeader::kType:
+      reader(sealed.header.emplace<AnswerHeader>());
+      break;
+    default:
+      return std::nullopt;
+  }
+  sealed.rest = reader.rest();
+  if (sealed.rest.size() < kSealBytes) return std::nullopt;
+  sealed.header_bytes = datagram.first(datagram.size() - sealed.rest.size());
+  return sealed;
+}
+
+std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer) {
+  const ByteView secret = sealed.rest.subspan(kNonceBytes);
+  if (crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), nullptr, nullptr, secret.data(), secret.size(),
+                                                sealed.header_bytes.data(), sealed.header_bytes.size(),
+                                                sealed.rest.data(), key.data()) != 0)
+    return std::nullopt;
+  Reader reader(ByteView(buffer).first(secret.size() - kTagBytes));
+  Piece piece;
+  reader(piece);
+  piece.bytes = reader.rest();
+  if (piece.index >= piece.count) return std::nullopt;
+  return piece;
+}
+
+void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
+                  const Random& random, Bytes& out) {
+  Piece piece;
+  for (; piece.index < piece.count; ++piece.index) {
+    const std::size_t start = out.size();
+    write_header(header, out);
+    const std::size_t header_size = out.size() - start;
+    const std::size_t room = kMaxDatagramBytes - header_size - kSealBytes;
+    if (piece.index == 0) {
+      invariant(message.size() <= UINT8_MAX * room, "a message fits in 255 datagrams");
+      piece.count = std::max<std::size_t>(1, (message.size() + room - 1) / room);
+    }
+    piece.counter = counter++;
+    const ByteView bytes =
+        message.subspan(piece.index * room).first(std::min(room, message.size() - piece.index * room));
+
+    const std::array<std::uint64_t, 2> nonce{random(), random()};
+    Writer writer(out);
+    writer.append(nonce.data(), kNonceBytes);
+    writer(piece);
+    writer.append(bytes.data(), bytes.size());
+    out.resize(out.size() + kTagBytes);
+    std::uint8_t* const clear = &out[start];
+    std::uint8_t* const secret = clear + header_size + kNonceBytes;
+    crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, kPieceHeaderBytes + bytes.size(),
+                                              clear, header_size, nullptr, clear + header_size, key.data());
+  }
+}
+
+}  // namespace harborline::wire

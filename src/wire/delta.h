@@ -1,0 +1,14 @@
+// A frame's objects as changes to those of a base. A whole frame is a delta against an empty one.
+#pragma once
+
+#include "base/codec.h"
+#include "wire/frame.h"
+
+namespace harborline::wire {
+
+void write_delta(const Frame& base, const Frame& frame, Bytes& out);
+
+// Fills the objects of a frame whose head is already read. A fault fails the reader.
+void read_delta(const Frame& base, Reader& reader, Frame& frame);
+
+}  // namespace harborline::wire

@@ -1,0 +1,95 @@
+// A scene in fixed point, by columns. Node and client hold it bit for bit alike, so deltas never drift.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "model/scene.h"
+
+namespace harborline::wire {
+
+// A scene with more is marked truncated.
+inline constexpr std::size_t kMaxSceneObjects = 6000;
+
+// Finer steps cost about a bit an object in every delta, for each halving.
+inline constexpr float kPositionStepsPerM = 20;
+inline constexpr float kVelocityStepsPerMps = 10;
+inline constexpr float kSizeStepsPerM = 10;
+inline constexpr float kExistenceSteps = 50;
+inline constexpr float kAgeStepsPerS = 20;  // Rounded up, so that no object looks newer than it is.
+
+// Velocity comes before position, which is predicted from it.
+enum Column : std::uint8_t {
+  kVelocityX,
+  kVelocityY,
+  kXLow,
+  kYLow,
+  kXHigh,
+  kYHigh,
+  kHeading,
+  kLength,
+  kWidth,
+  kHeight,
+  kExistence,
+  kAge,
+  kWitnesses,
+  kLabel,  // Four times the class, plus the status.
+  kColumnCount,
+};
+
+// Rows of 16-bit values, stored by columns, each padded with zeros to a whole number of blocks.
+class Columns {
+ public:
+  static constexpr std::size_t kBlockRows = 8;
+
+  // All zeros.
+  void reset(std::size_t rows) {
+    rows_ = rows;
+    stride_ = (rows + kBlockRows - 1) / kBlockRows * kBlockRows;
+    values_.assign(stride_ * kColumnCount, 0);
+  }
+  std::size_t rows() const { return rows_; }
+  std::size_t stride() const { return stride_; }
+  std::uint16_t* operator[](std::size_t column) { return values_.data() + column * stride_; }
+  const std::uint16_t* operator[](std::size_t column) const { return values_.data() + column * stride_; }
+  std::span<const std::uint16_t> values() const { return values_; }
+
+ private:
+  std::size_t rows_ = 0;
+  std::size_t stride_ = 0;
+  std::vector<std::uint16_t> values_;
+};
+
+struct FrameHead {
+  SegmentId segment{};
+  FrameNumber number{};
+  WallTime time;
+  bool degraded = false;
+  bool truncated = false;
+  std::uint32_t digest = 0;  // digest_of the frame.
+
+  void fields(auto& io) { io(segment, number, time, degraded, truncated, digest); }
+};
+
+// What a vehicle, which has no map, needs in order to place a frame.
+struct Setting {
+  std::string segment_name;
+  LatLon origin;  // Of the city's plane.
+
+  void fields(auto& io) { io(segment_name, origin); }
+};
+
+struct Frame {
+  FrameHead head;
+  std::vector<std::uint32_t> ids;  // Rising.
+  Columns columns;
+};
+
+// Reuses the frame's memory.
+void quantise_scene(const Scene& scene, Frame& frame);
+Scene scene_of(const Frame& frame);
+
+// A checksum of all but the frame's number. It catches accidents. The seal is what stops forgery.
+std::uint32_t digest_of(const Frame& frame);
+
+}  // namespace harborline::wire

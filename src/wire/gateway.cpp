@@ -1,0 +1,194 @@
+#include "wire/gateway.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "wire/reassembler.h"
+#include "wire/report_codec.h"
+
+namespace harborline::wire {
+namespace {
+
+// A datagram costs one token, and the report that it completes four more. That lets through 60 reports a
+// second, or 27 of the largest. More would let one vehicle take more of a node.
+constexpr Rate kSenderRate{.per_second = 300, .burst = 200};
+constexpr int kReportTokens = 4;
+constexpr std::size_t kMaxReportPieces = 8;
+
+// Longer spares a returning vehicle its key agreement and recognises older replays, for 400 bytes a vehicle.
+constexpr Duration kForgetAfter = 5min;
+constexpr Duration kSweepEvery = 10s;
+constexpr std::size_t kMaxSenders = 100'000;
+constexpr std::size_t kMaxRunsPerSender = 8;
+
+std::size_t bucket_of(const Endpoint& from, std::size_t buckets) {
+  std::size_t hash = from.port;
+  for (const std::uint8_t byte : from.address) hash = hash * 31 + byte;
+  return hash % buckets;
+}
+
+}  // namespace
+
+// One life of a client. A restart is a new run with counters of its own, so it is never locked out.
+struct Gateway::Run {
+  RunId id{};
+  Ticket ticket{};
+  ReplayWindow window;
+  std::optional<std::uint32_t> last_sequence;
+  Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
+};
+
+struct Gateway::Sender {
+  Certificate certificate;
+  SharedKeys keys;
+  Instant last_heard;
+  Allowance<kSenderRate> allowance;
+  absl::InlinedVector<Run, 1> runs;
+  Reassembler reassembler;
+};
+
+Gateway::Gateway(NodeId self, const SecretKey& key, const PublicKey& authority,
+                 std::function<bool(VehicleId, const PublicKey&)> revoked, Random random)
+    : self_(self),
+      key_(key),
+      public_key_(key.public_key()),
+      authority_(authority),
+      revoked_(std::move(revoked)),
+      random_(std::move(random)),
+      counter_(static_cast<std::uint32_t>(random_())) {}
+
+Gateway::~Gateway() = default;
+
+Gateway::Opened Gateway::open(ByteView datagram, const Endpoint& from, Instant now) {
+  const std::optional<Sealed> sealed = parse_datagram(datagram);
+  if (!sealed) return Refusal::kMalformed;
+  if (const auto* header = std::get_if<TicketedHeader>(&sealed->header))
+    return open_ticketed(*header, *sealed, now);
+  if (const auto* header = std::get_if<CertifiedHeader>(&sealed->header))
+    return open_certified(*header, *sealed, from, now);
+  return Refusal::kMalformed;
+}
+
+Gateway::Opened Gateway::open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now) {
+  const auto known = tickets_.find(header.ticket);
+  if (known == tickets_.end()) return Refusal::kUnauthenticated;
+  Sender& sender = *known->second;
+  if (sender.allowance.spent(now)) return Refusal::kTooFrequent;
+  const std::optional<Piece> piece = open_piece(sealed, sender.keys.receive, buffer_);
+  if (!piece) return Refusal::kUnauthenticated;
+  Run& run = *std::ranges::find(sender.runs, header.ticket, &Run::ticket);
+  if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
+  run.last_ticketed = now;
+  return accept(sender, run, *piece, header.region, now);
+}
+
+Gateway::Opened Gateway::open_certified(const CertifiedHeader& header, const Sealed& sealed,
+                                        const Endpoint& from, Instant now) {
+  const auto admitted = admit(header.certificate, sealed, from, now);
+  if (const auto* refusal = std::get_if<Refusal>(&admitted)) return *refusal;
+  Sender& sender = *std::get<Sender*>(admitted);
+  const std::optional<Piece> piece = open_piece(sealed, sender.keys.receive, buffer_);
+  if (!piece) return Refusal::kUnauthenticated;
+  Run& run = run_of(sender, header.run);
+  if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
+  return accept(sender, run, *piece, header.region, now);
+}
+
+std::variant<Gateway::Sender*, Refusal> Gateway::admit(const Certificate& certificate, const Sealed& sealed,
+                                                       const Endpoint& from, Instant now) {
+  const VehicleId vehicle = certificate.identity.vehicle;
+  const auto known = senders_.find(vehicle);
+  Sender* sender = known == senders_.end() ? nullptr : known->second.get();
+  if (sender != nullptr && sender->allowance.spent(now)) return Refusal::kTooFrequent;
+  // The identity that counts is the stored one, and only the stored key's owner can seal for it.
+  if (sender != nullptr && sender->certificate.signature == certificate.signature) return sender;
+  if (revoked_(vehicle, certificate.key)) return Refusal::kRevoked;
+
+  auto& failed_here = failed_by_address_[bucket_of(from, kAddressBuckets)];
+  if (failed_here.spent(now) || failed_.spent(now)) return Refusal::kUnauthenticated;
+  if (sender == nullptr && senders_.size() == kMaxSenders) return Refusal::kOverloaded;
+  ++certificates_checked_;
+  const auto keys =
+      verify(authority_, certificate) ? agree_as_node(key_, public_key_, certificate.key) : std::nullopt;
+  // Certificates travel in the clear, so one changes nothing here until it comes with proof of its key.
+  if (!keys || !open_piece(sealed, keys->receive, buffer_)) {
+    failed_here.charge(now);
+    failed_.charge(now);
+    return Refusal::kUnauthenticated;
+  }
+  if (sender == nullptr) {
+    sender = senders_.emplace(vehicle, std::make_unique<Sender>()).first->second.get();
+  } else {
+    failed_here.charge(now);  // Else swapping between two good certificates would buy checks without limit.
+  }
+  sender->certificate = certificate;
+  sender->keys = *keys;
+  return sender;
+}
+
+Gateway::Run& Gateway::run_of(Sender& sender, RunId id) {
+  if (const auto run = std::ranges::find(sender.runs, id, &Run::id); run != sender.runs.end()) return *run;
+  if (sender.runs.size() == kMaxRunsPerSender) {
+    const auto idlest = std::ranges::min_element(sender.runs, {}, &Run::last_ticketed);
+    tickets_.erase(idlest->ticket);
+    sender.runs.erase(idlest);
+  }
+  Run& run = sender.runs.emplace_back(Run{id, Ticket{random_()}});
+  tickets_[run.ticket] = &sender;
+  return run;
+}
+
+Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, RegionId region, Instant now) {
+  sender.last_heard = now;
+  sender.allowance.charge(now);
+  if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
+  const std::optional<ByteView> message = sender.reassembler.add(raw(run.id), piece, joined_);
+  if (!message || message->empty()) return Incomplete{};
+
+  sender.allowance.charge(now, kReportTokens);
+  Reader reader(*message);
+  request_.head_fields(reader);
+  if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
+  request_.sender = sender.certificate.identity;
+  request_.region = region;
+  run.last_sequence = request_.sequence;
+  return &request_;
+}
+
+void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
+  const auto known = senders_.find(vehicle);
+  if (known == senders_.end()) return;
+  const Sender& sender = *known->second;
+  // Runs start their sequences at random, so the one that asked is the one whose sequence is near.
+  const Run& run = *std::ranges::min_element(sender.runs, {}, [&](const Run& candidate) -> std::int64_t {
+    if (!candidate.last_sequence) return INT64_MAX;
+    return std::abs(std::int64_t{static_cast<std::int32_t>(*candidate.last_sequence - answer.sequence)});
+  });
+  answer_.clear();
+  Writer writer(answer_);
+  writer(run.ticket);
+  const_cast<Answer&>(answer).head_fields(writer);  // A Writer only reads.
+  writer.append(answer.scene.data(), answer.scene.size());
+  seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out);
+}
+
+void Gateway::revocations_changed() {
+  forget_if([&](const Sender& sender) {
+    return revoked_(sender.certificate.identity.vehicle, sender.certificate.key);
+  });
+}
+
+void Gateway::sweep(Instant now) {
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepEvery;
+  forget_if([&](const Sender& sender) { return now - sender.last_heard > kForgetAfter; });
+}
+
+void Gateway::forget_if(const std::function<bool(const Sender&)>& condition) {
+  absl::erase_if(senders_, [&](const auto& entry) {
+    if (!condition(*entry.second)) return false;
+    for (const Run& run : entry.second->runs) tickets_.erase(run.ticket);
+    return true;
+  });
+}
+
+}  // namespace harborline::wire

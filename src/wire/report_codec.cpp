@@ -1,0 +1,110 @@
+#include "wire/report_codec.h"
+
+#include "wire/quantise.h"
+
+namespace harborline::wire {
+namespace {
+
+constexpr double kStepsPerDegreeOfArc = 1e7;
+constexpr float kOffsetStepsPerM = 50;
+constexpr float kRangeStepsPerM = 10;
+constexpr float kHundredths = 100;  // Speeds, sizes, sigmas and the field of view.
+constexpr float kConfidenceSteps = 250;
+
+// An object's first byte is its class, and which of its optional fields follow.
+constexpr std::uint8_t kClassMask = 0x07;
+constexpr std::uint8_t kHasIdLow = 0x08;
+constexpr std::uint8_t kHasIdHigh = 0x10;
+constexpr std::uint8_t kHasVelocity = 0x20;
+constexpr std::uint8_t kHasHeading = 0x40;
+constexpr std::uint8_t kHasSize = 0x80;
+static_assert(kObjectClassCount <= kClassMask + 1);
+static_assert(kMaxDetections == UINT8_MAX);
+
+using Box = std::array<std::uint16_t, 3>;
+using Pair = std::array<std::int16_t, 2>;
+
+std::uint16_t hundredths(float value) { return quantise<std::uint16_t>(value, kHundredths); }
+Box box_of(Size size) { return {hundredths(size.length), hundredths(size.width), hundredths(size.height)}; }
+Pair pair_of(Vec2 value, float steps) {
+  return {quantise<std::int16_t>(value.x, steps), quantise<std::int16_t>(value.y, steps)};
+}
+
+template <class T>
+T read(Reader& reader) {
+  T value{};
+  reader(value);
+  return value;
+}
+float read_hundredths(Reader& reader) { return read<std::uint16_t>(reader) / kHundredths; }
+float read_heading(Reader& reader) { return read<std::uint16_t>(reader) / kStepsPerDegree<std::uint16_t>; }
+Size read_size(Reader& reader) {
+  return {read_hundredths(reader), read_hundredths(reader), read_hundredths(reader)};
+}
+Vec2 read_pair(Reader& reader, float steps) {
+  return {read<std::int16_t>(reader) / steps, read<std::int16_t>(reader) / steps};
+}
+
+void write_object(const Detection& object, Writer& writer) {
+  const std::uint32_t id = object.id.value_or(0);
+  const std::uint8_t form = raw(object.kind) | (object.id ? kHasIdLow : 0) |
+                            (id > UINT16_MAX ? kHasIdHigh : 0) | (object.velocity ? kHasVelocity : 0) |
+                            (object.heading_deg ? kHasHeading : 0) | (object.size != Size{} ? kHasSize : 0);
+  writer(form, pair_of(object.offset, kOffsetStepsPerM), hundredths(object.sigma_m),
+         quantise<std::uint8_t>(object.confidence, kConfidenceSteps));
+  if (form & kHasIdLow) writer(static_cast<std::uint16_t>(id));
+  if (form & kHasIdHigh) writer(static_cast<std::uint16_t>(id >> 16));
+  if (object.velocity) writer(pair_of(*object.velocity, kHundredths));
+  if (object.heading_deg) writer(quantise_heading<std::uint16_t>(std::fmod(*object.heading_deg, 360.0F)));
+  if (form & kHasSize) writer(box_of(object.size));
+}
+
+Detection read_object(Reader& reader) {
+  Detection object;
+  const auto form = read<std::uint8_t>(reader);
+  object.kind = static_cast<ObjectClass>(form & kClassMask);
+  if (object.kind > ObjectClass::kLast) reader.fail();
+  object.offset = read_pair(reader, kOffsetStepsPerM);
+  object.sigma_m = read_hundredths(reader);
+  object.confidence = read<std::uint8_t>(reader) / kConfidenceSteps;
+  if (form & kHasIdLow) object.id = read<std::uint16_t>(reader);
+  if (form & kHasIdHigh) object.id = object.id.value_or(0) | std::uint32_t{read<std::uint16_t>(reader)} << 16;
+  if (form & kHasVelocity) object.velocity = read_pair(reader, kHundredths);
+  if (form & kHasHeading) object.heading_deg = read_heading(reader);
+  if (form & kHasSize) object.size = read_size(reader);
+  return object;
+}
+
+}  // namespace
+
+void write_report(const Report& report, Bytes& out) {
+  const auto arc = [](double degrees) {
+    return static_cast<std::int32_t>(std::lrint(degrees * kStepsPerDegreeOfArc));
+  };
+  Writer writer(out);
+  writer(report.measured, arc(report.position.lat), arc(report.position.lon),
+         quantise_heading<std::uint16_t>(std::fmod(report.heading_deg, 360.0F)),
+         quantise<std::int16_t>(report.speed_mps, kHundredths), hundredths(report.sigma_m),
+         box_of(report.size), quantise<std::uint16_t>(report.range_m, kRangeStepsPerM),
+         hundredths(report.fov_deg), static_cast<std::uint8_t>(report.objects.size()));
+  for (const Detection& object : report.objects) write_object(object, writer);
+}
+
+// Flattened so that the reader stays in registers across some 500 fields.
+[[gnu::flatten]] bool read_report(ByteView bytes, Report& report) {
+  Reader reader(bytes);
+  reader(report.measured);
+  report.position = {read<std::int32_t>(reader) / kStepsPerDegreeOfArc,
+                     read<std::int32_t>(reader) / kStepsPerDegreeOfArc};
+  report.heading_deg = read_heading(reader);
+  report.speed_mps = read<std::int16_t>(reader) / kHundredths;
+  report.sigma_m = read_hundredths(reader);
+  report.size = read_size(reader);
+  report.range_m = read<std::uint16_t>(reader) / kRangeStepsPerM;
+  report.fov_deg = read_hundredths(reader);
+  report.objects.resize(read<std::uint8_t>(reader));
+  for (Detection& object : report.objects) object = read_object(reader);
+  return reader.ok() && reader.rest().empty() && !fault_in(report);
+}
+
+}  // namespace harborline::wire

@@ -1,0 +1,16 @@
+// A report in fixed point: 33 bytes, and 8 to 24 for each object, so that 40 fit one datagram beside a
+// certificate.
+#pragma once
+
+#include "base/codec.h"
+#include "model/report.h"
+
+namespace harborline::wire {
+
+// The report must be free of faults.
+void write_report(const Report& report, Bytes& out);
+
+// False unless the bytes are exactly one report that is free of faults.
+bool read_report(ByteView bytes, Report& report);
+
+}  // namespace harborline::wire

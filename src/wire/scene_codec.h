@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "city/plane.h"
+#include "wire/frame.h"
+#include "wire/messages.h"
+
+namespace harborline::wire {
+
+// Encodes one segment's frames, each once for each base that clients hold.
+class SceneEncoder {
+ public:
+  SceneEncoder(std::string segment_name, const Plane& plane);
+
+  void push(const Scene& scene);
+  // The latest frame, against `acknowledged` if that is a recent one of this segment, and else whole. Valid
+  // until the next push.
+  ByteView encode(const std::optional<Acknowledged>& acknowledged);
+
+ private:
+  struct Encoding {
+    const Frame* base = nullptr;
+    Bytes bytes;
+  };
+
+  Setting setting_;
+  std::deque<Frame> frames_;  // Those that were sent, and then the latest.
+  std::vector<Encoding> encodings_;
+  std::size_t encodings_used_ = 0;  // The rest are kept for their memory.
+};
+
+// A frame as a client holds it.
+struct HeldFrame {
+  Setting setting;
+  Frame frame;
+};
+
+// Empty if the bytes are malformed, or build on anything but `base`, which may be null.
+std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base);
+
+}  // namespace harborline::wire
