@@ -18,6 +18,24 @@ FleetCounters& FleetCounters::operator+=(const FleetCounters& other) {
   return *this;
 }
 
+std::string describe(const FleetCounters& counters) {
+  const auto each = [&](std::uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(counters.reports, 1));
+  };
+  std::string text = fmt::format(
+      "per report: {:.2f} datagrams and {:.0f} bytes up, {:.2f} and {:.0f} down; {} resends; {} sent over {} "
+      "ms "
+      "late, by at most {:.1f} ms",
+      each(counters.datagrams_sent), each(counters.bytes_sent), each(counters.datagrams_received),
+      each(counters.bytes_received), counters.resends, counters.late_sends, FleetCounters::kLateSend / 1ms,
+      1000 * seconds(counters.latest_send));
+  for (std::size_t cause = 0; cause < counters.refusals.size(); ++cause) {
+    if (counters.refusals[cause] > 0)
+      text += fmt::format("; {} refused as {}", counters.refusals[cause], kRefusalNames[cause]);
+  }
+  return text;
+}
+
 Fleet::Fleet(const FleetOptions& options) {
   if (options.threads == 0) throw Error("a fleet needs at least one thread");
   while (workers_.size() < options.threads) workers_.push_back(std::make_unique<FleetWorker>(options.radio));

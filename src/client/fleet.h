@@ -36,6 +36,9 @@ struct FleetCounters {
   FleetCounters& operator+=(const FleetCounters& other);
 };
 
+// For people: traffic per report, refusals, and how punctual the fleet was.
+std::string describe(const FleetCounters& counters);
+
 class FleetWorker;
 
 // Many vehicles' clients on a few threads and shared sockets. The load is open-loop: a report leaves when it

@@ -11,13 +11,6 @@ namespace {
 // The kernel grants no more than net.core.rmem_max.
 constexpr int kBufferBytes = 4 << 20;
 
-in6_addr address_of(const Endpoint& endpoint) { return std::bit_cast<in6_addr>(endpoint.address); }
-
-bool is_ipv4(const Endpoint& endpoint) {
-  const in6_addr address = address_of(endpoint);
-  return IN6_IS_ADDR_V4MAPPED(&address);
-}
-
 }  // namespace
 
 UdpSocket::Batch::Batch() {
@@ -28,8 +21,7 @@ UdpSocket::Batch::Batch() {
 }
 
 UdpSocket::UdpSocket(const Endpoint& peer)
-    : ipv4_(is_ipv4(peer)),
-      descriptor_(socket(ipv4_ ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+    : descriptor_(socket(is_ipv4(peer) ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   if (descriptor_ < 0) throw Error("can't open a UDP socket: {}", std::strerror(errno));
   for (const int buffer : {SO_RCVBUF, SO_SNDBUF})
     setsockopt(descriptor_, SOL_SOCKET, buffer, &kBufferBytes, sizeof kBufferBytes);
@@ -38,15 +30,9 @@ UdpSocket::UdpSocket(const Endpoint& peer)
 UdpSocket::~UdpSocket() { close(descriptor_); }
 
 void UdpSocket::send(const Endpoint& to, ByteView datagram) {
-  if (ipv4_ && !is_ipv4(to)) return;
-  sockaddr_in6& address = out_.addresses[queued_];
-  address = {.sin6_family = AF_INET6, .sin6_port = htons(to.port), .sin6_addr = address_of(to)};
-  if (ipv4_) {
-    const sockaddr_in short_form{AF_INET, address.sin6_port, {address.sin6_addr.s6_addr32[3]}};
-    std::memcpy(&address, &short_form, sizeof short_form);
-  }
+  SocketAddress& address = out_.addresses[queued_] = socket_address_of(to);
   out_.headers[queued_].msg_hdr.msg_name = &address;
-  out_.headers[queued_].msg_hdr.msg_namelen = sizeof address;
+  out_.headers[queued_].msg_hdr.msg_namelen = address.size();
   out_.parts[queued_].iov_len = datagram.size();
   std::ranges::copy(datagram, out_.payloads[queued_].begin());
   if (++queued_ == kBatch) flush();

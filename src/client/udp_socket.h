@@ -1,11 +1,10 @@
 #pragma once
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <functional>
 
-#include "base/endpoint.h"
+#include "base/socket_address.h"
 #include "wire/datagram.h"
 
 namespace harborline::client {
@@ -35,11 +34,10 @@ class UdpSocket {
 
     std::array<mmsghdr, kBatch> headers{};
     std::array<iovec, kBatch> parts{};
-    std::array<sockaddr_in6, kBatch> addresses{};
+    std::array<SocketAddress, kBatch> addresses{};
     std::array<wire::OpenBuffer, kBatch> payloads{};
   };
 
-  bool ipv4_;
   int descriptor_;
   Batch out_;
   Batch in_;

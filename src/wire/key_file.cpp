@@ -2,9 +2,9 @@
 
 #include <absl/strings/escaping.h>
 #include <sodium.h>
-#include <unistd.h>
 
-#include <fstream>
+#include "base/file.h"
+#include "base/replace_file.h"
 
 namespace harborline::wire {
 namespace {
@@ -28,23 +28,11 @@ void write_key_bytes(const std::filesystem::path& path, std::string_view kind, B
   Writer{content}(checksum_of(content));
   const std::string text = fmt::format("{}\n{}\n", label_of(kind),
                                        absl::Base64Escape(std::string(content.begin(), content.end())));
-  std::string draft = path.string() + ".XXXXXX";
-  const int file = mkstemp(draft.data());  // With mode 0600.
-  const bool written = file >= 0 && write(file, text.data(), text.size()) == std::ssize(text) &&
-                       fsync(file) == 0 && rename(draft.c_str(), path.c_str()) == 0;
-  const int cause = errno;
-  if (file >= 0) close(file);
-  if (written) return;
-  unlink(draft.c_str());
-  throw Error("{}: can't be written: {}", path.string(), std::strerror(cause));
+  replace_file(path, Bytes(text.begin(), text.end()), Readers::kOwner);
 }
 
 Bytes read_key_bytes(const std::filesystem::path& path, std::string_view kind) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) throw Error("{}: can't be read: {}", path.string(), std::strerror(errno));
-  std::string text(kMaxFileBytes, '\0');
-  text.resize(file.read(text.data(), std::ssize(text)).gcount());
-
+  const std::string text = InputFile(path).read_all(kMaxFileBytes);
   const std::string label = label_of(kind);
   const std::size_t start = text.find(label);
   if (start == std::string::npos) throw Error("{}: not a key file that begins \"{}\"", path.string(), label);

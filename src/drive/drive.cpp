@@ -1,0 +1,159 @@
+#include "drive/drive.h"
+
+#include <thread>
+
+#include "base/progress.h"
+#include "drive/feed_log.h"
+#include "drive/garage.h"
+#include "link/operator_client.h"
+#include "records/report_reader.h"
+
+namespace harborline::drive {
+namespace {
+
+// Reports are read this far ahead. More rides out a slower disk or pipe, and holds more of them in memory.
+constexpr Duration kReadAhead = 1s;
+// Few enough to hand to the fleet within kCountdown.
+constexpr std::size_t kMaxOpeningReports = 40'000;
+// Also lets the nodes finish checking the opening vehicles' certificates.
+constexpr Duration kCountdown = 300ms;
+// The last reports' round is committed, and its flags are on the feed, within this.
+constexpr Duration kFeedTail = 400ms;
+constexpr Duration kLogEvery = 20ms;
+constexpr Duration kReachNodesWithin = 3s;
+constexpr std::uint64_t kMostLinesNamed = 20;
+
+struct Tally {
+  std::uint64_t deliveries = 0;
+  std::uint64_t fresh = 0;
+
+  double fresh_percent() const { return deliveries == 0 ? 0 : 100.0 * fresh / deliveries; }
+};
+
+class Run {
+ public:
+  explicit Run(const Options& options)
+      : options_(options),
+        directory_(options.directory),
+        cluster_(directory_.cluster_file().cluster),
+        registry_(directory_),
+        reader_(options.reports),
+        log_(options.log, *cluster_->city, registry_),
+        fleet_(options.fleet),
+        garage_(directory_, cluster_, registry_, fleet_) {}
+
+  void play() {
+    std::vector<RecordedReport> opening = read_opening();
+    if (opening.empty() && broken_lines_ > 0)
+      throw Error("{}: no line is a report", options_.reports.string());
+    if (!opening.empty()) play_with_feed(std::move(opening));
+    log_.flush();
+    registry_.sync();
+    sum_up();
+  }
+
+ private:
+  std::optional<RecordedReport> read() {
+    for (RecordedReport report;;) {
+      try {
+        if (!reader_.next(report)) return std::nullopt;
+        return report;
+      } catch (const records::BrokenLine& broken) {
+        if (broken_lines_++ < kMostLinesNamed) fmt::print(stderr, "refused {}\n", broken.what());
+      }
+    }
+  }
+
+  std::vector<RecordedReport> read_opening() {
+    std::vector<RecordedReport> opening;
+    while (auto report = read()) {
+      garage_.enrol(opening.emplace_back(std::move(*report)));
+      if (opening.size() == kMaxOpeningReports ||
+          opening.back().arrives > opening.front().arrives + kReadAhead)
+        break;
+    }
+    return opening;
+  }
+
+  void play_with_feed(std::vector<RecordedReport> opening) {
+    link::OperatorClient operators(directory_);
+    if (!operators.ask_any(host::AskStatus{}, kReachNodesWithin))
+      throw Error("{0}: no node answers. `harborline up --dir {0}` starts them", options_.directory.string());
+    operators.subscribe({}, [this](NodeId, Record&& record) { log_.on_feed(record); });
+    fleet_.wait();
+
+    const Now now = read_clocks();
+    start_ = now.mono + kCountdown;
+    first_arrival_ = opening.front().arrives;
+    shift_ = now.wall + kCountdown - first_arrival_;
+    log_.begin(now.wall + kCountdown, -shift_);
+    {
+      const std::jthread scribe([this](const std::stop_token& stop) { log_deliveries(stop); });
+      for (RecordedReport& report : opening) submit(std::move(report));
+      while (auto report = read()) submit(std::move(*report));
+      fleet_.wait();
+      std::this_thread::sleep_for(kFeedTail);
+    }
+    take_deliveries();
+  }
+
+  void submit(RecordedReport recorded) {
+    const Instant due = start_ + (recorded.arrives - first_arrival_);
+    // Sleeping a little longer than it must lets one wake-up serve many reports.
+    if (due - kReadAhead > read_clocks().mono) {
+      log_.flush();
+      std::this_thread::sleep_until(due - kReadAhead + kLogEvery);
+    }
+    const VehicleId vehicle = garage_.enrol(recorded);
+    recorded.report.measured += shift_;
+    fleet_.submit(vehicle, std::move(recorded.report), due);
+  }
+
+  void log_deliveries(const std::stop_token& stop) {
+    std::this_thread::sleep_until(start_);
+    fmt::print(stderr, "playing\n");
+    for (Progress progress; !stop.stop_requested(); std::this_thread::sleep_for(kLogEvery)) {
+      take_deliveries();
+      progress.show("played {:.0f} s: {} reports, {:.2f}% answered fresh, {} flags",
+                    seconds(read_clocks().mono - start_), tally_.deliveries, tally_.fresh_percent(),
+                    log_.flags());
+    }
+  }
+
+  void take_deliveries() {
+    const std::vector<DeliveryRecord> deliveries = fleet_.take_deliveries();
+    log_.write(deliveries);
+    tally_.deliveries += deliveries.size();
+    tally_.fresh += std::ranges::count_if(deliveries, [](const DeliveryRecord& delivery) {
+      return delivery.latency && !delivery.stale && !delivery.degraded;
+    });
+  }
+
+  void sum_up() const {
+    fmt::print(stderr,
+               "drove {} vehicles: {} reports, {:.2f}% answered fresh, {} flags, {} broken lines\n{}\n",
+               garage_.size(), tally_.deliveries, tally_.fresh_percent(), log_.flags(), broken_lines_,
+               describe(fleet_.counters()));
+  }
+
+  const Options& options_;
+  cluster::Directory directory_;
+  std::shared_ptr<const cluster::Cluster> cluster_;
+  cluster::Registry registry_;
+  records::ReportReader reader_;
+  FeedLog log_;
+  client::Fleet fleet_;
+  Garage garage_;
+
+  Instant start_;
+  WallTime first_arrival_;
+  Duration shift_{};  // From the recording's time of day to this machine's.
+  std::uint64_t broken_lines_ = 0;
+  Tally tally_;
+};
+
+}  // namespace
+
+void play(const Options& options) { Run(options).play(); }
+
+}  // namespace harborline::drive

@@ -1,0 +1,68 @@
+#include "drive/feed_log.h"
+
+namespace harborline::drive {
+
+FeedLog::FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry)
+    : file_(path), registry_(registry), format_{city, names_} {}
+
+void FeedLog::begin(WallTime start, Duration shift) {
+  format_.time_shift = shift;
+  start_ = start;
+}
+
+void FeedLog::on_feed(const Record& record) {
+  const WallTime start = start_;
+  if (const auto* flag = std::get_if<FlagRecord>(&record)) {
+    if (!is_new(*flag, start)) return;
+    ++flags_;
+    learn_name(flag->vehicle);
+    for (const VehicleId witness : flag->witnessed_by) learn_name(witness);
+  } else if (read_clocks().wall < start) {
+    return;
+  } else if (const auto* scene = std::get_if<SceneRecord>(&record)) {
+    for (const Contributor& contributor : scene->vehicles) learn_name(contributor.vehicle);
+  }
+  thread_local std::string line;
+  line.clear();
+  format_.append(record, line);
+  put(line);
+}
+
+void FeedLog::write(std::span<const DeliveryRecord> deliveries) {
+  std::string lines;
+  for (const DeliveryRecord& delivery : deliveries) {
+    learn_name(delivery.vehicle);
+    format_.append(delivery, lines);
+  }
+  put(lines);
+}
+
+// Writers run on threads that can't throw. A failed write's cause waits for the next flush.
+void FeedLog::put(std::string_view lines) {
+  const std::lock_guard lock(writing_);
+  try {
+    if (!failure_) file_.write(lines);
+  } catch (const Error&) {
+    failure_ = std::current_exception();
+  }
+}
+
+void FeedLog::flush() {
+  const std::lock_guard lock(writing_);
+  if (failure_) std::rethrow_exception(failure_);
+  file_.flush();
+}
+
+// Each new leader repeats all of its region's flags, those of earlier runs too.
+bool FeedLog::is_new(const FlagRecord& flag, WallTime start) {
+  return flags_seen_.emplace(flag.vehicle, flag.serial).second && flag.time >= start;
+}
+
+// From the registry, since the feed also names the vehicles of other runs.
+void FeedLog::learn_name(VehicleId vehicle) {
+  const std::lock_guard lock(naming_);
+  if (!named_.insert(vehicle).second) return;
+  if (const auto enrolment = registry_.find(vehicle)) names_.add(enrolment->name);
+}
+
+}  // namespace harborline::drive

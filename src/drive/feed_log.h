@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <set>
+
+#include "cluster/registry.h"
+#include "records/log_writer.h"
+
+namespace harborline::drive {
+
+// A live run's log: the operator feed from the run's start, with each flag once, and the deliveries.
+class FeedLog {
+ public:
+  FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry);
+
+  // The feed is dropped until `start`. `shift` is added to every time written. Call it once.
+  void begin(WallTime start, Duration shift);
+  // From one thread.
+  void on_feed(const Record& record);
+  // From any thread, after begin.
+  void write(std::span<const DeliveryRecord> deliveries);
+  // Throws Error if anything could not be written.
+  void flush();
+
+  std::uint64_t flags() const { return flags_; }
+
+ private:
+  void put(std::string_view lines);
+  bool is_new(const FlagRecord& flag, WallTime start);
+  void learn_name(VehicleId vehicle);
+
+  std::mutex writing_;
+  OutputFile file_;
+  std::exception_ptr failure_;
+  cluster::Registry& registry_;
+  records::VehicleNames names_;
+  records::LogFormat format_;
+  std::atomic<WallTime> start_{WallTime::max()};  // Publishes format_.
+  std::atomic<std::uint64_t> flags_ = 0;
+  std::set<std::pair<VehicleId, std::uint32_t>> flags_seen_;
+  std::mutex naming_;
+  absl::flat_hash_set<VehicleId> named_;
+};
+
+}  // namespace harborline::drive
