@@ -1,31 +1,20 @@
 #pragma once
 
-#include <functional>
+#include <map>
+#include <memory>
 #include <string>
 
 #include "base/state.h"
 #include "base/time.h"
 #include "model/route.h"
 #include "replica/disk.h"
+#include "replica/environment.h"
 #include "replica/status.h"
 
 namespace harborline::replica {
 
-// What the registers ask of their surroundings. No call may re-enter them.
-class Environment {
- public:
-  virtual ~Environment() = default;
-
-  // Ordered while a link lasts, and lost when it breaks.
-  virtual void send(NodeId to, RegionId region, Bytes message) = 0;
-  // Writes complete in order, each by a later call of Registers::synced or disk_failed.
-  virtual void write(DiskWrite write) = 0;
-  virtual std::uint64_t random() = 0;
-  // The nodes that should hold the region, best first: its leader, two followers, and then spares.
-  virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
-  // Something that an operator would want in the node's log.
-  virtual void note(RegionId region, std::string_view event) = 0;
-};
+class Replica;
+struct Context;
 
 // The disk of a founding member, at a region's one first start. members[0] will lead.
 StoredReplica genesis(RegionId region, const std::vector<NodeId>& members);
@@ -36,7 +25,9 @@ class Registers {
   // `expected` lists the regions that the cluster file gives this node, whether or not its disk has them.
   Registers(NodeId self, std::vector<StoredReplica> disk, const std::vector<RegionId>& expected,
             Environment& environment, Instant now);
+  ~Registers();
 
+  // `region` must be one that preferred_nodes knows.
   void receive(NodeId from, RegionId region, ByteView message, Instant now);
   void synced(WriteId through, Instant now);
   // No write will complete again. This node's replicas step aside.
@@ -55,7 +46,8 @@ class Registers {
   void tick(Instant now);
   Instant next_deadline() const;
 
-  // Regions whose leading(), route() or has_pending() has changed since the last call.
+  // Regions whose leading(), route() or can_propose() has changed, or that have committed, since the last
+  // call.
   std::vector<RegionId> take_changed();
 
   // The epoch that this node has committed and may serve under. It lasts through a lost majority, until the
@@ -65,9 +57,10 @@ class Registers {
   const State& state(RegionId region) const;
   // While leading: whether propose may be called now.
   bool can_propose(RegionId region) const;
-  // Starts a commit. Empty changes are a heartbeat, which needs no disk.
+  // Starts a commit. Empty changes are a heartbeat, which needs no disk: a sole member commits one at once.
   void propose(RegionId region, Changes changes, Instant now);
-  // The last proposal is not yet synced on a majority.
+  // While leading: the last proposal is not yet synced on a majority. If the epoch ends first, its fate is
+  // unknown, so look at leading() before this.
   bool has_pending(RegionId region) const;
   // While leading: when the latest committed write was sent.
   Instant last_commit_sent(RegionId region) const;
@@ -77,6 +70,22 @@ class Registers {
   // Nothing if this node has no replica of the region.
   std::optional<Route> route(RegionId region) const;
   std::vector<ReplicaStatus> status(Instant now) const;
+
+ private:
+  struct Slot;
+
+  Slot& open(StoredReplica stored);
+  const Replica* find(RegionId region) const;
+  void mark_changed(Slot& slot);
+  // Every call that may change a replica goes through these, which note its deadline and what changed.
+  void act(Slot& slot, const auto& action);
+  void act(RegionId region, Instant now, const auto& action);
+  void act_on_all(Instant now, const auto& action);
+
+  std::unique_ptr<Context> context_;
+  std::map<RegionId, std::unique_ptr<Slot>> slots_;
+  std::vector<RegionId> changed_;
+  Instant next_deadline_ = Instant::max();  // No replica is due before it.
 };
 
 }  // namespace harborline::replica

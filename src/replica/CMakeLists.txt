@@ -1,0 +1,1 @@
+harborline_library(replica hl_base absl::strings)

@@ -1,0 +1,86 @@
+#include "replica/copy.h"
+
+#include "base/codec.h"
+
+namespace harborline::replica {
+namespace {
+
+// Several seconds of rounds. A longer trail spares more whole transfers, at 24 bytes a changed key.
+constexpr std::size_t kTrailSteps = 64;
+// A key, a flag and a length.
+constexpr std::size_t kChangeOverheadBytes = 32;
+
+}  // namespace
+
+void Copy::advance(Version to, const Changes& changes) {
+  apply(changes);
+  if (trail_.size() == kTrailSteps) trail_.pop_front();
+  Step& step = trail_.emplace_back(Step{version_, to, std::vector<Key>(changes.size())});
+  std::ranges::transform(changes, step.keys.begin(), &Change::key);
+  version_ = to;
+}
+
+Changes Copy::replace(Version to, Changes whole) {
+  State next;
+  apply_changes(std::move(whole), next);
+  Changes difference;
+  for (const auto& [key, value] : state_) {
+    if (!next.contains(key)) difference.push_back({key, std::nullopt});
+  }
+  for (const auto& [key, value] : next) {
+    const auto old = state_.find(key);
+    if (old == state_.end() || old->second != value) difference.push_back({key, value});
+  }
+  *this = Copy(to, std::move(next));
+  return difference;
+}
+
+std::optional<std::vector<Key>> Copy::keys_since(Version base) const {
+  std::vector<Key> keys;
+  if (base == version_) return keys;
+  for (auto step = trail_.rbegin(); step != trail_.rend(); ++step) {
+    keys.insert(keys.end(), step->keys.begin(), step->keys.end());
+    // A step may span several commits. One leader wrote each epoch, so its earlier versions are ancestors.
+    const bool within = base > step->from && base < step->to && base.epoch == step->to.epoch;
+    if (base == step->from || within) {
+      std::ranges::sort(keys);
+      keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+      return keys;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Key> Copy::all_keys() const {
+  std::vector<Key> keys(state_.size());
+  std::ranges::transform(state_, keys.begin(), &State::value_type::first);
+  return keys;
+}
+
+void Copy::encode_changes(const std::vector<Key>& keys, Bytes& out) const {
+  std::size_t size = out.size() + (keys.size() + 1) * kChangeOverheadBytes;
+  for (const Key& key : keys) {
+    if (const auto entry = state_.find(key); entry != state_.end()) size += entry->second.size();
+  }
+  out.reserve(size);
+  Writer writer(out);
+  writer.varint(keys.size());
+  for (const Key& key : keys) {
+    const auto entry = state_.find(key);
+    writer(key, entry != state_.end());
+    if (entry != state_.end()) writer(entry->second);
+  }
+}
+
+// The disk keeps the changes, so the values are copied, into buffers that the last round left.
+void Copy::apply(const Changes& changes) {
+  for (const Change& change : changes) {
+    if (change.value) {
+      state_[change.key] = *change.value;
+    } else {
+      state_.erase(change.key);
+    }
+  }
+}
+
+}  // namespace harborline::replica

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "base/ids.h"
+#include "base/state.h"
+
+namespace harborline::replica {
+
+// One version never names two states, and a state holds every commit of a lower version.
+struct Version {
+  Epoch epoch{};
+  std::uint64_t sequence = 0;
+
+  auto operator<=>(const Version&) const = default;
+  void fields(auto& io) { io(epoch, sequence); }
+};
+
+// A region's state in memory, with a short trail of the keys that changed, from which a replica that is a
+// little behind gets only what it lacks.
+class Copy {
+ public:
+  Copy() = default;
+  Copy(Version version, State state) : version_(version), state_(std::move(state)) {}
+
+  Version version() const { return version_; }
+  const State& state() const { return state_; }
+
+  void advance(Version to, const Changes& changes);
+  // Becomes `whole`, and returns the changes that did it, so that a disk writes no more than those.
+  Changes replace(Version to, Changes whole);
+
+  // The keys that may differ from those of `base`, in order. Nothing if the trail doesn't lead back to it.
+  std::optional<std::vector<Key>> keys_since(Version base) const;
+  std::vector<Key> all_keys() const;
+  // Appends these keys as encoded Changes, straight from the state.
+  void encode_changes(const std::vector<Key>& keys, Bytes& out) const;
+
+ private:
+  struct Step {
+    Version from;
+    Version to;
+    std::vector<Key> keys;
+  };
+
+  void apply(const Changes& changes);
+
+  Version version_;
+  State state_;
+  std::deque<Step> trail_;  // Oldest first.
+};
+
+}  // namespace harborline::replica

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replica/disk.h"
+
+namespace harborline::replica {
+
+// What the registers ask of their surroundings. No call may re-enter them.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Ordered while a link lasts, and lost when it breaks.
+  virtual void send(NodeId to, RegionId region, Bytes message) = 0;
+  // Writes complete in order, each by a later call of Registers::synced or disk_failed.
+  virtual void write(DiskWrite write) = 0;
+  virtual std::uint64_t random() = 0;
+  // The nodes that should hold the region, best first: its leader, two followers, and then spares.
+  virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
+  // Something that an operator would want in the node's log.
+  virtual void note(RegionId region, std::string_view event) = 0;
+  // What notes and statuses call a node.
+  virtual std::string node_name(NodeId node) { return "node " + std::to_string(raw(node)); }
+};
+
+}  // namespace harborline::replica

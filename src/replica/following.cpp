@@ -1,0 +1,135 @@
+// A follower stores what its leader sends, and watches it. Doubt is cheap: it costs a probe. A takeover needs
+// two replicas that have each given up.
+#include "base/error.h"
+#include "replica/replica.h"
+#include "replica/timing.h"
+
+namespace harborline::replica {
+namespace {
+
+// An endorsement is repeated every kRetry for as long as it holds.
+constexpr Duration kEndorsementLife = 3 * kRetry;
+// Puts any node with a lesser fitness behind every preferred node and spare.
+constexpr std::uint32_t kRanksPerFitness = 1 << 16;
+
+bool is_sure(const Following& following) { return following.probes > kProbes; }
+
+}  // namespace
+
+Following& Replica::follow(NodeId leader, Epoch epoch) {
+  leader_ = leader;
+  leader_epoch_ = epoch;
+  return role_.emplace<Following>(Following{.wake_at = context_.now + kSilence});
+}
+
+void Replica::lose_leader(Duration stand_delay) {
+  leader_.reset();
+  role_ = Following{.probes = kProbes, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
+}
+
+// A sign of life. Unless the leader is stalled, the next probe waits for `quiet_for`.
+void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration quiet_for) {
+  if (epoch < promise_) return;
+  if (std::holds_alternative<Out>(role_) || std::holds_alternative<Recovering>(role_)) {
+    leader_ = leader;
+    leader_epoch_ = epoch;
+    return;
+  }
+  auto* following = std::get_if<Following>(&role_);
+  if (!stalled) {
+    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + quiet_for};
+    return;
+  }
+  if (!following || !leader_ || epoch > leader_epoch_) following = &follow(leader, epoch);
+  if (leader_ != leader) return;
+
+  // A stalled leader is worth deposing only for a disk that would do better, so this one is tried first.
+  if (!std::exchange(following->tested_disk, true)) store();
+  if (context_.disk.is_slow(context_.now)) {
+    *following = {.tested_disk = true, .wake_at = context_.now + kSilence};
+  } else if (!is_synced()) {
+    following->probes = std::min(following->probes, 1);
+  }
+}
+
+void Replica::on_append(NodeId from, const Append& append, Changes changes) {
+  const Epoch epoch = append.patch.version.epoch;
+  if (epoch < promise_) return send(from, Refusal{epoch, promise_});
+  hear_leader(from, epoch, append.stalled, kSilence);
+  adopt(append.patch, std::move(changes));
+  stand_backoff_ = {};
+  send_once_synced(from, Ack{epoch, append.serial, append.beat, copy_.version(), fitness()});
+}
+
+void Replica::suspect_leader() {
+  auto* following = std::get_if<Following>(&role_);
+  if (!following || following->probes > 0) return;
+  if (!following->heard_at || context_.now - *following->heard_at >= kProbeInterval) probe(*following);
+}
+
+void Replica::link_lost(NodeId peer) {
+  auto* following = std::get_if<Following>(&role_);
+  if (!following || leader_ != peer || is_sure(*following)) return;
+  following->probes = kProbes;
+  probe(*following);
+}
+
+void Replica::on_doubt(Following& following, NodeId from, const Doubt& doubt) {
+  if (!membership_.is_voter(from)) return;
+  if (leader_ == from) lose_leader();  // This keeps the role, so `following` stays valid.
+  if (!doubt.sure) {
+    following.endorsements.erase(from);
+    return suspect_leader();
+  }
+  const bool is_news =
+      following.endorsements.insert_or_assign(from, Following::Endorsement{doubt, context_.now}).second;
+  if (!is_sure(following)) return suspect_leader();
+  if (is_news) send(from, own_doubt(following));
+  consider_standing(following);
+}
+
+// Probes are counted, not timed. A pause of this node, however long, then counts as one, and the answers that
+// wait for it are read before it gives up.
+void Replica::probe(Following& following) {
+  following.probes = std::min(following.probes + 1, kProbes + 1);
+  following.wake_at = context_.now + (is_sure(following) ? kRetry : kProbeInterval);
+  const Doubt doubt = own_doubt(following);
+  for (const NodeId voter : membership_.voters_besides(context_.self)) {
+    // Most doubts come from a client's lost packet, and the first answer ends them.
+    if (following.probes > 1 || voter == leader_) send(voter, doubt);
+  }
+  if (is_sure(following)) consider_standing(following);
+}
+
+Doubt Replica::own_doubt(const Following& following) const {
+  return {is_sure(following) && membership_.is_voter(context_.self),
+          raw(fitness()) * kRanksPerFitness + rank_of(context_.self, preferred_), promise_};
+}
+
+void Replica::consider_standing(Following& following) {
+  const Doubt own = own_doubt(following);
+  if (!own.sure) return;
+  std::erase_if(following.endorsements, [this](const auto& entry) {
+    return context_.now - entry.second.heard_at > kEndorsementLife;
+  });
+  if (following.endorsements.empty() && !membership_.voters_besides(context_.self).empty()) {
+    following.agreed_at.reset();
+    return;
+  }
+  const Instant agreed_at = following.agreed_at.value_or(context_.now);
+  following.agreed_at = agreed_at;
+
+  Epoch highest = promise_;
+  Instant stand_at = following.stand_after;
+  for (const auto& [node, endorsement] : following.endorsements) {
+    highest = std::max(highest, endorsement.doubt.promise);
+    if (std::pair(endorsement.doubt.rank, node) < std::pair(own.rank, context_.self)) {
+      stand_at = std::max(stand_at, agreed_at + kPatience);
+    }
+  }
+  if (context_.now >= stand_at)
+    return stand(highest, leader_ ? name(*leader_) + " is silent or stalled" : "nobody leads");
+  following.wake_at = std::min(following.wake_at, stand_at);
+}
+
+}  // namespace harborline::replica

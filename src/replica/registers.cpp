@@ -1,0 +1,174 @@
+#include "replica/registers.h"
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "replica/replica.h"
+
+namespace harborline::replica {
+
+struct Registers::Slot {
+  Slot(Context& context, StoredReplica stored) : region(stored.region), replica(context, std::move(stored)) {}
+
+  RegionId region;
+  Instant deadline = Instant::max();
+  bool changed = false;
+  Replica replica;
+};
+
+StoredReplica genesis(RegionId region, const std::vector<NodeId>& members) {
+  Header header{.version = Version{}};
+  for (const NodeId member : members) header.membership.roster.seats.push_back({member});
+  invariant(!members.empty() && header.membership.is_well_formed(),
+            "a region has one to three distinct founders");
+  return {region, encode(header)};
+}
+
+void Registers::act(Slot& slot, const auto& action) {
+  const auto before = slot.replica.outline();
+  action(slot.replica);
+  if (slot.replica.outline() != before) mark_changed(slot);
+  slot.deadline = slot.replica.deadline();
+  next_deadline_ = std::min(next_deadline_, slot.deadline);
+}
+
+void Registers::act(RegionId region, Instant now, const auto& action) {
+  context_->now = now;
+  if (const auto slot = slots_.find(region); slot != slots_.end()) act(*slot->second, action);
+}
+
+void Registers::act_on_all(Instant now, const auto& action) {
+  context_->now = now;
+  for (const auto& [region, slot] : slots_) act(*slot, action);
+}
+
+Registers::Registers(NodeId self, std::vector<StoredReplica> disk, const std::vector<RegionId>& expected,
+                     Environment& environment, Instant now)
+    : context_(std::make_unique<Context>(Context{self, environment, DiskQueue(environment), now, now})) {
+  for (StoredReplica& stored : disk) {
+    Slot& slot = open(std::move(stored));
+    if (slot.replica.route()) mark_changed(slot);
+  }
+  placement_changed(expected, now);
+}
+
+Registers::~Registers() = default;
+
+Registers::Slot& Registers::open(StoredReplica stored) {
+  std::unique_ptr<Slot>& slot = slots_[stored.region];
+  if (!slot) slot = std::make_unique<Slot>(*context_, std::move(stored));
+  return *slot;
+}
+
+const Replica* Registers::find(RegionId region) const {
+  const auto slot = slots_.find(region);
+  return slot == slots_.end() ? nullptr : &slot->second->replica;
+}
+
+void Registers::mark_changed(Slot& slot) {
+  if (!std::exchange(slot.changed, true)) changed_.push_back(slot.region);
+}
+
+void Registers::receive(NodeId from, RegionId region, ByteView message, Instant now) {
+  std::optional<Message> decoded = decode_message(message);
+  if (!decoded || from == context_->self) return;
+  context_->now = now;
+  act(open({region}), [&](Replica& replica) { replica.receive(from, std::move(*decoded)); });
+}
+
+void Registers::synced(WriteId through, Instant now) {
+  if (context_->disk.failure()) return;
+  for (const RegionId region : context_->disk.synced(through, now)) {
+    act(region, now, [](Replica& replica) { replica.synced(); });
+  }
+}
+
+void Registers::disk_failed(std::string_view cause, Instant now) {
+  context_->disk.fail(cause);
+  act_on_all(now, [](Replica& replica) { replica.disk_failed(); });
+}
+
+void Registers::link_lost(NodeId peer, Instant now) {
+  act_on_all(now, [peer](Replica& replica) { replica.link_lost(peer); });
+}
+
+void Registers::suspect_leader(RegionId region, Instant now) {
+  act(region, now, [](Replica& replica) { replica.suspect_leader(); });
+}
+
+void Registers::placement_changed(const std::vector<RegionId>& expected, Instant now) {
+  act_on_all(now, [](Replica& replica) { replica.placement_changed(); });
+  for (const RegionId region : expected) act(open({region}), [](Replica& replica) { replica.expect(); });
+}
+
+void Registers::retire(Instant now) {
+  context_->retiring = true;
+  act_on_all(now, [](Replica& replica) { replica.retire(); });
+}
+
+std::string Registers::vouch(RegionId region, const std::string& by, const std::string& reason, Now now) {
+  if (!route(region)) throw Error("this node has no replica of the region: vouch at one of its members");
+  std::string outcome;
+  act(region, now.mono, [&](Replica& replica) { outcome = replica.vouch({now.wall, by, reason}); });
+  return outcome;
+}
+
+void Registers::tick(Instant now) {
+  if (now < next_deadline_) return;
+  context_->now = now;
+  next_deadline_ = Instant::max();
+  for (const auto& [region, slot] : slots_) {
+    if (slot->deadline <= now) act(*slot, [](Replica& replica) { replica.tick(); });
+    next_deadline_ = std::min(next_deadline_, slot->deadline);
+  }
+}
+
+Instant Registers::next_deadline() const { return next_deadline_; }
+
+std::vector<RegionId> Registers::take_changed() {
+  for (const RegionId region : changed_) slots_.at(region)->changed = false;
+  return std::exchange(changed_, {});
+}
+
+std::optional<Epoch> Registers::leading(RegionId region) const {
+  const Replica* replica = find(region);
+  return replica ? replica->serving_epoch() : std::nullopt;
+}
+
+const State& Registers::state(RegionId region) const { return slots_.at(region)->replica.state(); }
+
+bool Registers::can_propose(RegionId region) const {
+  const Replica* replica = find(region);
+  return replica && replica->can_propose();
+}
+
+void Registers::propose(RegionId region, Changes changes, Instant now) {
+  act(region, now, [&](Replica& replica) { replica.propose(std::move(changes)); });
+}
+
+bool Registers::has_pending(RegionId region) const {
+  const Replica* replica = find(region);
+  return replica && replica->has_pending();
+}
+
+Instant Registers::last_commit_sent(RegionId region) const {
+  return slots_.at(region)->replica.last_commit_started();
+}
+
+void Registers::renew_epoch(RegionId region, Instant now) {
+  act(region, now, [](Replica& replica) { replica.renew_epoch(); });
+}
+
+std::optional<Route> Registers::route(RegionId region) const {
+  const Replica* replica = find(region);
+  return replica ? replica->route() : std::nullopt;
+}
+
+std::vector<ReplicaStatus> Registers::status(Instant now) const {
+  std::vector<ReplicaStatus> statuses;
+  for (const auto& [region, slot] : slots_) {
+    if (auto status = slot->replica.status(now)) statuses.push_back(std::move(*status));
+  }
+  return statuses;
+}
+
+}  // namespace harborline::replica

@@ -1,0 +1,41 @@
+// Every time-out of the register. They decide when it acts, and never whether an act is safe.
+#pragma once
+
+#include "base/time.h"
+
+namespace harborline::replica {
+
+// A follower probes a leader that has sent nothing for this long. It must exceed a round, and is the slow
+// path to a takeover when no client complains.
+inline constexpr Duration kSilence = 150ms;
+// A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
+// sooner, and depose more leaders that were only waiting for a processor.
+inline constexpr int kProbes = 4;
+inline constexpr Duration kProbeInterval = 10ms;
+// How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
+inline constexpr Duration kRetry = 50ms;
+// The longest wait between a stuck recovery's questions, and after a failed candidacy.
+inline constexpr Duration kLongestRetry = 400ms;
+// How long a follower leaves a takeover to a better placed one. Shorter risks a duel.
+inline constexpr Duration kPatience = 100ms;
+// A write or commit that takes this long is stalled: at 250 ms from the last commit, scenes lose their trust.
+inline constexpr Duration kStall = 100ms;
+// A disk counts as slow for this long after a stalled write.
+inline constexpr Duration kSlowDiskMemory = 2s;
+// A leader steps aside after this many stalled writes. At one, every hiccup would cost an epoch.
+inline constexpr int kStallsToStepAside = 3;
+// A leader holds proposals back for at most this long while it hands over.
+inline constexpr Duration kHandover = 80ms;
+// A node must have kept up for this long before it is given more. Shorter rebalances sooner, and flaps more.
+inline constexpr Duration kSteady = 2s;
+// A member that is absent for this long is replaced. Shorter restores the third copy sooner, and moves whole
+// regions for a reboot.
+inline constexpr Duration kAbsence = 30s;
+// How often a leader compares its members with the preferred nodes, and invites one more.
+inline constexpr Duration kPlanInterval = 300ms;
+// A region counts as served for this long after a commit.
+inline constexpr Duration kServed = 500ms;
+// How long a vouch waits to learn which disks are within reach. One that answers later is discarded.
+inline constexpr Duration kVouchWait = 1s;
+
+}  // namespace harborline::replica

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace harborline::replica {
+
+// The value of a Table::kVouch key, whose id is the epoch that the vouch began.
+struct VouchRecord {
+  WallTime time;
+  std::string by;
+  std::string reason;
+  NodeId disk{};  // The node whose copy the region went on from.
+  Epoch epoch{};  // With the sequence, the version of that copy.
+  std::uint64_t sequence = 0;
+  std::vector<NodeId> given_up;  // The members that were out of reach or had no copy.
+
+  void fields(auto& io) { io(time, by, reason, disk, epoch, sequence, given_up); }
+};
+
+}  // namespace harborline::replica

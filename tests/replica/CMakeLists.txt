@@ -1,0 +1,1 @@
+harborline_test(replica hl_replica)

@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+constexpr Key kCold{Table::kFlag, 1};
+constexpr Key kHot{Table::kRound, 1};
+constexpr std::size_t kLarge = 100'000;
+
+const State& stored(Rig& rig, int node) { return rig.disk(node).value().state; }
+
+TEST(Commit, TheFirstFounderLeadsTheFirstEpoch) {
+  for (const int nodes : {1, 2, 3}) {
+    Rig rig(nodes);
+    rig.run(1s);
+    EXPECT_EQ(rig.leader(), 0);
+    EXPECT_EQ(rig.epoch(), 1);
+    EXPECT_GE(rig.commits(), 10);
+  }
+}
+
+TEST(Commit, EveryDiskGetsTheState) {
+  Rig rig;
+  rig.put(kCold, Bytes{1, 2, 3});
+  rig.run(200ms);
+  for (const int node : {0, 1, 2}) EXPECT_EQ(stored(rig, node), rig.at(0).state(kRegion));
+  EXPECT_EQ(stored(rig, 2).at(kCold), (Bytes{1, 2, 3}));
+}
+
+TEST(Commit, OneFollowerMakesAMajority) {
+  Rig rig;
+  rig.cut_power(1);
+  const std::size_t before = rig.commits();
+  rig.run(1s);
+  EXPECT_EQ(rig.commits(), before + 10);
+}
+
+TEST(Commit, ALeaderAloneKeepsItsEpochButCommitsNothing) {
+  Rig rig;
+  rig.cut_power(1);
+  rig.cut_power(2);
+  const std::size_t before = rig.commits();
+  rig.run(1s);
+  EXPECT_EQ(rig.commits(), before);
+  EXPECT_EQ(rig.at(0).leading(kRegion), Epoch{1});
+  EXPECT_TRUE(rig.at(0).has_pending(kRegion));
+  EXPECT_FALSE(rig.status(0).has_majority);
+  EXPECT_EQ(rig.status(0).waiting_on, (std::vector{NodeId{1}, NodeId{2}}));
+}
+
+TEST(Commit, AnIdleRegionWritesNothing) {
+  Rig rig;
+  rig.idle = true;
+  rig.traffic = {};
+  const std::size_t before = rig.commits();
+  rig.run(5s);
+  EXPECT_EQ(rig.commits(), before + 50);
+  EXPECT_EQ(rig.traffic.writes, 0);
+  EXPECT_EQ(rig.traffic.messages, 4 * 50);
+}
+
+TEST(Commit, ColdValuesAreNotSentAgainEvenInATakeover) {
+  Rig rig;
+  rig.put(kCold, Bytes(kLarge));
+  rig.run(200ms);
+  rig.traffic = {};
+  rig.run(1s);
+  rig.kill(0);
+  rig.run(1s);
+  EXPECT_EQ(rig.leader(), 1);
+  EXPECT_LT(rig.traffic.bytes, kLarge);
+}
+
+TEST(Commit, AFollowerThatFallsBehindSkipsTheValuesInBetween) {
+  Rig rig;
+  rig.pause(2);
+  std::size_t sent_bytes = 0;
+  rig.on_send = [&](int, int to, const Bytes& message) { sent_bytes += to == 2 ? message.size() : 0; };
+  for (std::uint8_t round = 0; round < 20; ++round) {
+    rig.put(kHot, Bytes(kLarge, round));
+    rig.run(100ms);
+  }
+  rig.resume(2);
+  rig.run(100ms);
+  EXPECT_EQ(stored(rig, 2), stored(rig, 0));
+  EXPECT_LT(sent_bytes, 3 * kLarge);
+}
+
+TEST(Commit, AFollowerFarBehindGetsTheWholeStateAndWritesOnlyTheDifference) {
+  Rig rig;
+  rig.put(kCold, Bytes(kLarge));
+  rig.put(kHot, Bytes{1});
+  rig.run(200ms);
+  rig.isolate(2);
+  rig.put(kHot, std::nullopt);
+  rig.run(10s);
+  rig.traffic = {};
+  rig.heal();
+  rig.run(200ms);
+  EXPECT_EQ(stored(rig, 2), stored(rig, 0));
+  EXPECT_GT(rig.traffic.bytes, kLarge);
+  EXPECT_LT(rig.traffic.written_bytes, kLarge);
+}
+
+TEST(Commit, RenewalGivesTheSameLeaderAHigherEpoch) {
+  for (const int nodes : {1, 3}) {
+    Rig rig(nodes);
+    rig.at(0).renew_epoch(kRegion, rig.now());
+    EXPECT_EQ(rig.at(0).leading(kRegion), std::nullopt);
+    rig.run(20ms);
+    EXPECT_EQ(rig.at(0).leading(kRegion), Epoch{2});
+  }
+}
+
+}  // namespace
+}  // namespace harborline::replica

@@ -1,0 +1,148 @@
+#include <gmock/gmock.h>
+
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+using testing::HasSubstr;
+
+bool has_caught_up(Rig& rig, int node) {
+  return rig.has_replica(node) && !rig.status(node).blank && rig.status(node).role == Role::kFollower;
+}
+
+TEST(Healing, AReplicaThatIsDeadForThirtySecondsIsReplacedByTheFirstLiveSpare) {
+  Rig rig(5);
+  rig.kill(2);
+  rig.kill(3);
+  rig.run(29s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
+  rig.run(3s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 4}));
+  EXPECT_EQ(rig.epoch(), 1);
+  rig.kill(0);
+  EXPECT_LT(rig.run_until_led_by(1), 20ms);
+}
+
+TEST(Healing, WithNoSpareTheStatusSaysSo) {
+  Rig rig;
+  rig.kill(2);
+  rig.run(31s);
+  EXPECT_TRUE(rig.status(0).has_majority);
+  EXPECT_THAT(rig.status(0).trouble, HasSubstr("node 2 is absent"));
+}
+
+TEST(Healing, APreferredNodeThatReturnsGetsItsSeatAndItsLeadershipBack) {
+  Rig rig(4);
+  rig.kill(0);
+  rig.run(32s);
+  EXPECT_EQ(rig.members(), (std::set{1, 2, 3}));
+  rig.start(0);
+  EXPECT_LT(rig.run_until_led_by(0), 6s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
+  EXPECT_FALSE(rig.has_replica(3));
+  EXPECT_TRUE(rig.disk(3).value().state.empty());
+}
+
+TEST(Healing, AFailedDiskTakesOutItsReplicaAndNotTheRegion) {
+  for (const int failed : {0, 2}) {
+    Rig rig(4);
+    rig.run(2s);
+    rig.fail_disk(failed);
+    EXPECT_EQ(rig.status(failed).role, Role::kOut);
+    EXPECT_THAT(rig.status(failed).trouble, HasSubstr("no space left"));
+    rig.run(1s);
+    EXPECT_LT(rig.longest_leaderless, 20ms);
+    EXPECT_FALSE(rig.members().contains(failed));
+    EXPECT_TRUE(has_caught_up(rig, 3));
+  }
+}
+
+TEST(Healing, ANodeWithAFailedDiskStillHelpsAnotherToRecover) {
+  Rig rig;
+  rig.fail_disk(2);
+  rig.kill(0);
+  rig.start(0);
+  EXPECT_LT(rig.run_until_led_by(0), 200ms);
+}
+
+TEST(Healing, ADiskThatStaysSlowLosesItsSeatAndIsNotInvitedBack) {
+  Rig rig(4);
+  rig.set_sync_time(1, 300ms);
+  rig.run(32s);
+  EXPECT_EQ(rig.members(), (std::set{0, 2, 3}));
+  EXPECT_EQ(rig.run_until([&] { return rig.members().contains(1); }, 15s), 15s);
+}
+
+TEST(Healing, ARegionMovesWholeToOtherNodesWithoutAGap) {
+  Rig rig(6);
+  rig.prefer({5, 4, 3});
+  rig.run(12s);
+  EXPECT_EQ(rig.members(), (std::set{3, 4, 5}));
+  EXPECT_EQ(rig.leader(), 5);
+  EXPECT_LT(rig.longest_leaderless, 10ms);
+  EXPECT_GE(rig.commits(), 118);
+  for (const int node : {0, 1, 2}) EXPECT_FALSE(rig.has_replica(node));
+}
+
+TEST(Healing, ARegionShrinksAndGrowsWithItsCluster) {
+  Rig rig(4);
+  rig.prefer({3});
+  rig.run(10s);
+  EXPECT_EQ(rig.members(), std::set{3});
+  rig.prefer({0, 1, 2});
+  rig.run(12s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
+}
+
+TEST(Healing, AMemberThatReturnsAfterEveryOtherHasLeftErasesItsCopy) {
+  for (const bool restarts : {false, true}) {
+    Rig rig(6);
+    restarts ? rig.cut_power(2) : rig.isolate(2);
+    rig.prefer({3, 4, 5});
+    rig.run(15s);
+    ASSERT_EQ(rig.members(), (std::set{3, 4, 5}));
+    restarts ? rig.start(2) : rig.heal();
+    rig.run(100ms);
+    EXPECT_FALSE(rig.has_replica(2));
+    EXPECT_TRUE(rig.disk(2).value().state.empty());
+  }
+}
+
+TEST(Healing, ABlankSpareLearnsOfASeatThatTheClusterFileDoesNotGiveIt) {
+  for (const bool power_cut : {false, true}) {
+    Rig rig(4);
+    rig.kill(2);
+    rig.run(32s);
+    rig.cut_power(3);
+    rig.disk(3).reset();
+    if (power_cut) {
+      for (const int node : {0, 1}) rig.cut_power(node);
+      for (const int node : {0, 1}) rig.start(node);
+    }
+    rig.start(3);
+    EXPECT_LT(rig.run_until([&] { return has_caught_up(rig, 3); }, 5s), 300ms);
+  }
+}
+
+TEST(Healing, APowerCutAtAnyStepOfAReplacementHeals) {
+  for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
+    for (const bool loses_disk : {false, true}) {
+      Rig rig(4);
+      rig.idle = true;
+      rig.prefer({0, 1, 3});
+      rig.run_until([&] { return rig.disk(3).has_value(); }, 5s);
+      const std::uint64_t sequence = rig.status(0).sequence;
+      ASSERT_LT(rig.run_until([&] { return rig.status(0).sequence > sequence; }, 1s), 1s);
+      rig.run(delay);
+      for (const int node : {0, 1, 2, 3}) rig.cut_power(node);
+      if (loses_disk) rig.disk(0).reset();
+      for (const int node : {0, 1, 2, 3}) rig.start(node);
+      EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 5s), 500ms) << delay.count();
+      EXPECT_LT(rig.run_until([&] { return has_caught_up(rig, 3); }, 5s), 5s) << delay.count();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace harborline::replica

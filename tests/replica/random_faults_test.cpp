@@ -1,0 +1,170 @@
+// HARBORLINE_SEEDS=FIRST:COUNT runs other seeds, and HARBORLINE_TRACE=1 prints the nodes' notes.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+constexpr int kNodes = 5;
+
+// Draws faults, within the register's one assumption: a second disk goes bad only once the first is mended.
+class Nemesis {
+ public:
+  explicit Nemesis(Rig& rig) : rig_(rig), backups_(kNodes) {}
+
+  void strike() {
+    const int node = static_cast<int>(rig_.draw(kNodes));
+    if (spoilt_ && is_mended(*spoilt_)) spoilt_.reset();
+    switch (rig_.draw(12)) {
+      case 0:
+        return rig_.draw(2) == 0 ? rig_.kill(node) : rig_.cut_power(node);
+      case 1:
+        return spoil_disk(node);
+      case 2:
+        backups_.at(node) = rig_.disk(node);
+        return;
+      case 3:
+        return rig_.is_up(node) ? rig_.pause(node) : rig_.start(node);
+      case 4:
+        return rig_.draw(2) == 0 ? rig_.isolate(node) : rig_.block(node, static_cast<int>(rig_.draw(kNodes)));
+      case 5:
+        return shuffle_preference();
+      case 6:
+        return rig_.set_sync_time(node, rig_.draw(3) == 0 ? 130ms : 20ms);
+      case 7:
+        return rig_.is_up(node) && rig_.draw(3) == 0 ? rig_.fail_disk(node) : void();
+      default:
+        return relent();
+    }
+  }
+
+  void relent() {
+    rig_.heal();
+    for (int node = 0; node < kNodes; ++node) {
+      rig_.set_sync_time(node, 2ms);
+      rig_.is_up(node) ? rig_.resume(node) : rig_.start(node);
+    }
+  }
+
+ private:
+  void spoil_disk(int node) {
+    if (spoilt_.value_or(node) != node) return;
+    spoilt_ = node;
+    spoilt_at_ = rig_.now();
+    rig_.cut_power(node);
+    rig_.disk(node) = rig_.draw(2) == 0 ? backups_.at(node) : std::nullopt;
+    rig_.start(node);
+  }
+
+  // It has recovered and synced, or else the leader has gone on without it.
+  bool is_mended(int node) {
+    const std::optional<int> leader = rig_.leader();
+    if (!leader || rig_.now() - spoilt_at_ < 1s) return false;
+    const ReplicaStatus status = rig_.status(*leader);
+    return status.waiting_on.empty() &&
+           (rig_.members().contains(node) || !rig_.is_up(node) || !rig_.has_replica(node));
+  }
+
+  void shuffle_preference() {
+    std::vector<int> order(kNodes);
+    std::iota(order.begin(), order.end(), 0);
+    for (int place = kNodes - 1; place > 0; --place)
+      std::swap(order.at(place), order.at(rig_.draw(place + 1)));
+    rig_.prefer(order);
+  }
+
+  Rig& rig_;
+  std::vector<std::optional<StoredReplica>> backups_;
+  std::optional<int> spoilt_;
+  Instant spoilt_at_;
+};
+
+void run_seed(std::uint64_t seed) {
+  SCOPED_TRACE(testing::Message() << "seed " << seed);
+  Rig rig(kNodes, seed);
+  Nemesis nemesis(rig);
+  rig.clients_complain = rig.draw(2) == 0;
+  rig.loss_percent = rig.draw(3) * 5;
+  rig.jitter = 15ms * rig.draw(3);
+  for (int strike = 0; strike < 60; ++strike) {
+    nemesis.strike();
+    // Half the faults come just after a write, where commits, takeovers and replacements are under way.
+    const std::size_t writes = rig.traffic.writes + rig.draw(8);
+    rig.draw(2) == 0 ? rig.run(1ms * rig.draw(1500))
+                     : void(rig.run_until([&] { return rig.traffic.writes > writes; }, 1s));
+  }
+
+  rig.loss_percent = 0;
+  rig.jitter = {};
+  for (int node = 0; node < kNodes; ++node) {
+    if (rig.has_failed_disk(node)) rig.kill(node);
+  }
+  nemesis.relent();
+  rig.run(1s);
+  EXPECT_TRUE(rig.leader());
+  rig.prefer({4, 2, 0, 1, 3});
+  const auto is_settled = [&] { return rig.leader() == 4 && rig.members() == std::set{0, 2, 4}; };
+  EXPECT_LT(rig.run_until(is_settled, 20s), 20s);
+  EXPECT_LT(rig.epoch(), 100);
+}
+
+TEST(RandomFaults, LoseNoCommitAndHealOnceTheyStop) {
+  std::uint64_t first = 1;
+  std::uint64_t count = 40;
+  if (const char* seeds = std::getenv("HARBORLINE_SEEDS")) {
+    char colon = 0;
+    std::istringstream(seeds) >> first >> colon >> count;
+  }
+  for (std::uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) run_seed(seed);
+}
+
+TEST(RandomFaults, GarbledMessagesAndHeadersStopNoNode) {
+  std::vector<Bytes> samples;
+  Rig source(kNodes);
+  source.on_send = [&](int, int, const Bytes& message) { samples.push_back(message); };
+  Nemesis nemesis(source);
+  for (int strike = 0; strike < 60; ++strike) {
+    nemesis.strike();
+    source.run(300ms);
+  }
+  const auto garble = [&](Bytes bytes) {
+    for (std::uint64_t flips = source.draw(4); flips > 0; --flips) {
+      bytes.at(source.draw(bytes.size())) = source.draw(2) == 0 ? source.draw(4) : source.draw(256);
+    }
+    if (source.draw(8) == 0) bytes.resize(source.draw(bytes.size()));
+    return bytes;
+  };
+
+  struct Sink final : Environment {
+    void send(NodeId /*to*/, RegionId /*region*/, Bytes /*message*/) override { ++sent; }
+    void write(DiskWrite write) override { written = write.id; }
+    std::uint64_t random() override { return 0; }
+    std::vector<NodeId> preferred_nodes(RegionId /*region*/) override {
+      return {NodeId{0}, NodeId{1}, NodeId{2}};
+    }
+    void note(RegionId /*region*/, std::string_view /*event*/) override {}
+
+    std::size_t sent = 0;
+    WriteId written{};
+  } sink;
+  for (int life = 0; life < 300; ++life) {
+    StoredReplica disk = genesis(kRegion, sink.preferred_nodes(kRegion));
+    disk.header = garble(disk.header);
+    Instant now{1h};
+    Registers registers(NodeId{1}, {disk}, {kRegion}, sink, now);
+    for (int step = 0; step < 200; ++step, now += 5ms) {
+      const auto from = static_cast<NodeId>(source.draw(kNodes));
+      registers.receive(from, kRegion, garble(samples.at(source.draw(samples.size()))), now);
+      registers.synced(sink.written, now);
+      registers.tick(now);
+      EXPECT_LE(registers.status(now).size(), 1);
+    }
+  }
+  EXPECT_GT(sink.sent, 0);
+}
+
+}  // namespace
+}  // namespace harborline::replica

@@ -1,0 +1,149 @@
+#include <gtest/gtest.h>
+
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+TEST(Takeover, ABrokenLinkEndsACrashAtOnce) {
+  Rig rig;
+  rig.kill(0);
+  EXPECT_LT(rig.run_until_led_by(1), 20ms);
+  EXPECT_EQ(rig.epoch(), 2);
+  EXPECT_EQ(rig.status(2).route.leader, NodeId{1});
+}
+
+TEST(Takeover, AClientsComplaintEndsAPauseQuickly) {
+  Rig rig;
+  rig.pause(0);
+  rig.at(2).suspect_leader(kRegion, rig.now());
+  EXPECT_LT(rig.run_until_led_by(1), 70ms);
+}
+
+TEST(Takeover, SilenceAloneEndsAPause) {
+  Rig rig;
+  rig.pause(0);
+  EXPECT_LT(rig.run_until_led_by(1), 220ms);
+}
+
+TEST(Takeover, ADeposedLeaderCommitsNothingOnWaking) {
+  Rig rig;
+  rig.pause(0);
+  rig.run(1s);
+  rig.resume(0);
+  rig.run(200ms);
+  EXPECT_EQ(rig.leader(), 1);
+  EXPECT_EQ(rig.status(0).role, Role::kFollower);
+  EXPECT_EQ(rig.epoch(), 2);
+}
+
+TEST(Takeover, TheWinnerAdoptsACommitThatItMissed) {
+  Rig rig;
+  rig.block(0, 1);
+  rig.put({Table::kFlag, 1}, Bytes{9});
+  rig.run(100ms);
+  rig.kill(0);
+  rig.run_until_led_by(1);
+  EXPECT_TRUE(rig.at(1).state(kRegion).contains({Table::kFlag, 1}));
+}
+
+TEST(Takeover, ComplaintsAboutAHealthyLeaderChangeNothing) {
+  Rig rig;
+  rig.clients_complain = true;
+  rig.loss_percent = 2;
+  rig.run(20s);
+  EXPECT_EQ(rig.epoch(), 1);
+}
+
+TEST(Takeover, FollowersThatWakeFromAPauseDeposeNobody) {
+  Rig rig;
+  rig.clients_complain = true;
+  for (const Duration pause : {30ms, 80ms, 400ms, 3000ms}) {
+    for (const int node : {1, 2}) rig.pause(node);
+    rig.run(pause);
+    for (const int node : {1, 2}) rig.resume(node);
+    rig.run(537ms);
+  }
+  EXPECT_EQ(rig.epoch(), 1);
+}
+
+TEST(Takeover, AStallOfTheWholeMachineDeposesNobody) {
+  Rig rig;
+  for (const int node : {0, 1, 2}) rig.pause(node);
+  rig.run(2s);
+  for (const int node : {1, 2}) rig.resume(node);
+  rig.run(15ms);
+  rig.resume(0);
+  rig.run(1s);
+  EXPECT_EQ(rig.epoch(), 1);
+}
+
+TEST(Takeover, AFollowerThatIsCutOffRaisesNoEpoch) {
+  Rig rig;
+  rig.isolate(1);
+  rig.run(10s);
+  rig.heal();
+  rig.run(1s);
+  EXPECT_EQ(rig.epoch(), 1);
+  EXPECT_EQ(rig.status(1).sequence, rig.status(0).sequence);
+}
+
+TEST(Takeover, ALeaderThatCanSendButNotHearIsDeposed) {
+  Rig rig;
+  rig.block(1, 0);
+  rig.block(2, 0);
+  EXPECT_LT(rig.run_until_led_by(1), 400ms);
+  rig.run(10s);
+  EXPECT_EQ(rig.epoch(), 2);
+}
+
+TEST(Takeover, ALeaderWithASlowDiskIsDeposedAndStaysSo) {
+  for (const Duration sync_time : {120ms, 450ms}) {
+    Rig rig;
+    rig.set_sync_time(0, sync_time);
+    EXPECT_LT(rig.run_until_led_by(1), 1s);
+    rig.run(10s);
+    EXPECT_EQ(rig.epoch(), 2);
+    EXPECT_NE(rig.status(0).trouble.find("disk"), std::string::npos);
+  }
+}
+
+TEST(Takeover, DisksThatAreAllSlowCostNoEpochs) {
+  Rig rig(4);
+  for (const int node : {0, 1, 2, 3}) rig.set_sync_time(node, 400ms);
+  rig.clients_complain = true;
+  rig.run(40s);
+  EXPECT_EQ(rig.epoch(), 1);
+  EXPECT_GT(rig.commits(), 40);
+}
+
+TEST(Takeover, LeadershipReturnsToThePreferredNodeWithoutAGap) {
+  Rig rig;
+  rig.kill(0);
+  rig.run(1s);
+  rig.start(0);
+  rig.longest_leaderless = {};
+  EXPECT_LT(rig.run_until_led_by(0), 3s);
+  EXPECT_LT(rig.longest_leaderless, 10ms);
+  EXPECT_EQ(rig.epoch(), 3);
+}
+
+TEST(Takeover, ARetiringLeaderHandsOverWithoutAGapAndTakesNothingBack) {
+  Rig rig;
+  rig.at(0).retire(rig.now());
+  EXPECT_LT(rig.run_until_led_by(1), 20ms);
+  rig.run(5s);
+  EXPECT_EQ(rig.epoch(), 2);
+  EXPECT_LT(rig.longest_leaderless, 10ms);
+}
+
+TEST(Takeover, ARetiringLeaderPassesOverASuccessorThatHasJustDied) {
+  Rig rig;
+  rig.cut_power(1);
+  rig.at(0).retire(rig.now());
+  EXPECT_LT(rig.run_until_led_by(2), 400ms);
+  EXPECT_LT(rig.longest_leaderless, 10ms);
+}
+
+}  // namespace
+}  // namespace harborline::replica
