@@ -27,7 +27,8 @@ struct TrueObject {
   Vec2 velocity;
   float heading_deg = 0;
   Size size;
-  std::optional<VehicleId> vehicle;  // Set if it is a connected vehicle.
+  std::optional<VehicleId> vehicle;   // Set if it is a connected vehicle.
+  std::uint32_t seen_clearly_by = 0;  // Independent honest vehicles, other than itself.
 };
 
 struct TrueVehicle {

@@ -1,41 +1,40 @@
 // Ground truth as JSON Lines, one TruthFrame a line. docs/simulator.md has the format.
 #pragma once
 
-#include <memory>
-#include <string>
-
 #include "city/plane.h"
 #include "model/truth.h"
+#include "records/line_reader.h"
+#include "records/vehicle_names.h"
 
 namespace harborline::records {
 
 class TruthWriter {
  public:
   // "-" is standard output.
-  TruthWriter(const std::string& path, const Plane& plane);
-  ~TruthWriter();
+  TruthWriter(const std::filesystem::path& path, Plane plane) : file_(path), plane_(std::move(plane)) {}
 
   void write(const TruthFrame& frame);
-  // Throws Error if anything could not be written.
-  void close();
+  // Call it last. Throws Error if anything could not be written.
+  void close() { file_.flush(); }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  OutputFile file_;
+  Plane plane_;
+  VehicleNames names_;
+  std::string line_;
 };
 
 class TruthReader {
  public:
   // "-" is standard input.
-  TruthReader(const std::string& path, const Plane& plane);
-  ~TruthReader();
+  TruthReader(const std::filesystem::path& path, Plane plane) : lines_(path), plane_(std::move(plane)) {}
 
   // Replaces `frame` with the next one. False at the end. Throws Error, naming the file, line and cause.
   bool next(TruthFrame& frame);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  LineReader lines_;
+  Plane plane_;
 };
 
 }  // namespace harborline::records
