@@ -1,5 +1,7 @@
 #include "drive/feed_log.h"
 
+#include "base/error.h"
+
 namespace harborline::drive {
 
 FeedLog::FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry)
