@@ -1,0 +1,1 @@
+harborline_test(client hl_client)

@@ -1,0 +1,136 @@
+// One vehicle's core, and scripted nodes behind real gateways, on a simulated radio and clock.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "client/core.h"
+#include "tests/wire/samples.h"
+
+namespace harborline::client {
+
+class Rig final : Driver {
+ public:
+  struct Node {
+    std::unique_ptr<wire::Gateway> gateway;
+    bool alive = true;
+    Duration delay = 5ms;
+    bool degraded = false;
+    bool stale = false;
+    std::optional<Refusal> refusal;
+    std::optional<FrameNumber> stuck_at;  // Answers with this frame number, as a deposed leader would.
+    std::vector<wire::Request> requests;
+  };
+
+  // Nodes 0, 1 and 2 serve the region, in that order, and node 3 is the vehicle's seed.
+  explicit Rig(std::size_t objects = 20)
+      : street_(objects, 1), core(samples::credentials("v1", {samples::contact(3)}), *this) {
+    for (std::uint8_t node = 0; node < nodes.size(); ++node) restart(node);
+    route_to({0, 1, 2});
+  }
+
+  void restart(std::uint8_t node) {
+    nodes.at(node).gateway = std::make_unique<wire::Gateway>(
+        NodeId{node}, samples::key(node), samples::authority().public_key(),
+        [](VehicleId, const wire::PublicKey&) { return false; }, std::ref(random_));
+  }
+  void route_to(std::initializer_list<std::uint8_t> members) {
+    steering_ = {RegionId{4}, steering_.digest + 1};
+    for (const std::uint8_t node : members) steering_.contacts.push_back(samples::contact(node));
+  }
+
+  // Ten reports a second, and then the rest of the last one's 100 ms.
+  void drive(int reports = 1) {
+    for (; reports > 0; --reports) {
+      core.submit(report_, now, now);
+      wait(100ms);
+    }
+  }
+  // Gets steered and introduced, and forgets that it did.
+  void warm_up() {
+    drive(20);
+    wait(kDeadline);
+    records.clear();
+    scenes.clear();
+    for (Node& node : nodes) node.requests.clear();
+  }
+  void wait(Duration span) {
+    const Instant end = now + span;
+    while (true) {
+      const Instant landing = air_.empty() ? Instant::max() : air_.begin()->first;
+      now = std::max(now, std::min({landing, core.next_deadline(), end}));
+      if (landing <= now) {
+        air_.extract(air_.begin()).mapped()();
+      } else if (core.next_deadline() <= now) {
+        core.tick(now);
+      } else {
+        return;
+      }
+    }
+  }
+
+ private:
+  void send(const Endpoint& to, ByteView datagram) override {
+    fly(datagram, [this, port = to.port](ByteView landed) { serve(nodes.at(port), landed); });
+  }
+  std::uint64_t random() override { return random_(); }
+  void deliver(const Delivered& scene) override { scenes.push_back(scene); }
+  void settle(const DeliveryRecord& record) override { records.push_back(record); }
+
+  void fly(ByteView datagram, const std::function<void(ByteView)>& land) {
+    if (samples::between(random_, 0, 1) < loss) return;
+    air_.emplace(now + round_trip / 2,
+                 [land, copy = Bytes(datagram.begin(), datagram.end())] { land(copy); });
+  }
+
+  void serve(Node& node, ByteView datagram) {
+    if (!node.alive) return;
+    const auto opened = node.gateway->open(datagram, {}, now);
+    const auto* request = std::get_if<const wire::Request*>(&opened);
+    if (request == nullptr) return;
+    node.requests.push_back(**request);
+    const Duration wait =
+        node.delay + Duration{static_cast<Duration::rep>(random_() % (frame_wait.count() + 1))};
+    air_.emplace(now + wait, [this, &node, asked = **request] { answer(node, asked); });
+  }
+
+  void answer(Node& node, const wire::Request& request) {
+    wire::Answer answer{request.sequence, node.stale, node.refusal};
+    if (request.route_digest != steering_.digest) answer.steering = steering_;
+    Scene scene = street_.advance(now - std::exchange(last_frame_, now));
+    scene.degraded = node.degraded;
+    scene.frame = node.stuck_at.value_or(scene.frame);
+    wire::SceneEncoder deposed("quay-1", plane_);
+    wire::SceneEncoder& encoder = node.stuck_at ? deposed : encoder_;
+    encoder.push(scene);
+    if (!node.refusal) answer.scene = encoder.encode(node.stuck_at ? std::nullopt : request.acknowledged);
+    Bytes datagrams;
+    node.gateway->seal(request.sender.vehicle, answer, datagrams);
+    wire::for_each_datagram(datagrams, [&](ByteView datagram) {
+      last_answer.assign(datagram.begin(), datagram.end());
+      fly(datagram, [this](ByteView landed) { core.on_datagram(landed, now); });
+    });
+  }
+
+  std::mt19937_64 random_{1};
+  const Report report_ = samples::report(40);
+  const Plane plane_{samples::kOrigin};
+  samples::Street street_;
+  wire::SceneEncoder encoder_{"quay-1", plane_};
+  wire::Steering steering_;
+  Instant last_frame_;
+  std::multimap<Instant, std::function<void()>> air_;
+
+ public:
+  Instant now;
+  float loss = 0;
+  Duration round_trip{};
+  Duration frame_wait{};  // Each answer takes up to this much longer.
+  std::array<Node, 4> nodes;
+  Core core;
+  std::vector<Delivered> scenes;
+  std::vector<DeliveryRecord> records;
+  Bytes last_answer;
+};
+
+}  // namespace harborline::client

@@ -1,0 +1,1 @@
+harborline_test(wire hl_client)

@@ -1,0 +1,84 @@
+#include "wire/report_codec.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/wire/samples.h"
+
+namespace harborline::wire {
+namespace {
+
+Bytes bytes_of(const Report& report) {
+  Bytes bytes;
+  write_report(report, bytes);
+  return bytes;
+}
+
+Report round_trip(const Report& report) {
+  Report read = samples::report(3, 99);
+  EXPECT_TRUE(read_report(bytes_of(report), read));
+  return read;
+}
+
+TEST(ReportCodec, KeepsEveryFieldToACentimetreOrSo) {
+  const Report sent = samples::report(kMaxDetections);
+  const Report read = round_trip(sent);
+  EXPECT_EQ(read.measured, sent.measured);
+  EXPECT_NEAR(read.position.lat, sent.position.lat, 1e-7);
+  EXPECT_NEAR(read.position.lon, sent.position.lon, 1e-7);
+  EXPECT_NEAR(read.heading_deg, sent.heading_deg, 0.01);
+  EXPECT_NEAR(read.speed_mps, sent.speed_mps, 0.01);
+  EXPECT_EQ(std::tie(read.sigma_m, read.size, read.range_m, read.fov_deg),
+            std::tie(sent.sigma_m, sent.size, sent.range_m, sent.fov_deg));
+  ASSERT_EQ(read.objects.size(), kMaxDetections);
+  for (std::size_t index = 0; index < kMaxDetections; ++index) {
+    const Detection& before = sent.objects[index];
+    const Detection& after = read.objects[index];
+    EXPECT_EQ(std::tie(after.id, after.kind), std::tie(before.id, before.kind));
+    EXPECT_LT(norm(after.offset - before.offset), 0.015);
+    EXPECT_LT(norm(after.velocity.value_or(Vec2{}) - before.velocity.value_or(Vec2{})), 0.01);
+    EXPECT_NEAR(after.heading_deg.value_or(0), before.heading_deg.value_or(0), 0.01);
+    EXPECT_NEAR(after.size.length, before.size.length, 0.006);
+    EXPECT_NEAR(after.sigma_m, before.sigma_m, 0.006);
+    EXPECT_NEAR(after.confidence, before.confidence, 0.003);
+  }
+}
+
+TEST(ReportCodec, LeavesAbsentFieldsAbsent) {
+  Report sent;
+  sent.objects = {{.offset = {3, -4}}, {.id = 0}};
+  EXPECT_EQ(encode(round_trip(sent)), encode(sent));
+}
+
+TEST(ReportCodec, AcceptsValuesAtTheLimits) {
+  Report sent{.position = {-90, 180},
+              .heading_deg = -1e30F,
+              .speed_mps = -kMaxSpeedMps,
+              .sigma_m = 1e30F,
+              .range_m = 1e30F};
+  sent.objects = {{.offset = {kMaxOffsetM, -kMaxOffsetM},
+                   .velocity = Vec2{kMaxSpeedMps, 0},
+                   .heading_deg = -90,
+                   .size = {kMaxDimensionM}}};
+  const Report read = round_trip(sent);
+  EXPECT_GT(read.sigma_m, 600);
+  EXPECT_GT(read.range_m, 6000);
+  EXPECT_EQ(read.objects.at(0).offset, sent.objects[0].offset);
+  EXPECT_EQ(read.objects.at(0).heading_deg, 270);
+}
+
+TEST(ReportCodec, RefusesEveryTruncationAndAnyExcess) {
+  Bytes bytes = bytes_of(samples::report(3));
+  Report read;
+  for (std::size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_FALSE(read_report(ByteView(bytes).first(size), read));
+  bytes.push_back(0);
+  EXPECT_FALSE(read_report(bytes, read));
+}
+
+TEST(ReportCodec, RefusesAReportBeyondTheLimits) {
+  Report report{.position = {91, 0}};
+  EXPECT_FALSE(read_report(bytes_of(report), report));
+}
+
+}  // namespace
+}  // namespace harborline::wire

@@ -1,0 +1,119 @@
+#include "wire/scene_codec.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/wire/samples.h"
+
+namespace harborline::wire {
+namespace {
+
+class SceneCodec : public testing::Test {
+ protected:
+  ByteView encoded(const HeldFrame* base) {
+    return encoder_.encode(
+        base == nullptr ? std::nullopt
+                        : std::optional(Acknowledged{base->frame.head.segment, base->frame.head.number}));
+  }
+  HeldFrame receive(const Scene& scene, const HeldFrame* base = nullptr) {
+    encoder_.push(scene);
+    auto held = decode_scene(encoded(base), base);
+    if (!held) throw std::logic_error("the scene did not decode");
+    return std::move(*held);
+  }
+
+  SceneEncoder encoder_{"quay-1", Plane(samples::kOrigin)};
+};
+
+TEST_F(SceneCodec, AWholeSceneKeepsEveryFieldToItsStep) {
+  for (const Vec2 centre : {Vec2{}, Vec2{1638, -1638}, Vec2{-40'000, 25'000}}) {
+    Scene sent = samples::Street(300, 1, centre).advance(100ms);
+    sent.degraded = true;
+    const HeldFrame held = receive(sent);
+    EXPECT_EQ(held.setting.segment_name, "quay-1");
+    EXPECT_EQ(held.setting.origin, samples::kOrigin);
+    const Scene read = scene_of(held.frame);
+    EXPECT_EQ(std::tie(read.frame, read.time, read.degraded, read.truncated),
+              std::tie(sent.frame, sent.time, sent.degraded, sent.truncated));
+    ASSERT_EQ(read.objects.size(), sent.objects.size());
+    for (std::size_t index = 0; index < sent.objects.size(); ++index) {
+      const SceneObject& before = sent.objects[index];
+      const SceneObject& after = read.objects[index];
+      EXPECT_EQ(std::tie(after.id, after.kind, after.status, after.witnesses),
+                std::tie(before.id, before.kind, before.status, before.witnesses));
+      EXPECT_LT(norm(after.position - before.position), 0.045);
+      EXPECT_LT(norm(after.velocity - before.velocity), 0.075);
+      EXPECT_LT(std::abs(std::remainder(after.heading_deg - before.heading_deg, 360)), 0.71);
+      EXPECT_NEAR(after.size.width, before.size.width, 0.051);
+      EXPECT_NEAR(after.existence, before.existence, 0.011);
+      EXPECT_GE(after.age_s, before.age_s - 1e-6);
+      EXPECT_LT(after.age_s, before.age_s + 0.051);
+    }
+  }
+}
+
+TEST_F(SceneCodec, AChainOfDeltasRebuildsExactlyWhatWholeScenesGive) {
+  for (const std::size_t objects : {0, 1, 7, 8, 9, 150}) {
+    samples::Street street(objects, objects, {1638, 0});
+    street.scene().frame = FrameNumber{1000 * objects};
+    street.scene().time += objects * 1min;
+    HeldFrame held = receive(street.advance(100ms));
+    for (int step = 0; step < 100; ++step) {
+      held = receive(street.advance(step % 4 * 130ms), &held);
+      EXPECT_EQ(encode(scene_of(held.frame)),
+                encode(scene_of(decode_scene(encoded(nullptr), nullptr).value_or(HeldFrame{}).frame)));
+    }
+  }
+}
+
+TEST_F(SceneCodec, ADeltaOfFiveHundredObjectsFitsTwoDatagrams) {
+  samples::Street street(500, 2);
+  const HeldFrame base = receive(street.advance(100ms));
+  encoder_.push(street.advance(100ms));
+  EXPECT_LT(encoded(&base).size(), 2 * (kMaxDatagramBytes - 60));
+}
+
+TEST_F(SceneCodec, EncodesOnceForEachBaseAndKeepsEarlierEncodingsValid) {
+  samples::Street street(50, 3);
+  std::vector<HeldFrame> bases;
+  while (bases.size() < 20) bases.push_back(receive(street.advance(10ms)));
+  encoder_.push(street.advance(10ms));
+  const ByteView first = encoded(&bases.front());
+  for (const HeldFrame& base : bases) EXPECT_TRUE(decode_scene(encoded(&base), &base));
+  EXPECT_EQ(encoded(&bases.front()).data(), first.data());
+}
+
+TEST_F(SceneCodec, AnOldOrForeignBaseGetsAWholeScene) {
+  samples::Street street(50, 4);
+  const HeldFrame old = receive(street.advance(100ms));
+  HeldFrame foreign;
+  for (int step = 0; step < 10; ++step) foreign = receive(street.advance(100ms));
+  foreign.frame.head.segment = SegmentId{9};
+  EXPECT_TRUE(decode_scene(encoded(&old), nullptr));
+  EXPECT_TRUE(decode_scene(encoded(&foreign), nullptr));
+}
+
+TEST_F(SceneCodec, ADeltaOnTheWrongBaseIsRefused) {
+  samples::Street street(50, 5);
+  HeldFrame base = receive(street.advance(100ms));
+  encoder_.push(street.advance(100ms));
+  const ByteView delta = encoded(&base);
+  EXPECT_FALSE(decode_scene(delta, nullptr));
+  ++base.frame.columns[kXLow][20];
+  EXPECT_FALSE(decode_scene(delta, &base));
+}
+
+TEST_F(SceneCodec, RefusesEveryTruncation) {
+  encoder_.push(samples::Street(20, 6).advance(100ms));
+  const ByteView whole = encoded(nullptr);
+  for (std::size_t size = 0; size < whole.size(); ++size)
+    EXPECT_FALSE(decode_scene(whole.first(size), nullptr));
+}
+
+TEST_F(SceneCodec, ASceneOverTheLimitSaysThatItIsTruncated) {
+  const HeldFrame held = receive(samples::Street(kMaxSceneObjects + 100, 7).scene());
+  EXPECT_TRUE(held.frame.head.truncated);
+  EXPECT_EQ(held.frame.ids.size(), kMaxSceneObjects);
+}
+
+}  // namespace
+}  // namespace harborline::wire
