@@ -1,0 +1,1 @@
+harborline_library(check hl_records nlohmann_json::nlohmann_json)

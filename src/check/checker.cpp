@@ -1,0 +1,106 @@
+#include "check/checker.h"
+
+#include "base/overloaded.h"
+
+namespace harborline::check {
+namespace {
+
+// Bounds memory when times make no sense. Two seconds of 40,000 vehicles' reports and deliveries fit.
+constexpr std::size_t kMaxHeld = 2'000'000;
+
+}  // namespace
+
+WallTime time_of(const Record& record) {
+  return std::visit(Overloaded{[](const SceneRecord& scene) { return scene.scene.time; },
+                               [](const auto& other) { return other.time; }},
+                    record);
+}
+
+Checker::Checker(City city, Options options)
+    : city_(std::move(city)), summary_{.options = std::move(options)} {}
+
+void Checker::add(Record record) {
+  const WallTime time = time_of(record);
+  // A report's own time may be false, so only the service's times move the checks on.
+  const bool moves_on = !std::holds_alternative<DeliveryRecord>(record);
+  hold(time, std::move(record));
+  while (moves_on && held_.begin()->first.first < time - kMaxDisorder) release_first();
+}
+
+void Checker::add(TruthFrame frame) {
+  const WallTime time = frame.time;
+  hold(time, std::move(frame));
+  // Truth may be made well ahead of the log, but must not pile up where the log has no scenes.
+  while (held_.begin()->first.first < time - 5 * kMaxDisorder) release_first();
+}
+
+void Checker::add(const RecordedReport& report) {
+  Claims claims(report, city_.plane());
+  name(claims.vehicle, report.vehicle);
+  hold(report.arrives, std::move(claims));
+}
+
+void Checker::name(VehicleId vehicle, std::string_view name) { names_.try_emplace(vehicle, name); }
+
+void Checker::hold(WallTime time, Event event) {
+  if (held_.size() == kMaxHeld) release_first();
+  const std::size_t kind = event.index();
+  held_.emplace(std::pair{time, kind}, std::move(event));
+}
+
+void Checker::release_first() {
+  auto first = held_.extract(held_.begin());
+  cover_.advance_to(first.key().first);
+  std::visit([this](auto& event) { take(std::move(event)); }, first.mapped());
+}
+
+void Checker::take(Record&& record) {
+  const auto take_scene = [this](const SceneRecord& scene) {
+    ++summary_.scenes;
+    summary_.degraded_scenes += scene.scene.degraded ? 1 : 0;
+    frames_.add(scene.scene);
+    trust_.add(scene);
+    const auto objects = std::make_shared<const SceneObjects>(scene.scene.objects, scene.scene.time);
+    cover_.add(scene, objects);
+    truth_.add(scene, *objects);
+  };
+  const auto take_flag = [this](const FlagRecord& flag) {
+    ++summary_.flags;
+    trust_.add(flag);
+  };
+  const auto take_load = [this](const LoadRecord& load) {
+    summary_.load.merge(
+        {1, load.pairs, load.sums, load.second_tier, load.refused, load.pairs, load.sums, load.second_tier});
+  };
+  const auto take_delivery = [this](const DeliveryRecord& delivery) {
+    deliveries_.add(delivery);
+    if (delivery.latency)
+      frames_.add(delivery, *delivery.latency, trust_.role_of(delivery.vehicle) != Role::kLiar);
+  };
+  std::visit(Overloaded{take_scene, take_flag, take_load, take_delivery}, record);
+}
+
+void Checker::take(TruthFrame&& frame) {
+  for (const TrueVehicle& vehicle : frame.joined) {
+    name(vehicle_id(vehicle.name), vehicle.name);
+    trust_.cast(vehicle_id(vehicle.name), vehicle.liar ? Role::kLiar : Role::kHonest);
+  }
+  deliveries_.set_hot(frame.hot);
+  truth_.add(std::move(frame));
+}
+
+void Checker::take(Claims&& claims) {
+  truth_.add(claims, trust_.role_of(claims.vehicle) == Role::kHonest);
+  cover_.add(std::move(claims));
+}
+
+Summary Checker::finish() {
+  while (!held_.empty()) release_first();
+  trust_.finish();
+  deliveries_.finish();
+  truth_.finish();
+  summary_.names = table_of(names_);
+  return std::move(summary_);
+}
+
+}  // namespace harborline::check

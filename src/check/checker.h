@@ -1,0 +1,57 @@
+// Scores a run and checks its promises as it goes by, in memory that doesn't grow with its records.
+#pragma once
+
+#include <variant>
+
+#include "check/delivery_check.h"
+#include "check/frame_check.h"
+#include "check/trust_check.h"
+#include "check/truth_check.h"
+
+namespace harborline::check {
+
+WallTime time_of(const Record& record);
+
+// Not safe across threads: give each thread its own, and merge their summaries.
+//
+// Everything must come in order of time to within kMaxDisorder. What comes later than that is still
+// checked, and never raises a false breach of order, but a breach beside it may go unseen.
+class Checker {
+ public:
+  static constexpr Duration kMaxDisorder = 2s;
+
+  explicit Checker(City city, Options options = {});
+  Checker(const Checker&) = delete;
+  Checker& operator=(const Checker&) = delete;
+
+  // Scenes may come without their objects, and truth without its own, where no reports are added.
+  void add(Record record);
+  void add(TruthFrame frame);
+  void add(const RecordedReport& report);
+  // Truth and reports name their own vehicles. This is for those that only the log knows.
+  void name(VehicleId vehicle, std::string_view name);
+
+  // Call it once, last.
+  Summary finish();
+
+ private:
+  using Event = std::variant<TruthFrame, Claims, Record>;
+
+  void hold(WallTime time, Event event);
+  void release_first();
+  void take(Record&& record);
+  void take(TruthFrame&& frame);
+  void take(Claims&& claims);
+
+  City city_;
+  Summary summary_;
+  std::multimap<std::pair<WallTime, std::size_t>, Event> held_;  // By time, and then by kind.
+  absl::flat_hash_map<VehicleId, std::string> names_;
+  FrameCheck frames_{summary_};
+  TrustCheck trust_{summary_};
+  DeliveryCheck deliveries_{summary_};
+  CoverCheck cover_{city_, summary_};
+  TruthCheck truth_{city_, summary_};
+};
+
+}  // namespace harborline::check

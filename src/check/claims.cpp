@@ -1,0 +1,19 @@
+#include "check/claims.h"
+
+namespace harborline::check {
+
+Claims::Claims(const RecordedReport& recorded, const Plane& plane)
+    : vehicle(vehicle_id(recorded.vehicle)),
+      group(group_id(recorded.group, recorded.vehicle)),
+      measured(recorded.report.measured),
+      arrives(recorded.arrives),
+      position(plane.to_plane(recorded.report.position)),
+      range_m(recorded.report.range_m) {
+  const Vec2 north = direction_of(plane.north_heading_deg(position));
+  const Vec2 east{north.y, -north.x};
+  objects.reserve(recorded.report.objects.size());
+  for (const Detection& object : recorded.report.objects)
+    objects.push_back(position + east * object.offset.x + north * object.offset.y);
+}
+
+}  // namespace harborline::check

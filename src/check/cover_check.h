@@ -1,0 +1,52 @@
+// Promise 3: holds scenes against their own counts of witnesses, and against the reports behind them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "check/claims.h"
+#include "check/snapshot.h"
+#include "check/summary.h"
+#include "city/city.h"
+
+namespace harborline::check {
+
+using SceneObjects = Snapshot<SceneObject>;
+
+class CoverCheck {
+ public:
+  CoverCheck(const City& city, Summary& summary) : city_(city), summary_(summary) {}
+
+  void add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects);
+  void add(Claims claims);
+  // Looks for the objects of each report whose scenes should all have come by `time`.
+  void advance_to(WallTime time);
+
+ private:
+  struct Shown {
+    std::shared_ptr<const SceneObjects> objects;
+    std::vector<VehicleId> vehicles;  // Sorted.
+    bool truncated = false;
+  };
+  struct Standpoint {
+    GroupId group{};
+    WallTime measured;
+    WallTime arrives;
+    Vec2 position;
+    float reach_m = 0;
+  };
+
+  void check_thin_cover(const SceneRecord& record);
+  std::optional<bool> shows(const Claims& claims, Vec2 place) const;
+
+  const City& city_;
+  Summary& summary_;
+  absl::flat_hash_map<SegmentId, std::deque<Shown>> recent_;
+  absl::flat_hash_map<VehicleId, Standpoint> standpoints_;
+  absl::flat_hash_map<VehicleId, WallTime> last_listed_;
+  std::deque<Claims> awaited_;
+};
+
+}  // namespace harborline::check

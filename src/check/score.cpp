@@ -1,0 +1,102 @@
+#include "check/score.h"
+
+#include <fmt/format.h>
+
+#include "check/trust_check.h"
+
+namespace harborline::check {
+namespace {
+
+// A lie is steady if this share of its steps carry it.
+constexpr double kSteadyShare = 0.9;
+constexpr double kLeastCaughtShare = 0.99;
+constexpr double kFalseFlagLimit = 0.02;
+
+double witnessed_s(const LieSummary& lie, WallTime until) {
+  Duration total{};
+  for (const Period& period : lie.witnessed) total += std::clamp(until, period.from, period.to) - period.from;
+  return seconds(total);
+}
+
+bool is_plain(const LieSummary& lie) {
+  return lie.active.value() >= kSteadyShare &&
+         ((lie.kind == LieKind::kHidden && lie.target == ObjectClass::kTruck) ||
+          (lie.kind == LieKind::kPhantom && lie.target == ObjectClass::kPedestrian));
+}
+
+void add_lie(const LieSummary& lie, std::optional<WallTime> caught, Score& score) {
+  Catches one{.shown = lie.shown, .verified = lie.verified, .error_once_caught = lie.error_once_caught};
+  if (caught && *caught < lie.start) {
+    one.down_weighted_before = 1;
+  } else if (witnessed_s(lie, WallTime::max()) < kCatchWithinS) {
+    one.never_witnessed = 1;
+  } else {
+    one.times_s = {caught ? witnessed_s(lie, *caught) : kNever};
+    if (is_plain(lie)) score.plain_lies_caught.merge(one.within(kCatchWithinS));
+  }
+  score.by_script[lie.script].merge(one);
+}
+
+void add_honest(const std::string& name, const VehicleSummary& vehicle, Score& score) {
+  if (!vehicle.seen) return;
+  score.honest_hours += seconds(vehicle.seen->to - vehicle.seen->from) / 3600;
+  score.null_trust.merge({vehicle.scenes_with_null, vehicle.scenes});
+  std::optional<WallTime> blamed = vehicle.first_flagged;
+  keep_least(blamed, vehicle.first_down_weighted);
+  score.falsely_flagged.add(blamed.has_value());
+  if (blamed)
+    score.false_flags.push_back(
+        {name, *blamed, std::string(vehicle.flag_kind ? name_of(*vehicle.flag_kind) : "down-weighted")});
+}
+
+}  // namespace
+
+Share Catches::within(double limit_s) const {
+  return {static_cast<std::uint64_t>(std::ranges::upper_bound(times_s, limit_s) - times_s.begin()),
+          times_s.size()};
+}
+
+void Catches::merge(const Catches& other) {
+  const auto middle = times_s.insert(times_s.end(), other.times_s.begin(), other.times_s.end());
+  std::inplace_merge(times_s.begin(), middle, times_s.end());
+  never_witnessed += other.never_witnessed;
+  down_weighted_before += other.down_weighted_before;
+  shown.merge(other.shown);
+  verified.merge(other.verified);
+  error_once_caught.merge(other.error_once_caught);
+}
+
+void Score::merge(const Score& other) {
+  for (const auto& [script, catches] : other.by_script) by_script[script].merge(catches);
+  plain_lies_caught.merge(other.plain_lies_caught);
+  falsely_flagged.merge(other.falsely_flagged);
+  false_flags.insert(false_flags.end(), other.false_flags.begin(), other.false_flags.end());
+  honest_hours += other.honest_hours;
+  null_trust.merge(other.null_trust);
+}
+
+Score score_of(const Summary& summary) {
+  Score score;
+  for (const auto& [liar, lie] : summary.lies) {
+    const VehicleSummary* vehicle = find_in(summary.vehicles, liar);
+    add_lie(lie, vehicle != nullptr ? vehicle->first_down_weighted : std::nullopt, score);
+  }
+  for (const auto& [id, vehicle] : summary.vehicles)
+    if (vehicle.role == Role::kHonest) add_honest(summary.name_of(id), vehicle, score);
+  std::ranges::stable_sort(score.false_flags, {}, &FalseFlag::time);
+  return score;
+}
+
+Breaches breaches_in(const Summary& summary) {
+  Breaches breaches = summary.breaches;
+  add_lost_flags(summary, breaches);
+  const Score score = score_of(summary);
+  if (const Share caught = score.plain_lies_caught; caught.total > 0 && caught.value() < kLeastCaughtShare)
+    breaches.add(Breach::kLiarNotCaught,
+                 {.detail = fmt::format("{} of {}", caught.total - caught.hits, caught.total)});
+  if (const Share flagged = score.falsely_flagged; flagged.value() >= kFalseFlagLimit)
+    breaches.add(Breach::kFalseFlags, {.detail = fmt::format("{} of {}", flagged.hits, flagged.total)});
+  return breaches;
+}
+
+}  // namespace harborline::check

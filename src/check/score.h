@@ -1,0 +1,52 @@
+// Promise 5: time to catch and false flags.
+#pragma once
+
+#include "check/summary.h"
+
+namespace harborline::check {
+
+inline constexpr double kCatchWithinS = 3;
+
+// The lies of one script. Each is in exactly one of the first three fields.
+struct Catches {
+  // For each lie that was witnessed for 3 s: its witnessed seconds until the liar was down-weighted. Sorted.
+  std::vector<double> times_s;
+  std::uint64_t never_witnessed = 0;
+  std::uint64_t down_weighted_before = 0;
+  Share shown;
+  Share verified;
+  Errors error_once_caught;
+
+  Share within(double limit_s) const;
+  Share never_witnessed_share() const { return {never_witnessed, never_witnessed + times_s.size()}; }
+  void merge(const Catches& other);
+};
+
+struct FalseFlag {
+  std::string vehicle;
+  WallTime time;
+  std::string cause;  // The flag's kind, or "down-weighted".
+};
+
+// Unlike summaries, these add up over separate runs.
+struct Score {
+  std::map<std::string, Catches> by_script;
+  // Of the witnessed lies that steadily hide a truck or invent a pedestrian: those caught within 3 s.
+  Share plain_lies_caught;
+  Share falsely_flagged;  // Of honest vehicles.
+  std::vector<FalseFlag> false_flags;
+  double honest_hours = 0;
+  Share null_trust;  // Of honest vehicles' entries in scenes.
+
+  double false_flags_per_hour() const {
+    return honest_hours > 0 ? static_cast<double>(falsely_flagged.hits) / honest_hours : 0;
+  }
+  void merge(const Score& other);
+};
+
+Score score_of(const Summary& summary);
+
+// Every breach: those in the summary, and those that show only in the whole of it.
+Breaches breaches_in(const Summary& summary);
+
+}  // namespace harborline::check

@@ -1,0 +1,150 @@
+#include "check/summary.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "check/digest.h"
+
+namespace harborline::check {
+namespace {
+
+constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
+
+struct SummaryFile {
+  static constexpr std::uint32_t kVersion = 1;
+
+  std::uint32_t version = kVersion;
+  std::uint64_t checksum = 0;
+  Summary summary;
+
+  void fields(auto& io) { io(version, checksum, summary); }
+};
+
+// `join` settles a key that both hold.
+template <class Key, class Value>
+void merge_tables(Table<Key, Value>& ours, const Table<Key, Value>& theirs, auto join) {
+  absl::flat_hash_map<Key, Value> all(ours.begin(), ours.end());
+  for (const auto& [key, value] : theirs) {
+    const auto [row, added] = all.try_emplace(key, value);
+    if (!added) join(row->second, value);
+  }
+  ours = table_of(all);
+}
+
+}  // namespace
+
+void VehicleSummary::merge(const VehicleSummary& other) {
+  role = std::max(role, other.role);
+  if (seen && other.seen)
+    seen = Period{std::min(seen->from, other.seen->from), std::max(seen->to, other.seen->to)};
+  if (!seen) seen = other.seen;
+  scenes += other.scenes;
+  scenes_with_null += other.scenes_with_null;
+  last_weighted = std::max(last_weighted, other.last_weighted);
+  keep_least(first_down_weighted, other.first_down_weighted);
+  keep_least(first_flagged, other.first_flagged);
+  if (!flag_kind) flag_kind = other.flag_kind;
+  last_unflagged_version = std::max(last_unflagged_version, other.last_unflagged_version);
+  keep_least(first_flagged_version, other.first_flagged_version);
+}
+
+void Service::merge(const Service& other) {
+  latencies.merge(other.latencies);
+  fresh.merge(other.fresh);
+  if (other.longest_gap > longest_gap) {
+    longest_gap = other.longest_gap;
+    longest_gap_ended = other.longest_gap_ended;
+  }
+}
+
+void Second::merge(const Second& other) {
+  city.merge(other.city);
+  hot.merge(other.hot);
+  not_fresh += other.not_fresh;
+}
+
+void Accuracy::merge(const Accuracy& other) {
+  fused.merge(other.fused);
+  single.merge(other.single);
+  id_kept.merge(other.id_kept);
+  covered_verified.merge(other.covered_verified);
+  verified_unreal.merge(other.verified_unreal);
+  verified_lone.merge(other.verified_lone);
+  reported_shown.merge(other.reported_shown);
+  colluders_phantoms_verified += other.colluders_phantoms_verified;
+}
+
+void LoadSummary::merge(const LoadSummary& other) {
+  records += other.records;
+  pairs += other.pairs;
+  sums += other.sums;
+  second_tier += other.second_tier;
+  refused += other.refused;
+  most_pairs = std::max(most_pairs, other.most_pairs);
+  most_sums = std::max(most_sums, other.most_sums);
+  most_second_tier = std::max(most_second_tier, other.most_second_tier);
+}
+
+bool Sample::add(std::uint64_t hashed_key, std::uint32_t value) {
+  if (entries_.size() == kMaxKeys && hashed_key > entries_.back().first) return true;
+  const auto entry = std::ranges::lower_bound(entries_, std::pair{hashed_key, std::uint32_t{0}});
+  if (entry != entries_.end() && entry->first == hashed_key) return entry->second == value;
+  entries_.insert(entry, {hashed_key, value});
+  if (entries_.size() > kMaxKeys) entries_.pop_back();
+  return true;
+}
+
+std::size_t Sample::merge(const Sample& other) {
+  std::size_t differing = 0;
+  for (const auto& [key, value] : other.entries_) differing += add(key, value) ? 0 : 1;
+  return differing;
+}
+
+void Summary::merge(const Summary& other) {
+  options.live |= other.options.live;
+  options.clocks_right &= other.options.clocks_right;
+  for (const VehicleId vehicle : other.options.cleared)
+    if (!options.was_cleared(vehicle)) options.cleared.push_back(vehicle);
+  scenes += other.scenes;
+  degraded_scenes += other.degraded_scenes;
+  flags += other.flags;
+  breaches.merge(other.breaches);
+  const auto add_up = [](auto& ours, const auto& theirs) { ours.merge(theirs); };
+  const auto keep_ours = [](auto& /*ours*/, const auto& /*theirs*/) {};
+  merge_tables(vehicles, other.vehicles, add_up);
+  merge_tables(seconds, other.seconds, add_up);
+  merge_tables(lies, other.lies, keep_ours);
+  merge_tables(names, other.names, keep_ours);
+  city.merge(other.city);
+  hot.merge(other.hot);
+  accuracy.merge(other.accuracy);
+  load.merge(other.load);
+  for (std::size_t left = frame_digests.merge(other.frame_digests); left > 0; --left)
+    breaches.add(Breach::kOneNumberTwoScenes, {.detail = "two shards differ on a sampled frame"});
+  for (std::size_t left = stamps.merge(other.stamps); left > 0; --left)
+    breaches.add(Breach::kOneVersionTwoStamps, {.detail = "two shards differ on a sampled version"});
+}
+
+std::string Summary::name_of(VehicleId vehicle) const {
+  const std::string* name = find_in(names, vehicle);
+  return name != nullptr ? *name : fmt::format("#{:016x}", raw(vehicle));
+}
+
+void write_summary(const std::filesystem::path& path, const Summary& summary) {
+  const Bytes bytes = encode(SummaryFile{.checksum = digest_of(summary), .summary = summary});
+  OutputFile file(path);
+  file.write(std::string(bytes.begin(), bytes.end()));
+  file.flush();
+}
+
+Summary read_summary(const std::filesystem::path& path) {
+  InputFile input(path);
+  const std::string text = input.read_all(kMaxSummaryBytes);
+  std::optional<SummaryFile> file = decode<SummaryFile>(Bytes(text.begin(), text.end()));
+  if (!file || file->version != SummaryFile::kVersion || file->checksum != digest_of(file->summary))
+    throw Error("{}: not a whole summary from this version of harborline", input.name());
+  return std::move(file->summary);
+}
+
+}  // namespace harborline::check

@@ -1,0 +1,198 @@
+// All that a verdict needs of a run, or of one shard of it. It grows with the vehicles and the seconds, and
+// never with the records.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "check/breach.h"
+#include "check/statistics.h"
+#include "model/records.h"
+#include "model/truth.h"
+
+namespace harborline::check {
+
+struct Options {
+  // The log is of a running cluster, where a report may be lost and the feed may have holes.
+  bool live = false;
+  // False skips the checks that compare the times of day of scenes.
+  bool clocks_right = true;
+  // An operator cleared these vehicles' flags during the run.
+  std::vector<VehicleId> cleared;
+
+  bool was_cleared(VehicleId vehicle) const { return std::ranges::count(cleared, vehicle) > 0; }
+  void fields(auto& io) { io(live, clocks_right, cleared); }
+};
+
+struct Period {
+  WallTime from;
+  WallTime to;
+
+  void fields(auto& io) { io(from, to); }
+};
+
+enum class Role : std::uint8_t { kUnknown, kHonest, kLiar, kLast = kLiar };
+
+// Each field is an extreme or a sum, so the order of the records doesn't matter.
+struct VehicleSummary {
+  Role role = Role::kUnknown;
+  std::optional<Period> seen;
+  std::uint32_t scenes = 0;
+  std::uint32_t scenes_with_null = 0;
+  std::optional<WallTime> last_weighted;
+  std::optional<WallTime> first_down_weighted;
+  std::optional<WallTime> first_flagged;
+  std::optional<FlagKind> flag_kind;
+  std::uint64_t last_unflagged_version = 0;
+  std::optional<std::uint64_t> first_flagged_version;
+
+  void merge(const VehicleSummary& other);
+  void fields(auto& io) {
+    io(role, seen, scenes, scenes_with_null, last_weighted, first_down_weighted, first_flagged, flag_kind,
+       last_unflagged_version, first_flagged_version);
+  }
+};
+
+struct LieSummary {
+  LieKind kind{};
+  ObjectClass target{};
+  std::string script;
+  WallTime start;
+  Share active;  // Of its steps.
+  std::vector<Period> witnessed;
+  // Of the scenes made while it was witnessed: those that showed the real object at all, and as verified.
+  Share shown;
+  Share verified;
+  Errors error_once_caught;  // Of that object's position.
+
+  void fields(auto& io) {
+    io(kind, target, script, start, active, witnessed, shown, verified, error_once_caught);
+  }
+};
+
+struct Service {
+  Latencies<32> latencies;
+  Share fresh;
+  Duration longest_gap{};
+  WallTime longest_gap_ended;
+
+  void merge(const Service& other);
+  void fields(auto& io) { io(latencies, fresh, longest_gap, longest_gap_ended); }
+};
+
+// The reports of one second. Coarse buckets keep a ten-minute summary small.
+struct Second {
+  Latencies<6> city;
+  Latencies<6> hot;
+  std::uint32_t not_fresh = 0;
+
+  void merge(const Second& other);
+  void fields(auto& io) { io(city, hot, not_fresh); }
+};
+
+struct Accuracy {
+  Errors fused;            // Of the positions in scenes, refuted objects apart.
+  Errors single;           // Of those in honest reports.
+  Share id_kept;           // By a verified object, from one scene of a segment to the next.
+  Share covered_verified;  // Of true objects that three independent vehicles have gone on reporting.
+  Share verified_unreal;   // Of verified objects: those with no true object near.
+  Share verified_lone;     // Of verified objects: those that only one vehicle has reported of late.
+  Share reported_shown;    // Of reported objects.
+  std::uint64_t colluders_phantoms_verified = 0;
+
+  void merge(const Accuracy& other);
+  void fields(auto& io) {
+    io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, reported_shown,
+       colluders_phantoms_verified);
+  }
+};
+
+struct LoadSummary {
+  std::uint64_t records = 0;
+  std::uint64_t pairs = 0;
+  std::uint64_t sums = 0;
+  std::uint64_t second_tier = 0;
+  std::uint64_t refused = 0;
+  std::uint32_t most_pairs = 0;
+  std::uint32_t most_sums = 0;
+  std::uint32_t most_second_tier = 0;
+
+  void merge(const LoadSummary& other);
+  void fields(auto& io) {
+    io(records, pairs, sums, second_tier, refused, most_pairs, most_sums, most_second_tier);
+  }
+};
+
+// The values under the lowest hashed keys. Shards that met the same key keep the same sample of it, so a
+// merge can compare them.
+class Sample {
+ public:
+  static constexpr std::size_t kMaxKeys = 2048;
+
+  // False if the key is held with another value.
+  bool add(std::uint64_t hashed_key, std::uint32_t value);
+  // Returns the number of keys on which the two differ.
+  std::size_t merge(const Sample& other);
+
+  void fields(auto& io) { io(entries_); }
+
+ private:
+  std::vector<std::pair<std::uint64_t, std::uint32_t>> entries_;  // By key.
+};
+
+// A sorted table that the codec can store.
+template <class Key, class Value>
+using Table = std::vector<std::pair<Key, Value>>;
+
+struct Summary {
+  Options options;
+  std::uint64_t scenes = 0;
+  std::uint64_t degraded_scenes = 0;
+  std::uint64_t flags = 0;
+  Breaches breaches;  // Those seen in single records or their neighbours. The verdict adds the rest.
+  Table<VehicleId, VehicleSummary> vehicles;
+  Table<VehicleId, LieSummary> lies;
+  Table<VehicleId, std::string> names;
+  Service city;  // Without the hot spot.
+  Service hot;
+  Table<std::int64_t, Second> seconds;  // By Unix second.
+  Accuracy accuracy;
+  LoadSummary load;
+  Sample frame_digests;
+  Sample stamps;
+
+  // Adds another shard of the same run.
+  void merge(const Summary& other);
+  std::string name_of(VehicleId vehicle) const;
+
+  void fields(auto& io) {
+    io(options, scenes, degraded_scenes, flags, breaches, vehicles, lies, names, city, hot, seconds, accuracy,
+       load, frame_digests, stamps);
+  }
+};
+
+template <class Key, class Value>
+const Value* find_in(const Table<Key, Value>& table, Key key) {
+  const auto row = std::ranges::lower_bound(table, key, {}, &std::pair<Key, Value>::first);
+  return row != table.end() && row->first == key ? &row->second : nullptr;
+}
+
+template <class Map>
+auto table_of(const Map& map) {
+  using Row = std::pair<typename Map::key_type, typename Map::mapped_type>;
+  std::vector<Row> table(map.begin(), map.end());
+  std::ranges::sort(table, {}, &Row::first);
+  return table;
+}
+
+template <class T>
+void keep_least(std::optional<T>& kept, const std::optional<T>& offered) {
+  if (offered && (!kept || *offered < *kept)) kept = offered;
+}
+
+void write_summary(const std::filesystem::path& path, const Summary& summary);
+// Throws Error if the file is not a whole summary of this version.
+Summary read_summary(const std::filesystem::path& path);
+
+}  // namespace harborline::check

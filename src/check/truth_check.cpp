@@ -1,0 +1,156 @@
+#include "check/truth_check.h"
+
+#include <fmt/format.h>
+
+namespace harborline::check {
+namespace {
+
+// A position this near a true object's is of that object.
+constexpr float kMatchGateM = 2.5F;
+// The same for an object that a liar may have moved.
+constexpr float kMovedGateM = 6;
+// A scene's object this near a phantom is that phantom.
+constexpr float kPhantomGateM = 1;
+// Well covered: three groups have each reported the object this often, for this long.
+constexpr std::size_t kWellCoveredBy = 3;
+constexpr Duration kReportedWithin = 200ms;
+constexpr Duration kCoveredFor = 500ms;
+// Verified on one vehicle's word: no other has reported it for this long.
+constexpr Duration kLoneAfter = 1s;
+// Ids are compared between scenes no farther apart than this.
+constexpr Duration kNextSceneWithin = 300ms;
+
+bool is_verified(const SceneObject& object) { return object.status == Status::kVerified; }
+bool is_standing(const SceneObject& object) { return object.status != Status::kRefuted; }
+
+}  // namespace
+
+std::size_t TruthCheck::Fate::reporters_since(WallTime time) const {
+  return std::ranges::count_if(reporters, [&](const Reporter& reporter) { return reporter.time >= time; });
+}
+
+void TruthCheck::add(TruthFrame frame) {
+  time_ = frame.time;
+  current_lies_ = std::move(frame.lies);
+  for (const Lie& lie : current_lies_) follow(lie, time_);
+  well_covered_.clear();
+  objects_.reset();
+  if (!frame.objects) return;
+  for (const TrueObject& object : objects_.emplace(std::move(*frame.objects), time_).objects()) {
+    Fate& fate = fates_[object.id];
+    fate.last_true = time_;
+    if (fate.reporters_since(time_ - kReportedWithin) < kWellCoveredBy) fate.last_thinly_reported = time_;
+    if (time_ - fate.last_thinly_reported < kCoveredFor) continue;
+    if (const auto segment = city_.segment_at(object.position)) well_covered_[*segment].push_back(&object);
+  }
+  absl::erase_if(fates_, [&](const auto& entry) { return entry.second.last_true != time_; });
+}
+
+void TruthCheck::follow(const Lie& lie, WallTime time) {
+  if (!lie.active && !lies_.contains(lie.liar)) return;
+  LieSummary& summary =
+      lies_.try_emplace(lie.liar, LieSummary{lie.kind, lie.target, lie.script, time}).first->second;
+  summary.active.add(lie.active);
+  if (!lie.witnessed) return;
+  if (summary.witnessed.empty() || summary.witnessed.back().to + kTruthStep / 2 < time)
+    summary.witnessed.push_back({time});
+  summary.witnessed.back().to = time + kTruthStep;
+}
+
+void TruthCheck::note_report(const TrueObject& object, GroupId group, WallTime time) {
+  auto& reporters = fates_[object.id].reporters;
+  auto dropped = std::ranges::find(reporters, group, &Reporter::group);
+  if (dropped == reporters.end() && reporters.size() == kWellCoveredBy) --dropped;
+  if (dropped != reporters.end()) reporters.erase(dropped);
+  reporters.insert(reporters.begin(), {group, time});
+}
+
+void TruthCheck::add(const Claims& claims, bool honest) {
+  if (!objects_ || std::chrono::abs(claims.measured - time_) > 2 * kTruthStep) return;
+  const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
+  if (const TrueObject* sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender))
+    note_report(*sender, claims.group, claims.arrives);
+  for (const Vec2 place : claims.objects) {
+    const TrueObject* object = objects_->nearest(place, claims.measured, kMatchGateM);
+    if (object == nullptr) continue;
+    note_report(*object, claims.group, claims.arrives);
+    if (honest)
+      summary_.accuracy.single.add(norm_squared(objects_->position_of(*object, claims.measured) - place));
+  }
+}
+
+void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
+  const Scene& scene = record.scene;
+  if (!objects_ || scene.degraded || scene.objects.empty() ||
+      std::chrono::abs(scene.time - time_) > 2 * kTruthStep)
+    return;
+  for (const SceneObject& object : shown.objects())
+    if (is_standing(object) && city_.segment_at(object.position) == scene.segment)
+      score_object(scene, shown, object);
+  for (const TrueObject* object : well_covered_[scene.segment]) {
+    const Vec2 place = objects_->position_of(*object, scene.time);
+    summary_.accuracy.covered_verified.add(shown.nearest(place, scene.time, kMatchGateM, is_verified) !=
+                                           nullptr);
+  }
+  for (const Lie& lie : current_lies_) {
+    if (!lies_.contains(lie.liar) || city_.segment_at(lie.place) != scene.segment) continue;
+    if (lie.kind == LieKind::kPhantom) check_phantom(scene, shown, lie);
+    if (lie.object && lie.witnessed) score_lie(record, shown, lie);
+  }
+}
+
+void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, const SceneObject& object) {
+  if (!objects_) return;
+  Accuracy& accuracy = summary_.accuracy;
+  const TrueObject* real = objects_->nearest(object.position, scene.time, kMatchGateM);
+  if (is_verified(object)) accuracy.verified_unreal.add(real == nullptr);
+  if (real == nullptr) return;
+  const Vec2 place = objects_->position_of(*real, scene.time);
+  accuracy.fused.add(norm_squared(place - object.position));
+  if (!is_verified(object) || shown.nearest(place, scene.time, kMatchGateM, is_verified) != &object) return;
+  Fate& fate = fates_[real->id];
+  if (accuracy.single.count > 0)
+    accuracy.verified_lone.add(fate.reporters_since(scene.time - kLoneAfter) < 2);
+  if (fate.segment == scene.segment && scene.time - fate.shown_at <= kNextSceneWithin)
+    accuracy.id_kept.add(fate.shown_as == object.id);
+  fate.segment = scene.segment;
+  fate.shown_as = object.id;
+  fate.shown_at = scene.time;
+}
+
+void TruthCheck::score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie) {
+  if (!objects_) return;
+  const WallTime time = record.scene.time;
+  const TrueObject* real = objects_->nearest(
+      lie.place, time_, kMatchGateM, [&](const TrueObject& object) { return object.id == lie.object; });
+  if (real == nullptr) return;
+  const Vec2 place = objects_->position_of(*real, time);
+  LieSummary& summary = lies_[lie.liar];
+  summary.shown.add(shown.nearest(place, time, kMatchGateM, is_standing) != nullptr);
+  summary.verified.add(shown.nearest(place, time, kMatchGateM, is_verified) != nullptr);
+  const auto liar = std::ranges::find(record.vehicles, lie.liar, &Contributor::vehicle);
+  if (liar == record.vehicles.end() || !liar->stamp.value_or(Stamp{.trust = 1}).down_weighted()) return;
+  if (const SceneObject* object = shown.nearest(place, time, kMovedGateM, is_standing))
+    summary.error_once_caught.add(norm_squared(object->position - place));
+}
+
+void TruthCheck::check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie) {
+  const SceneObject* object = shown.nearest(
+      lie.place, time_, kPhantomGateM,
+      [&](const SceneObject& candidate) { return is_verified(candidate) && candidate.kind == lie.target; });
+  if (object == nullptr || !objects_ ||
+      objects_->nearest(object->position, scene.time, kMatchGateM) != nullptr)
+    return;
+  const auto tellers = std::ranges::count_if(current_lies_, [&](const Lie& other) {
+    return other.kind == LieKind::kPhantom && norm(other.place - lie.place) <= kMatchGateM;
+  });
+  if (tellers > 1) {
+    ++summary_.accuracy.colluders_phantoms_verified;
+    return;
+  }
+  summary_.breaches.add(Breach::kPhantomVerified, {scene.time, lie.liar,
+                                                   fmt::format("object {:x} of {}", raw(object->id),
+                                                               city_.segment(scene.segment).name)});
+}
+
+}  // namespace harborline::check

@@ -1,0 +1,1 @@
+harborline_test(check hl_check)

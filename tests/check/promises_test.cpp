@@ -1,0 +1,197 @@
+#include <gmock/gmock.h>
+
+#include "tests/check/clean_run.h"
+
+namespace harborline::check {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::size_t kLiar = CleanRun::kLiar;
+
+class Promises : public testing::Test {
+ protected:
+  void restamp(int from_step, std::size_t vehicle, float trust, std::uint32_t flags) {
+    for (int step = from_step; step < CleanRun::kSteps; ++step)
+      run.stamp(step, vehicle) = Stamp{static_cast<std::uint64_t>(step) + 1, trust, flags};
+  }
+
+  // Makes the lie a phantom, which one scene shows with this status.
+  void show_phantom(Status status) {
+    const Vec2 place{5, -6};
+    for (TruthFrame& frame : run.truth)
+      for (Lie& lie : frame.lies)
+        lie = {lie.liar, LieKind::kPhantom, "ghost", ObjectClass::kPedestrian, {}, place, true, true};
+    run.scenes[20].scene.objects.push_back({ObjectId{2}, ObjectClass::kPedestrian, status, 3, place});
+  }
+
+  void lose_truck() {
+    for (int step = 20; step < 25; ++step) run.scenes[step].scene.objects.clear();
+  }
+
+  CleanRun run;
+};
+
+TEST_F(Promises, ACleanRunKeepsThemAll) { EXPECT_THAT(run.breaches(), IsEmpty()); }
+
+TEST_F(Promises, ASegmentsCounterThatStartsAgainIsABreach) {
+  run.scenes[40].scene.frame = FrameNumber{1};
+  EXPECT_THAT(run.breaches(), Contains("segment_frame_order"));
+}
+
+TEST_F(Promises, ADeposedLeaderMayOverlapBrieflyButNotForLong) {
+  const auto take_over_at = [&](int first_step, int overlap_step) {
+    run = {};
+    for (int step = first_step; step < CleanRun::kSteps; ++step)
+      if (step == first_step || step > overlap_step)
+        run.scenes[step].scene.frame = FrameNumber{(1ULL << 32) + step};
+    for (SceneRecord& record : run.scenes)
+      record = {{record.scene.segment, record.scene.frame, record.scene.time}};
+    run.truth.clear();
+    return run.breaches();
+  };
+  EXPECT_THAT(take_over_at(40, 42), IsEmpty());
+  EXPECT_THAT(take_over_at(40, 45), ElementsAre("segment_frame_order"));
+}
+
+TEST_F(Promises, WrongClocksExcuseTheOrderOfTimesButNotOfVersions) {
+  run.options.clocks_right = false;
+  run.truth.clear();
+  for (int step = 40; step < CleanRun::kSteps; ++step) run.scenes[step].scene.time -= 1h;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  run.stamp(45, 0) = Stamp{3, 0.875F, 0};
+  EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
+}
+
+TEST_F(Promises, AVehicleGivenAnOlderFrameIsABreach) {
+  run.delivery(20, 0).frame = run.delivery(18, 0).frame;
+  run.delivery(20, 0).digest = run.delivery(18, 0).digest;
+  EXPECT_THAT(run.breaches(), ElementsAre("vehicle_frame_order"));
+}
+
+TEST_F(Promises, TwoVehiclesGivenDifferentScenesUnderOneNumberIsABreach) {
+  run.delivery(20, 1).digest = 999;
+  EXPECT_THAT(run.breaches(), ElementsAre("one_number_two_scenes"));
+}
+
+TEST_F(Promises, ASceneMayBeLoggedTwiceButNotDiffer) {
+  run.scenes.push_back(run.scenes[20]);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  run.scenes.back().scene.objects[0].existence = 0.75F;
+  EXPECT_THAT(run.breaches(), ElementsAre("one_number_two_scenes"));
+}
+
+TEST_F(Promises, OneVersionWithTwoTrustsIsABreach) {
+  run.stamp(21, 0) = Stamp{21, 0.95F, 0};
+  EXPECT_THAT(run.breaches(), ElementsAre("one_version_two_stamps"));
+}
+
+TEST_F(Promises, AVersionThatFallsInASegmentIsABreach) {
+  run.stamp(21, 0) = run.stamp(19, 0);
+  EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
+}
+
+TEST_F(Promises, ADossierResetAcrossTownIsABreach) {
+  run.scenes.push_back({{SegmentId{1}, FrameNumber{1}, CleanRun::time_at(50)},
+                        false,
+                        {{vehicle_id("a"), Stamp{0, 0.75F, 0}}}});
+  EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
+}
+
+TEST_F(Promises, AFlagThatVanishesIsABreachUnlessCleared) {
+  restamp(50, kLiar, 0.875F, 0);
+  EXPECT_THAT(run.breaches(), ElementsAre("flags_fell", "old_weight"));
+  run.options.cleared = {vehicle_id("liar")};
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, OneOfTwoFlagsThatVanishesIsABreach) {
+  run.stamp(40, kLiar) = Stamp{41, 0.25F, 2};
+  EXPECT_THAT(run.breaches(), ElementsAre("flags_fell"));
+}
+
+TEST_F(Promises, TrustThatRisesOverAFlagIsABreach) {
+  restamp(50, kLiar, 0.5F, 1);
+  EXPECT_THAT(run.breaches(), ElementsAre("flagged_yet_trusted", "old_weight"));
+}
+
+TEST_F(Promises, AnotherSegmentMayGiveTheOldWeightFor300Ms) {
+  const WallTime flagged = CleanRun::time_at(CleanRun::kFlagStep);
+  run.scenes.push_back(
+      {{SegmentId{1}, FrameNumber{1}, flagged + 290ms}, false, {run.scenes[29].vehicles[kLiar]}});
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  run.scenes.back().scene.time = flagged + 310ms;
+  EXPECT_THAT(run.breaches(), ElementsAre("old_weight"));
+}
+
+TEST_F(Promises, AReportedObjectMissingFromTheSceneIsABreach) {
+  lose_truck();
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+}
+
+TEST_F(Promises, ASceneThatOwnsUpToOverloadMayLeaveObjectsOut) {
+  lose_truck();
+  for (SceneRecord& scene : run.scenes) scene.scene.truncated = true;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, ASegmentWithAReportedObjectOwesASceneExceptThroughAHoleInTheFeed) {
+  run.reports[40].report.objects.push_back({.offset = {0, 590}});
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+  run.options.live = true;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, VerifyingWithOneWitnessIsABreach) {
+  run.scenes[20].scene.objects[0].witnesses = 1;
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, WitnessesOfOneGroupCountOnce) {
+  for (RecordedReport& report : run.reports) report.group = "one fleet";
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, VehiclesWithNoWeightAreNoWitnesses) {
+  run.stamp(40, 0).reset();
+  run.stamp(40, 1).reset();
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, VerifyingWhatNobodyIsNearIsABreach) {
+  run.scenes[20].scene.objects.push_back({ObjectId{2}, ObjectClass::kCar, Status::kVerified, 4, {150, 0}});
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, AVerifiedPhantomIsABreach) {
+  show_phantom(Status::kVerified);
+  EXPECT_THAT(run.breaches(), ElementsAre("phantom_verified"));
+}
+
+TEST_F(Promises, ARefutedPhantomIsNoBreach) {
+  show_phantom(Status::kRefuted);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, ALateSceneMustBeMarkedStale) {
+  run.delivery(59, 0).latency = 151ms;
+  EXPECT_THAT(run.breaches(), ElementsAre("late_as_fresh"));
+  run.delivery(59, 0).stale = true;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, ALiarLeftUncaughtIsABreach) {
+  run.flags.clear();
+  restamp(0, kLiar, 0.875F, 0);
+  EXPECT_THAT(run.breaches(), ElementsAre("liar_not_caught"));
+}
+
+TEST_F(Promises, ADownWeightedHonestVehicleIsABreach) {
+  restamp(50, 0, 0.375F, 0);
+  EXPECT_THAT(run.breaches(), ElementsAre("false_flags"));
+}
+
+}  // namespace
+}  // namespace harborline::check
