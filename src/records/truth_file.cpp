@@ -11,11 +11,6 @@ void append_place(Vec2 place, const Plane& plane, JsonText& json) {
   json.fixed<7>(R"(,"lat":)", position.lat).fixed<7>(R"(,"lon":)", position.lon);
 }
 
-Vec2 turned_clockwise(Vec2 value, float angle_deg) {
-  const Vec2 turn = direction_of(angle_deg);
-  return {value.x * turn.y + value.y * turn.x, value.y * turn.y - value.x * turn.x};
-}
-
 void append_object(const TrueObject& object, const Plane& plane, const VehicleNames& names, JsonText& json) {
   const float north_deg = plane.north_heading_deg(object.position);
   const Vec2 velocity = turned_clockwise(object.velocity, -north_deg);
