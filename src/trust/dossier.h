@@ -1,24 +1,88 @@
 #pragma once
 
+#include "fusion/align.h"
 #include "model/records.h"
 
 namespace harborline::trust {
 
 inline constexpr float kNewcomerTrust = 0.9F;
 inline constexpr float kFlaggedTrust = 0.25F;
+// More lets a dossier follow more disagreements at once, and makes every commit larger.
+inline constexpr std::size_t kMaxSums = 12;
+inline constexpr std::size_t kMaxSecondTier = 4;
+// A vehicle with this many flags is judged no further until an operator clears them.
+inline constexpr std::uint32_t kMaxFlags = 4;
+
+// The evidence, in nats, that flags a pair. It is also the prior alpha of a pair's Beta, so that the pair is
+// flagged just as its mean falls to a half.
+inline constexpr float kConvictionNats = 12;
+
+enum class Tier : std::uint8_t { kScreened, kSecond, kFlagged, kLast = kFlagged };
+
+// A vehicle's standing disagreement about one object.
+struct Pair {
+  Tier tier{};
+  FlagKind kind{};  // Of the latest disagreement.
+  ObjectClass object{};
+  std::uint8_t returns = 0;  // How often a phantom has come back to this place.
+  Vec2 position;             // At the vehicle's last judged report.
+  fusion::PackedVec2 velocity;
+  float against = 0;  // The cumulative sum, and in the second tier the Beta's beta.
+  float credit = 0;   // What agreement has added to the Beta's alpha.
+  float run_s = 0;    // The length of the current run of disagreement.
+  float quiet_s = 0;  // Of reports since the vehicle last disagreed or claimed the phantom.
+  // The object's track. It means nothing in another region, so it is never stored.
+  ObjectId track{};
+  fusion::Slot slot = fusion::kNoSlot;
+
+  float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
+  void fields(auto& io) {
+    io(tier, kind, object, returns, position, velocity, against, credit, run_s, quiet_s);
+  }
+};
+
+// Tier 1: how well the vehicle agrees with the others overall, in reports. The prior is kept apart.
+struct BroadBeta {
+  // More shields a newcomer from a bad first second, and is slower to catch a gross liar.
+  static constexpr float kPriorReports = 40;
+
+  float agreed = 0;
+  float disagreed = 0;
+
+  float mean() const {
+    return (kPriorReports * kNewcomerTrust + agreed) / (kPriorReports + agreed + disagreed);
+  }
+  void fields(auto& io) { io(agreed, disagreed); }
+};
+
+// Whether the vehicle knows where it is.
+struct Bearings {
+  fusion::Alignment alignment;
+  std::uint8_t reports_to_recover =
+      0;                    // Above zero, it is lost until this many reports in a row have fitted.
+  float recent_losses = 0;  // It fades as reports agree.
+
+  bool lost() const { return reports_to_recover > 0; }
+  void fields(auto& io) { io(alignment, reports_to_recover, recent_losses); }
+};
 
 // All that is known of a vehicle. A default one is a newcomer's. Its size is bounded.
 struct Dossier {
   std::uint64_t version = 0;       // Rises whenever stamp() would change.
   std::uint32_t flags_raised = 0;  // Ever, so also the serial of the latest.
   std::uint32_t flags = 0;         // Those that no operator has cleared.
-  float trust = kNewcomerTrust;
+  float trust = kNewcomerTrust;    // Stored, and not derived, so that dropping a pair can't raise it.
+  BroadBeta broad;
+  float slow_sum = 0;  // Gathers what is left of pairs that never convicted, in nats.
+  Bearings bearings;
+  WallTime judged;  // The last judged report's own time. It only moves pairs' places on after a handoff.
+  std::vector<Pair> pairs;
 
   Stamp stamp() const { return {version, trust, flags}; }
   // An operator's act: drops the flags, their cap and the evidence behind them, and raises the version.
   void clear_flags() { *this = {.version = version + 1, .flags_raised = flags_raised}; }
 
-  void fields(auto& io) { io(version, flags_raised, flags, trust); }
+  void fields(auto& io) { io(version, flags_raised, flags, trust, broad, slow_sum, bearings, judged, pairs); }
 };
 
 }  // namespace harborline::trust

@@ -6,7 +6,7 @@
 #include "city/city.h"
 #include "model/evidence.h"
 #include "model/report.h"
-#include "trust/dossier.h"
+#include "trust/examiner.h"
 #include "trust/sensor_model.h"
 
 namespace harborline::trust {
@@ -38,6 +38,8 @@ struct Load {
 class Engine {
  public:
   Engine(const City& city, RegionId region, const SensorModel& model);
+  // For benchmarks and calibration, which put another judgement in place of the two tiers.
+  Engine(const City& city, RegionId region, const SensorModel& model, std::unique_ptr<Examiner> examiner);
   ~Engine();
 
   // Fuses a report from a vehicle whose dossier is held here, and judges it.
@@ -75,6 +77,10 @@ class Engine {
   void committed();
   // Adopts the tracks that an earlier leader saved `age` ago, as committed. False if malformed.
   bool restore(ByteView saved, Duration age, Instant now);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace harborline::trust

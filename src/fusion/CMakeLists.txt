@@ -1,0 +1,1 @@
+harborline_library(fusion hl_city absl::flat_hash_map)

@@ -1,0 +1,37 @@
+// Estimates a vehicle's errors of position, heading and clock against the other vehicles.
+#pragma once
+
+#include "fusion/associate.h"
+#include "model/report.h"
+
+namespace harborline::fusion {
+
+// A vehicle that needs more than these has lost its position. Wider bounds keep more vehicles in use, and
+// let a scene show an object farther from where it was reported.
+inline constexpr float kMostShiftM = 2.5F;
+inline constexpr float kMostTurnRad = 3.5F * kRadiansPerDegree;
+inline constexpr float kMostLeadS = 0.3F;
+
+// What to add to a vehicle's claims.
+struct Alignment {
+  Vec2 shift;
+  float turn_rad = 0;  // Clockwise.
+  float lead_s = 0;    // How far to carry each object along its velocity.
+
+  void fields(auto& io) { io(shift, turn_rad, lead_s); }
+};
+
+// Fills the view with the vehicle's own position and then its detections, unaligned. `north_deg` is the
+// plane's heading of true north.
+void place_report(const Report& report, const SensorProfile& profile, Vec2 position, float north_deg,
+                  View& view);
+
+// Moves a view that has the alignment `from` so that it has `to`.
+void realign(const Alignment& from, const Alignment& to, View& view);
+
+// One robust least-squares step from `current`, which the view has, towards the tracks that witnesses see.
+// Matches much farther off than `tolerance_m` count for little, so one lie moves nothing.
+Alignment refit(const Alignment& current, const View& view, const Associator& matches, const Tracks& tracks,
+                const Forecast& forecast, float tolerance_m);
+
+}  // namespace harborline::fusion

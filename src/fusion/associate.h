@@ -1,0 +1,52 @@
+// Matches one view's claims with the region's tracks.
+#pragma once
+
+#include "fusion/tracks.h"
+
+namespace harborline::fusion {
+
+class Associator {
+ public:
+  // What a track is to the latest view, besides the index of the claim that it took.
+  static constexpr std::int16_t kUnclaimed = -1;
+  static constexpr std::int16_t kExcused =
+      -2;  // A sighting so near took another track that it may be this one.
+
+  // `slack_m` widens every gate. The vehicle's own votes must be out of the tallies.
+  void match(std::span<const Claim> claims, VehicleId vehicle, const Tracks& tracks, const Forecast& forecast,
+             float slack_m, Instant now);
+
+  // Starts a track for each sighting that has none. False if the table had no room for one.
+  bool start_tracks(std::span<const Claim> claims, Instant measured, Tracks& tracks, Forecast& forecast);
+
+  Slot slot_of(std::size_t claim) const { return slot_of_[claim]; }  // kNoSlot if it has none.
+  std::int16_t claim_on(Slot slot) const { return claim_on_[slot]; }
+
+ private:
+  struct Candidate {
+    float cost;
+    Slot slot;
+    std::int16_t claim;
+    bool excuses;
+  };
+  // The grid is separable: one bit for each of 64 claims, in the columns and the rows that its gate touches.
+  // So the claims near a track are one AND away, and nothing is kept between reports.
+  static constexpr int kStrips = 128;
+  using Strips = std::array<std::uint64_t, kStrips>;
+
+  void mark(std::span<const Claim> batch, Vec2 standpoint, float slack_m);
+  void assign();
+
+  Strips columns_{};
+  Strips rows_{};
+  std::vector<std::uint8_t> column_of_;
+  std::vector<std::uint8_t> row_of_;
+  std::vector<Slot> near_;
+  std::vector<Candidate> candidates_;
+  std::vector<std::uint16_t> rivals_for_claim_;
+  std::vector<std::uint16_t> rivals_for_slot_;
+  std::vector<Slot> slot_of_;
+  std::vector<std::int16_t> claim_on_;
+};
+
+}  // namespace harborline::fusion

@@ -1,0 +1,216 @@
+#include "fusion/cover.h"
+
+#include <numeric>
+#include <utility>
+
+#include "fusion/vectorised.h"
+
+namespace harborline::fusion {
+namespace {
+
+// Shadows are widened by this on each side, for the error in the places of the vehicle and the object that
+// casts them. More blames fewer honest misses, and leaves more lies unwitnessed.
+constexpr float kShadowMarginM = 0.25F;
+constexpr float kHeightMarginM = 0.1F;
+// The same for buildings, whose places are exact but not corrected for the fleet's common error.
+constexpr float kWallMarginM = 0.45F;
+// The least share of an object's width that must show, for each kind of sight.
+constexpr float kOpenShare = 0.95F;
+constexpr float kMostlyShare = 0.7F;
+constexpr float kPartialShare = 0.35F;
+// A long object may reach into view from a centre this far beyond the range.
+constexpr float kOverhangM = 5;
+// No box casts a larger shadow than a real object of its family could.
+constexpr std::array<Size, kFamilyCount> kLargest{
+    {{2, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, {20, 3, 4.5F}}};
+// An object whose heading is not known may lie any way round: it is a square of this share of its length.
+constexpr float kUnturnedShare = 0.7F;
+
+constexpr float kSlopeSteps = 4000;
+constexpr std::int16_t kNoShadow = -32768;
+constexpr int kChunk = 32;  // Bins handled at once.
+
+inline std::int32_t slope_of(float rise_m, float run_m) {
+  return static_cast<std::int32_t>(std::min(std::max(rise_m / run_m * kSlopeSteps, -32000.0F), 32000.0F));
+}
+
+// Bins count from two turns back, so that they are never negative.
+inline std::int32_t bin_of(float turns) { return static_cast<std::int32_t>((turns + 2) * Cover::kBins); }
+
+HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m) {
+  for (std::size_t lane = 0; lane < Cover::kBatch; ++lane) {
+    const Vec2 centre{boxes.x[lane], boxes.y[lane]};
+    const Vec2 axis{boxes.axis_x[lane], boxes.axis_y[lane]};
+    const float half_length = boxes.half_length[lane];
+    const float half_width = boxes.half_width[lane];
+    const float range = norm(centre) + 0.01F;
+    const float along = dot(centre, axis);
+    const float across = cross(centre, axis);
+    const float near = std::max(
+        norm({std::max(std::abs(along) - half_length, 0.0F), std::max(std::abs(across) - half_width, 0.0F)}),
+        0.5F);
+    // Two neighbouring corners, to the right of and beyond the centre. The other two mirror them.
+    const Vec2 lengthwise = Vec2{-across, along} * (half_length / range);
+    const Vec2 crosswise = Vec2{along, across} * (half_width / range);
+    const Vec2 a = lengthwise + crosswise;
+    const Vec2 b = lengthwise - crosswise;
+    const auto tangent = [&](Vec2 corner) { return corner.x / std::max(range + corner.y, 0.05F); };
+    const float first = tangent(a);
+    const float second = tangent(b);
+    const float third = tangent(a * -1);
+    const float fourth = tangent(b * -1);
+    const float bearing = turns_of(centre.x, centre.y);
+    const float height = boxes.height[lane] - sensor_height_m;
+    boxes.near_m[lane] = near;
+    boxes.range_m[lane] = range;
+    boxes.half_span_m[lane] = std::max(std::abs(a.x), std::abs(b.x));
+    boxes.first_bin[lane] =
+        bin_of(bearing + turns_of(std::min(std::min(first, second), std::min(third, fourth)), 1));
+    boxes.last_bin[lane] =
+        bin_of(bearing + turns_of(std::max(std::max(first, second), std::max(third, fourth)), 1));
+    boxes.margin_bins[lane] =
+        static_cast<std::int32_t>(kShadowMarginM * kTurnsPerRadian * Cover::kBins / near + 0.5F);
+    // A box hides most at its near edge if it stands above the sensor, and at its far edge if below.
+    boxes.shadow_slope[lane] =
+        slope_of(height + kHeightMarginM, height + kHeightMarginM > 0 ? near : 2 * range - near);
+    boxes.top_slope[lane] = slope_of(height - kHeightMarginM, range);
+    boxes.middle_slope[lane] = slope_of(height - boxes.height[lane] / 2, range);
+  }
+}
+
+HARBORLINE_VECTORISED void draw(std::int16_t* horizon, int first_bin, int last_bin, std::int16_t slope) {
+  for (int start = first_bin / kChunk * kChunk; start <= last_bin; start += kChunk) {
+    std::int16_t* bins = horizon + start % Cover::kBins;
+    const auto first = static_cast<std::int16_t>(first_bin - start);
+    const auto last = static_cast<std::int16_t>(last_bin - start);
+    for (std::int16_t bin = 0; bin < kChunk; ++bin) {
+      bins[bin] = std::max(bins[bin], (bin >= first) & (bin <= last) ? slope : kNoShadow);
+    }
+  }
+}
+
+struct Exposure {
+  std::int16_t free = 0;
+  std::int16_t middle = 0;
+  std::int16_t top = 0;
+};
+
+HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, int first_bin, int last_bin,
+                                      std::int16_t middle_slope, std::int16_t top_slope) {
+  Exposure shown;
+  for (int start = first_bin / kChunk * kChunk; start <= last_bin; start += kChunk) {
+    const std::int16_t* bins = horizon + start % Cover::kBins;
+    const auto first = static_cast<std::int16_t>(first_bin - start);
+    const auto last = static_cast<std::int16_t>(last_bin - start);
+    for (std::int16_t bin = 0; bin < kChunk; ++bin) {
+      const bool inside = (bin >= first) & (bin <= last);
+      shown.free += inside & (bins[bin] == kNoShadow);
+      shown.middle += inside & (bins[bin] < middle_slope);
+      shown.top += inside & (bins[bin] < top_slope);
+    }
+  }
+  return shown;
+}
+
+// A refuted object casts no shadow. Nor does one that has only ever been a passing claim of someone else's.
+bool casts_shadow(const Track& track, bool reported) {
+  const Ballot& ballot = track.tally.ballot;
+  if (ballot.denied()) return false;
+  return reported || ballot.seen > 0 || track.existence.mean() > 0.6F;
+}
+
+}  // namespace
+
+void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& forecast) {
+  const float radius_m = std::clamp(reach.range_m, 0.0F, kBandEdgesM.back()) + kOverhangM;
+  near_.resize(tracks.slots() + 1);
+  std::size_t count = 0;
+  for (std::size_t slot = 0; slot < tracks.slots(); ++slot) {
+    near_[count] = static_cast<Slot>(slot);
+    count += norm_squared(forecast.offset(slot)) < square(radius_m);
+  }
+  near_.resize(count);
+  outlines_.resize(std::max(outlines_.size(), (count + kBatch - 1) / kBatch));
+  for (std::size_t index = 0; index < count; ++index) {
+    const Track& track = tracks[near_[index]];
+    const Size& largest = kLargest[raw(family_of(track.kind))];
+    const float length = std::min(track.size.length, largest.length);
+    const float width = std::min(track.size.width, largest.width);
+    const float side = std::max(width, length * kUnturnedShare);
+    Outlines& boxes = outlines_[index / kBatch];
+    const std::size_t lane = index % kBatch;
+    boxes.x[lane] = forecast.x[near_[index]];
+    boxes.y[lane] = forecast.y[near_[index]];
+    boxes.axis_x[lane] = kDirections[track.heading].x;
+    boxes.axis_y[lane] = kDirections[track.heading].y;
+    boxes.half_length[lane] = (track.has_heading ? length : side) / 2;
+    boxes.half_width[lane] = (track.has_heading ? width : side) / 2;
+    boxes.height[lane] = std::min(track.size.height, largest.height);
+  }
+  for (std::size_t batch = 0; batch * kBatch < count; ++batch)
+    project(outlines_[batch], reach.sensor_height_m);
+}
+
+// A counting sort, to the half metre.
+void Cover::sort_by_depth() {
+  std::array<std::uint16_t, 128> ends{};
+  static_assert(kBandEdgesM.back() + kOverhangM < 64);
+  const auto key = [&](std::size_t index) {
+    return static_cast<int>(outlines_[index / kBatch].near_m[index % kBatch] * 2);
+  };
+  for (std::size_t index = 0; index < near_.size(); ++index) ++ends[key(index)];
+  std::partial_sum(ends.begin(), ends.end(), ends.begin());
+  by_depth_.resize(near_.size());
+  for (std::size_t index = 0; index < near_.size(); ++index)
+    by_depth_[--ends[key(index)]] = static_cast<std::uint16_t>(index);
+}
+
+Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& forecast) {
+  const Exposure shown = expose(horizon_.data(), boxes.first_bin[lane], boxes.last_bin[lane],
+                                static_cast<std::int16_t>(boxes.middle_slope[lane]),
+                                static_cast<std::int16_t>(boxes.top_slope[lane]));
+  const auto width = static_cast<float>(boxes.last_bin[lane] - boxes.first_bin[lane] + 1);
+  if (shown.top < kPartialShare * width) return Sight::kBlocked;
+  if (!std::exchange(walls_gathered_, true)) walls_.gather(city_, forecast.standpoint, kBandEdgesM.back());
+  const int cut = walls_.lines_cut({boxes.x[lane], boxes.y[lane]}, kWallMarginM,
+                                   kWallMarginM + boxes.half_span_m[lane] * (2 * kMostlyShare - 1));
+  if (cut > 0) return cut == 1 ? Sight::kPartial : Sight::kBlocked;
+  if (shown.free >= kOpenShare * width) return Sight::kOpen;
+  if (shown.free >= kMostlyShare * width) return Sight::kMostly;
+  if (shown.middle >= kMostlyShare * width) return Sight::kOver;
+  return shown.top >= kMostlyShare * width ? Sight::kPeeking : Sight::kPartial;
+}
+
+std::span<const Glimpse> Cover::survey(const Reach& reach, const Associator& matches, const Tracks& tracks,
+                                       const Forecast& forecast, bool reported_too) {
+  outline(reach, tracks, forecast);
+  sort_by_depth();
+  horizon_.fill(kNoShadow);
+  walls_gathered_ = false;
+  glimpses_.clear();
+  const float range_m = std::min(reach.range_m, kBandEdgesM.back());
+  for (const std::size_t index : by_depth_) {
+    const Slot slot = near_[index];
+    const Outlines& boxes = outlines_[index / kBatch];
+    const std::size_t lane = index % kBatch;
+    const int claim = matches.claim_on(slot);
+    // The vehicle's own body is claim 0, and a track inside it is a duplicate of that.
+    if (claim == 0 || boxes.range_m[lane] < 1) continue;
+    const int first = boxes.first_bin[lane];
+    const int last = boxes.last_bin[lane];
+    const bool wanted = claim == Associator::kUnclaimed || (reported_too && claim > 0);
+    if (wanted && boxes.range_m[lane] <= range_m &&
+        reach.faces(forecast.offset(slot),
+                    static_cast<float>(last - first) * (kMostlyShare - 0.5F) / kBins)) {
+      const Sight sight = sight_of(boxes, lane, forecast);
+      if (sight != Sight::kBlocked) glimpses_.push_back({slot, sight, band_of(boxes.range_m[lane])});
+    }
+    if (casts_shadow(tracks[slot], claim > 0)) {
+      draw(horizon_.data(), first - boxes.margin_bins[lane], last + boxes.margin_bins[lane],
+           static_cast<std::int16_t>(boxes.shadow_slope[lane]));
+    }
+  }
+  return glimpses_;
+}
+
+}  // namespace harborline::fusion

@@ -1,0 +1,24 @@
+// The range and field of view that a vehicle answers for.
+#pragma once
+
+#include "fusion/associate.h"
+#include "model/report.h"
+
+namespace harborline::fusion {
+
+struct Reach {
+  float range_m = 0;
+  Vec2 ahead;
+  float half_fov_turns = 0;
+  float sensor_height_m = 0;
+
+  // Whether an object of this angular radius lies well inside the field of view.
+  bool faces(Vec2 offset, float radius_turns) const;
+};
+
+// What the report claims, widened to what its profile certifies and to what it goes on seeing past the claim,
+// and narrowed to the end of a list that may have been cut short.
+Reach reach_of(const Report& report, const SensorProfile& profile, const View& view,
+               const Associator& matches, const Tracks& tracks);
+
+}  // namespace harborline::fusion

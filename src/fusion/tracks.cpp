@@ -1,0 +1,119 @@
+#include "fusion/tracks.h"
+
+#include "fusion/vectorised.h"
+
+namespace harborline::fusion {
+namespace {
+
+constexpr Vec2 kNowhere{1e9F, 1e9F};
+// Below this speed a velocity says little of the way that an object faces.
+constexpr float kHeadingFromSpeedMps = 1.5F;
+// The share of each round's drift that goes into a derived velocity. More follows a turn sooner, with more
+// jitter.
+constexpr float kVelocityGain = 0.25F;
+
+HARBORLINE_VECTORISED void extrapolate(const float* __restrict at, const float* __restrict speed,
+                                       float* __restrict out, std::size_t count, float origin, float time_s) {
+  for (std::size_t index = 0; index < count; ++index) out[index] = at[index] - origin + speed[index] * time_s;
+}
+
+}  // namespace
+
+void Tracks::forecast(Vec2 standpoint, Instant time, Forecast& out) const {
+  out.standpoint = standpoint;
+  out.since_epoch_s = since_epoch_s(time);
+  out.x.resize(slots());
+  out.y.resize(slots());
+  extrapolate(x_.data(), vx_.data(), out.x.data(), slots(), standpoint.x, out.since_epoch_s);
+  extrapolate(y_.data(), vy_.data(), out.y.data(), slots(), standpoint.y, out.since_epoch_s);
+}
+
+Slot Tracks::start(const Claim& claim, Instant measured) {
+  if (order_.empty()) epoch_ = measured;
+  if (free_.empty()) {
+    if (slots() == kMaxTracks) return kNoSlot;
+    free_.push_back(static_cast<Slot>(slots()));
+    tracks_.emplace_back();
+    for (std::vector<float>* column : {&x_, &y_, &vx_, &vy_}) column->emplace_back();
+  }
+  const Slot slot = free_.back();
+  free_.pop_back();
+  // When ids wrap, the newest tracks go to the front.
+  next_id_ += next_id_ == 0;
+  const ObjectId id{next_id_++};
+  const bool last = order_.empty() || tracks_[order_.back()].id < id;
+  order_.insert(last
+                    ? order_.end()
+                    : std::ranges::lower_bound(order_, id, {}, [&](Slot other) { return tracks_[other].id; }),
+                slot);
+  tracks_[slot] = {.seen = measured,
+                   .id = id,
+                   .kind = claim.kind,
+                   .heading = claim.heading,
+                   .has_heading = claim.has_heading,
+                   .size = size_or_typical(claim.size.value(), claim.kind),
+                   .derived_velocity = claim.velocity};
+  place(slot, claim.position - claim.velocity * since_epoch_s(measured), claim.velocity);
+  return slot;
+}
+
+void Tracks::observe(const Vote& vote, Instant measured) {
+  Track& track = tracks_[vote.slot];
+  const Claim& claim = vote.claim;
+  track.seen = std::max(track.seen, measured);
+  const bool alone = track.tally.reporters == 1;
+  if (!alone && (vote.weight == 0 || claim.outlier)) return;
+  if (claim.kind != track.kind && claim.kind != ObjectClass::kUnknown && claim.stance == Stance::kSaw) {
+    const auto& classes = track.tally.classes;
+    if (alone || track.kind == ObjectClass::kUnknown || classes[raw(claim.kind)] > classes[raw(track.kind)]) {
+      track.kind = claim.kind;
+      track.size = size_or_typical(track.tally.size(), track.kind);
+    }
+  }
+  if (!claim.has_heading) return;
+  // Detectors flip boxes end for end, so only the axis is followed: doubling folds a half turn away.
+  const int off_axis = static_cast<std::int8_t>((claim.heading - track.heading) * 2) / 2;
+  track.heading = track.has_heading ? static_cast<Heading>(track.heading + off_axis / 2) : claim.heading;
+  track.has_heading = true;
+}
+
+void Tracks::advance(Slot slot, Duration step) {
+  const auto step_s = static_cast<float>(seconds(step));
+  Track& track = tracks_[slot];
+  Tally& tally = track.tally;
+  tally.x += tally.vx * seconds(step);
+  tally.y += tally.vy * seconds(step);
+  const Vec2 here = position(slot, step_s);
+  const Vec2 motion = velocity(slot);
+  if (tally.reporters > 0 && tally.velocities == 0 && track.rounds > 0 && step_s > 0.02F) {
+    const float gain = std::max(kVelocityGain, 1 / static_cast<float>(track.rounds));
+    track.derived_velocity += ((here - track.round_position) * (1 / step_s) - track.derived_velocity) * gain;
+  } else if (tally.velocities > 0) {
+    track.derived_velocity = motion;
+  }
+  place(slot, here, motion);
+  track.round_position = here;
+  track.rounds += track.rounds < 255;
+  if (tally.boxes > 0) track.size = size_or_typical(tally.size(), track.kind);
+  if (norm_squared(motion) > square(kHeadingFromSpeedMps)) {
+    track.heading = heading_along(motion);
+    track.has_heading = true;
+  }
+}
+
+void Tracks::end_round(Instant now) {
+  const Duration step = now - epoch_;
+  epoch_ = now;
+  std::erase_if(order_, [&](Slot slot) {
+    if (tracks_[slot].tally.reporters > 0 || now - tracks_[slot].seen <= kTrackLifetime) {
+      advance(slot, step);
+      return false;
+    }
+    tracks_[slot] = {};
+    place(slot, kNowhere, {});
+    free_.push_back(slot);
+    return true;
+  });
+}
+
+}  // namespace harborline::fusion

@@ -1,0 +1,117 @@
+// The objects that a region knows of.
+#pragma once
+
+#include <span>
+
+#include "base/time.h"
+#include "fusion/tally.h"
+
+namespace harborline::fusion {
+
+// More lets a region hold a denser crowd, and lets a flood of phantoms slow each report more.
+inline constexpr std::size_t kMaxTracks = 8192;
+// A track outlives its last sighting by this much. More keeps ids through gaps and shows a phantom's return
+// to the same witnesses, and costs time on ghosts.
+inline constexpr Duration kTrackLifetime = 1300ms;
+// A vehicle keeps its spot this long without claiming it again.
+inline constexpr Duration kSpotLifetime = 500ms;
+
+// The existence Beta, in rounds of one full witness. The uniform prior is kept apart, so that it never fades.
+struct Existence {
+  float affirmed = 0;
+  float denied = 0;
+
+  float mean() const { return (kPrior + affirmed) / (2 * kPrior + affirmed + denied); }
+  static constexpr float kPrior = 0.25F;
+};
+
+struct Track {
+  Tally tally;
+  Instant seen;
+  ObjectId id{};  // Zero in a free slot.
+  ObjectClass kind{};
+  Heading heading = 0;
+  bool has_heading = false;
+  std::uint8_t rounds = 0;  // Since birth. It saturates.
+  Size size;
+  Existence existence;
+  float pending_existence = 0.5F;
+  float committed_existence = 0.5F;
+  bool ever_committed = false;
+  bool pending = false;
+  Vec2 round_position;    // At the last round's end.
+  Vec2 derived_velocity;  // Stands in for the velocity that a sighting lacks.
+  VehicleId occupant{};   // The connected vehicle that this object is, while occupied().
+  Instant occupied_until;
+
+  bool occupied(Instant now) const { return now < occupied_until; }
+};
+
+// Where every slot's track is at one instant, from one standpoint. A free slot is far away.
+struct Forecast {
+  Vec2 standpoint;
+  float since_epoch_s = 0;
+  std::vector<float> x;
+  std::vector<float> y;
+
+  Vec2 offset(Slot slot) const { return {x[slot], y[slot]}; }
+};
+
+class Tracks {
+ public:
+  Track& operator[](Slot slot) { return tracks_[slot]; }
+  const Track& operator[](Slot slot) const { return tracks_[slot]; }
+  bool holds(Slot slot, ObjectId id) const { return slot < tracks_.size() && tracks_[slot].id == id; }
+  std::size_t slots() const { return tracks_.size(); }
+  std::span<const Slot> in_id_order() const { return order_; }
+
+  float since_epoch_s(Instant time) const { return static_cast<float>(seconds(time - epoch_)); }
+  // Exact enough that a vote leaves the sums as it found them, though the epoch has moved.
+  double age_s(Instant time) const { return seconds(epoch_ - time); }
+  Vec2 velocity(Slot slot) const { return {vx_[slot], vy_[slot]}; }
+  Vec2 position(Slot slot, float since_epoch) const {
+    return Vec2{x_[slot], y_[slot]} + velocity(slot) * since_epoch;
+  }
+  void forecast(Vec2 standpoint, Instant time, Forecast& out) const;
+
+  // Starts a track with no votes. kNoSlot if the table is full.
+  Slot start(const Claim& claim, Instant measured);
+  // Adds a vote, or with a `sign` of -1 takes it out. `age_s` is age_s() of the vote's instant.
+  void count(const Vote& vote, double age_s, int sign) {
+    Tally& tally = tracks_[vote.slot].tally;
+    tally.count(vote, age_s, sign);
+    if (tally.reporters > 0 && affirms(vote.claim.stance))
+      place(vote.slot, tally.position_at(0), tally.velocity());
+  }
+  // Lets a counted sighting shape the track's class and heading.
+  void observe(const Vote& vote, Instant measured);
+
+  // Moves the epoch to `now`, ends tracks that nobody has seen for long, and refreshes boxes and velocities.
+  void end_round(Instant now);
+
+  // Track ids go on from here.
+  std::uint32_t next_id() const { return next_id_; }
+  void set_next_id(std::uint32_t id) { next_id_ = id; }
+
+ private:
+  void place(Slot slot, Vec2 position, Vec2 motion) {
+    x_[slot] = position.x;
+    y_[slot] = position.y;
+    vx_[slot] = motion.x;
+    vy_[slot] = motion.y;
+  }
+  void advance(Slot slot, Duration step);
+
+  Instant epoch_;
+  std::uint32_t next_id_ = 1;
+  std::vector<Track> tracks_;
+  // Motion at the epoch, apart from the rest: every report reads all of it.
+  std::vector<float> x_;
+  std::vector<float> y_;
+  std::vector<float> vx_;
+  std::vector<float> vy_;
+  std::vector<Slot> order_;
+  std::vector<Slot> free_;
+};
+
+}  // namespace harborline::fusion

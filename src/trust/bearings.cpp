@@ -1,0 +1,34 @@
+#include "trust/bearings.h"
+
+namespace harborline::trust {
+namespace {
+
+// A report misfits when at least this many of its objects are astray, and they outnumber those that fit.
+constexpr int kLeastAstray = 4;
+// More keeps a vehicle on the edge of lost from flickering, and leaves it longer without weight.
+constexpr std::uint8_t kReportsToRecover = 3;
+// Each loss counts as this many wholly wrong reports for each recent loss beyond the free ones.
+constexpr float kReportsPerLoss = 10;
+constexpr float kFreeLosses = 2;
+// One loss is forgotten after this long of reports that fit.
+constexpr float kLossForgottenS = 15;
+
+}  // namespace
+
+void update_bearings(const Fit& fit, float step_s, Dossier& dossier) {
+  Bearings& bearings = dossier.bearings;
+  if (fit.astray < kLeastAstray || fit.astray <= fit.close) {
+    bearings.reports_to_recover -= bearings.lost() && fit.astray <= fit.close;
+    if (fit.close >= kLeastAstray)
+      bearings.recent_losses = std::max(bearings.recent_losses - step_s / kLossForgottenS, 0.0F);
+    return;
+  }
+  if (!bearings.lost()) {
+    dossier.broad.disagreed += kReportsPerLoss * std::max(bearings.recent_losses - kFreeLosses, 0.0F);
+    dossier.trust = std::min(dossier.trust, dossier.broad.mean());
+    bearings.recent_losses += 1;
+  }
+  bearings.reports_to_recover = kReportsToRecover;
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,79 @@
+// How the sensors in a region are doing now. It only ever makes judgement more cautious than the model.
+#pragma once
+
+#include "fusion/cover.h"
+#include "trust/sensor_model.h"
+
+namespace harborline::trust {
+
+// The mean of some recent samples, which fade by the count of newer ones.
+struct Rate {
+  float samples = 0;
+  float total = 0;
+
+  void add(float value, float memory) {
+    const float kept = samples < memory ? 1 : 1 - 1 / memory;
+    samples = samples * kept + 1;
+    total = total * kept + value;
+  }
+  float mean(float prior, float prior_samples) const {
+    return (total + prior * prior_samples) / (samples + prior_samples);
+  }
+  void fields(auto& io) { io(samples, total); }
+};
+
+// What a miss is worth, for one family, range and kind of sight.
+struct MissWorth {
+  float clarity = 0;          // Scales it as evidence of hiding.
+  std::uint8_t surprise = 0;  // As a vote, in kStrengthPerNat. Zero is no vote.
+  bool clear = false;         // The vehicle is a witness.
+};
+
+class Conditions {
+ public:
+  explicit Conditions(const SensorModel& model);
+
+  // Each of these records one look by a witness at an object that two others see.
+  void note_look(fusion::Family family, const fusion::Glimpse& glimpse, bool missed);
+  void note_connected(bool missed);
+  void note_offset(fusion::Family family, float squared_m);
+  void note_label(fusion::Family family, fusion::Family called, bool resized);
+  // A ghost has gone without being flagged.
+  void note_ghost(bool returned);
+  // Works what has been noted into the answers below.
+  void refresh();
+
+  const MissWorth& miss_worth(fusion::Family family, const fusion::Glimpse& glimpse) const {
+    return worth_[cell(family, glimpse)];
+  }
+  // Whether vehicles list the connected vehicles that they see.
+  bool connected_are_listed() const;
+  float position_sigma_m(fusion::Family family) const { return position_sigma_m_[raw(family)]; }
+  float resize_clarity(fusion::Family family) const;
+  float reclassify_clarity(fusion::Family family, fusion::Family called) const;
+  float ghost_return_nats() const;
+
+  void fields(auto& io) { io(misses_, connected_, offsets_, resizes_, labels_, ghost_returns_); }
+
+ private:
+  template <class T>
+  using ByFamily = std::array<T, fusion::kFamilyCount>;
+  static constexpr std::size_t kCells = fusion::kFamilyCount * fusion::kBandCount * fusion::kSightCount;
+
+  static std::size_t cell(fusion::Family family, const fusion::Glimpse& glimpse) {
+    return (raw(family) * fusion::kBandCount + glimpse.band) * fusion::kSightCount + raw(glimpse.sight);
+  }
+
+  const SensorModel* model_;
+  std::array<Rate, kCells> misses_{};
+  Rate connected_;
+  ByFamily<Rate> offsets_{};
+  ByFamily<Rate> resizes_{};
+  ByFamily<ByFamily<Rate>> labels_{};
+  Rate ghost_returns_;
+
+  std::array<MissWorth, kCells> worth_{};
+  ByFamily<float> position_sigma_m_{};
+};
+
+}  // namespace harborline::trust

@@ -1,0 +1,63 @@
+// The boundary between fusion, which says what a vehicle and its witnesses saw, and judgement.
+#pragma once
+
+#include "fusion/tracks.h"
+#include "trust/conditions.h"
+#include "trust/dossier.h"
+
+namespace harborline::trust {
+
+enum class Finding : std::uint8_t {
+  kSaw,
+  kMissed,  // It had a view of the place, and reported nothing there.
+  kMoved,   // It reported the object too far from where the others have it.
+  kResized,
+  kReclassified,
+};
+
+// What one report says of one object, beside what the others say.
+struct Look {
+  ObjectId track{};
+  fusion::Slot slot = 0;
+  Finding finding{};
+  ObjectClass object{};  // The class that the others give it, if any of them sees it.
+  std::uint8_t band = 0;
+  std::int16_t claim = -1;  // The index of the vehicle's sighting in its view, if this report has one.
+  // From 0 to 1: how far the vehicle's view, or its confidence, allows a disagreement to be held against it.
+  float clarity = 1;
+  Vec2 position;
+  fusion::Ballot others;  // Without the vehicle's own group.
+};
+
+// One report's looks at the region's own area. A sighting that no witness had yet looked at comes again with
+// the next report, as a look with no claim, ahead of that report's own.
+struct Examination {
+  VehicleId vehicle{};
+  std::span<const Look> looks;
+  float elapsed_s = 0;  // Since the vehicle's last judged report.
+  const fusion::Tracks& tracks;
+  float since_epoch_s = 0;  // The report's instant, for tracks.position().
+  const SensorModel& model;
+  Conditions& conditions;
+};
+
+struct Conviction {
+  FlagKind kind{};
+  ObjectClass object{};
+  Vec2 position;
+  ObjectId track{};
+  fusion::Slot slot = fusion::kNoSlot;
+};
+
+// Turns looks into trust. The service always uses TwoTier, and benchmarks compare others with it.
+class Examiner {
+ public:
+  virtual ~Examiner() = default;
+
+  // Updates the dossier's evidence and its `trust`, and appends any new flags. The engine counts the flags,
+  // caps the trust and raises the version.
+  virtual void examine(const Examination& examination, Dossier& dossier,
+                       std::vector<Conviction>& convictions) = 0;
+};
+
+}  // namespace harborline::trust

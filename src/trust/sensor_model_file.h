@@ -1,0 +1,16 @@
+// A sensor model as JSON. docs/trust-method.md describes each field.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "trust/sensor_model.h"
+
+namespace harborline::trust {
+
+// A field that is left out keeps its default. Throws Error, naming the file and the cause.
+SensorModel read_sensor_model(const std::filesystem::path& path);
+
+std::string to_json(const SensorModel& model);
+
+}  // namespace harborline::trust

@@ -1,0 +1,28 @@
+// What one look is worth as evidence.
+#pragma once
+
+#include "trust/examiner.h"
+
+namespace harborline::trust {
+
+enum class Verdict : std::uint8_t { kUnwitnessed, kAgrees, kDisagrees };
+
+struct Weighed {
+  Verdict verdict = Verdict::kUnwitnessed;
+  // The rest is for a disagreement.
+  FlagKind kind{};
+  float limit_s = 0;    // The run of such looks that convicts.
+  float reference = 0;  // From 0 to 1: how firmly the others contradict it.
+};
+
+// A look is witnessed only by two independent others with a clear weighted majority.
+Verdict verdict_of(const Look& look);
+Weighed weigh(const Look& look, const SensorModel& model);
+
+// The surprise of a run of disagreement, in nats. Honest runs have a power-law tail, so the surprise grows as
+// the logarithm of the length, scaled to reach kConvictionNats at the limit:
+//
+//   S(t) = kConvictionNats ln(1 + t / t0) / ln(1 + limit / t0)
+float run_surprise(float run_s, float limit_s);
+
+}  // namespace harborline::trust
