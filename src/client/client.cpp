@@ -22,34 +22,38 @@ Instant read_boot_clock() {
   return Instant{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
 }
 
-PlacedObject place_object(const SceneObject& object, const Plane& plane, float north_heading_deg) {
-  const Vec2 north = direction_of(north_heading_deg);
+PlacedObject place_object(const SceneObject& object, const Plane& plane) {
+  const float north_heading_deg = plane.north_heading_deg(object.position);
   return {.id = object.id,
           .kind = object.kind,
           .status = object.status,
           .witnesses = object.witnesses,
           .position = plane.to_lat_lon(object.position),
-          .velocity = {cross(object.velocity, north), dot(object.velocity, north)},
+          .velocity = turned_clockwise(object.velocity, -north_heading_deg),
           .heading_deg = std::fmod(object.heading_deg - north_heading_deg + 360, 360.0F),
           .size = object.size,
           .existence = object.existence,
           .age_s = object.age_s};
 }
 
-PlacedScene place_scene(const wire::HeldFrame& held, const Plane& plane) {
+PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
+  const wire::HeldFrame& held = *delivered.held;
   const Scene scene = wire::scene_of(held.frame);
   PlacedScene placed{.segment = held.setting.segment_name,
                      .frame = scene.frame,
                      .time = scene.time,
                      .degraded = scene.degraded,
-                     .truncated = scene.truncated};
+                     .truncated = scene.truncated,
+                     .freshness = delivered.freshness};
   placed.objects.reserve(scene.objects.size());
-  for (const SceneObject& object : scene.objects)
-    placed.objects.push_back(place_object(object, plane, plane.north_heading_deg(object.position)));
+  for (const SceneObject& object : scene.objects) placed.objects.push_back(place_object(object, plane));
   return placed;
 }
 
 }  // namespace
+
+Duration PlacedScene::age() const { return read_boot_clock() - freshness.due; }
+bool PlacedScene::stale() const { return freshness.stale(read_boot_clock()); }
 
 class Client::Connection final : Driver {
  public:
@@ -72,12 +76,7 @@ class Client::Connection final : Driver {
     if (plane_.origin() != scene.held->setting.origin) plane_ = Plane(scene.held->setting.origin);
     const Plane plane = plane_;
     lock.unlock();
-
-    PlacedScene placed = place_scene(*scene.held, plane);
-    const Instant now = read_boot_clock();
-    placed.age = now - scene.due;
-    placed.stale = scene.stale(now);
-    return placed;
+    return place_scene(scene, plane);
   }
 
   std::optional<Refusal> refusal() const {

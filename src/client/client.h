@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "client/freshness.h"
 #include "model/refusal.h"
 #include "model/report.h"
 #include "model/scene.h"
@@ -27,12 +28,15 @@ struct PlacedObject {
 struct PlacedScene {
   std::string segment;
   FrameNumber frame{};
-  WallTime time;   // The instant that the positions describe.
-  Duration age{};  // From the submission of the report that it answers until it was read.
-  bool stale = false;
+  WallTime time;           // The instant that the positions describe.
   bool degraded = false;   // Made without trust.
   bool truncated = false;  // Overload left objects out.
   std::vector<PlacedObject> objects;
+  Freshness freshness;
+
+  // Both are judged at the call, on this machine's monotonic clock, so ask just before acting on the scene.
+  Duration age() const;  // Since the report that it answers was submitted.
+  bool stale() const;
 };
 
 // A thread of its own receives and resends. Safe across threads.
@@ -44,8 +48,7 @@ class Client {
 
   // Sends at once. Throws Error, naming the fault, for a report that no node would accept.
   void submit(const Report& report);
-  // The newest scene that hasn't been read, waiting up to `timeout` for one. Whether it is stale is judged
-  // now, on this machine's monotonic clock.
+  // The newest scene that hasn't been read, waiting up to `timeout` for one.
   std::optional<PlacedScene> read(Duration timeout);
   // Why a node refused a report, if one has since the last scene.
   std::optional<Refusal> refusal() const;

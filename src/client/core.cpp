@@ -173,15 +173,15 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   }
   follow(opened.answer.steering, now);
 
-  Delivered scene{nullptr, pending.due, opened.answer.stale};
+  const Freshness freshness{pending.due, opened.answer.stale};
   if (first_of_segment || head.number > last->second) {
     last->second = head.number;
-    scene.held = base_ = std::make_shared<const wire::HeldFrame>(std::move(*decoded));
-    driver_.deliver(scene);
+    base_ = std::make_shared<const wire::HeldFrame>(std::move(*decoded));
+    driver_.deliver({base_, freshness});
   }
   if (!pending.record.latency || !head.degraded) {
-    pending.record = {sealer_.vehicle(), pending.record.time, now - pending.due, head.segment,
-                      head.number,       head.digest,         scene.stale(now),  head.degraded};
+    pending.record = {sealer_.vehicle(), pending.record.time, now - pending.due,    head.segment,
+                      head.number,       head.digest,         freshness.stale(now), head.degraded};
   }
   // A degraded scene is worth one try elsewhere, and leaves the report open until its deadline.
   if (head.degraded) pending.resend_at = Instant::max();

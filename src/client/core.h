@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "client/freshness.h"
 #include "client/itinerary.h"
 #include "client/round_trip.h"
 #include "client/sealer.h"
@@ -15,10 +16,7 @@ namespace harborline::client {
 // A scene for the application. Its frame number is above all that came before it for its segment.
 struct Delivered {
   std::shared_ptr<const wire::HeldFrame> held;
-  Instant due;  // Of the report that it answers.
-  bool marked_stale = false;
-
-  bool stale(Instant now) const { return marked_stale || now - due > kDeadline; }
+  Freshness freshness;
 };
 
 // A Core's way to the world. No call may re-enter the Core.

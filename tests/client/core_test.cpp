@@ -152,8 +152,8 @@ TEST_F(ClientCore, IgnoresAReplayedAnswer) {
 TEST_F(ClientCore, ASceneGoesStaleWhileItWaitsToBeRead) {
   const Instant sent = rig_.now;
   rig_.drive();
-  EXPECT_FALSE(rig_.scenes.at(0).stale(sent + kDeadline));
-  EXPECT_TRUE(rig_.scenes.at(0).stale(sent + kDeadline + 1us));
+  EXPECT_FALSE(rig_.scenes.at(0).freshness.stale(sent + kDeadline));
+  EXPECT_TRUE(rig_.scenes.at(0).freshness.stale(sent + kDeadline + 1us));
 }
 
 TEST_F(ClientCore, APausedNodesLateSceneIsStaleThoughTheNodeThinksNot) {
@@ -168,7 +168,7 @@ TEST_F(ClientCore, BelievesANodeThatMarksASceneStale) {
   rig_.nodes[0].stale = true;
   rig_.drive();
   EXPECT_TRUE(rig_.records.at(0).stale);
-  EXPECT_TRUE(rig_.scenes.at(0).stale(rig_.scenes.at(0).due));
+  EXPECT_TRUE(rig_.scenes.at(0).freshness.stale(rig_.scenes.at(0).freshness.due));
 }
 
 TEST_F(ClientCore, CountsLatencyFromWhenAReportWasDue) {

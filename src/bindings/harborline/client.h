@@ -1,0 +1,94 @@
+/* Harborline's client for vehicles, in C99. Units are metres, seconds and degrees. Positions are WGS84, and
+ * headings run clockwise from true north. Every function is safe across threads. */
+#ifndef HARBORLINE_CLIENT_H
+#define HARBORLINE_CLIENT_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum hl_class { HL_UNKNOWN, HL_CAR, HL_TRUCK, HL_BUS, HL_MOTORCYCLE, HL_CYCLIST, HL_PEDESTRIAN };
+enum hl_status { HL_UNVERIFIED, HL_VERIFIED, HL_REFUTED };
+
+/* Start from hl_default_detection(). */
+struct hl_detection {
+  bool has_id, has_velocity, has_heading;
+  uint32_t id;           /* The sender's own track number. */
+  uint32_t kind;         /* An hl_class. */
+  float east, north;     /* Its centre, from the vehicle's reported position. */
+  float v_east, v_north; /* Over the ground. */
+  float heading;
+  float length, width, height; /* Zero takes its class's. */
+  float sigma;                 /* Of east and north. */
+  float confidence;            /* 0 to 1. */
+};
+
+/* Start from hl_default_report(). */
+struct hl_report {
+  double time; /* When the list was measured, in Unix seconds. */
+  double lat, lon;
+  float heading, speed;
+  float sigma;                 /* Of the position. */
+  float length, width, height; /* Zero takes a car's. */
+  float range, fov;            /* What the sensors cover, centred on the heading. */
+  const struct hl_detection* objects;
+  size_t object_count; /* At most 255. */
+};
+
+struct hl_object {
+  uint32_t id;
+  uint32_t kind;   /* An hl_class. */
+  uint32_t status; /* An hl_status. */
+  uint32_t witnesses;
+  double lat, lon;
+  float v_east, v_north;
+  float heading;
+  float length, width, height;
+  float existence; /* 0 to 1. */
+  float age;       /* From when a vehicle last saw it to the scene's time. */
+};
+
+struct hl_scene {
+  const char* segment;
+  uint64_t frame; /* Above that of every earlier scene of the segment. */
+  double time;    /* The instant that the positions describe, in Unix seconds. */
+  bool degraded;  /* Made without trust. */
+  bool truncated; /* Overload left objects out. */
+  const struct hl_object* objects;
+  size_t object_count;
+};
+
+struct hl_client;
+
+struct hl_detection hl_default_detection(void);
+struct hl_report hl_default_report(void);
+
+/* Takes the path of the credentials that enrolment wrote. NULL on failure. */
+struct hl_client* hl_open(const char* credentials);
+/* No other call on the client may be running. Its scenes stay valid. */
+void hl_close(struct hl_client* client);
+
+/* Sends at once, and keeps no pointer. False for a report that no node would accept. */
+bool hl_submit(struct hl_client* client, const struct hl_report* report);
+/* The newest scene that hasn't been read, or NULL if none comes within `timeout`. Free it with hl_free. */
+const struct hl_scene* hl_read(struct hl_client* client, double timeout);
+/* Why a node refused a report, if one has since the last scene, or else NULL. */
+const char* hl_refusal(const struct hl_client* client);
+
+/* Both are judged at the call, so ask just before acting on the scene. */
+double hl_age(const struct hl_scene* scene); /* Since the report that it answers was submitted. */
+bool hl_stale(const struct hl_scene* scene); /* Over 150 ms old, or marked so by the node. */
+void hl_free(const struct hl_scene* scene);
+
+/* Why this thread's last hl_open or hl_submit failed. */
+const char* hl_error(void);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

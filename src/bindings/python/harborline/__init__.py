@@ -1,0 +1,182 @@
+"""Harborline's client for vehicles: submit an object list, and read the scene of the road around it.
+
+Units are metres, seconds and degrees. Positions are WGS84, and headings run clockwise from true north.
+"""
+
+import enum
+import os
+import weakref
+from collections.abc import Sequence
+from dataclasses import dataclass, fields
+from typing import Any
+
+from . import _c
+from ._c import library
+
+__all__ = ["Client", "Detection", "Error", "Kind", "Report", "Scene", "SceneObject", "Status"]
+
+
+class Error(Exception):
+    """The credentials can't be used, a report has a fault, or the client is closed."""
+
+
+class Kind(enum.IntEnum):
+    UNKNOWN = 0
+    CAR = 1
+    TRUCK = 2
+    BUS = 3
+    MOTORCYCLE = 4
+    CYCLIST = 5
+    PEDESTRIAN = 6
+
+
+class Status(enum.IntEnum):
+    UNVERIFIED = 0
+    VERIFIED = 1
+    REFUTED = 2
+
+
+@dataclass(frozen=True)
+class Detection:
+    """An object that the vehicle detects, placed from the vehicle's position. None takes the default."""
+
+    east: float
+    north: float
+    kind: Kind = Kind.UNKNOWN
+    id: int | None = None
+    v_east: float | None = None
+    v_north: float | None = None
+    heading: float | None = None
+    length: float | None = None
+    width: float | None = None
+    height: float | None = None
+    sigma: float | None = None
+    confidence: float | None = None
+
+
+@dataclass(frozen=True)
+class Report:
+    """All that the vehicle detects at `time`, in Unix seconds. None takes the default."""
+
+    time: float
+    lat: float
+    lon: float
+    heading: float
+    speed: float
+    objects: Sequence[Detection] = ()
+    sigma: float | None = None
+    length: float | None = None
+    width: float | None = None
+    height: float | None = None
+    range: float | None = None
+    fov: float | None = None
+
+
+@dataclass(frozen=True)
+class SceneObject:
+    id: int
+    kind: Kind
+    status: Status
+    witnesses: int
+    lat: float
+    lon: float
+    v_east: float
+    v_north: float
+    heading: float
+    length: float
+    width: float
+    height: float
+    existence: float
+    age: float
+
+
+class Scene:
+    """One frame of one road segment."""
+
+    def __init__(self, pointer: Any) -> None:
+        self._pointer = pointer
+        weakref.finalize(self, library.hl_free, pointer)
+        scene = pointer.contents
+        self.segment: str = scene.segment.decode(errors="replace")
+        self.frame: int = scene.frame
+        self.time: float = scene.time
+        self.degraded: bool = scene.degraded
+        self.truncated: bool = scene.truncated
+        self.objects: list[SceneObject] = [_object_of(item) for item in scene.objects[:scene.object_count]]
+
+    @property
+    def age(self) -> float:
+        """How long ago, as of now, the report that it answers was submitted."""
+        return float(library.hl_age(self._pointer))
+
+    @property
+    def stale(self) -> bool:
+        """Whether it is too old to act on, as of now."""
+        return bool(library.hl_stale(self._pointer))
+
+
+class Client:
+    """One vehicle's connection. Threads may share it, but none may be using it when it closes."""
+
+    def __init__(self, credentials: str | os.PathLike[str]) -> None:
+        self._pointer = _checked(library.hl_open(os.fsencode(credentials)))
+        self._close = weakref.finalize(self, library.hl_close, self._pointer)
+        self._close.atexit = False  # A daemon thread may still be reading.
+
+    def submit(self, report: Report) -> None:
+        """Sends at once. Raises Error for a report that no node would accept."""
+        struct = _filled(library.hl_default_report(), report)
+        struct.objects = (_c.Detection * len(report.objects))(*map(_struct_of, report.objects))
+        struct.object_count = len(report.objects)
+        _checked(library.hl_submit(self._handle(), struct))
+
+    def read(self, timeout: float = 0) -> Scene | None:
+        """The newest scene that hasn't been read, waiting up to `timeout` for one."""
+        pointer = library.hl_read(self._handle(), timeout)
+        return Scene(pointer) if pointer else None
+
+    @property
+    def refusal(self) -> str | None:
+        """Why a node refused a report, if one has since the last scene."""
+        cause: bytes | None = library.hl_refusal(self._handle())
+        return cause.decode() if cause else None
+
+    def close(self) -> None:
+        self._close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _handle(self) -> Any:
+        if not self._close.alive:
+            raise Error("the client is closed")
+        return self._pointer
+
+
+def _checked(result: Any) -> Any:
+    if not result:
+        raise Error(library.hl_error().decode(errors="replace"))
+    return result
+
+
+def _filled(struct: Any, given: Detection | Report) -> Any:
+    for name, value in vars(given).items():
+        if value is not None and name != "objects":
+            setattr(struct, name, value)
+    return struct
+
+
+def _struct_of(detection: Detection) -> Any:
+    struct = _filled(library.hl_default_detection(), detection)
+    struct.has_id = detection.id is not None
+    struct.has_velocity = detection.v_east is not None and detection.v_north is not None
+    struct.has_heading = detection.heading is not None
+    return struct
+
+
+def _object_of(struct: _c.Object) -> SceneObject:
+    values = {field.name: getattr(struct, field.name) for field in fields(SceneObject)}
+    return SceneObject(**values | {"kind": Kind(struct.kind), "status": Status(struct.status)})
