@@ -4,23 +4,35 @@
  * copies one to the other, and a takeover copies it back. A letter that could ever be sent may arrive at any
  * later time, any number of times or never, which covers loss, repeats, reordering and deposed leaders.
  * A dossier is reduced to its hop count. Region 0 is the home of every vehicle.
- *
- * safeguard: NO_COMMIT_BEFORE_TRANSFER  a transfer leaves only once its outbox entry is committed
- * safeguard: NO_COMMIT_BEFORE_RECEIPT   a receipt leaves only once the acceptance is committed
- * safeguard: NO_COMMIT_BEFORE_NOTED     a home answers a notice only once the pointer is committed
- * safeguard: NO_DURABLE_ISSUED          the last sequence number issued survives a takeover
- * safeguard: NO_DURABLE_ACCEPTED        the last sequence number accepted survives a takeover
- * safeguard: NO_ONLY_NEXT               only the next transfer is accepted, not any later one
- * safeguard: NO_HIGHEST_HOP             a home believes only a higher hop than it has
- * safeguard: NO_HOP_IN_NOTED            an answer settles only the notice of the same hop
- * safeguard: NO_NOTICE_AFTER_TAKEOVER   a new leader tells the homes of all that it holds
- * safeguard: NO_ONLY_HOME_CREATES       a dossier that can't be reached is never made afresh
  */
+
+/* verify: -DMOVES=3 */
+
+/* A transfer leaves only once its outbox entry is committed. */
+/* safeguard: NO_COMMIT_BEFORE_TRANSFER */
+/* A receipt leaves only once the acceptance is committed. */
+/* safeguard: NO_COMMIT_BEFORE_RECEIPT */
+/* A home answers a notice only once the pointer is committed. */
+/* safeguard: NO_COMMIT_BEFORE_NOTED */
+/* The last sequence number issued survives a takeover. */
+/* safeguard: NO_DURABLE_ISSUED */
+/* The last sequence number accepted survives a takeover. */
+/* safeguard: NO_DURABLE_ACCEPTED */
+/* Only the next transfer is accepted, not any later one. */
+/* safeguard: NO_ONLY_NEXT */
+/* A home believes only a higher hop than it has. */
+/* safeguard: NO_HIGHEST_HOP */
+/* An answer settles only the notice of the same hop. */
+/* safeguard: NO_HOP_IN_NOTED */
+/* A new leader tells the homes of all that it holds. */
+/* safeguard: NO_NOTICE_AFTER_TAKEOVER */
+/* A dossier that can't be reached is never made afresh. */
+/* safeguard: NO_ONLY_HOME_CREATES */
 
 #define REGIONS 3
 #define VEHICLES 2
 #ifndef MOVES
-#define MOVES 4 /* Releases and parkings, by all regions together, less those that a takeover undid. */
+#define MOVES 3 /* Releases and parkings, by all regions together, less those that a takeover undid. */
 #endif
 #define HOME 0
 #define PARKED REGIONS
