@@ -1,0 +1,1 @@
+harborline_library(region hl_trust hl_custody)

@@ -1,0 +1,40 @@
+#include "region/admission.h"
+
+#include "region/rhythm.h"
+
+namespace harborline::region {
+namespace {
+
+// Fifty reports a second is five times what vehicles send, and the burst covers a link that stalled and
+// drained.
+constexpr Duration kReportCost = 20ms;
+constexpr Duration kMostCredit = 10 * kReportCost;
+
+// Longer than kOldestReport, so a repeat is late by the time it is forgotten. Short, so that one report dated
+// far ahead does not shut its sender out.
+constexpr Duration kMemory = 600ms;
+
+}  // namespace
+
+std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now now) {
+  if (now.wall - report_measured > kOldestReport) return Refusal::kLate;
+  const bool remembered = now.mono - admitted < kMemory;
+  if (remembered && report_measured < measured) return Refusal::kLate;
+  if (remembered && report_measured == measured) {
+    if (was_judged || !judged) return Refusal::kRepeated;
+  } else {
+    credit_from = std::max(credit_from, now.mono - kMostCredit);
+    if (now.mono - credit_from < kReportCost) return Refusal::kTooFrequent;
+    credit_from += kReportCost;
+  }
+  measured = report_measured;
+  was_judged = judged;
+  admitted = now.mono;
+  return std::nullopt;
+}
+
+void Admission::forget_absent(Instant now) {
+  absl::erase_if(visitors_, [now](const auto& entry) { return now - entry.second.admitted > kMemory; });
+}
+
+}  // namespace harborline::region

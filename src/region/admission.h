@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "model/refusal.h"
+
+namespace harborline::region {
+
+// What a region remembers, briefly and not durably, of a vehicle that it has heard from or of.
+struct Visitor {
+  // Takes the report as the vehicle's newest, or says why not. One that is `judged` replaces an unjudged
+  // copy.
+  std::optional<Refusal> admit(WallTime report_measured, bool judged, Now now);
+
+  WallTime measured;  // Of its newest report.
+  bool was_judged = false;
+  Instant admitted{-1h};
+  Instant credit_from{-1h};          // A token bucket, as the instant from which its credit has been growing.
+  std::optional<SegmentId> segment;  // That last answered it.
+  std::optional<RegionId> holder;    // That last stamped a report of its.
+};
+
+class Admission {
+ public:
+  Visitor& visitor(VehicleId vehicle) { return visitors_[vehicle]; }
+  void forget_absent(Instant now);
+
+ private:
+  absl::flat_hash_map<VehicleId, Visitor> visitors_;
+};
+
+}  // namespace harborline::region

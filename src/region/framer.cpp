@@ -1,0 +1,85 @@
+#include "region/framer.h"
+
+#include "region/frame_number.h"
+#include "region/rhythm.h"
+
+namespace harborline::region {
+
+Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
+    : epoch_(epoch), counters_(counters) {
+  for (const SegmentId segment : segments) reels_.push_back({.segment = segment});
+}
+
+void Framer::await(SegmentId segment, Waiter waiter) {
+  const auto reel =
+      std::find_if(reels_.begin(), reels_.end(), [&](const Reel& one) { return one.segment == segment; });
+  invariant(reel != reels_.end(), "a report waits for one of its region's segments");
+  reel->waiters.push_back(waiter);
+}
+
+Instant Framer::Reel::due(bool watched) const {
+  return std::min(waiters.empty() ? Instant::max() : next_cut, watched ? next_publication : Instant::max());
+}
+
+Instant Framer::cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
+  const bool watched = outlet.watched();
+  Instant next = Instant::max();
+  for (Reel& reel : reels_) {
+    if (reel.due(watched) <= now.mono) cut(reel, engine, marks, outlet, now);
+    next = std::min(next, reel.due(watched));
+  }
+  return next;
+}
+
+void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
+  const bool publishing = outlet.watched() && reel.next_publication <= now.mono;
+  reel.next_cut = next_beat(now.mono, kFrameGap);
+  if (publishing) reel.next_publication = next_beat(now.mono, kFeedGap);
+  if (reel.counter + 1 == kCounterLimit) {
+    reel.waiters.clear();
+    return;
+  }
+
+  auto& frame = std::get<SceneRecord>(record_);
+  Scene& scene = frame.scene;
+  scene.truncated = !engine.cut(reel.segment, now.mono, marks.degraded, scene.objects) || marks.truncated;
+  scene.segment = reel.segment;
+  scene.frame = frame_number(epoch_, ++reel.counter);
+  scene.time = now.wall;
+  scene.degraded = marks.degraded;
+  frame.stale = marks.stale;
+  nearly_exhausted_ |= reel.counter > kCounterLimit / 8 * 7;
+  ++counters_.frames;
+
+  if (!reel.waiters.empty()) {
+    count_answers(reel, frame, now.mono);
+    outlet.answer(scene, reel.waiters, now);
+    reel.waiters.clear();
+  }
+  if (!publishing) return;
+  engine.contributors(reel.segment, now.mono, frame.vehicles);
+  if (marks.degraded) {
+    for (Contributor& contributor : frame.vehicles) contributor.stamp.reset();
+  }
+  if (scene.objects.empty() && frame.vehicles.empty()) {
+    // An empty segment shows its first object with the next frame, without waiting out the gap.
+    reel.next_publication = next_beat(now.mono, kViewGap);
+    return;
+  }
+  outlet.publish(record_);
+}
+
+void Framer::count_answers(const Reel& reel, SceneRecord& frame, Instant now) {
+  for (const Waiter& waiter : reel.waiters) {
+    const Duration waited = now - waiter.arrived;
+    counters_.answer_time.add(waited);
+    slowest_answer_ = std::max(slowest_answer_, waited);
+    counters_.degraded_answers += frame.scene.degraded ? 1 : 0;
+    if (waited > kDeadline) {
+      ++counters_.stale_answers;
+      frame.stale = true;
+    }
+  }
+}
+
+}  // namespace harborline::region

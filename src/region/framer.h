@@ -1,0 +1,53 @@
+#pragma once
+
+#include <utility>
+
+#include "region/counters.h"
+#include "region/outlet.h"
+#include "trust/engine.h"
+
+namespace harborline::region {
+
+// What every frame cut at one instant has to say of itself.
+struct FrameMarks {
+  bool degraded = false;
+  bool truncated = false;
+  bool stale = false;
+};
+
+// Decides when each segment's next frame is cut, numbers it, and answers the reports that waited for it.
+class Framer {
+ public:
+  Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters);
+
+  void await(SegmentId segment, Waiter waiter);
+  // Cuts the frames that are due, and returns when the next will be.
+  Instant cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
+
+  // The counters are running out, and only a new epoch resets them.
+  bool nearly_exhausted() const { return nearly_exhausted_; }
+  Duration take_slowest_answer() { return std::exchange(slowest_answer_, {}); }
+
+ private:
+  struct Reel {
+    SegmentId segment{};
+    std::uint32_t counter = 0;
+    std::vector<Waiter> waiters;
+    Instant next_cut;
+    Instant next_publication;
+
+    Instant due(bool watched) const;
+  };
+
+  void cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
+  void count_answers(const Reel& reel, SceneRecord& frame, Instant now);
+
+  Epoch epoch_;
+  Counters& counters_;
+  std::vector<Reel> reels_;
+  Record record_{SceneRecord{}};  // Reused, so that a frame allocates nothing.
+  bool nearly_exhausted_ = false;
+  Duration slowest_answer_{};
+};
+
+}  // namespace harborline::region

@@ -1,0 +1,66 @@
+#include "region/holdings.h"
+
+#include "base/codec.h"
+#include "region/rhythm.h"
+
+namespace harborline::region {
+
+Held* Holdings::find(VehicleId vehicle) {
+  const auto found = held_.find(vehicle);
+  return found == held_.end() ? nullptr : &found->second;
+}
+
+Held* Holdings::take_in(custody::Received received, Instant now) {
+  changed_ = true;
+  auto dossier = received.dossier.empty() ? trust::Dossier{} : decode<trust::Dossier>(received.dossier);
+  if (!dossier) {
+    unreadable_[received.vehicle] = std::move(received.dossier);
+    return nullptr;
+  }
+  return &(held_[received.vehicle] = {.dossier = std::move(*dossier), .last_report = now});
+}
+
+std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody, Instant now) {
+  std::size_t handed_off = 0;
+  for (auto item = held_.begin(); item != held_.end();) {
+    auto& [vehicle, held] = *item;
+    if (!held.leaving_for && now - held.last_report < kParkAfter) {
+      ++item;
+      continue;
+    }
+    engine.close(vehicle, held.dossier, now);
+    if (held.leaving_for) {
+      custody.release(vehicle, encode(held.dossier), *held.leaving_for, now);
+      ++handed_off;
+    } else {
+      custody.park(vehicle, encode(held.dossier), now);
+    }
+    item = held_.erase(item);
+    changed_ = true;
+  }
+  return handed_off;
+}
+
+void Holdings::save(Bytes& out) const {
+  Writer writer(out);
+  Bytes dossier;
+  for (const auto& [vehicle, held] : held_) {
+    dossier.clear();
+    Writer{dossier}(held.dossier);
+    writer(vehicle, dossier);
+  }
+  for (const auto& [vehicle, bytes] : unreadable_) writer(vehicle, bytes);
+}
+
+bool Holdings::restore(ByteView saved, Instant now) {
+  Reader reader(saved);
+  while (!reader.rest().empty()) {
+    custody::Received received;
+    reader(received.vehicle, received.dossier);
+    if (received.dossier.empty()) return false;
+    take_in(std::move(received), now);
+  }
+  return reader.ok();
+}
+
+}  // namespace harborline::region

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "custody/custody.h"
+#include "trust/engine.h"
+
+namespace harborline::region {
+
+struct Held {
+  trust::Dossier dossier;
+  Instant last_report;
+  // The dossier leaves with the next commit, and is judged here until then. So a handoff costs no extra
+  // commit, and leaves the vehicle unjudged only while that one is being synced.
+  std::optional<RegionId> leaving_for;
+};
+
+// The dossiers that a region holds.
+class Holdings {
+ public:
+  Held* find(VehicleId vehicle);
+  // Null if the dossier can't be read. It is then kept as it is, and its vehicle has no weight.
+  Held* take_in(custody::Received received, Instant now);
+
+  // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
+  std::size_t send_off(trust::Engine& engine, custody::Custody& custody, Instant now);
+
+  void save(Bytes& out) const;
+  bool restore(ByteView saved, Instant now);
+
+  const std::map<VehicleId, Held>& all() const { return held_; }
+  // Whether a dossier has come or gone since the last call.
+  bool take_changed() { return std::exchange(changed_, false); }
+
+ private:
+  std::map<VehicleId, Held> held_;
+  std::map<VehicleId, Bytes> unreadable_;
+  bool changed_ = false;
+};
+
+}  // namespace harborline::region

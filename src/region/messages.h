@@ -1,0 +1,64 @@
+// What regions say to each other.
+#pragma once
+
+#include <variant>
+
+#include "base/bytes.h"
+#include "model/evidence.h"
+#include "model/report.h"
+
+namespace harborline::region {
+
+// Comes before each view in a batch.
+struct ViewHeader {
+  VehicleId vehicle{};
+  GroupId group{};
+  WallTime measured;
+  std::optional<Stamp> stamp;  // Only from the holder, and only while it is judging.
+
+  void fields(auto& io) { io(vehicle, group, measured, stamp); }
+};
+
+// Reports, cropped to what the receiver tracks. An empty batch only shows that the sender is alive.
+struct ViewBatch {
+  WallTime sent;
+  Bytes views;  // Each is a ViewHeader, a size and the view.
+
+  void fields(auto& io) { io(sent, views); }
+};
+
+struct CustodyLetter {
+  Bytes body;
+
+  void fields(auto& io) { io(body); }
+};
+
+// A report that reached a region that could not judge it.
+struct StrayReport {
+  RegionId origin{};
+  Identity sender;
+  Report report;
+
+  void fields(auto& io) { io(origin, sender, report); }
+};
+
+// An operator's question about a dossier, or order to clear its flags.
+struct Inquiry {
+  Bytes return_address;  // Opaque to regions.
+  std::optional<Clearance> clearance;
+
+  void fields(auto& io) { io(return_address, clearance); }
+};
+
+// Passed from region to region until it reaches the vehicle's holder.
+struct Errand {
+  VehicleId vehicle{};
+  std::uint8_t hops = 0;
+  std::variant<StrayReport, Inquiry> purpose;
+
+  void fields(auto& io) { io(vehicle, hops, purpose); }
+};
+
+using Message = std::variant<ViewBatch, CustodyLetter, Errand>;
+
+}  // namespace harborline::region

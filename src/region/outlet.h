@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+
+#include "region/messages.h"
+
+namespace harborline::region {
+
+enum class Ticket : std::uint64_t {};  // The caller's name for a report that awaits its frame.
+
+struct Waiter {
+  Ticket ticket{};
+  Instant arrived;
+};
+
+// The committed outcome of an Inquiry.
+struct Finding {
+  Bytes return_address;
+  Bytes dossier;        // Empty if the vehicle has never reported.
+  std::string refusal;  // Why the flags were not cleared, if they weren't.
+};
+
+// Where a region's results go. No call may re-enter the region.
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+
+  virtual void answer(const Scene& scene, std::span<const Waiter> waiters, Now now) = 0;
+  virtual void send(RegionId to, Message message, Now now) = 0;
+  // Whether anyone reads this region's scenes from the feed.
+  virtual bool watched() const = 0;
+  virtual void publish(const Record& record) = 0;
+  virtual void settle(Finding finding) = 0;
+};
+
+}  // namespace harborline::region

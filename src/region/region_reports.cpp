@@ -1,0 +1,124 @@
+// A report's path through a region: from its vehicle, or as a view from a neighbour.
+#include "base/codec.h"
+#include "region/region.h"
+#include "region/rhythm.h"
+
+namespace harborline::region {
+namespace {
+
+// A report dated this far ahead is counted as a wrong clock, for the alarm.
+constexpr Duration kClockTolerance = 250ms;
+
+}  // namespace
+
+Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
+                         Now now) {
+  const City& city = setup_.city;
+  const Vec2 position = city.plane().to_plane(report.position);
+  const auto serving = city.serving_segment(position, setup_.id);
+  if (!serving) {
+    count_refusal(Refusal::kOffMap);
+    return Refusal::kOffMap;
+  }
+
+  // A vehicle that has just driven out gets one more frame of the segment that it left, with the steering.
+  const RegionId next = city.segment(*serving).region;
+  Visitor& visitor = admission_.visitor(sender.vehicle);
+  const auto left = std::exchange(visitor.segment, next == setup_.id ? serving : std::nullopt);
+  if (next != setup_.id && !(left && city.scene_area(*left).contains(position))) return Elsewhere{next};
+  const SegmentId segment = next == setup_.id ? *serving : *left;
+  const auto likely_holder = visitor.holder;
+
+  Held* held = holdings_.find(sender.vehicle);
+  if (const auto refusal = fuse(sender, report, position, held, now)) {
+    count_refusal(*refusal);
+    // A resend, or a report overtaken by a newer one, adds nothing, but its vehicle still wants the scene.
+    if (*refusal == Refusal::kTooFrequent || now.wall - report.measured > kOldestReport) return *refusal;
+  } else {
+    ++counters_.reports;
+    ++second_.reports;
+    if (report.measured - now.wall > kClockTolerance) ++counters_.wrong_clock_reports;
+    if (held == nullptr) {
+      run_errand({.vehicle = sender.vehicle, .purpose = StrayReport{setup_.id, sender, report}},
+                 likely_holder, now);
+    } else if (next != setup_.id && neighbours_.just_heard(next, now.mono)) {
+      held->leaving_for = next;
+    }
+  }
+  last_input_ = now.mono;
+  if (waiter) framer_.await(segment, *waiter);
+  return Accepted{next};
+}
+
+void Region::count_refusal(Refusal cause) {
+  ++counters_.refused[raw(cause)];
+  ++second_.refused;
+}
+
+std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
+                                    Now now) {
+  const auto weight = held != nullptr && trusted(now.mono) ? stamps_.usable(sender.vehicle) : std::nullopt;
+  if (const auto refusal =
+          admission_.visitor(sender.vehicle).admit(report.measured, weight.has_value(), now)) {
+    return refusal;
+  }
+  if (held != nullptr) held->last_report = now.mono;
+
+  const trust::Arrival arrival{sender, report, position, place_in_time(report.measured, now)};
+  std::optional<Stamp> stamp;
+  if (weight) {
+    stamp = judge(arrival, *weight, *held, now.mono);
+  } else {
+    engine_.fuse_unjudged(arrival, now.mono);
+  }
+  neighbours_.share(engine_, {sender.vehicle, sender.group, report.measured, stamp}, position);
+  return std::nullopt;
+}
+
+std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& weight, Held& held,
+                                   Instant now) {
+  trust::Judgement judgement = engine_.judge(arrival, weight, held.dossier, now);
+  for (FlagEvidence& flag : judgement.flags) archive_.add(std::move(flag));
+  commit_early_ |= !judgement.flags.empty();
+  if (weight.down_weighted() || !discredits(held.dossier.stamp(), weight)) return judgement.stamp;
+  // The new stamp can't be used yet, and the old one must not travel further.
+  commit_early_ = true;
+  return std::nullopt;
+}
+
+void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
+  neighbours_.heard(from, !batch.views.empty(), now.mono);
+  if (now.wall - batch.sent > kOldestReport) {
+    if (!batch.views.empty()) incomplete_until_ = now.mono + kRound;
+    return;
+  }
+  Reader reader(batch.views);
+  while (!reader.rest().empty()) {
+    ViewHeader header;
+    reader(header);
+    const ByteView view = reader.take(reader.varint());
+    if (!reader.ok()) return;
+
+    Visitor& visitor = admission_.visitor(header.vehicle);
+    std::optional<Stamp> weight;
+    if (header.stamp) {
+      weight = stamps_.see(header.vehicle, *header.stamp, now.mono);
+      visitor.holder = from;
+      commit_early_ |= !weight && header.stamp->down_weighted();
+    }
+    if (visitor.admit(header.measured, header.stamp.has_value(), now)) continue;
+    if (!trusted(now.mono)) weight.reset();
+    engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
+                      now.mono);
+    ++counters_.views;
+  }
+}
+
+Instant Region::place_in_time(WallTime measured, Now now) {
+  const Instant instant = now.mono - std::max(now.wall - measured, Duration{});
+  newest_measured_ = std::max(newest_measured_, instant);
+  last_input_ = now.mono;
+  return instant;
+}
+
+}  // namespace harborline::region

@@ -1,0 +1,37 @@
+// A region's timing.
+#pragma once
+
+#include "base/time.h"
+
+namespace harborline::region {
+
+// Between commits. Shorter puts evidence to use sooner, and costs disk writes and replication.
+inline constexpr Duration kRound = 100ms;
+// Between a commit and an early one that a flag or a waiting vehicle asks for. It bounds what they can cost.
+inline constexpr Duration kEarlyCommitGap = 20ms;
+// A leader whose latest committed write was sent this long ago may have been replaced, and gives no weight.
+inline constexpr Duration kTrustLease = 250ms;
+
+// Between a busy segment's frames. It is most of a report's latency. Longer shares a frame among more
+// reports.
+inline constexpr Duration kFrameGap = 10ms;
+// Between batches of views to a neighbour. Longer sends fewer messages, and ages what is seen over a
+// boundary.
+inline constexpr Duration kViewGap = 20ms;
+// The longest between a segment's frames on the feed. Under 100 ms, so that a late timer still meets that.
+inline constexpr Duration kFeedGap = 90ms;
+
+// A report measured longer ago than this says little of the present, and is refused.
+inline constexpr Duration kOldestReport = 500ms;
+// A region with no input for this long has nothing left to show or to save.
+inline constexpr Duration kIdleAfter = 3s;
+// A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each
+// round.
+inline constexpr Duration kParkAfter = 10s;
+
+// The first instant after `time` on a grid. Regions that share a grid share their wake-ups, writes and syncs.
+constexpr Instant next_beat(Instant time, Duration period, Duration phase = {}) {
+  return time + period - (time.time_since_epoch() + phase) % period;
+}
+
+}  // namespace harborline::region

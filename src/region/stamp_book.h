@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/bytes.h"
+#include "model/records.h"
+
+namespace harborline::region {
+
+// Whether a vehicle at `newer` must no longer be given the weight of `older`.
+inline bool discredits(const Stamp& newer, const Stamp& older) {
+  return newer.flags > older.flags || (newer.down_weighted() && !older.down_weighted());
+}
+
+// The highest stamp seen for each vehicle in or near the region. Only a committed one is used, so a vehicle's
+// version never goes down in frame order, whoever leads next.
+class StampBook {
+ public:
+  // Notes a stamp, and returns the one to weigh the vehicle by: the committed one, unless that is
+  // discredited.
+  std::optional<Stamp> see(VehicleId vehicle, const Stamp& stamp, Instant now);
+  std::optional<Stamp> usable(VehicleId vehicle) const;
+
+  // Sets the highest stamps aside for the next commit, and appends them to `out` unless that is null.
+  void prepare_commit(Instant now, Bytes* out);
+  // Returns the stamps that discredit the ones before them.
+  std::vector<std::pair<VehicleId, Stamp>> committed();
+  bool restore(ByteView saved, Instant now);
+
+ private:
+  struct Entry {
+    Stamp highest;
+    std::optional<Stamp> proposed;
+    std::optional<Stamp> committed;
+    Instant seen;
+
+    std::optional<Stamp> usable() const;
+  };
+
+  absl::btree_map<VehicleId, Entry> entries_;
+};
+
+}  // namespace harborline::region

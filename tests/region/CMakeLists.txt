@@ -1,0 +1,1 @@
+harborline_test(region hl_region)

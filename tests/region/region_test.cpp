@@ -1,0 +1,145 @@
+#include <gtest/gtest.h>
+
+#include "tests/region/street.h"
+
+namespace harborline::region {
+namespace {
+
+class RegionTest : public testing::Test, protected Street {
+ protected:
+  void catch_liar(float east_m) {
+    gather(east_m, 2s);
+    gather(east_m, 3s, true);
+  }
+
+  Finding clear(std::uint32_t through_serial) {
+    const VehicleId liar = vehicle_id("liar");
+    const Clearance clearance{liar, through_serial, now.wall, "ada", "faulty lidar replaced"};
+    west.region->receive(RegionId{}, Errand{.vehicle = liar, .purpose = Inquiry{{}, clearance}}, now);
+    gather(-250, 500ms);
+    return west.findings.back();
+  }
+
+  Site& west = sites[0];
+  Site& east = sites[1];
+};
+
+TEST_F(RegionTest, AFirstReportIsAnsweredAtOnceWithItsObjectsUnverified) {
+  Report report = report_at({-250, 0});
+  report.objects.push_back({.kind = ObjectClass::kPedestrian, .offset = {10, 5}});
+  send(0, "v", report);
+  wait(5ms);
+  ASSERT_EQ(west.answers.size(), 1U);
+  const Scene& scene = west.answers[0].second;
+  ASSERT_EQ(scene.objects.size(), 2U);
+  for (const SceneObject& object : scene.objects) EXPECT_EQ(object.status, Status::kUnverified);
+}
+
+TEST_F(RegionTest, ARepeatIsAnsweredAgainAndFusedOnce) {
+  send(0, "v", report_at({-250, 0}));
+  wait(100ms);
+  const Report report = report_at({-250, 0});
+  send(0, "v", report);
+  wait(50ms);
+  send(0, "v", report);
+  wait(50ms);
+  EXPECT_EQ(west.answers.size(), 3U);
+  EXPECT_EQ(west.counters.reports, 2U);
+  EXPECT_EQ(west.counters.refused[raw(Refusal::kRepeated)], 1U);
+}
+
+TEST_F(RegionTest, OldOffMapAndFloodingReportsAreRefused) {
+  const Report old = report_at({-250, 0});
+  wait(600ms);
+  EXPECT_EQ(std::get<Refusal>(send(0, "v", old)), Refusal::kLate);
+  EXPECT_EQ(std::get<Refusal>(send(0, "v", report_at({0, 5000}))), Refusal::kOffMap);
+  for (int count = 0; count < 200; ++count, wait(5ms)) send(0, "v", report_at({-250, 0}));
+  EXPECT_LE(west.counters.reports, 60U);
+  EXPECT_EQ(west.counters.reports + west.counters.refused[raw(Refusal::kTooFrequent)], 200U);
+}
+
+TEST_F(RegionTest, ALeaderWithoutItsMajorityGivesNoWeightAndSaysSo) {
+  gather(-250, 2s);
+  ASSERT_TRUE(west.stamp_of("a"));
+  west.stalled = true;
+  gather(-250, 400ms);
+  const Scene& scene = west.answers.back().second;
+  EXPECT_TRUE(scene.degraded);
+  EXPECT_EQ(scene.objects.size(), 5U);
+  for (const SceneObject& object : scene.objects) EXPECT_EQ(object.status, Status::kUnverified);
+  EXPECT_FALSE(west.stamp_of("a"));
+
+  west.stalled = false;
+  gather(-250, 400ms);
+  EXPECT_FALSE(west.answers.back().second.degraded);
+  EXPECT_TRUE(west.stamp_of("a"));
+}
+
+TEST_F(RegionTest, AFlagIsPublishedOnlyOnceCommitted) {
+  gather(-250, 2s);
+  for (int round = 0; round < 40 && west.flags.empty(); ++round) gather(-250, 100ms, true);
+  ASSERT_EQ(west.flags.size(), 1U);
+  EXPECT_TRUE(west.committed.contains(Archive::flag_key(vehicle_id("liar"), 1)));
+}
+
+TEST_F(RegionTest, FramesAndVersionsRiseThroughAFailoverAndTheFlagStays) {
+  catch_liar(-250);
+  const Stamp before = west.stamp_of("liar").value();
+  const FrameNumber frame = west.answers.back().second.frame;
+  fail_over(0);
+  gather(-250, 200ms);
+  const Stamp after = west.stamp_of("liar").value();
+  EXPECT_GT(west.answers.back().second.frame, frame);
+  EXPECT_GE(after.version, before.version);
+  EXPECT_EQ(after.flags, 1U);
+  EXPECT_TRUE(after.down_weighted());
+}
+
+TEST_F(RegionTest, ALiarThatLosesItsLeaderEverySecondIsStillCaught) {
+  gather(-250, 2s);
+  for (int second = 0; second < 4; ++second) {
+    gather(-250, 1s, true);
+    fail_over(0);
+  }
+  EXPECT_EQ(west.flags.size(), 1U);
+}
+
+TEST_F(RegionTest, TheFlagFollowsTheLiarToAnotherRegionAndOutlastsParking) {
+  catch_liar(-250);
+  gather(250, 500ms);
+  EXPECT_EQ(east.stamp_of("liar").value().flags, 1U);
+  EXPECT_TRUE(west.region->holdings().all().empty());
+
+  wait(15s);
+  EXPECT_TRUE(east.region->holdings().all().empty());
+  gather(-250, 500ms);
+  EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+}
+
+TEST_F(RegionTest, WitnessesOverABoundaryConvictAndTheNeighbourLearnsOfIt) {
+  catch_liar(0);
+  EXPECT_EQ(west.flags.size(), 1U);
+  EXPECT_TRUE(east.flags.empty());
+  EXPECT_TRUE(east.stamp_of("liar").value().down_weighted());
+}
+
+TEST_F(RegionTest, AnOperatorClearsOnlyTheFlagsThatTheyHaveSeen) {
+  catch_liar(-250);
+  EXPECT_FALSE(clear(0).refusal.empty());
+  EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+
+  EXPECT_EQ(clear(1).refusal, "");
+  EXPECT_EQ(west.stamp_of("liar").value().flags, 0U);
+  EXPECT_FALSE(west.stamp_of("liar").value().down_weighted());
+  fail_over(0);
+  EXPECT_EQ(west.region->archive().clearances().at(0).cleared_by, "ada");
+}
+
+TEST_F(RegionTest, AnIdleRegionWritesNothing) {
+  gather(-250, 1s);
+  wait(15s);
+  EXPECT_TRUE(west.region->prepare_commit(now).empty());
+}
+
+}  // namespace
+}  // namespace harborline::region

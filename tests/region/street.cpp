@@ -1,0 +1,79 @@
+#include "tests/region/street.h"
+
+namespace harborline::region {
+
+std::optional<Stamp> Street::Site::stamp_of(std::string_view name) const {
+  for (const Contributor& contributor : scenes.back().vehicles) {
+    if (contributor.vehicle == vehicle_id(name)) return contributor.stamp;
+  }
+  return std::nullopt;
+}
+
+Street::Street() : city_({53.54, 9.97}, {{"west", {{-500, 0}, {0, 0}}}, {"east", {{0, 0}, {500, 0}}}}, {}) {
+  for (std::uint32_t site = 0; site < 2; ++site) {
+    ids_[site] = city_.segment(SegmentId{site}).region;
+    fail_over(site);
+  }
+}
+
+void Street::fail_over(std::size_t index) {
+  Site& site = sites[index];
+  site.pending.reset();
+  site.stalled = false;
+  site.region = std::make_unique<Region>(Setup{city_, model_, ids_[index], Epoch{++site.epoch}},
+                                         site.committed, now.mono, site, site.counters, now);
+}
+
+void Street::wait(Duration span) {
+  for (const Instant end = now.mono + span; now.mono < end;) step();
+}
+
+void Street::step() {
+  now = {now.mono + 5ms, now.wall + 5ms};
+  for (std::size_t index = 0; index < 2; ++index) {
+    Site& site = sites[index];
+    if (site.pending && !site.stalled) {
+      apply_changes(*std::exchange(site.pending, std::nullopt), site.committed);
+      site.region->committed(now);
+    }
+    site.region->work(now);
+    if (!site.pending && now.mono >= site.region->commit_due())
+      site.pending = site.region->prepare_commit(now);
+    for (auto& [to, message] : std::exchange(site.outbox, {})) {
+      sites[to == ids_[0] ? 0 : 1].region->receive(ids_[index], std::move(message), now);
+    }
+  }
+}
+
+Report Street::report_at(Vec2 place) const {
+  return {.measured = now.wall, .position = city_.plane().to_lat_lon(place), .heading_deg = 90};
+}
+
+Reception Street::send(std::size_t site, std::string_view name, const Report& report) {
+  return sites[site].region->accept({vehicle_id(name), group_id("", name)}, report,
+                                    Waiter{Ticket{++tickets_}, now.mono}, now);
+}
+
+void Street::gather(float east_m, Duration span, bool hiding) {
+  const Vec2 truck{east_m, 0};
+  const std::array<std::pair<std::string_view, Vec2>, 4> cars{
+      {{"liar", {-15, -6}}, {"a", {15, -6}}, {"b", {-15, 6}}, {"c", {15, 6}}}};
+  for (const Instant end = now.mono + span; now.mono < end;) {
+    for (const auto& [name, offset] : cars) {
+      Report report = report_at(truck + offset);
+      for (const auto& [other, place] : cars) {
+        if (other != name)
+          report.objects.push_back(
+              {.kind = ObjectClass::kCar, .offset = place - offset, .velocity = Vec2{}, .heading_deg = 90});
+      }
+      if (!hiding || name != "liar") {
+        report.objects.push_back(
+            {.kind = ObjectClass::kTruck, .offset = offset * -1, .velocity = Vec2{}, .heading_deg = 90});
+      }
+      send((truck + offset).x < 0 ? 0 : 1, name, report);
+      wait(25ms);
+    }
+  }
+}
+
+}  // namespace harborline::region

@@ -1,0 +1,63 @@
+// Two regions along one street, with commits and mail that the test controls.
+#pragma once
+
+#include "region/region.h"
+
+namespace harborline::region {
+
+class Street {
+ public:
+  // One region, its committed state, and all that it has said.
+  struct Site : Outlet {
+    void answer(const Scene& scene, std::span<const Waiter> waiters, Now /*now*/) override {
+      for (const Waiter& waiter : waiters) answers.emplace_back(waiter.ticket, scene);
+    }
+    void send(RegionId to, Message message, Now /*now*/) override {
+      outbox.emplace_back(to, std::move(message));
+    }
+    bool watched() const override { return true; }
+    void publish(const Record& record) override {
+      if (const auto* scene = std::get_if<SceneRecord>(&record)) scenes.push_back(*scene);
+      if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
+    }
+    void settle(Finding finding) override { findings.push_back(std::move(finding)); }
+
+    // The vehicle's stamp in the latest scene.
+    std::optional<Stamp> stamp_of(std::string_view name) const;
+
+    std::unique_ptr<Region> region;
+    std::uint32_t epoch = 0;
+    bool stalled = false;  // Its commits wait.
+    State committed;
+    std::optional<Changes> pending;
+    Counters counters;
+    std::vector<std::pair<RegionId, Message>> outbox;
+    std::vector<std::pair<Ticket, Scene>> answers;
+    std::vector<SceneRecord> scenes;
+    std::vector<FlagRecord> flags;
+    std::vector<Finding> findings;
+  };
+
+  Street();
+
+  // A new leader takes over from what was committed.
+  void fail_over(std::size_t site);
+  void wait(Duration span);
+  // "liar" and three honest vehicles stand round a truck, and report ten times a second.
+  void gather(float east_m, Duration span, bool hiding = false);
+  Report report_at(Vec2 place) const;
+  Reception send(std::size_t site, std::string_view name, const Report& report);
+
+  Now now{Instant{1h}, from_unix_seconds(1799150000)};
+  std::array<Site, 2> sites;  // West of 0 m, and east of it.
+
+ private:
+  void step();
+
+  City city_;
+  trust::SensorModel model_;
+  std::array<RegionId, 2> ids_{};
+  std::uint64_t tickets_ = 0;
+};
+
+}  // namespace harborline::region
