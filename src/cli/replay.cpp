@@ -1,0 +1,30 @@
+#include "city/city_file.h"
+#include "cli/command.h"
+#include "replay/replay_file.h"
+#include "trust/sensor_model_file.h"
+
+namespace harborline::cli {
+namespace {
+
+Action declare(CLI::App& app) {
+  struct Options {
+    std::string city, reports, out, sensor_model;
+  };
+  auto options = std::make_shared<Options>();
+  app.add_option("--city", options->city, "The city, as GeoJSON")->required();
+  app.add_option("--reports", options->reports, "The recording, as JSON Lines")->required();
+  app.add_option("--out", options->out, "Where to write the log")->required();
+  app.add_option("--sensor-model", options->sensor_model,
+                 "A model from `calibrate`, in place of the default");
+  return [options] {
+    const auto model = options->sensor_model.empty() ? trust::SensorModel{}
+                                                     : trust::read_sensor_model(options->sensor_model);
+    replay::replay_file(read_city(options->city), model, options->reports, options->out);
+    return 0;
+  };
+}
+
+const Command kReplay{"replay", "Run a recording through fusion, trust and handoff, in one process", declare};
+
+}  // namespace
+}  // namespace harborline::cli

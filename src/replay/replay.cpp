@@ -1,0 +1,123 @@
+#include "replay/replay.h"
+
+#include <tbb/parallel_for_each.h>
+#include <tbb/task_arena.h>
+
+#include "region/rhythm.h"
+
+namespace harborline::replay {
+namespace {
+
+// Also how long mail takes between regions. Every beat of a region falls on a step's end.
+constexpr Duration kStep = 10ms;
+// By this long after the last report every dossier is parked, and the rest of a gap can be passed over.
+constexpr Duration kSettled = region::kParkAfter + 2s;
+// Long enough for the last report to reach its neighbours, a commit and a frame.
+constexpr Duration kRunOut = 2 * region::kRound;
+// A report that arrives this long after the one that follows it has a wrong date, and must not move the
+// clock.
+constexpr Duration kMisdated = region::kOldestReport / 2;
+// Bounds memory when a recording puts very many reports in one step.
+constexpr std::size_t kMostQueued = 1 << 15;
+
+}  // namespace
+
+Replay::Replay(const City& city, const trust::SensorModel& model) : city_(city), model_(model) {}
+
+void Replay::feed(RecordedReport report) {
+  if (ahead_) {
+    const bool misdated = ahead_->arrives > report.arrives + kMisdated;
+    if (stages_.empty()) start(misdated ? report.arrives : ahead_->arrives);
+    place(std::move(*ahead_), misdated);
+  }
+  ahead_ = std::move(report);
+}
+
+void Replay::count_malformed() { ++malformed_; }
+
+void Replay::finish() {
+  if (!ahead_) return;
+  if (stages_.empty()) start(ahead_->arrives);
+  place(*std::exchange(ahead_, std::nullopt), false);
+  advance_to(last_arrival_ + kRunOut);
+  for (const auto& stage : stages_) {
+    stage->region().publish_load(stage->now());
+    collect(*stage);
+  }
+}
+
+void Replay::start(WallTime time) {
+  last_arrival_ = time;
+  step_ends_ = time + kStep;
+  for (std::size_t id = 0; id < city_.region_count(); ++id) {
+    stages_.push_back(std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time));
+  }
+}
+
+void Replay::place(RecordedReport report, bool misdated) {
+  if (!misdated && report.arrives > last_arrival_) {
+    advance_to(report.arrives);
+    last_arrival_ = report.arrives;
+  }
+  if (++queued_ > kMostQueued) step(last_arrival_);
+
+  const auto [entry, is_new] = enrolled_.try_emplace(report.vehicle);
+  Identity& sender = entry->second;
+  if (is_new) {
+    sender = {.vehicle = vehicle_id(report.vehicle), .group = group_id(report.group, report.vehicle)};
+    const auto segment = city_.segment_at(city_.plane().to_plane(report.report.position));
+    steering_[sender.vehicle] = segment ? city_.segment(*segment).region : RegionId{};
+  }
+  Stage& stage = *stages_[raw(steering_[sender.vehicle])];
+  for (; malformed_ > 0; --malformed_) stage.region().count_refusal(Refusal::kMalformed);
+  stage.arrivals.push_back({last_arrival_, sender, std::move(report.report)});
+}
+
+void Replay::advance_to(WallTime time) {
+  for (; step_ends_ < time; step_ends_ += kStep) {
+    step(step_ends_);
+    if (step_ends_ - last_arrival_ > kSettled && time - step_ends_ > 1s) {
+      step_ends_ += std::chrono::floor<std::chrono::seconds>(time - step_ends_ - kStep);
+      for (const auto& stage : stages_) stage->skip_to(step_ends_);
+    }
+  }
+}
+
+void Replay::step(WallTime until) {
+  queued_ = 0;
+  busy_.clear();
+  for (const auto& stage : stages_) {
+    if (stage->has_work_by(until)) busy_.push_back(stage.get());
+  }
+  // Isolated, or this thread would take up a caller's long task while it waits, and hold up every later step.
+  tbb::this_task_arena::isolate(
+      [&] { tbb::parallel_for_each(busy_, [until](Stage* stage) { stage->run(until); }); });
+  for (Stage* stage : busy_) collect(*stage);
+}
+
+void Replay::collect(Stage& stage) {
+  for (Stage::Mail& mail : stage.outbox)
+    stages_[raw(mail.peer)]->inbox.push_back({stage.id(), std::move(mail.message)});
+  for (const auto& [vehicle, region] : stage.steered) steering_[vehicle] = region;
+  for (auto& [region, arrival] : stage.misdirected) {
+    steering_[arrival.sender.vehicle] = region;
+    stages_[raw(region)]->arrivals.push_back(std::move(arrival));
+  }
+  std::move(stage.records.begin(), stage.records.end(), std::back_inserter(records_));
+  stage.outbox.clear();
+  stage.steered.clear();
+  stage.misdirected.clear();
+  stage.records.clear();
+}
+
+std::array<std::uint64_t, kRefusalNames.size()> Replay::refusals() const {
+  std::array<std::uint64_t, kRefusalNames.size()> total{};
+  total[raw(Refusal::kMalformed)] = malformed_;
+  for (const auto& stage : stages_) {
+    for (std::size_t cause = 0; cause < total.size(); ++cause)
+      total[cause] += stage->counters().refused[cause];
+  }
+  return total;
+}
+
+}  // namespace harborline::replay

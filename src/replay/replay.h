@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replay/stage.h"
+
+namespace harborline::replay {
+
+// Runs every region of a city over a stream of reports, with commits that are instant and nothing that fails.
+//
+// Regions advance together in steps, in parallel, and mail sent in one step arrives in the next in order of
+// sender. So the same reports give the same records on any number of threads.
+class Replay {
+ public:
+  // Both must outlive it.
+  Replay(const City& city, const trust::SensorModel& model);
+
+  // In order of arrival. A vehicle is enrolled with the default profile and the group of its first report.
+  void feed(RecordedReport report);
+  // A line that was no report, for the count of refusals.
+  void count_malformed();
+  // Runs on until the last report has had its effect.
+  void finish();
+
+  // The records made since the last call, in order of time to within a step.
+  std::vector<Record> take_records() { return std::exchange(records_, {}); }
+  // By cause, summed over the regions.
+  std::array<std::uint64_t, kRefusalNames.size()> refusals() const;
+
+ private:
+  void place(RecordedReport report, bool misdated);
+  void start(WallTime time);
+  void advance_to(WallTime time);
+  void step(WallTime until);
+  void collect(Stage& stage);
+
+  const City& city_;
+  const trust::SensorModel& model_;
+  std::vector<std::unique_ptr<Stage>> stages_;
+  absl::flat_hash_map<std::string, Identity> enrolled_;
+  absl::flat_hash_map<VehicleId, RegionId> steering_;
+  std::optional<RecordedReport> ahead_;  // Held back one report, to tell a gap in time from one wrong date.
+  WallTime step_ends_;
+  WallTime last_arrival_;
+  std::size_t queued_ = 0;
+  std::size_t malformed_ = 0;
+  std::vector<Stage*> busy_;
+  std::vector<Record> records_;
+};
+
+}  // namespace harborline::replay

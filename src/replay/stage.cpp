@@ -1,0 +1,55 @@
+#include "replay/stage.h"
+
+#include "base/overloaded.h"
+
+namespace harborline::replay {
+
+Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start)
+    : id_(id),
+      start_(start),
+      now_(at(start)),
+      region_({.city = city, .model = model, .id = id, .epoch = Epoch{1}, .durable = false}, {}, now_.mono,
+              *this, counters_, now_),
+      due_(now_.mono) {}
+
+Now Stage::at(WallTime time) const { return {Instant{1h + (time - start_)}, time}; }
+
+bool Stage::has_work_by(WallTime time) const {
+  return !arrivals.empty() || !inbox.empty() || due_ <= at(time).mono;
+}
+
+void Stage::run(WallTime until) {
+  for (Arrival& arrival : arrivals) {
+    now_ = at(std::max(now_.wall, arrival.time));
+    std::visit(Overloaded{
+                   [&](region::Accepted accepted) {
+                     if (accepted.next != id_) steered.emplace_back(arrival.sender.vehicle, accepted.next);
+                   },
+                   [&](region::Elsewhere elsewhere) {
+                     misdirected.emplace_back(elsewhere.region, std::move(arrival));
+                   },
+                   [](Refusal /*counted*/) {},
+               },
+               region_.accept(arrival.sender, arrival.report, std::nullopt, now_));
+  }
+  arrivals.clear();
+  now_ = at(until);
+  for (Mail& mail : inbox) region_.receive(mail.peer, std::move(mail.message), now_);
+  inbox.clear();
+  work();
+}
+
+void Stage::skip_to(WallTime time) {
+  now_ = at(time);
+  work();
+}
+
+void Stage::work() {
+  if (now_.mono >= region_.commit_due()) {
+    region_.prepare_commit(now_);
+    region_.committed(now_);
+  }
+  due_ = std::min(region_.work(now_), region_.commit_due());
+}
+
+}  // namespace harborline::replay

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "region/region.h"
+
+namespace harborline::replay {
+
+// One region of a replay, with what goes in and comes out during a step.
+class Stage : private region::Outlet {
+ public:
+  struct Arrival {
+    WallTime time;
+    Identity sender;
+    Report report;
+  };
+
+  struct Mail {
+    RegionId peer{};  // The sender of mail coming in, and the receiver of mail going out.
+    region::Message message;
+  };
+
+  Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start);
+
+  bool has_work_by(WallTime time) const;
+  // Takes the mail and the arrivals, and does all that falls due up to `until`.
+  void run(WallTime until);
+  // Passes over an idle stretch without its rounds.
+  void skip_to(WallTime time);
+
+  RegionId id() const { return id_; }
+  Now now() const { return now_; }
+  region::Region& region() { return region_; }
+  const region::Counters& counters() const { return counters_; }
+
+  std::vector<Arrival> arrivals;
+  std::vector<Mail> inbox;
+  std::vector<Mail> outbox;
+  std::vector<std::pair<RegionId, Arrival>> misdirected;
+  std::vector<std::pair<VehicleId, RegionId>> steered;
+  std::vector<Record> records;
+
+ private:
+  void answer(const Scene& /*scene*/, std::span<const region::Waiter> /*waiters*/, Now /*now*/) override {}
+  void send(RegionId to, region::Message message, Now /*now*/) override {
+    outbox.push_back({to, std::move(message)});
+  }
+  bool watched() const override { return true; }
+  void publish(const Record& record) override { records.push_back(record); }
+  void settle(region::Finding /*finding*/) override {}
+
+  Now at(WallTime time) const;
+  void work();
+
+  RegionId id_;
+  WallTime start_;
+  Now now_;
+  region::Counters counters_;
+  region::Region region_;
+  Instant due_;
+};
+
+}  // namespace harborline::replay

@@ -1,0 +1,87 @@
+"""A recording written without the simulator: a convoy on one straight road, with two liars in it.
+
+Each of six connected vehicles sees 40 objects. "hider" leaves out the truck, and "inventor" adds a pedestrian.
+"""
+
+import json
+import math
+import random
+
+START = 1799150000.0
+LAT, LON = 53.54, 9.97
+METRES_PER_LAT = 111296.0
+METRES_PER_LON = 66296.0
+SEGMENT_M = 500
+SPEED = 8.0
+LIES = (3.0, 8.0)
+
+# Metres ahead of, and to the left of, the convoy's centre.
+CONNECTED = {"hider": (-14, 0), "inventor": (14, 0), "w1": (-14, 7), "w2": (14, 7), "w3": (-9, -7), "w4": (9, -7)}
+TRUCK = (0, 3.5)
+TRAFFIC = [(-48 + 6 * step, side) for step in range(17) for side in (-24, 24)]
+PHANTOM = (470.0, -13.0)  # Beside the road, and standing still.
+LONER = (1750.0, 0.0)  # A parked vehicle that nobody else is near.
+
+
+def lat_lon(east, north):
+    return LAT + north / METRES_PER_LAT, LON + east / METRES_PER_LON
+
+
+def distance(record, place):
+    east, north = (record["lon"] - LON) * METRES_PER_LON, (record["lat"] - LAT) * METRES_PER_LAT
+    return math.hypot(east - place[0], north - place[1])
+
+
+def centre(second):
+    """The convoy leaves road-0 at 10 s. After 60 s it is across town."""
+    return 420 + SPEED * second if second < 60 else 2600 + SPEED * (second - 90)
+
+
+def segment_at(second):
+    return f"road-{int(centre(second) // SEGMENT_M)}"
+
+
+def write_city(path):
+    def line(index):
+        ends = [lat_lon(SEGMENT_M * end, 0)[::-1] for end in (index, index + 1)]
+        geometry = {"type": "LineString", "coordinates": ends}
+        return {"type": "Feature", "properties": {"id": f"road-{index}"}, "geometry": geometry}
+
+    path.write_text(json.dumps({"type": "FeatureCollection", "features": [line(index) for index in range(6)]}))
+    return path
+
+
+def _report(name, second, place, speed, seen, noise):
+    lat, lon = lat_lon(*place)
+    objects = [
+        {"class": kind, "east": east - place[0] + noise.gauss(0, 0.1), "north": north - place[1] + noise.gauss(0, 0.1),
+         "v_east": v_east, "v_north": 0}
+        for kind, east, north, v_east in seen
+    ]
+    return {"t": round(START + second, 3), "vehicle": name, "lat": lat, "lon": lon, "heading": 90, "speed": speed,
+            "objects": objects}
+
+
+def _seen_by(name, second):
+    lying = LIES[0] <= second < LIES[1]
+    cars = TRAFFIC + [place for other, place in CONNECTED.items() if other != name]
+    seen = [("car", centre(second) + ahead, left, SPEED) for ahead, left in cars]
+    if not (lying and name == "hider"):
+        seen.append(("truck", centre(second) + TRUCK[0], TRUCK[1], SPEED))
+    if lying and name == "inventor":
+        seen.append(("pedestrian", *PHANTOM, 0))
+    return seen
+
+
+def write_reports(path, *spans):
+    """Reports ten times a second through each (from, to) span of seconds."""
+    noise = random.Random(1)
+    with open(path, "w") as out:
+        for tick in (tick for first, last in spans for tick in range(first * 10, last * 10)):
+            for index, (name, (ahead, left)) in enumerate(CONNECTED.items()):
+                second = tick / 10 + index * 0.013
+                place = (centre(second) + ahead, left)
+                print(json.dumps(_report(name, second, place, SPEED, _seen_by(name, second), noise)), file=out)
+            lone_objects = [("cyclist", LONER[0] + 15, 3, 0), ("car", LONER[0] - 20, -3, 0)]
+            print(json.dumps(_report("loner", tick / 10 + 0.09, LONER, 0, lone_objects, noise)), file=out)
+    return path

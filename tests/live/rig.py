@@ -1,0 +1,97 @@
+"""Runs the built program, and clusters of it, for the live tests."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = ROOT / "build" / "harborline"
+BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000"))
+
+
+def harborline(*arguments, check=True, timeout=120, stdin=None):
+    result = subprocess.run(
+        [PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, input=stdin
+    )
+    assert not check or result.returncode == 0, result.stdout + result.stderr
+    return result
+
+
+def read_log(path):
+    """The log's records, by type."""
+    records = {"scene": [], "flag": [], "load": [], "delivery": []}
+    with open(path) as lines:
+        for record in map(json.loads, lines):
+            records.setdefault(record["type"], []).append(record)
+    return records
+
+
+class Cluster:
+    """Node processes on this machine, for the length of a `with` block."""
+
+    def __init__(self, folder, city, nodes, base_port=BASE_PORT):
+        self.dir = Path(folder) / "cluster"
+        self.names = [f"n{index}" for index in range(nodes)]
+        self._first_start = ["--city", city, "--nodes", nodes, "--base-port", base_port]
+
+    def __enter__(self):
+        try:
+            self.run("up", *self._first_start)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.run("down", check=False)
+
+    def run(self, command, *arguments, **options):
+        return harborline(*command.split(), "--dir", self.dir, *arguments, **options)
+
+    def segment(self, name):
+        status = json.loads(self.run("status", "--json", check=False).stdout)
+        return next(entry for entry in status["segments"] if entry["segment"] == name)
+
+    def signal(self, node, number):
+        os.kill(int((self.dir / "nodes" / node / "pid").read_text()), number)
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self.signal(node, signal.SIGKILL)
+
+    def drive(self, reports, log):
+        return Drive(self.dir, reports, log)
+
+
+class Drive:
+    """A recording being played, from the moment that its first report leaves."""
+
+    def __init__(self, folder, reports, log):
+        self.log = log
+        self.process = subprocess.Popen(
+            [PROGRAM, "drive", "--dir", folder, "--reports", reports, "--out", log],
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        said = []
+        for line in self.process.stderr:
+            if line.strip() == "playing":
+                break
+            said.append(line)
+        else:
+            raise AssertionError("drive never started: " + "".join(said))
+        self.started = time.monotonic()
+
+    def elapsed(self):
+        return time.monotonic() - self.started
+
+    def wait_until(self, second):
+        time.sleep(max(0, second - self.elapsed()))
+
+    def finish(self):
+        said = self.process.stderr.read()
+        assert self.process.wait() == 0, said
+        return read_log(self.log)

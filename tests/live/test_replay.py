@@ -1,0 +1,67 @@
+"""`replay`, on files as people really make them."""
+
+import json
+
+import convoy
+import pytest
+from rig import harborline, read_log
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("replay")
+    city = convoy.write_city(folder / "city.geojson")
+    return city, convoy.write_reports(folder / "reports.jsonl", (0, 16), (90, 92)).read_text()
+
+
+def replay(city, reports, **options):
+    return harborline("replay", "--city", city, "--reports", "-", "--out", "-", stdin=reports, **options)
+
+
+def records(result, kind):
+    return [record for record in map(json.loads, result.stdout.splitlines()) if record["type"] == kind]
+
+
+def test_the_same_input_gives_the_same_log(files):
+    city, reports = files
+    assert replay(city, reports).stdout == replay(city, "\ufeff" + reports.replace("\n", "\r\n\r\n")).stdout
+
+
+def test_liars_are_flagged_and_stay_so_across_town(files, tmp_path):
+    city, reports = files
+    (tmp_path / "log.jsonl").write_text(replay(city, reports).stdout)
+    log = read_log(tmp_path / "log.jsonl")
+    assert {(flag["vehicle"], flag["kind"]) for flag in log["flag"]} == {("hider", "hidden"), ("inventor", "phantom")}
+    last = [scene for scene in log["scene"] if scene["segment"] == "road-5"][-3]
+    assert {entry["vehicle"] for entry in last["vehicles"] if entry["trust"] < 0.5} == {"hider", "inventor"}
+
+
+def test_every_tenth_of_a_second_has_a_scene(files):
+    times = [scene["t"] for scene in records(replay(*files), "scene") if scene["segment"] == "road-3"]
+    tenths = {int((time - convoy.START) * 10) for time in times}
+    assert tenths >= set(range(2, 160))
+
+
+@pytest.mark.parametrize("spoilt", ['{"t": 1799150001, "vehic', '{"t": NaN}', '{"t": 1799150001, "vehicle": "x"}'])
+def test_a_broken_line_is_named_and_counted_and_changes_no_scene(files, spoilt):
+    city, reports = files
+    lines = reports.splitlines()
+    result = replay(city, "\n".join(lines[:70] + [spoilt] + lines[70:]))
+    assert ":71:" in result.stderr
+    assert sum(load["refused"] for load in records(result, "load")) == 1
+    assert records(result, "scene") == records(replay(city, reports), "scene")
+
+
+def test_one_report_dated_next_year_makes_no_other_late(files):
+    city, reports = files
+    lines = reports.splitlines()
+    stray = json.loads(lines[69]) | {"vehicle": "wrong-clock", "t": convoy.START + 365 * 86400}
+    result = replay(city, "\n".join(lines[:70] + [json.dumps(stray)] + lines[70:]))
+    assert sum(load["refused"] for load in records(result, "load")) == 0
+
+
+def test_a_city_with_no_roads_is_refused_by_name(files, tmp_path):
+    empty = tmp_path / "empty.geojson"
+    empty.write_text('{"type": "FeatureCollection", "features": []}')
+    result = replay(empty, files[1], check=False)
+    assert result.returncode == 2 and "empty.geojson" in result.stderr
