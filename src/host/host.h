@@ -2,54 +2,18 @@
 
 #include <memory>
 
-#include "base/endpoint.h"
-#include "cluster/cluster.h"
-#include "host/counters.h"
-#include "host/operator_messages.h"
-#include "replica/disk.h"
+#include "host/fleet_clock.h"
+#include "host/leadership.h"
+#include "host/relays.h"
 
 namespace harborline::host {
 
-enum class SessionId : std::uint64_t {};  // An operator's connection.
-
-// A node splits its regions among lanes, one thread and one Host each. A datagram or message belongs to the
-// lane of the region that it names, kNoRegion included.
-struct Lane {
-  std::uint16_t index = 0;
-  std::uint16_t count = 1;
-
-  bool has(RegionId region) const { return raw(region) % count == index; }
-};
-
-// How much a message matters when a link backs up.
-enum class Delivery : std::uint8_t {
-  kOrdered,   // Never dropped while the link lasts. Past a bound, break the link.
-  kFleeting,  // Worthless once late. Drop it rather than queue it.
-};
-
-// A Host's way to the world. No call may re-enter the Host.
-class Driver {
- public:
-  virtual ~Driver() = default;
-
-  // One or more datagrams, back to back. All but the last are wire::kMaxDatagramBytes long.
-  virtual void send_datagrams(const Endpoint& to, ByteView datagrams) = 0;
-  // To the lane that has `region` on that node, which may be this node and this lane.
-  virtual void send_message(NodeId to, RegionId region, ByteView message, Delivery delivery) = 0;
-  // An encoded OperatorReply.
-  virtual void send_reply(SessionId session, ByteView reply, Delivery delivery) = 0;
-  virtual void write(replica::DiskWrite write) = 0;
-  virtual std::uint64_t random() = 0;
-  virtual void log(std::string_view event) = 0;
-};
-
 // All that a node decides, with no I/O and no clock. The live node and the fault simulator drive it.
-class Host {
+class Host : private replica::Environment {
  public:
   // `disk` has this lane's regions alone.
   Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const wire::SecretKey& key, Lane lane,
        std::vector<replica::StoredReplica> disk, Driver& driver, Now now);
-  ~Host();
 
   // `waited` is how long the datagram lay in the kernel's queue.
   void on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now);
@@ -71,8 +35,44 @@ class Host {
 
   // The process is about to stop: hands over every leadership.
   void retire(Now now);
-  bool leads_any() const;
-  const Counters& counters() const;
+  bool leads_any() const { return !leaderships_.empty(); }
+  const Counters& counters() const { return context_.counters; }
+
+ private:
+  // host.cpp
+  void send(NodeId to, RegionId region, Bytes message) override;
+  void write(replica::DiskWrite write) override;
+  std::uint64_t random() override;
+  std::vector<NodeId> preferred_nodes(RegionId region) override;
+  std::string node_name(NodeId node) override;
+  void note(RegionId region, std::string_view event) override;
+  void follow_registers(Now now);
+  void follow_register(RegionId region, Now now);
+  void sweep(Now now);
+  Leadership* leadership_of(RegionId region);
+
+  // host_traffic.cpp
+  void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
+  void take_mail(NodeId from, RegionId region, Mail mail, Now now);
+  void refuse(RegionId region, Refusal cause);
+
+  // host_operators.cpp
+  void report_status(const Asker& asker, Instant now);
+  void report_flags(const Asker& asker);
+  void report_evidence(const Asker& asker, const AskEvidence& question);
+  void inquire(const Asker& asker, VehicleId vehicle, std::optional<Clearance> clearance, Now now);
+  void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);
+
+  Context context_;
+  replica::Registers registers_;
+  Router router_;
+  Door door_;
+  Feed feed_;
+  Relays relays_;
+  FleetClock clock_;
+  Duration round_phase_;
+  std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
+  Instant next_sweep_;
 };
 
 }  // namespace harborline::host

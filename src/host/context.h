@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/codec.h"
+#include "cluster/cluster.h"
+#include "host/counters.h"
+#include "host/peer_messages.h"
+
+namespace harborline::host {
+
+// What every part of a Host shares.
+struct Context {
+  void send(NodeId to, RegionId region, const PeerMessage& message, Delivery delivery) {
+    scratch.clear();
+    Writer{scratch}(message);
+    driver.send_message(to, region, scratch, delivery);
+  }
+
+  bool is_here(NodeId node, RegionId region) const { return node == self && lane.has(region); }
+  bool has_region(RegionId region) const { return raw(region) < cluster->city->region_count(); }
+
+  std::shared_ptr<const cluster::Cluster> cluster;
+  NodeId self{};
+  Lane lane;
+  Driver& driver;
+  Counters counters;
+  Bytes scratch;
+};
+
+}  // namespace harborline::host

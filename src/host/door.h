@@ -1,0 +1,39 @@
+#pragma once
+
+#include "host/router.h"
+#include "wire/gateway.h"
+
+namespace harborline::host {
+
+// Who asked, and by what way.
+struct Caller {
+  ReturnPath path;
+  Instant arrived;  // At the first node.
+  std::uint8_t hops = 0;
+};
+
+// A lane's dealings with vehicles: what it lets in, and how answers get back.
+class Door {
+ public:
+  Door(Context& context, Router& router, const wire::SecretKey& key);
+
+  // Whether a datagram is too old to be worth opening.
+  bool should_shed(Duration waited, Instant now);
+  wire::Gateway& gateway() { return gateway_; }
+
+  // Nothing if the client's steering, with this digest, is already right.
+  std::optional<wire::Steering> steering_to(RegionId region, std::uint32_t client_digest);
+  void answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer& answer);
+  void pass_on(const RelayedAnswer& relayed);
+
+ private:
+  void seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer);
+
+  Context& context_;
+  Router& router_;
+  wire::Gateway gateway_;
+  Instant queue_last_short_;
+  Bytes datagrams_;
+};
+
+}  // namespace harborline::host

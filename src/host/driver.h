@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/endpoint.h"
+#include "replica/disk.h"
+
+namespace harborline::host {
+
+enum class SessionId : std::uint64_t {};  // An operator's connection.
+
+// A node splits its regions among lanes, one thread and one Host each. A datagram or message belongs to the
+// lane of the region that it names, kNoRegion included.
+struct Lane {
+  std::uint16_t index = 0;
+  std::uint16_t count = 1;
+
+  bool has(RegionId region) const { return raw(region) % count == index; }
+  // A region by which other nodes can address this lane.
+  RegionId address() const { return RegionId{index}; }
+};
+
+// How much a message matters when a link backs up.
+enum class Delivery : std::uint8_t {
+  kOrdered,   // Never dropped while the link lasts. Past a bound, break the link.
+  kFleeting,  // Worthless once late. Drop it rather than queue it.
+};
+
+// A Host's way to the world. No call may re-enter the Host.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+
+  // One or more datagrams, back to back. All but the last are wire::kMaxDatagramBytes long.
+  virtual void send_datagrams(const Endpoint& to, ByteView datagrams) = 0;
+  // To the lane that has `region` on that node, which may be this node and this lane.
+  virtual void send_message(NodeId to, RegionId region, ByteView message, Delivery delivery) = 0;
+  // An encoded OperatorReply.
+  virtual void send_reply(SessionId session, ByteView reply, Delivery delivery) = 0;
+  virtual void write(replica::DiskWrite write) = 0;
+  virtual std::uint64_t random() = 0;
+  virtual void log(std::string_view event) = 0;
+};
+
+}  // namespace harborline::host

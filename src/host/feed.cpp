@@ -1,0 +1,53 @@
+#include "host/feed.h"
+
+#include <algorithm>
+
+namespace harborline::host {
+namespace {
+
+SceneRecord without_objects(const SceneRecord& record) {
+  const Scene& scene = record.scene;
+  return {{scene.segment, scene.frame, scene.time, scene.degraded, scene.truncated},
+          record.stale,
+          record.vehicles};
+}
+
+}  // namespace
+
+void Feed::reply(const Asker& asker, ReplyBody body) {
+  Bytes bytes = encode(OperatorReply{asker.request, context_.lane.count, std::move(body)});
+  if (context_.is_here(asker.node, asker.lane))
+    return context_.driver.send_reply(asker.session, bytes, Delivery::kOrdered);
+  context_.send(asker.node, asker.lane, RelayedReply{asker.session, std::move(bytes)}, Delivery::kOrdered);
+}
+
+bool Feed::Subscription::covers(RegionId region) const {
+  return wanted.regions.empty() || std::binary_search(wanted.regions.begin(), wanted.regions.end(), region);
+}
+
+void Feed::subscribe(SessionId session, std::uint64_t request, Subscribe wanted) {
+  std::sort(wanted.regions.begin(), wanted.regions.end());
+  subscriptions_[session] = {request, std::move(wanted)};
+}
+
+bool Feed::wants_scenes(RegionId region) const {
+  return std::any_of(subscriptions_.begin(), subscriptions_.end(), [region](const auto& item) {
+    return item.second.wanted.scenes && item.second.covers(region);
+  });
+}
+
+void Feed::publish(RegionId region, const Record& record, std::optional<SessionId> only) {
+  const auto* scene = std::get_if<SceneRecord>(&record);
+  for (const auto& [session, subscription] : subscriptions_) {
+    if (only.value_or(session) != session || !subscription.covers(region)) continue;
+    if (scene != nullptr && !subscription.wanted.scenes) continue;
+    const bool whole = scene == nullptr || subscription.wanted.objects;
+    encoded_.clear();
+    Writer{encoded_}(
+        OperatorReply{subscription.request, context_.lane.count, whole ? record : without_objects(*scene)});
+    context_.driver.send_reply(session, encoded_,
+                               scene != nullptr ? Delivery::kFleeting : Delivery::kOrdered);
+  }
+}
+
+}  // namespace harborline::host

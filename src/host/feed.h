@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "host/context.h"
+#include "host/operator_messages.h"
+
+namespace harborline::host {
+
+using ReplyBody = decltype(OperatorReply::body);
+
+// What a lane says to operators: replies, and the records that they subscribe to.
+class Feed {
+ public:
+  explicit Feed(Context& context) : context_(context) {}
+
+  void reply(const Asker& asker, ReplyBody body);
+
+  // Replaces the session's last subscription.
+  void subscribe(SessionId session, std::uint64_t request, Subscribe wanted);
+  void unsubscribe(SessionId session) { subscriptions_.erase(session); }
+  bool wants_scenes(RegionId region) const;
+  // To all who subscribe to the region, or to one of them.
+  void publish(RegionId region, const Record& record, std::optional<SessionId> only = std::nullopt);
+
+ private:
+  struct Subscription {
+    std::uint64_t request = 0;
+    Subscribe wanted;
+
+    bool covers(RegionId region) const;
+  };
+
+  Context& context_;
+  std::map<SessionId, Subscription> subscriptions_;
+  Bytes encoded_;
+};
+
+}  // namespace harborline::host

@@ -1,0 +1,60 @@
+#include "host/fleet_clock.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace harborline::host {
+namespace {
+
+// Every vehicle reports within one window.
+constexpr Duration kWindow = 150ms;
+// Fewer groups than this could be one liar and an accomplice.
+constexpr std::size_t kQuorum = 3;
+constexpr std::size_t kMostVotes = 256;
+// The median report's age on arrival, with a right clock. Outside this, it is set to the typical age.
+constexpr Duration kLeastAge = -20ms;
+constexpr Duration kMostAge = 150ms;
+constexpr Duration kTypicalAge = 20ms;
+// The two clocks are read one after the other, so their difference wavers by less than this.
+constexpr Duration kJump = 20ms;
+// With no quorum for this long, the node's own clock is the best there is.
+constexpr Duration kHoldover = 5s;
+
+bool plausible(Duration age) { return age >= kLeastAge && age <= kMostAge; }
+
+}  // namespace
+
+Now FleetClock::correct(Now node) {
+  const Duration origin = node.wall.time_since_epoch() - node.mono.time_since_epoch();
+  const Duration jump = origin - node_origin_.value_or(origin);
+  if (std::chrono::abs(jump) > kJump) offset_ -= jump;
+  node_origin_ = origin;
+  if (node.mono >= next_decision_) decide(node.mono);
+  return {node.mono, node.wall + offset_};
+}
+
+void FleetClock::observe(GroupId group, WallTime measured, Now arrived) {
+  if (ages_.size() < kMostVotes) ages_[group] = arrived.wall - measured;
+}
+
+void FleetClock::decide(Instant now) {
+  next_decision_ = now + kWindow;
+  std::vector<Duration> ages;
+  ages.reserve(ages_.size());
+  for (const auto& [group, age] : ages_) ages.push_back(age);
+  ages_.clear();
+  if (ages.size() < kQuorum) {
+    if (now - last_quorum_ > kHoldover) offset_ = {};
+    return;
+  }
+  last_quorum_ = now;
+  const auto median = ages.begin() + std::ssize(ages) / 2;
+  std::nth_element(ages.begin(), median, ages.end());
+  if (plausible(*median - offset_)) {
+    offset_ = {};
+  } else if (!plausible(*median)) {
+    offset_ += kTypicalAge - *median;
+  }
+}
+
+}  // namespace harborline::host

@@ -1,0 +1,160 @@
+// A Host's regions: following the registers into and out of leadership.
+#include "host/host.h"
+
+#include "base/error.h"
+#include "region/rhythm.h"
+
+namespace harborline::host {
+namespace {
+
+std::vector<RegionId> expected_regions(const Context& context) {
+  std::vector<RegionId> regions = context.cluster->regions_of(context.self);
+  std::erase_if(regions, [&](RegionId region) { return !context.lane.has(region); });
+  return regions;
+}
+
+// A whole number of frame gaps, so that a round adds no wake-up of its own.
+Duration round_phase_of(NodeId node) { return region::kFrameGap * raw(node) % region::kRound; }
+
+}  // namespace
+
+Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const wire::SecretKey& key,
+           Lane lane, std::vector<replica::StoredReplica> disk, Driver& driver, Now now)
+    : context_{std::move(cluster), self, lane, driver},
+      registers_(self, std::move(disk), expected_regions(context_), *this, now.mono),
+      router_(context_, registers_),
+      door_(context_, router_, key),
+      feed_(context_),
+      round_phase_(round_phase_of(self)) {}
+
+void Host::send(NodeId to, RegionId region, Bytes message) {
+  context_.send(to, region, RegisterMessage{std::move(message)}, Delivery::kOrdered);
+}
+
+void Host::write(replica::DiskWrite write) { context_.driver.write(std::move(write)); }
+
+std::uint64_t Host::random() { return context_.driver.random(); }
+
+std::vector<NodeId> Host::preferred_nodes(RegionId region) {
+  return context_.cluster->preferred_nodes(region);
+}
+
+std::string Host::node_name(NodeId node) {
+  const cluster::Node* known = context_.cluster->find(node);
+  return known != nullptr ? known->name : Environment::node_name(node);
+}
+
+void Host::note(RegionId region, std::string_view event) {
+  context_.driver.log(fmt::format("r{}: {}", raw(region), event));
+}
+
+void Host::on_link_lost(NodeId peer, Now now) {
+  router_.link_lost(peer);
+  registers_.link_lost(peer, now.mono);
+  follow_registers(clock_.correct(now));
+}
+
+void Host::on_synced(replica::WriteId through, Now now) {
+  registers_.synced(through, now.mono);
+  follow_registers(clock_.correct(now));
+}
+
+void Host::on_disk_failed(std::string_view cause, Now now) {
+  registers_.disk_failed(cause, now.mono);
+  follow_registers(clock_.correct(now));
+}
+
+void Host::retire(Now now) {
+  registers_.retire(now.mono);
+  follow_registers(clock_.correct(now));
+}
+
+void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) {
+  const bool new_map_or_model = cluster->map_generation != context_.cluster->map_generation ||
+                                encode(cluster->sensor_model) != encode(context_.cluster->sensor_model);
+  context_.cluster = std::move(cluster);
+  door_.gateway().revocations_changed();
+  registers_.placement_changed(expected_regions(context_), now.mono);
+  if (new_map_or_model) {
+    // A new epoch starts the region afresh from its committed state, on the new map and model.
+    for (const auto& [region, leadership] : leaderships_) {
+      if (registers_.leading(region)) registers_.renew_epoch(region, now.mono);
+    }
+  }
+  follow_registers(clock_.correct(now));
+}
+
+Instant Host::work(Now now) {
+  now = clock_.correct(now);
+  if (now.mono >= registers_.next_deadline()) registers_.tick(now.mono);
+  follow_registers(now);
+  if (now.mono >= next_sweep_) sweep(now);
+
+  Instant next = next_sweep_;
+  for (const auto& [region, leadership] : leaderships_) {
+    if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
+  }
+  follow_registers(now);
+  return std::min({next, router_.probe(now.mono), registers_.next_deadline()});
+}
+
+Leadership* Host::leadership_of(RegionId region) {
+  const auto found = leaderships_.find(region);
+  return found == leaderships_.end() ? nullptr : found->second.get();
+}
+
+void Host::follow_registers(Now now) {
+  for (auto changed = registers_.take_changed(); !changed.empty(); changed = registers_.take_changed()) {
+    for (const RegionId region : changed) follow_register(region, now);
+  }
+}
+
+void Host::follow_register(RegionId region, Now now) {
+  if (!context_.has_region(region)) return;
+  const std::optional<Epoch> epoch = registers_.leading(region);
+  if (Leadership* leadership = leadership_of(region)) {
+    if (epoch == leadership->epoch()) return leadership->follow_register(now);
+    leaderships_.erase(region);
+  }
+  if (epoch) {
+    try {
+      auto leadership =
+          std::make_unique<Leadership>(Leadership::Services{context_, registers_, router_, door_, feed_},
+                                       region, *epoch, round_phase_, now);
+      leadership->publish_stored_flags(std::nullopt);
+      leaderships_[region] = std::move(leadership);
+    } catch (const Error& error) {
+      return note(region, fmt::format("not served: {}", error.what()));
+    }
+    ++context_.counters.takeovers;
+    router_.announce(region);
+  }
+  if (const auto route = registers_.route(region); route && route->leader) {
+    for (const Relays::Kept& kept : relays_.take_unsent(region, *route->leader, now.mono)) {
+      dispatch(kept.request, region, kept.caller, now);
+    }
+  }
+}
+
+void Host::sweep(Now now) {
+  next_sweep_ = region::next_beat(now.mono, 1s);
+  door_.gateway().sweep(now.mono);
+  relays_.drop_old(now.mono);
+
+  Counters& counters = context_.counters;
+  counters.replicas_recovering = counters.regions_degraded = counters.dossiers_held =
+      counters.second_tier_pairs = 0;
+  for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
+    counters.replicas_recovering += status.role == replica::Role::kRecovering ? 1 : 0;
+  }
+  for (const auto& [id, leadership] : leaderships_) {
+    const region::Region& region = leadership->region();
+    counters.regions_degraded += region.trusted(now.mono) ? 0 : 1;
+    counters.dossiers_held += region.holdings().all().size();
+    counters.second_tier_pairs += region.load().second_tier;
+  }
+  counters.regions_led = leaderships_.size();
+  counters.clock_offset = clock_.offset();
+}
+
+}  // namespace harborline::host

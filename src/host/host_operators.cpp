@@ -1,0 +1,108 @@
+// A Host's answers to operators.
+#include "base/error.h"
+#include "base/overloaded.h"
+#include "host/host.h"
+
+namespace harborline::host {
+namespace {
+
+constexpr std::size_t kLongestReason = 2000;
+
+std::optional<std::string> fault_in_reason(const std::string& reason) {
+  if (reason.find_first_not_of(" \t\r\n") == std::string::npos) return "a reason is required";
+  if (reason.size() > kLongestReason) return fmt::format("the reason is over {} bytes", kLongestReason);
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Host::on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
+                      Now now) {
+  now = clock_.correct(now);
+  const Asker asker{context_.self, context_.lane.address(), session, request.id};
+  std::visit(Overloaded{
+                 [&](const Subscribe& wanted) {
+                   feed_.subscribe(session, request.id, wanted);
+                   for (const auto& [region, leadership] : leaderships_)
+                     leadership->publish_stored_flags(session);
+                 },
+                 [&](const AskStatus&) { report_status(asker, now.mono); },
+                 [&](const AskFlags&) { report_flags(asker); },
+                 [&](const AskEvidence& question) { report_evidence(asker, question); },
+                 [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, now); },
+                 [&](const ClearFlags& order) {
+                   inquire(
+                       asker, order.vehicle,
+                       Clearance{order.vehicle, order.through_serial, now.wall, operator_name, order.reason},
+                       now);
+                 },
+                 [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
+             },
+             request.body);
+  follow_registers(now);
+}
+
+void Host::on_session_closed(SessionId session) { feed_.unsubscribe(session); }
+
+void Host::report_status(const Asker& asker, Instant now) {
+  StatusReply status{context_.cluster->version, registers_.status(now), {}, clock_.offset()};
+  for (const auto& [region, leadership] : leaderships_) {
+    if (leadership->region().trusted(now)) status.serving.push_back(region);
+  }
+  feed_.reply(asker, std::move(status));
+}
+
+void Host::report_flags(const Asker& asker) {
+  FlagsReply reply;
+  for (const auto& [region, leadership] : leaderships_) {
+    const region::Archive& archive = leadership->region().archive();
+    RegionFlags& flags =
+        reply.regions.emplace_back(RegionFlags{region,
+                                               {archive.flags().begin(), archive.flags().end()},
+                                               {archive.clearances().begin(), archive.clearances().end()}});
+    const State& state = registers_.state(region);
+    for (auto item = state.lower_bound({Table::kVouch});
+         item != state.end() && item->first.table == Table::kVouch; ++item) {
+      flags.vouches.push_back(item->second);
+    }
+  }
+  feed_.reply(asker, std::move(reply));
+}
+
+void Host::report_evidence(const Asker& asker, const AskEvidence& question) {
+  if (!context_.lane.has(question.region)) return;
+  Leadership* leadership = leadership_of(question.region);
+  if (leadership == nullptr) return feed_.reply(asker, Failed{"this node does not lead the region"});
+  // The register's state includes what is pending, and the archive says what is committed.
+  const auto& flags = leadership->region().archive().flags();
+  const bool committed = std::any_of(flags.begin(), flags.end(), [&](const FlagRecord& flag) {
+    return flag.vehicle == question.vehicle && flag.serial == question.serial;
+  });
+  const State& state = registers_.state(question.region);
+  const auto stored = state.find(region::Archive::flag_key(question.vehicle, question.serial));
+  auto evidence = committed && stored != state.end() ? decode<FlagEvidence>(stored->second) : std::nullopt;
+  feed_.reply(asker,
+              evidence ? ReplyBody{std::move(*evidence)} : ReplyBody{Failed{"the region has no such flag"}});
+}
+
+void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<Clearance> clearance, Now now) {
+  const RegionId home = custody::home_of(vehicle, context_.cluster->city->region_count());
+  if (!context_.lane.has(home)) return;
+  if (const auto fault = clearance ? fault_in_reason(clearance->reason) : std::nullopt) {
+    return feed_.reply(asker, Failed{*fault});
+  }
+  region::Errand errand{.vehicle = vehicle, .purpose = region::Inquiry{encode(asker), std::move(clearance)}};
+  router_.send(home, Mail{.message = std::move(errand)}, Delivery::kOrdered, now.mono);
+}
+
+void Host::vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now) {
+  if (!context_.lane.has(order.region)) return;
+  if (const auto fault = fault_in_reason(order.reason)) return feed_.reply(asker, Failed{*fault});
+  try {
+    feed_.reply(asker, Done{registers_.vouch(order.region, operator_name, order.reason, now)});
+  } catch (const Error& error) {
+    feed_.reply(asker, Failed{error.what()});
+  }
+}
+
+}  // namespace harborline::host

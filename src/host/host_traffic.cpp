@@ -1,0 +1,131 @@
+// Getting each datagram and message to the region that it is for.
+#include "base/overloaded.h"
+#include "host/host.h"
+
+namespace harborline::host {
+namespace {
+
+// A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
+constexpr std::uint8_t kMostRelays = 5;
+
+RegionId region_hint(ByteView datagram) {
+  Reader reader(datagram);
+  reader.take(wire::kRegionHintOffset);
+  RegionId region{};
+  reader(region);
+  return region;
+}
+
+}  // namespace
+
+void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
+  now = clock_.correct(now);
+  ++context_.counters.datagrams;
+  if (door_.should_shed(waited, now.mono)) return refuse(region_hint(datagram), Refusal::kOverloaded);
+  const auto opened = door_.gateway().open(datagram, from, now.mono);
+  if (const auto* refusal = std::get_if<Refusal>(&opened)) return refuse(region_hint(datagram), *refusal);
+  if (std::holds_alternative<wire::Incomplete>(opened)) return;
+
+  const wire::Request& request = *std::get<const wire::Request*>(opened);
+  if (!request.resent)
+    clock_.observe(request.sender.group, request.report.measured, {now.mono, now.wall - waited});
+  const Caller caller{{context_.self, context_.lane.address(), from}, now.mono - waited};
+  if (context_.has_region(request.region)) {
+    dispatch(request, request.region, caller, now);
+  } else if (const City& city = *context_.cluster->city;
+             const auto segment = city.segment_at(city.plane().to_plane(request.report.position))) {
+    dispatch(request, city.segment(*segment).region, caller, now);
+  } else {
+    refuse(kNoRegion, Refusal::kOffMap);
+    door_.answer(request.sender.vehicle, caller.path,
+                 {.sequence = request.sequence, .refusal = Refusal::kOffMap});
+  }
+  follow_registers(now);
+}
+
+void Host::dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
+  if (caller.hops > kMostRelays || now.mono - caller.arrived > kDeadline)
+    return refuse(region, Refusal::kUnserved);
+  if (Leadership* leadership = leadership_of(region)) {
+    if (const auto elsewhere = leadership->serve(request, caller, now)) {
+      dispatch(request, *elsewhere, {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)},
+               now);
+    }
+    return;
+  }
+
+  ++context_.counters.relayed;
+  const PeerMessage relayed = RelayedRequest{caller.path, static_cast<std::uint8_t>(caller.hops + 1),
+                                             now.mono - caller.arrived, request};
+  const auto replica = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
+  if (!replica) return router_.send(region, relayed, Delivery::kFleeting, now.mono);
+
+  // A replica with no leader of its own, one that is recovering say, may still have heard of one.
+  std::optional<NodeId> leader = replica->leader ? replica->leader : router_.route(region).leader;
+  if (leader == context_.self) leader.reset();
+  if (leader) context_.send(*leader, region, relayed, Delivery::kFleeting);
+  relays_.keep({request, region, caller, leader}, now.mono);
+  if (request.region == region) registers_.suspect_leader(region, now.mono);
+}
+
+// Counted in the load record of the region named or, since anyone can name any, of some region led here.
+void Host::refuse(RegionId region, Refusal cause) {
+  Leadership* leadership = leadership_of(region);
+  if (leadership == nullptr && !leaderships_.empty()) leadership = leaderships_.begin()->second.get();
+  if (leadership != nullptr) {
+    leadership->region().count_refusal(cause);
+  } else {
+    ++context_.counters.regions.refused[raw(cause)];
+  }
+}
+
+void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
+  now = clock_.correct(now);
+  auto decoded = decode<PeerMessage>(message);
+  const bool for_region = context_.has_region(region);
+  if (!decoded) {
+    ++context_.counters.malformed_messages;
+    return;
+  }
+  std::visit(
+      Overloaded{
+          [&](const RegisterMessage& inner) {
+            if (for_region) registers_.receive(from, region, inner.body, now.mono);
+          },
+          [&](Mail& mail) {
+            if (for_region) take_mail(from, region, std::move(mail), now);
+          },
+          [&](const RelayedRequest& relayed) {
+            if (!for_region || fault_in(relayed.request.report)) return;
+            dispatch(relayed.request, region, {relayed.path, now.mono - relayed.waited, relayed.hops}, now);
+          },
+          [&](const RelayedAnswer& relayed) { door_.pass_on(relayed); },
+          [&](const RelayedReply& relayed) {
+            context_.driver.send_reply(relayed.session, relayed.reply, Delivery::kOrdered);
+          },
+          [&](const Locate& locate) {
+            if (auto route = registers_.route(region))
+              context_.send(from, locate.lane, *route, Delivery::kFleeting);
+          },
+          [&](const Route& route) { router_.learn(from, route); },
+      },
+      *decoded);
+  follow_registers(now);
+}
+
+void Host::take_mail(NodeId from, RegionId region, Mail mail, Now now) {
+  const bool from_leader = !mail.forwarded && context_.has_region(mail.from);
+  if (from_leader) router_.heard(mail.from, mail.epoch, from);
+  if (Leadership* leadership = leadership_of(region)) {
+    // An operator's inquiry comes from no region, and starts as the receiver's own.
+    return leadership->region().receive(mail.from == kNoRegion ? region : mail.from, std::move(mail.message),
+                                        now);
+  }
+  const Route route = router_.route(region);
+  if (mail.forwarded || !route.leader || route.leader == context_.self) return;
+  if (from_leader) context_.send(from, mail.from, route, Delivery::kFleeting);
+  mail.forwarded = true;
+  context_.send(*route.leader, region, std::move(mail), Delivery::kFleeting);
+}
+
+}  // namespace harborline::host

@@ -1,0 +1,85 @@
+// What one node's Host says to another's. The link names the sending node and the region addressed.
+#pragma once
+
+#include "base/endpoint.h"
+#include "host/driver.h"
+#include "model/route.h"
+#include "region/messages.h"
+#include "wire/messages.h"
+
+namespace harborline::host {
+
+// The way back to a vehicle: through the node and lane that it sent to, since only they share its key.
+struct ReturnPath {
+  NodeId node{};
+  RegionId lane{};
+  Endpoint endpoint;
+
+  void fields(auto& io) { io(node, lane, endpoint); }
+};
+
+// The way back to an operator.
+struct Asker {
+  NodeId node{};
+  RegionId lane{};
+  SessionId session{};
+  std::uint64_t request = 0;
+
+  void fields(auto& io) { io(node, lane, session, request); }
+};
+
+struct RegisterMessage {
+  Bytes body;
+
+  void fields(auto& io) { io(body); }
+};
+
+// From one region to another.
+struct Mail {
+  RegionId from = kNoRegion;  // None when an operator's inquiry starts out.
+  Epoch epoch{};
+  bool forwarded = false;  // By a follower, so the link's sender is not the leader of `from`.
+  region::Message message;
+
+  void fields(auto& io) { io(from, epoch, forwarded, message); }
+};
+
+struct RelayedRequest {
+  ReturnPath path;
+  std::uint8_t hops = 0;
+  Duration waited{};  // At the nodes before this one.
+  wire::Request request;
+
+  void fields(auto& io) { io(path, hops, waited, request); }
+};
+
+struct RelayedAnswer {
+  VehicleId vehicle{};
+  Endpoint endpoint;
+  std::uint32_t sequence = 0;
+  bool stale = false;
+  std::optional<Refusal> refusal;
+  std::optional<wire::Steering> steering;
+  Bytes scene;
+
+  void fields(auto& io) { io(vehicle, endpoint, sequence, stale, refusal, steering, scene); }
+};
+
+struct RelayedReply {
+  SessionId session{};
+  Bytes reply;
+
+  void fields(auto& io) { io(session, reply); }
+};
+
+// Asks a replica where its region is served. The answer is a Route.
+struct Locate {
+  RegionId lane{};
+
+  void fields(auto& io) { io(lane); }
+};
+
+using PeerMessage =
+    std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate, Route>;
+
+}  // namespace harborline::host

@@ -1,0 +1,125 @@
+#include "host/router.h"
+
+#include <algorithm>
+
+#include "region/rhythm.h"
+
+namespace harborline::host {
+namespace {
+
+// A live region answers mail within a round or two. Shorter finds a new leader sooner, and asks needlessly
+// more.
+constexpr Duration kPatience = 250ms;
+constexpr Duration kProbeGap = 100ms;
+// Nobody is asked after a region to which nothing has been sent for this long.
+constexpr Duration kInterest = 1s;
+// A report is passed to the regions within its sensors' reach.
+constexpr float kNeighbourhoodM = 100;
+
+void add_missing(std::vector<NodeId>& nodes, NodeId node) {
+  if (std::find(nodes.begin(), nodes.end(), node) == nodes.end()) nodes.push_back(node);
+}
+
+}  // namespace
+
+Router::Known& Router::known(RegionId region) {
+  const auto [entry, added] = known_.try_emplace(region);
+  if (added) {
+    std::vector<NodeId> members = context_.cluster->preferred_nodes(region);
+    members.resize(std::min(members.size(), cluster::kReplicasPerRegion));
+    entry->second.route = {.region = region, .members = std::move(members)};
+  }
+  return entry->second;
+}
+
+Route Router::route(RegionId region) {
+  const Route& remembered = known(region).route;
+  auto own = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
+  return own && own->leader && own->epoch >= remembered.epoch ? std::move(*own) : remembered;
+}
+
+void Router::send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now) {
+  const Route best = route(region);
+  if (!best.leader && best.members.empty()) return;
+  context_.send(best.leader ? *best.leader : best.members.front(), region, message, delivery);
+  Known& entry = known(region);
+  entry.last_sent = now;
+  if (unanswered_.insert(region).second)
+    entry.next_probe = entry.unanswered_probes > 0 ? now : now + kPatience;
+}
+
+void Router::answered(Known& entry) {
+  entry.unanswered_probes = 0;
+  unanswered_.erase(entry.route.region);
+}
+
+void Router::heard(RegionId region, Epoch epoch, NodeId leader) {
+  Known& entry = known(region);
+  if (epoch < entry.route.epoch) return;
+  entry.route.epoch = epoch;
+  entry.route.leader = leader;
+  answered(entry);
+}
+
+void Router::learn(NodeId from, const Route& route) {
+  if (!context_.has_region(route.region) || !route.leader) return;
+  Known& entry = known(route.region);
+  if (route.epoch < entry.route.epoch) return;
+  entry.route = route;
+  if (route.leader == from) answered(entry);
+}
+
+void Router::link_lost(NodeId peer) {
+  for (auto& [region, entry] : known_) {
+    const Route& route = entry.route;
+    if (route.leader ? *route.leader == peer : !route.members.empty() && route.members.front() == peer) {
+      entry.next_probe = {};
+      ++entry.unanswered_probes;
+    }
+  }
+}
+
+void Router::announce(RegionId region) {
+  const City& city = *context_.cluster->city;
+  std::vector<RegionId> near;
+  for (const SegmentId segment : city.segments_of(region)) {
+    const std::vector<Vec2>& line = city.segment(segment).line;
+    for (std::size_t index = 1; index < line.size(); ++index) {
+      const Vec2 half = (line[index] - line[index - 1]) * 0.5F;
+      city.regions_near(line[index] - half, norm(half) + kNeighbourhoodM, near);
+    }
+  }
+  const PeerMessage news = route(region);
+  for (const RegionId neighbour : absl::btree_set<RegionId>(near.begin(), near.end())) {
+    if (neighbour == region) continue;
+    for (const NodeId member : route(neighbour).members)
+      context_.send(member, neighbour, news, Delivery::kOrdered);
+  }
+}
+
+Instant Router::probe(Instant now) {
+  if (unanswered_.empty()) return Instant::max();
+  if (now < next_look_) return next_look_;
+  next_look_ = region::next_beat(now, region::kViewGap);
+  absl::erase_if(unanswered_, [&](RegionId region) { return now - known(region).last_sent > kInterest; });
+  for (const RegionId region : unanswered_) {
+    const Route best = route(region);
+    Known& entry = known(region);
+    if (now < entry.next_probe) continue;
+    entry.next_probe = now + kProbeGap;
+    // The leader alone at first, since most silences are only mail that needed no answer.
+    std::vector<NodeId> asked;
+    if (best.leader) asked.push_back(*best.leader);
+    if (entry.unanswered_probes++ > 0 || asked.empty()) {
+      for (const NodeId node : best.members) add_missing(asked, node);
+    }
+    if (entry.unanswered_probes > 2) {
+      for (const NodeId node : context_.cluster->preferred_nodes(region)) add_missing(asked, node);
+    }
+    for (const NodeId node : asked)
+      context_.send(node, region, Locate{context_.lane.address()}, Delivery::kFleeting);
+  }
+  return next_look_;
+}
+
+}  // namespace harborline::host

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "host/context.h"
+#include "replica/registers.h"
+
+namespace harborline::host {
+
+// Finds other regions' leaders. It learns from the mail that passes, and asks only when mail goes unanswered,
+// so its work does not grow with the city. A wrong guess costs a hop or a message, and never safety.
+class Router {
+ public:
+  Router(Context& context, const replica::Registers& registers) : context_(context), registers_(registers) {}
+
+  Route route(RegionId region);
+  // To the region's leader, as best known.
+  void send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now);
+
+  // The region's leader has sent this node something.
+  void heard(RegionId region, Epoch epoch, NodeId leader);
+  void learn(NodeId from, const Route& route);
+  void link_lost(NodeId peer);
+  // Tells the regions around a new leader's where it is.
+  void announce(RegionId region);
+
+  // Asks after silent leaders, and returns when it next may.
+  Instant probe(Instant now);
+
+ private:
+  struct Known {
+    Route route;
+    Instant last_sent;
+    Instant next_probe;
+    std::uint32_t unanswered_probes = 0;
+  };
+
+  Known& known(RegionId region);
+  void answered(Known& entry);
+
+  Context& context_;
+  const replica::Registers& registers_;
+  absl::btree_map<RegionId, Known> known_;
+  absl::btree_set<RegionId> unanswered_;
+  Instant next_look_;
+};
+
+}  // namespace harborline::host

@@ -1,0 +1,1 @@
+harborline_test(host hl_host)
