@@ -1,0 +1,1 @@
+harborline_test(holdout hl_holdout)
