@@ -128,6 +128,8 @@ struct Scenario {
   SensorSpec sensors;
   RadioSpec radio;
   std::vector<LiarSpec> liars;
+
+  bool has_gates() const { return hot_spot && hot_spot->connected > 0; }
 };
 
 // Each override is a line of TOML such as "sensors.worst_grade = 1". Throws Error, naming the file, the line

@@ -19,14 +19,18 @@ struct Shard {
 struct WorldOptions {
   WallTime start = from_unix_seconds(1'800'000'000);
   Shard shard;
-  bool true_objects = true;  // False gives the light form of the truth.
-  int threads = 1;           // The results don't depend on it.
+  bool true_objects = true;       // False gives the light form of the truth.
+  int threads = 1;                // The results don't depend on it.
+  std::string name_prefix = "v";  // Of its vehicles. A cluster remembers those of earlier runs.
+  std::optional<City> city;       // The scenario's, if it is already at hand.
 };
 
 struct Step {
   TruthFrame truth;                     // Its vehicles and lies are the shard's own.
   std::vector<RecordedReport> reports;  // Those that arrive within kTruthStep of truth.time, in that order.
 };
+
+City city_of(const Scenario& scenario);
 
 // A scenario, played 100 ms at a time. The same scenario and seed give the same steps.
 class World {

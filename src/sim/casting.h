@@ -1,0 +1,42 @@
+// Who lies in a district, and who can bear witness against them.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "sim/sensor.h"
+
+namespace harborline::sim {
+
+// Vehicles that tell one lie together.
+struct Ring {
+  const LiarSpec* spec = nullptr;
+  std::vector<BodyId> members;  // The ringleader, then its accomplices.
+};
+
+struct Circle {
+  Vec2 centre;
+  float radius_m = 0;
+
+  bool contains(Vec2 place) const { return norm_squared(place - centre) <= radius_m * radius_m; }
+};
+
+// Draws the liars from the connected vehicles of the first step. Throws Error if there are too few.
+std::vector<Ring> cast_liars(const std::vector<LiarSpec>& specs, const Snapshot& snapshot,
+                             const std::optional<Circle>& hot_spot, Random random);
+
+class Witnesses {
+ public:
+  explicit Witnesses(const Rigs& rigs) : rigs_(rigs) {}
+
+  void exclude(const Ring& ring) { liars_.insert(ring.members.begin(), ring.members.end()); }
+  bool is_honest(BodyId vehicle) const { return !liars_.contains(vehicle); }
+  bool sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target, Sight& sight) const;
+  // Whether two independent honest vehicles do. The target need not be real.
+  bool two_see_clearly(const Snapshot& snapshot, const Body& target, Sight& sight) const;
+
+ private:
+  const Rigs& rigs_;
+  absl::flat_hash_set<BodyId> liars_;
+};
+
+}  // namespace harborline::sim

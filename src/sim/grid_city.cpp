@@ -1,0 +1,142 @@
+#include "sim/grid_city.h"
+
+#include <fmt/format.h>
+
+#include "city/regions.h"
+#include "city/shapes.h"
+#include "sim/drivers.h"
+#include "sim/kerbside.h"
+
+namespace harborline::sim {
+namespace {
+
+constexpr float kBuildingDepthM = 15;
+constexpr int kWarmUpSteps = 1200;  // More than one cycle of the signals.
+
+void add_segments(const StreetPlan& plan, const std::string& prefix, std::vector<Segment>& segments) {
+  for (int index = 0; index < std::ssize(plan.streets); ++index) {
+    const Street& street = plan.streets[index];
+    const std::string name = street.axis == Axis::kEastWest
+                                 ? fmt::format("quay{}", index + 1)
+                                 : fmt::format("avenue{}", index + 1 - plan.grid.rows);
+    const int pieces = std::max(1, static_cast<int>(std::lround(street.length_m / plan.grid.segment_m)));
+    const auto cut = [&](int piece) {
+      return street.at(street.length_m * static_cast<float>(piece) / static_cast<float>(pieces));
+    };
+    for (int piece = 0; piece < pieces; ++piece) {
+      segments.push_back({fmt::format("{}{}-{}", prefix, name, piece + 1), {cut(piece), cut(piece + 1)}});
+    }
+  }
+}
+
+// The segments that meet at the hot spot are one region, which is the hardest case for its leader. The rest
+// are cut along each street, into as many regions as the district's length calls for.
+void group_round_hot_spot(const StreetPlan& plan, std::span<Segment> segments, std::uint16_t& region_count) {
+  const RegionId hot_region{region_count++};
+  const Vec2 centre = plan.junctions[plan.middle_junction].centre;
+  std::vector<std::vector<Segment*>> runs;
+  long segments_left = 0;
+  for (Segment& segment : segments) {
+    segment.region = hot_region;
+    if (norm(centre - nearest_between(segment.line.front(), segment.line.back(), centre)) < 1) continue;
+    if (runs.empty() || runs.back().back()->line.back() != segment.line.front()) runs.emplace_back();
+    runs.back().push_back(&segment);
+    ++segments_left;
+  }
+  const float length_m = 2 * plan.grid.spacing_m * static_cast<float>(plan.junctions.size());
+  long regions_left = std::lround(length_m / kRegionLengthM) - 1;
+  for (const std::vector<Segment*>& run : runs) {
+    const long size = std::ssize(run);
+    const long regions = std::clamp(regions_left * size / std::max(segments_left, size), 1L, size);
+    for (long index = 0; index < size; ++index) {
+      run[index]->region = static_cast<RegionId>(region_count + index * regions / size);
+    }
+    region_count += regions;
+    regions_left -= regions;
+    segments_left -= size;
+  }
+}
+
+// One side of a street between two places along it.
+void line_frontage(const StreetPlan& plan, const Street& street, float side, float from_m, float to_m,
+                   Random& random, std::vector<Building>& buildings) {
+  while (to_m - from_m > 8) {
+    const float end_m = std::min(to_m, from_m + random.uniform(25, 70));
+    const float front_m = side * (plan.section.frontage_m() + random.uniform(0, 2));
+    const float back_m = side * (plan.section.frontage_m() + kBuildingDepthM);
+    if (random.chance(plan.grid.built_share)) {
+      buildings.push_back({{{street.at(from_m, front_m), street.at(end_m, front_m), street.at(end_m, back_m),
+                             street.at(from_m, back_m)}}});
+    }
+    from_m = end_m + random.uniform(1, 6);
+  }
+}
+
+void add_buildings(const StreetPlan& plan, Random random, std::vector<Building>& buildings) {
+  for (const Street& street : plan.streets) {
+    // The corner plots belong to the east-west streets.
+    const float corner_m =
+        plan.section.frontage_m() + (street.axis == Axis::kEastWest ? 0 : kBuildingDepthM + 1);
+    for (std::size_t block = 0; block <= street.junctions.size(); ++block) {
+      const float from_m = block == 0 ? 0 : plan.junction_along_m(block - 1) + corner_m;
+      const float to_m = std::min(street.length_m, plan.junction_along_m(block) - corner_m);
+      for (const float side : {-1.0F, 1.0F})
+        line_frontage(plan, street, side, from_m, to_m, random, buildings);
+    }
+  }
+}
+
+class GridTraffic final : public Traffic {
+ public:
+  GridTraffic(const Scenario& scenario, const City& city, StreetPlan plan, std::uint64_t seed)
+      : plan_(std::move(plan)),
+        drivers_(plan_, scenario, 0, Random(seed, Stream::kDrivers)),
+        kerbside_(plan_, city, scenario, scenario.traffic.connected + scenario.traffic.unconnected,
+                  Random(seed, Stream::kKerbside)) {
+    while (steps_ < kWarmUpSteps) step();
+  }
+
+  bool advance(std::vector<Body>& bodies) override {
+    step();
+    bodies.clear();
+    drivers_.append_bodies(bodies);
+    kerbside_.append_bodies(bodies);
+    return true;
+  }
+
+ private:
+  void step() {
+    const double time_s = seconds(kTruthStep * ++steps_);
+    drivers_.advance(time_s);
+    kerbside_.advance(time_s);
+  }
+
+  StreetPlan plan_;
+  Drivers drivers_;
+  Kerbside kerbside_;
+  std::int64_t steps_ = 0;
+};
+
+}  // namespace
+
+City grid_city(const Scenario& scenario) {
+  const GridSpec& grid = scenario.grid;
+  CityPlan city{.origin = grid.origin};
+  for (int district = 0; district < grid.districts; ++district) {
+    const StreetPlan plan(grid, {}, district, 0);
+    const std::size_t first = city.segments.size();
+    add_segments(plan, grid.districts > 1 ? fmt::format("d{}-", district + 1) : "", city.segments);
+    add_buildings(plan, Random(0, Stream::kBuildings, district), city.buildings);
+    if (scenario.has_gates())
+      group_round_hot_spot(plan, std::span(city.segments).subspan(first), city.region_count);
+  }
+  if (!scenario.has_gates()) city.region_count = assign_regions(city.segments);
+  return City(std::move(city));
+}
+
+std::unique_ptr<Traffic> grid_traffic(const Scenario& scenario, const City& city, const StreetPlan& plan,
+                                      std::uint64_t seed) {
+  return std::make_unique<GridTraffic>(scenario, city, plan, seed);
+}
+
+}  // namespace harborline::sim

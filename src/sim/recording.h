@@ -1,0 +1,17 @@
+#pragma once
+
+#include "sim/world.h"
+
+namespace harborline::sim {
+
+// Each is written unless its name is empty. "-" is standard output.
+struct RecordingFiles {
+  std::filesystem::path city;
+  std::filesystem::path reports;
+  std::filesystem::path truth;
+};
+
+// Plays the world to its end, and returns a line that says what it held.
+std::string record(World& world, const RecordingFiles& files);
+
+}  // namespace harborline::sim

@@ -1,0 +1,91 @@
+#include "sim/reporter.h"
+
+namespace harborline::sim {
+namespace {
+
+constexpr Duration kProcessing = 5ms;  // From measuring a frame to sending it.
+constexpr float kFadeGoesOn = 0.4F;    // The chance that a loss follows a loss.
+constexpr float kDelaySigma = 0.8F;
+constexpr int kFloodReports = 10;  // In each step.
+
+}  // namespace
+
+Reporter::Reporter(TrueVehicle identity, BodyId body, const Rig& rig, const RadioSpec& radio,
+                   const Plot* plot, std::uint64_t seed)
+    : identity_(std::move(identity)),
+      vehicle_(vehicle_id(identity_.name)),
+      body_(body),
+      sensor_(rig, Random(seed, Stream::kSensor, vehicle_)),
+      radio_(radio),
+      radio_random_(seed, Stream::kRadio, vehicle_) {
+  if (plot) forger_.emplace(*plot, Random(seed, Stream::kForger, vehicle_));
+}
+
+Reporter Reporter::twin(std::uint64_t seed) const {
+  Rig rig = sensor_.rig();
+  rig.phase = (rig.phase + kTruthStep / 2) % kTruthStep;
+  Reporter result(identity_, kNoBody, rig, radio_, nullptr, ~seed);
+  if (forger_) result.twin_of_ = &forger_->plot();
+  return result;
+}
+
+void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& witnesses,
+                    bool note_clear_views, Workspace& workspace) {
+  reports_.clear();
+  clear_views_.clear();
+  lie_.reset();
+  const Body* self = moment.snapshot.find(body());
+  if (!self || (forger_ && forger_->plot().silent())) return;
+
+  const Rig& rig = sensor_.rig();
+  const std::span<const Glimpse> glimpses = sensor_.perceive(moment, *self, rig.phase, workspace);
+  if (note_clear_views && !identity_.liar) {
+    for (const Glimpse& glimpse : glimpses) {
+      if (rig.sees_clearly(*self, *glimpse.body, glimpse.visible)) clear_views_.push_back(glimpse.body->id);
+    }
+  }
+  const bool forged =
+      forger_ && forger_->forge(*self, static_cast<float>(seconds(rig.phase)), sensor_, workspace.perception);
+  const bool sent = transmit(moment, rig.phase, plane, workspace.perception);
+  if (!forger_ || !forger_->plot().under_way()) return;
+
+  note_lie(moment, *self, forged && sent, witnesses, workspace.sight);
+  if (forger_->plot().spec().excuse != Excuse::kFlood) return;
+  // The rest are true, so that the lie is a small share of all that it says.
+  for (int extra = 1; extra < kFloodReports; ++extra) {
+    const Duration delay = rig.phase + kTruthStep * extra / kFloodReports;
+    sensor_.perceive(moment, *self, delay, workspace);
+    transmit(moment, delay, plane, workspace.perception);
+  }
+}
+
+bool Reporter::transmit(const Moment& moment, Duration delay, const Plane& plane,
+                        const Perception& perception) {
+  fading_ = radio_random_.chance(fading_ ? kFadeGoesOn : radio_.loss_share * (1 - kFadeGoesOn));
+  if (fading_) return false;
+  const Duration flight =
+      radio_.delay_s > 0 ? from_seconds(radio_.delay_s * radio_random_.lognormal(kDelaySigma)) : Duration{};
+  reports_.push_back({identity_.name, identity_.group, moment.time + delay + kProcessing + flight,
+                      perception.to_report(plane)});
+  return true;
+}
+
+void Reporter::note_lie(const Moment& moment, const Body& self, bool told, const Witnesses& witnesses,
+                        Sight& sight) {
+  has_lied_ = has_lied_ || told;
+  if (!has_lied_ || !forger_) return;
+  const Plot& plot = forger_->plot();
+  const Body& target = plot.target();
+  const bool hides = plot.spec().lie == LieKind::kHidden;
+  lie_ = Lie{.liar = vehicle_,
+             .kind = plot.spec().lie,
+             .script = plot.spec().name,
+             .target = target.kind,
+             .object = target.id == kNoBody ? std::nullopt : std::optional(target.id),
+             .place = target.position,
+             .active = told,
+             .witnessed = plot.witnessed() &&
+                          (!hides || witnesses.sees_clearly(moment.snapshot, self, target, sight))};
+}
+
+}  // namespace harborline::sim

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "sim/forger.h"
+
+namespace harborline::sim {
+
+// One identity's source of reports: a sensor on a body, perhaps a forger, and a radio.
+class Reporter {
+ public:
+  // The identity of `body`. With a plot it lies as that says.
+  Reporter(TrueVehicle identity, BodyId body, const Rig& rig, const RadioSpec& radio, const Plot* plot,
+           std::uint64_t seed);
+
+  // A second, honest source for this identity, on whichever car the plot makes its twin.
+  Reporter twin(std::uint64_t seed) const;
+
+  // Replaces its reports and lie with this step's. `note_clear_views` fills clear_views().
+  void step(const Moment& moment, const Plane& plane, const Witnesses& witnesses, bool note_clear_views,
+            Workspace& workspace);
+
+  const TrueVehicle& identity() const { return identity_; }
+  VehicleId vehicle() const { return vehicle_; }
+  int fleet() const { return sensor_.rig().fleet; }
+  BodyId body() const { return twin_of_ ? twin_of_->twin() : body_; }
+  std::vector<RecordedReport>& reports() { return reports_; }
+  const std::optional<Lie>& lie() const { return lie_; }
+  const std::vector<BodyId>& clear_views() const { return clear_views_; }
+
+ private:
+  bool transmit(const Moment& moment, Duration delay, const Plane& plane, const Perception& perception);
+  void note_lie(const Moment& moment, const Body& self, bool told, const Witnesses& witnesses, Sight& sight);
+
+  TrueVehicle identity_;
+  VehicleId vehicle_;
+  BodyId body_;
+  Sensor sensor_;
+  std::optional<Forger> forger_;
+  const Plot* twin_of_ = nullptr;
+  RadioSpec radio_;
+  Random radio_random_;
+  bool fading_ = false;  // The last report was lost.
+  bool has_lied_ = false;
+  std::vector<RecordedReport> reports_;
+  std::optional<Lie> lie_;
+  std::vector<BodyId> clear_views_;
+};
+
+}  // namespace harborline::sim

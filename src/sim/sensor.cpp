@@ -1,0 +1,246 @@
+#include "sim/sensor.h"
+
+namespace harborline::sim {
+namespace {
+
+// Two real cars' disagreement about an object has a correlation of about 0.75 after a second.
+const Drift kObjectDrift(3.5F);
+const Drift kVelocityDrift(0.7F);
+const Drift kHeadingDrift(15);
+
+constexpr float kJitterShare = 0.25F;        // Of an object's error, which is new in each frame.
+constexpr float kMostMissesStarted = 0.25F;  // For each frame detected. Worse odds make runs longer instead.
+constexpr float kHardObjectShare = 0.06F;    // Dark or odd ones, which every vehicle misses more.
+constexpr float kHardObjectOdds = 5;
+constexpr std::size_t kShortList = 40;
+
+// Ghosts that several vehicles share come and go at a few fixed spots in each square: poles and shrubs.
+constexpr float kMirageSquareM = 40;
+constexpr int kMirageSpots = 8;
+constexpr float kMiragesPerFrame = 0.003F;  // In each square.
+constexpr float kMirageSeenShare = 0.55F;
+
+// Objects are placed worse when they are far, long or partly hidden. About 1 on average.
+float error_growth(const Glimpse& glimpse) {
+  return (0.6F + glimpse.distance_m / 120) * (0.9F + glimpse.body->size.length / 40) *
+         (1.15F - 0.25F * glimpse.visible);
+}
+
+ObjectClass confused_with(ObjectClass kind, Random& random) {
+  using enum ObjectClass;
+  constexpr std::array<std::array<ObjectClass, 2>, kObjectClassCount> kLookalikes{{{kCar, kPedestrian},
+                                                                                   {kTruck, kUnknown},
+                                                                                   {kBus, kCar},
+                                                                                   {kTruck, kTruck},
+                                                                                   {kCyclist, kUnknown},
+                                                                                   {kPedestrian, kMotorcycle},
+                                                                                   {kCyclist, kUnknown}}};
+  return kLookalikes[raw(kind)][random.below(2)];
+}
+
+ObjectClass ghost_class(Random& random) {
+  using enum ObjectClass;
+  return std::array{
+      kPedestrian, kPedestrian, kPedestrian, kCar, kCar, kCar, kCyclist, kUnknown}[random.below(8)];
+}
+
+}  // namespace
+
+Sensor::Sensor(const Rig& rig, Random random)
+    : rig_(rig),
+      random_(random),
+      position_drift_(random_.uniform(10, 60)),
+      position_error_(random_.noise_2d()),
+      heading_error_(random_.noise()) {}
+
+std::span<const Glimpse> Sensor::perceive(const Moment& moment, const Body& self, Duration delay,
+                                          Workspace& workspace) {
+  const auto delay_s = static_cast<float>(seconds(delay));
+  Perception& perception = workspace.perception;
+  perception.report.measured = moment.time + delay + rig_.clock_offset;
+  locate(self, delay_s, perception);
+
+  std::vector<std::uint16_t>& slot_of = workspace.slot_of;
+  slot_of.resize(std::max(slot_of.size(), moment.snapshot.id_limit()));
+  for (std::size_t index = 0; index < tracks_.size(); ++index) slot_of[tracks_[index].body] = index + 1;
+
+  const std::span<const Glimpse> glimpses =
+      workspace.sight.survey(moment.snapshot, self, rig_.family->range_m);
+  for (const Glimpse& glimpse : glimpses) {
+    const Body& body = *glimpse.body;
+    const bool faced = rig_.faces(self, body.position - self.position, glimpse.distance_m);
+    if (slot_of[body.id] == 0) {
+      if (!faced || glimpse.visible < 0.05F) continue;
+      tracks_.push_back(start_track(moment, glimpse));
+      slot_of[body.id] = tracks_.size();
+    }
+    Track& track = tracks_[slot_of[body.id] - 1];
+    if (faced && glimpse.visible >= track.hidden_below) track.in_view = moment.step;
+    if (moment.step - track.in_view > rig_.family->coast_frames || misses(track, glimpse)) continue;
+    perception.add(detect(track, glimpse, body.position_after(delay_s) - self.position_after(delay_s)),
+                   body.id);
+  }
+  for (const Track& track : tracks_) slot_of[track.body] = 0;
+  // A tracker remembers a hidden object for a moment, and then meets it as a new one.
+  std::erase_if(tracks_, [&](const Track& track) { return moment.step - track.in_view > 5; });
+
+  raise_ghosts(moment, self);
+  report_ghosts(self, delay_s, workspace);
+  perception.keep_nearest(rig_.nearest_40 ? kShortList : kMaxDetections - 2);
+  return glimpses;
+}
+
+void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
+  const SensorFamily& family = *rig_.family;
+  position_error_ = position_drift_.next(position_error_, random_);
+  heading_error_ = kHeadingDrift.next(heading_error_, random_);
+  if (jump_frames_ > 0 && --jump_frames_ == 0) jump_ = {};
+  if (random_.chance(family.position_jumps_per_frame)) {
+    jump_ = random_.direction() * random_.uniform(1.5F, 5);
+    jump_frames_ = 5 + static_cast<int>(random_.below(25));
+  }
+  perception.position = self.position_after(delay_s) + position_error_ * family.position_sigma_m + jump_;
+  perception.heading_error_deg = rig_.mounting_error_deg + heading_error_ * family.heading_sigma_deg;
+  perception.sources.clear();
+
+  // At a standstill the heading that a vehicle states wanders, though its objects stay put.
+  Report& report = perception.report;
+  const float speed_mps = norm(self.velocity);
+  report.heading_deg = self.heading_deg + (speed_mps < 0.5F ? 2 * random_.noise() : 0);
+  report.speed_mps = std::max(0.0F, speed_mps + 0.05F * random_.noise());
+  report.sigma_m = family.position_sigma_m;
+  report.size = self.size;
+  report.range_m = family.range_m;
+  report.fov_deg = rig_.fov_deg;
+  report.objects.clear();
+}
+
+Sensor::Track Sensor::start_track(const Moment& moment, const Glimpse& glimpse) {
+  const SensorFamily& family = *rig_.family;
+  const bool hard = Random(moment.seed, Stream::kDifficulty, glimpse.body->id).chance(kHardObjectShare);
+  Track track{.body = glimpse.body->id,
+              .id = new_track_id(),
+              .error = random_.noise_2d(),
+              .velocity_error = random_.noise_2d(),
+              .error_scale = random_.lognormal(0.3F),
+              .size_scale = std::max(0.5F, 1 + random_.noise() * family.size_sigma),
+              .difficulty = rig_.wear * (hard ? kHardObjectOdds : 1),
+              .hidden_below = random_.uniform(0.05F, 0.35F),
+              .miss_frames = moment.step > 0 ? static_cast<float>(family.confirm_frames) : 0,
+              .in_view = moment.step - family.coast_frames - 1,
+              .shown = glimpse.body->kind};
+  const float odds = miss_odds(track, glimpse);
+  if (random_.chance(odds / (1 + odds)))
+    track.miss_frames += family.miss_run(glimpse.body->kind).draw(random_);
+  return track;
+}
+
+float Sensor::miss_odds(const Track& track, const Glimpse& glimpse) const {
+  const float hidden = std::max(0.0F, kClearlyVisible - glimpse.visible);
+  return rig_.family->miss_odds(glimpse.body->kind, glimpse.distance_m) * track.difficulty *
+         (1 + 60 * hidden * hidden);
+}
+
+// Runs of misses alternate with runs of detections, at rates that give the odds.
+bool Sensor::misses(Track& track, const Glimpse& glimpse) {
+  const RunLength& run = rig_.family->miss_run(glimpse.body->kind);
+  const float starts = miss_odds(track, glimpse) / run.mean();
+  if (track.miss_frames <= 0) {
+    if (random_.chance(std::min(starts, kMostMissesStarted))) track.miss_frames = run.draw(random_);
+    return false;
+  }
+  track.miss_frames -= std::min(1.0F, kMostMissesStarted / starts);
+  return true;
+}
+
+Detection Sensor::detect(Track& track, const Glimpse& glimpse, Vec2 offset) {
+  const SensorFamily& family = *rig_.family;
+  const Body& body = *glimpse.body;
+  track.error = kObjectDrift.next(track.error, random_);
+  track.velocity_error = kVelocityDrift.next(track.velocity_error, random_);
+  if (track.confused_frames > 0 && --track.confused_frames == 0) track.shown = body.kind;
+  const float mishap = random_.uniform();
+  if (mishap < family.id_switches_per_frame) {
+    track.id = new_track_id();
+  } else if (1 - mishap < family.confusions_per_frame * (2 - glimpse.visible)) {
+    track.shown = confused_with(body.kind, random_);
+    track.confused_frames = static_cast<std::int16_t>(std::min(1 + 6 * random_.lognormal(0.9F), 600.0F));
+  }
+
+  const float sigma_m = family.object_sigma_m * error_growth(glimpse);
+  const bool aimless = SensorFamily::is_small(body.kind) && norm_squared(body.velocity) < 0.25F;
+  const float doubt = 0.5F - 0.25F * glimpse.visible + glimpse.distance_m / 300 - 0.2F;
+  const Vec2 jitter = random_.noise_2d();
+  return {.id = track.id,
+          .kind = track.shown,
+          .offset = offset + (track.error + jitter * kJitterShare) * (sigma_m * track.error_scale),
+          .velocity = body.velocity + track.velocity_error * family.velocity_sigma_mps,
+          .heading_deg = body.heading_deg + track.velocity_error.x * (aimless ? 50.0F : 3.0F),
+          .size = {body.size.length * track.size_scale, body.size.width * (1 + track.size_scale) / 2,
+                   body.size.height * (1 + track.size_scale) / 2},
+          .sigma_m = sigma_m,
+          .confidence = std::clamp(1 - doubt * track.error_scale + 0.04F * jitter.x, 0.2F, 1.0F)};
+}
+
+void Sensor::raise_ghosts(const Moment& moment, const Body& self) {
+  const SensorFamily& family = *rig_.family;
+  const float births = family.ghosts_per_frame * rig_.wear / family.ghost_run.mean();
+  for (int left = static_cast<int>(births + random_.uniform()); left > 0; --left) {
+    // Most are beside the road. Some are reflections, which keep pace with the vehicle.
+    const Vec2 offset = direction_of(self.heading_deg + random_.uniform(-0.5F, 0.5F) * rig_.fov_deg) *
+                        random_.uniform(5, 0.8F * family.range_m);
+    const Vec2 sideways = right_of(self.facing) * dot(offset, right_of(self.facing));
+    const ObjectClass kind = ghost_class(random_);
+    const bool reflection = kind == ObjectClass::kCar && random_.chance(0.3F);
+    raise_ghost(kind, self.position + offset - sideways * 0.6F, reflection ? self.velocity : Vec2{},
+                family.ghost_run.draw(random_));
+  }
+
+  const Vec2 square{std::floor(self.position.x / kMirageSquareM),
+                    std::floor(self.position.y / kMirageSquareM)};
+  for (int near = 0; near < 9; ++near) {
+    const auto column = static_cast<std::int64_t>(square.x) + near % 3 - 1;
+    const auto row = static_cast<std::int64_t>(square.y) + near / 3 - 1;
+    Random episode(moment.seed, Stream::kMirage, column, row, moment.step);
+    if (!episode.chance(kMiragesPerFrame) || !random_.chance(kMirageSeenShare)) continue;
+    Random spot(moment.seed, Stream::kMirage, column, row,
+                -1 - static_cast<int>(episode.below(kMirageSpots)));
+    const Vec2 place{static_cast<float>(column) + spot.uniform(), static_cast<float>(row) + spot.uniform()};
+    raise_ghost(ghost_class(spot), place * kMirageSquareM, {}, family.ghost_run.draw(episode));
+  }
+}
+
+void Sensor::raise_ghost(ObjectClass kind, Vec2 place, Vec2 velocity, float frames) {
+  Ghost& ghost = ghosts_.emplace_back(Ghost{.body = {.position = place,
+                                                     .velocity = velocity,
+                                                     .size = typical_size(kind),
+                                                     .id = new_track_id(),
+                                                     .kind = kind},
+                                            .frames = frames,
+                                            .confidence = random_.uniform(0.3F, 0.9F),
+                                            .error = random_.noise_2d()});
+  ghost.body.face(random_.direction());
+}
+
+void Sensor::report_ghosts(const Body& self, float delay_s, Workspace& workspace) {
+  const SensorFamily& family = *rig_.family;
+  for (Ghost& ghost : ghosts_) {
+    Body& body = ghost.body;
+    ghost.error = kVelocityDrift.next(ghost.error, random_);
+    const Vec2 offset =
+        body.position_after(delay_s) - self.position_after(delay_s) + ghost.error * family.object_sigma_m;
+    const float distance_m = norm(offset);
+    if (distance_m < family.range_m && rig_.faces(self, offset, distance_m) &&
+        !workspace.sight.behind_wall(offset)) {
+      workspace.perception.add(
+          {body.id, body.kind, offset, body.velocity + ghost.error * family.velocity_sigma_mps,
+           body.heading_deg, body.size, family.object_sigma_m, ghost.confidence},
+          kNoBody);
+    }
+    body.position = body.position_after(kStepS);
+    ghost.frames -= 1;
+  }
+  std::erase_if(ghosts_, [](const Ghost& ghost) { return ghost.frames <= 0; });
+}
+
+}  // namespace harborline::sim

@@ -1,0 +1,165 @@
+#include "sim/sight.h"
+
+#include <bit>
+
+namespace harborline::sim {
+namespace {
+
+constexpr int kBearings = Sight::kBearings;
+constexpr float kAboveRoofM = 0.25F;
+constexpr float kLongestHalfM =
+    9;  // A body whose centre is this much farther than another may still hide it.
+constexpr float kGroundSlope = -100;
+
+// Bearings run anticlockwise round the diamond |x| + |y| = 1, which orders directions with no arctangent.
+float bearing_of(Vec2 offset) {
+  const float rise = offset.y / (std::abs(offset.x) + std::abs(offset.y) + 1e-9F);
+  return (offset.x >= 0 ? 1 + rise : 3 - rise) * (kBearings / 4.0F);
+}
+
+struct Rays {
+  Rays() {
+    for (int bearing = 0; bearing < kBearings; ++bearing) {
+      const float quarters = (static_cast<float>(bearing) + 0.5F) / (kBearings / 4.0F);
+      const float rise = quarters < 2 ? quarters - 1 : 3 - quarters;
+      const Vec2 ray{(quarters < 2 ? 1.0F : -1.0F) * (1 - std::abs(rise)), rise};
+      x[bearing] = ray.x / norm(ray);
+      y[bearing] = ray.y / norm(ray);
+    }
+  }
+
+  std::array<float, kBearings> x{};
+  std::array<float, kBearings> y{};
+};
+
+// The rays that pass anticlockwise of one offset and clockwise of another: at least one. The end may wrap.
+struct Fan {
+  Fan(Vec2 from, Vec2 to) {
+    const float first = bearing_of(from);
+    float last = bearing_of(to);
+    if (last < first - kBearings / 4.0F) last += kBearings;
+    begin = static_cast<int>(first + kBearings + 0.5F) - kBearings;
+    end = std::max(begin + 1, static_cast<int>(last + kBearings + 0.5F) - kBearings);
+  }
+
+  void for_each_run(auto&& visit) const {
+    visit(begin, std::min(end, kBearings));
+    if (end > kBearings) visit(0, end - kBearings);
+  }
+
+  int begin;
+  int end;
+};
+
+Fan fan_of(const Body& body, Vec2 offset) {
+  const Vec2 along = body.facing * (body.size.length / 2);
+  const Vec2 across = right_of(body.facing) * (body.size.width / 2);
+  Vec2 first = offset;
+  Vec2 last = offset;
+  for (const Vec2 corner :
+       {offset + along + across, offset + along - across, offset - along + across, offset - along - across}) {
+    if (cross(first, corner) < 0) first = corner;
+    if (cross(last, corner) > 0) last = corner;
+  }
+  return {first, last};
+}
+
+}  // namespace
+
+std::span<const Glimpse> Sight::survey(const Snapshot& snapshot, const Body& viewer, float range_m) {
+  gather(snapshot, viewer, range_m, kNoBody);
+  sweep(viewer, range_m);
+  return glimpses_;
+}
+
+float Sight::visible_share(const Snapshot& snapshot, const Body& viewer, const Body& target) {
+  const float range_m = norm(target.position - viewer.position) + kLongestHalfM;
+  gather(snapshot, viewer, range_m, target.id);
+  add(target, viewer);
+  sweep(viewer, range_m);
+  return std::ranges::find(glimpses_, &target, &Glimpse::body)->visible;
+}
+
+bool Sight::behind_wall(Vec2 offset) const {
+  return wall_nearness_[static_cast<int>(bearing_of(offset)) % kBearings] * norm(offset) > 1;
+}
+
+void Sight::gather(const Snapshot& snapshot, const Body& viewer, float range_m, BodyId except) {
+  near_.clear();
+  order_.clear();
+  snapshot.for_each_near(viewer.position, range_m, [&](const Body& body) {
+    if (body.id != viewer.id && body.id != except) add(body, viewer);
+  });
+}
+
+void Sight::add(const Body& body, const Body& viewer) {
+  // Floats that aren't negative sort as their bits do.
+  order_.push_back(std::uint64_t{std::bit_cast<std::uint32_t>(gap_to(body, viewer.position))} << 32 |
+                   near_.size());
+  near_.push_back(&body);
+}
+
+void Sight::sweep(const Body& viewer, float range_m) {
+  wall_nearness_.fill(0);
+  walls_.clear();
+  city_.walls_near(viewer.position, range_m, walls_);
+  for (const Wall& wall : walls_) raise_wall(wall.from - viewer.position, wall.to - viewer.position);
+
+  skyline_.fill(kGroundSlope);
+  std::ranges::sort(order_);
+  glimpses_.clear();
+  for (const std::uint64_t entry : order_) {
+    const Body& body = *near_[static_cast<std::uint32_t>(entry)];
+    const auto gap_m = std::bit_cast<float>(static_cast<std::uint32_t>(entry >> 32));
+    // Traces have bodies that overlap, and one that holds the viewer hides nothing.
+    glimpses_.push_back(
+        {&body, norm(body.position - viewer.position), gap_m > 0 ? pass(body, viewer, gap_m) : 1});
+  }
+}
+
+void Sight::raise_wall(Vec2 from, Vec2 to) {
+  static const Rays rays;
+  if (cross(from, to) < 0) std::swap(from, to);
+  const float area = cross(from, to);
+  if (area < 1e-3F) return;
+  // A ray r meets the wall's line at the distance d for which 1 / d = r x (to - from) / (from x to).
+  const Vec2 scaled = (to - from) * (1 / area);
+  const float limit = 1 / std::max(0.1F, std::min(norm(from), norm(to)) - norm(to - from));
+  Fan(from, to).for_each_run([&](int begin, int end) {
+#pragma omp simd
+    for (int ray = begin; ray < end; ++ray) {
+      const float nearness = rays.x[ray] * scaled.y - rays.y[ray] * scaled.x;
+      const float bounded = nearness < limit ? nearness : limit;
+      wall_nearness_[ray] = bounded > wall_nearness_[ray] ? bounded : wall_nearness_[ray];
+    }
+  });
+}
+
+// Returns the body's visible share, and adds it to the skyline.
+float Sight::pass(const Body& body, const Body& viewer, float gap_m) {
+  const Vec2 offset = body.position - viewer.position;
+  const float above_eye_m = body.size.height - viewer.size.height - kAboveRoofM;
+  // A roof below the eye hides what lies under its far edge.
+  const float top_slope = above_eye_m / (above_eye_m > 0 ? gap_m : 2 * norm(offset) - gap_m);
+  const float top_share = above_eye_m / body.size.height;
+  const float share_per_slope = gap_m / body.size.height;
+  const float nearness = 1 / gap_m;
+  const Fan fan = fan_of(body, offset);
+  float total = 0;
+  fan.for_each_run([&](int begin, int end) {
+    float sum = 0;
+#pragma omp simd reduction(+ : sum)
+    for (int ray = begin; ray < end; ++ray) {
+      const float slope = skyline_[ray];
+      float share = top_share - slope * share_per_slope;
+      share = share > 0 ? share : 0;
+      share = share < 1 ? share : 1;
+      sum += wall_nearness_[ray] < nearness ? share : 0;
+      skyline_[ray] = top_slope > slope ? top_slope : slope;
+    }
+    total += sum;
+  });
+  return total / static_cast<float>(fan.end - fan.begin);
+}
+
+}  // namespace harborline::sim
