@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "wire/quantise.h"
-
 namespace harborline::wire {
 namespace {
 
@@ -35,22 +33,42 @@ class Checksum {
   std::uint64_t state_ = 1;
 };
 
+using Floats [[gnu::vector_size(16)]] = float;
+using Integers [[gnu::vector_size(16)]] = std::int32_t;
+
+// Four values at once, each to the nearest step and within plus or minus its limit.
+Integers quantise_four(Floats values, Floats steps_per_unit, Floats limit) {
+  Floats steps = values * steps_per_unit;
+  steps = steps < limit ? steps : limit;
+  steps = steps > -limit ? steps : -limit;
+  return __builtin_convertvector(steps + (steps < 0 ? Floats{} - 0.5F : Floats{} + 0.5F), Integers);
+}
+
 void quantise_object(const SceneObject& object, Columns& columns, std::size_t row) {
-  const auto x = quantise<std::int32_t>(object.position.x, kPositionStepsPerM);
-  const auto y = quantise<std::int32_t>(object.position.y, kPositionStepsPerM);
-  columns[kVelocityX][row] = quantise<std::int16_t>(object.velocity.x, kVelocityStepsPerMps);
-  columns[kVelocityY][row] = quantise<std::int16_t>(object.velocity.y, kVelocityStepsPerMps);
-  columns[kXLow][row] = static_cast<std::uint16_t>(x);
-  columns[kYLow][row] = static_cast<std::uint16_t>(y);
+  constexpr float kOneColumn = INT16_MAX;
+  constexpr float kTwoColumns = 0x1p30F;
+  const Integers motion = quantise_four(
+      Floats{object.position.x, object.position.y, object.velocity.x, object.velocity.y},
+      Floats{kPositionStepsPerM, kPositionStepsPerM, kVelocityStepsPerMps, kVelocityStepsPerMps},
+      Floats{kTwoColumns, kTwoColumns, kOneColumn, kOneColumn});
+  const Integers box = quantise_four(
+      Floats{object.heading_deg, object.size.length, object.size.width, object.size.height},
+      Floats{kHeadingStepsPerDegree, kSizeStepsPerM, kSizeStepsPerM, kSizeStepsPerM}, Floats{} + kOneColumn);
+  const Integers belief = quantise_four(Floats{object.existence, object.age_s + 0.4999F / kAgeStepsPerS},
+                                        Floats{kExistenceSteps, kAgeStepsPerS}, Floats{} + kOneColumn);
+  columns[kXLow][row] = motion[0];
+  columns[kYLow][row] = motion[1];
   // Rounded, so that the low half is signed and nothing carries at the middle of the city.
-  columns[kXHigh][row] = (static_cast<std::uint32_t>(x) + 0x8000) >> 16;
-  columns[kYHigh][row] = (static_cast<std::uint32_t>(y) + 0x8000) >> 16;
-  columns[kHeading][row] = quantise_heading<std::uint8_t>(object.heading_deg);
-  columns[kLength][row] = quantise<std::uint16_t>(object.size.length, kSizeStepsPerM);
-  columns[kWidth][row] = quantise<std::uint16_t>(object.size.width, kSizeStepsPerM);
-  columns[kHeight][row] = quantise<std::uint16_t>(object.size.height, kSizeStepsPerM);
-  columns[kExistence][row] = quantise<std::uint8_t>(object.existence, kExistenceSteps);
-  columns[kAge][row] = quantise<std::uint16_t>(object.age_s + 0.5F / kAgeStepsPerS, kAgeStepsPerS);
+  columns[kXHigh][row] = (motion[0] + 0x8000) >> 16;
+  columns[kYHigh][row] = (motion[1] + 0x8000) >> 16;
+  columns[kVelocityX][row] = motion[2];
+  columns[kVelocityY][row] = motion[3];
+  columns[kHeading][row] = static_cast<std::uint8_t>(box[0]);
+  columns[kLength][row] = box[1];
+  columns[kWidth][row] = box[2];
+  columns[kHeight][row] = box[3];
+  columns[kExistence][row] = belief[0];
+  columns[kAge][row] = belief[1];
   columns[kWitnesses][row] = object.witnesses;
   columns[kLabel][row] = raw(object.kind) << kStatusBits | raw(object.status);
 }
@@ -72,7 +90,7 @@ SceneObject object_of(const Frame& frame, std::size_t row) {
           .witnesses = static_cast<std::uint8_t>(value(kWitnesses)),
           .position = {metres(kXHigh, kXLow), metres(kYHigh, kYLow)},
           .velocity = {whole(kVelocityX) / kVelocityStepsPerMps, whole(kVelocityY) / kVelocityStepsPerMps},
-          .heading_deg = value(kHeading) / kStepsPerDegree<std::uint8_t>,
+          .heading_deg = value(kHeading) / kHeadingStepsPerDegree,
           .size = {value(kLength) / kSizeStepsPerM, value(kWidth) / kSizeStepsPerM,
                    value(kHeight) / kSizeStepsPerM},
           .existence = value(kExistence) / kExistenceSteps,

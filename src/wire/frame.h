@@ -14,6 +14,7 @@ inline constexpr std::size_t kMaxSceneObjects = 6000;
 // Finer steps cost about a bit an object in every delta, for each halving.
 inline constexpr float kPositionStepsPerM = 20;
 inline constexpr float kVelocityStepsPerMps = 10;
+inline constexpr float kHeadingStepsPerDegree = 256.0F / 360;  // It wraps as a byte does.
 inline constexpr float kSizeStepsPerM = 10;
 inline constexpr float kExistenceSteps = 50;
 inline constexpr float kAgeStepsPerS = 20;  // Rounded up, so that no object looks newer than it is.

@@ -1,11 +1,12 @@
 #include "wire/report_codec.h"
 
-#include "wire/quantise.h"
+#include <limits>
 
 namespace harborline::wire {
 namespace {
 
 constexpr double kStepsPerDegreeOfArc = 1e7;
+constexpr float kHeadingStepsPerDegree = 65536.0F / 360;
 constexpr float kOffsetStepsPerM = 50;
 constexpr float kRangeStepsPerM = 10;
 constexpr float kHundredths = 100;  // Speeds, sizes, sigmas and the field of view.
@@ -24,6 +25,14 @@ static_assert(kMaxDetections == UINT8_MAX);
 using Box = std::array<std::uint16_t, 3>;
 using Pair = std::array<std::int16_t, 2>;
 
+// The nearest whole number of steps that `Steps` can hold.
+template <class Steps>
+Steps quantise(float value, float steps_per_unit) {
+  using Limits = std::numeric_limits<Steps>;
+  return static_cast<Steps>(
+      std::lrint(std::clamp<float>(value * steps_per_unit, Limits::min(), Limits::max())));
+}
+std::uint16_t heading_steps(float degrees) { return std::llrint(degrees * kHeadingStepsPerDegree); }
 std::uint16_t hundredths(float value) { return quantise<std::uint16_t>(value, kHundredths); }
 Box box_of(Size size) { return {hundredths(size.length), hundredths(size.width), hundredths(size.height)}; }
 Pair pair_of(Vec2 value, float steps) {
@@ -37,7 +46,7 @@ T read(Reader& reader) {
   return value;
 }
 float read_hundredths(Reader& reader) { return read<std::uint16_t>(reader) / kHundredths; }
-float read_heading(Reader& reader) { return read<std::uint16_t>(reader) / kStepsPerDegree<std::uint16_t>; }
+float read_heading(Reader& reader) { return read<std::uint16_t>(reader) / kHeadingStepsPerDegree; }
 Size read_size(Reader& reader) {
   return {read_hundredths(reader), read_hundredths(reader), read_hundredths(reader)};
 }
@@ -55,7 +64,7 @@ void write_object(const Detection& object, Writer& writer) {
   if (form & kHasIdLow) writer(static_cast<std::uint16_t>(id));
   if (form & kHasIdHigh) writer(static_cast<std::uint16_t>(id >> 16));
   if (object.velocity) writer(pair_of(*object.velocity, kHundredths));
-  if (object.heading_deg) writer(quantise_heading<std::uint16_t>(std::fmod(*object.heading_deg, 360.0F)));
+  if (object.heading_deg) writer(heading_steps(*object.heading_deg));
   if (form & kHasSize) writer(box_of(object.size));
 }
 
@@ -83,10 +92,10 @@ void write_report(const Report& report, Bytes& out) {
   };
   Writer writer(out);
   writer(report.measured, arc(report.position.lat), arc(report.position.lon),
-         quantise_heading<std::uint16_t>(std::fmod(report.heading_deg, 360.0F)),
-         quantise<std::int16_t>(report.speed_mps, kHundredths), hundredths(report.sigma_m),
-         box_of(report.size), quantise<std::uint16_t>(report.range_m, kRangeStepsPerM),
-         hundredths(report.fov_deg), static_cast<std::uint8_t>(report.objects.size()));
+         heading_steps(report.heading_deg), quantise<std::int16_t>(report.speed_mps, kHundredths),
+         hundredths(report.sigma_m), box_of(report.size),
+         quantise<std::uint16_t>(report.range_m, kRangeStepsPerM), hundredths(report.fov_deg),
+         static_cast<std::uint8_t>(report.objects.size()));
   for (const Detection& object : report.objects) write_object(object, writer);
 }
 

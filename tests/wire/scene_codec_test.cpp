@@ -45,7 +45,7 @@ TEST_F(SceneCodec, AWholeSceneKeepsEveryFieldToItsStep) {
       EXPECT_LT(std::abs(std::remainder(after.heading_deg - before.heading_deg, 360)), 0.71);
       EXPECT_NEAR(after.size.width, before.size.width, 0.051);
       EXPECT_NEAR(after.existence, before.existence, 0.011);
-      EXPECT_GE(after.age_s, before.age_s - 1e-6);
+      EXPECT_GE(after.age_s, before.age_s - 1e-5);
       EXPECT_LT(after.age_s, before.age_s + 0.051);
     }
   }

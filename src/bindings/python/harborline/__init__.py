@@ -178,5 +178,6 @@ def _struct_of(detection: Detection) -> Any:
 
 
 def _object_of(struct: _c.Object) -> SceneObject:
-    values = {field.name: getattr(struct, field.name) for field in fields(SceneObject)}
-    return SceneObject(**values | {"kind": Kind(struct.kind), "status": Status(struct.status)})
+    values: dict[str, Any] = {field.name: getattr(struct, field.name) for field in fields(SceneObject)}
+    values.update(kind=Kind(struct.kind), status=Status(struct.status))
+    return SceneObject(**values)
