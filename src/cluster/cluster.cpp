@@ -1,8 +1,8 @@
 #include "cluster/cluster.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+
+#include "base/error.h"
 
 namespace harborline::cluster {
 namespace {
@@ -34,6 +34,12 @@ const Node* Cluster::find(NodeId id) const {
 
 const Node* Cluster::find(std::string_view name) const {
   return first_of(nodes, [&](const Node& node) { return node.name == name && !node.is_revoked(); });
+}
+
+const Node& Cluster::named(std::string_view name) const {
+  const Node* node = find(name);
+  if (node == nullptr) throw Error("the cluster has no node named \"{}\"", name);
+  return *node;
 }
 
 const Node* Cluster::node_with(const wire::PublicKey& key) const {

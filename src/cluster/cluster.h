@@ -61,6 +61,8 @@ struct Cluster {
   const Node* find(NodeId id) const;
   // Of the nodes that are not revoked.
   const Node* find(std::string_view name) const;
+  // The same, but throws Error.
+  const Node& named(std::string_view name) const;
   // The node or operator that holds this key, unless it is revoked.
   const Node* node_with(const wire::PublicKey& key) const;
   const Operator* operator_with(const wire::PublicKey& key) const;

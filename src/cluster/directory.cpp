@@ -24,6 +24,15 @@ void NodeFolder::write_key(const MemberKey& key) const { wire::write_key_file(ke
 
 Directory::Directory(const std::filesystem::path& root) : root_(std::filesystem::absolute(root)) {}
 
+std::vector<NodeFolder> Directory::node_folders() const {
+  if (!std::filesystem::is_directory(nodes_path())) throw Error("{}: no nodes here", root_.string());
+  std::vector<NodeFolder> folders;
+  for (const auto& entry : std::filesystem::directory_iterator(nodes_path())) {
+    if (entry.is_directory()) folders.emplace_back(entry.path());
+  }
+  return folders;
+}
+
 bool Directory::has_cluster() const { return std::filesystem::exists(cluster_path()); }
 
 void Directory::require_cluster() const {

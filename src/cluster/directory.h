@@ -30,6 +30,7 @@ class NodeFolder {
   explicit NodeFolder(std::filesystem::path root) : root_(std::move(root)) {}
 
   const std::filesystem::path& root() const { return root_; }
+  std::string name() const { return root_.filename(); }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
   std::filesystem::path data_path() const { return root_ / "data"; }
   std::filesystem::path pid_path() const { return root_ / "pid"; }
@@ -51,7 +52,9 @@ class Directory {
   const std::filesystem::path& root() const { return root_; }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
   std::filesystem::path registry_path() const { return root_ / "vehicles.jsonl"; }
-  NodeFolder node(std::string_view name) const { return NodeFolder(root_ / "nodes" / name); }
+  std::filesystem::path nodes_path() const { return root_ / "nodes"; }
+  NodeFolder node(std::string_view name) const { return NodeFolder(nodes_path() / name); }
+  std::vector<NodeFolder> node_folders() const;
   bool has_cluster() const;
 
   wire::SigningKey authority() const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/host.h"
+#include "host/driver.h"
 #include "link/framing.h"
 #include "link/sockets.h"
 

@@ -1,0 +1,1 @@
+harborline_library(admin hl_node)

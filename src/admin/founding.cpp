@@ -1,0 +1,92 @@
+#include "admin/founding.h"
+
+#include "admin/addresses.h"
+#include "base/replace_file.h"
+#include "node/store.h"
+#include "replica/registers.h"
+
+namespace harborline::admin {
+namespace {
+
+constexpr const char* kFirstOperator = "admin";
+
+void write_genesis(const cluster::Directory& directory, const cluster::Cluster& cluster,
+                   const cluster::Node& node) {
+  std::vector<replica::DiskWrite> writes;
+  for (const RegionId region : cluster.regions_of(node.id)) {
+    std::vector<NodeId> members = cluster.preferred_nodes(region);
+    members.resize(std::min(members.size(), cluster::kReplicasPerRegion));
+    replica::StoredReplica founding = replica::genesis(region, members);
+    const auto changes = std::make_shared<Changes>();
+    for (auto& [key, value] : founding.state) changes->push_back({key, std::move(value)});
+    writes.push_back({.region = region, .header = std::move(founding.header), .changes = changes});
+  }
+  node::Store(directory.node(node.name).data_path(), node.key).commit(writes);
+}
+
+}  // namespace
+
+void enlist(const cluster::Directory& directory, cluster::Node node, cluster::Cluster& cluster) {
+  require_distinct(node, cluster.nodes);
+  if (cluster.nodes.size() == kMaxNodes)
+    throw Error("over the limit of {} nodes, revoked ones too", kMaxNodes);
+  const cluster::MemberKey key{{wire::random_seed()}, cluster.authority};
+  const cluster::NodeFolder folder = directory.node(node.name);
+  std::filesystem::create_directories(folder.root());
+  folder.write_key(key);
+  sync_path(folder.root().parent_path());
+  node.id = static_cast<NodeId>(cluster.nodes.size());
+  node.key = key.secret.public_key();
+  cluster.nodes.push_back(std::move(node));
+}
+
+void write_cluster(const cluster::Directory& directory, const cluster::Cluster& cluster,
+                   const wire::SigningKey& authority) {
+  const Bytes file = cluster::sign_cluster(cluster, authority);
+  if (file.size() > cluster::kMaxClusterFileBytes)
+    throw Error("the cluster file would be over the limit of {} MiB", cluster::kMaxClusterFileBytes >> 20);
+  replace_file(directory.cluster_path(), file, Readers::kAll);
+}
+
+void found_cluster(const cluster::Directory& directory, City city, const trust::SensorModel& sensor_model,
+                   std::vector<cluster::Node> nodes) {
+  std::filesystem::create_directories(directory.root());
+  // Making the folder is also what keeps two foundings from running at once.
+  if (directory.has_cluster() || !std::filesystem::create_directory(directory.nodes_path())) {
+    throw Error(
+        "{}: it holds a cluster, or part of one. Founding it again would forget every flag: use another "
+        "directory, or remove this one",
+        directory.root().string());
+  }
+  const wire::SigningKey authority(wire::random_seed());
+  const cluster::MemberKey operator_key{{wire::random_seed()}, authority.public_key()};
+  directory.write_authority(authority);
+  directory.write_operator_key(operator_key);
+
+  cluster::Cluster cluster{.city = std::make_shared<const City>(std::move(city)),
+                           .sensor_model = sensor_model,
+                           .authority = authority.public_key(),
+                           .operators = {{kFirstOperator, operator_key.secret.public_key()}}};
+  for (cluster::Node& node : nodes) enlist(directory, std::move(node), cluster);
+  cluster.place_regions();
+  for (const cluster::Node& node : cluster.nodes) write_genesis(directory, cluster, node);
+  write_cluster(directory, cluster, authority);  // Last, so that no node can start from half a founding.
+}
+
+std::string_view lack_of_protection(const cluster::Cluster& cluster) {
+  switch (cluster.active_nodes().size()) {
+    case 1:
+      return "One node keeps one copy of each region, so it is not protected against a failure. While the "
+             "node "
+             "is down nothing is served. If its disk is lost, or put back to an older copy, so are the "
+             "flags.";
+    case 2:
+      return "Two nodes keep two copies of each region and need both, so it is not protected against a "
+             "failure. "
+             "While either is down, scenes are degraded or not served. Flags survive the loss of one disk.";
+    default:
+      return {};
+  }
+}
+
+}  // namespace harborline::admin

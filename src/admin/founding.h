@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cluster/directory.h"
+
+namespace harborline::admin {
+
+// A cluster's one first start: makes its keys, its cluster file, and each node's founding data. Throws Error
+// if the directory has any part of a cluster in it.
+void found_cluster(const cluster::Directory& directory, City city, const trust::SensorModel& sensor_model,
+                   std::vector<cluster::Node> nodes);
+
+// Gives the node the next id and a new key, which it writes to the node's folder, and lists it.
+void enlist(const cluster::Directory& directory, cluster::Node node, cluster::Cluster& cluster);
+
+// Signs the cluster file and puts it in the directory.
+void write_cluster(const cluster::Directory& directory, const cluster::Cluster& cluster,
+                   const wire::SigningKey& authority);
+
+// What a cluster of fewer than three nodes does not protect. Empty for a bigger one.
+std::string_view lack_of_protection(const cluster::Cluster& cluster);
+
+}  // namespace harborline::admin

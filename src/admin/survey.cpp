@@ -1,0 +1,107 @@
+#include "admin/survey.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+namespace harborline::admin {
+namespace {
+
+// A paused node delays a survey this long. Less would take a busy node for a silent one.
+constexpr Duration kPatience = 1s;
+constexpr Duration kPatiencePerNode = 4ms;
+constexpr Duration kSurveyInterval = 50ms;
+
+struct Testimony {
+  NodeId node;
+  const replica::ReplicaStatus* status;
+  bool serving;
+};
+
+bool contains(const auto& items, auto item) { return std::ranges::find(items, item) != items.end(); }
+
+RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::vector<Testimony>& heard) {
+  RegionView view;
+  if (!heard.empty()) {
+    const Testimony best = std::ranges::max(heard, {}, [](const Testimony& each) {
+      return std::tuple{each.serving, each.status->route.epoch, each.status->sequence};
+    });
+    view.epoch = best.status->route.epoch;
+    view.replicas = best.status->route.members;
+    if (best.serving) view.leader = best.node;
+  }
+  if (view.replicas.empty()) {
+    for (const wire::Contact& contact : cluster.contacts_of(region)) view.replicas.push_back(contact.node);
+  }
+  std::ranges::stable_partition(view.replicas, [&](NodeId node) { return node == view.leader; });
+  for (const auto& [node, status, serving] : heard) {
+    const bool counts = status->role != replica::Role::kRecovering && status->role != replica::Role::kOut;
+    if (counts && contains(view.replicas, node)) view.working.push_back(node);
+    if (!status->trouble.empty()) view.troubles.push_back(cluster.name_of(node) + ": " + status->trouble);
+  }
+  if (!view.leader && view.troubles.empty()) {
+    view.troubles.emplace_back(heard.empty() ? "none of its replicas answers: start them"
+                                             : "its replicas are choosing a leader");
+  }
+  return view;
+}
+
+}  // namespace
+
+std::size_t Survey::regions_served() const {
+  return std::ranges::count_if(regions, [](const RegionView& region) { return region.leader.has_value(); });
+}
+
+bool Survey::is_settled() const {
+  for (std::size_t region = 0; region < regions.size(); ++region) {
+    const RegionView& view = regions[region];
+    const auto wanted = cluster->contacts_of(static_cast<RegionId>(region));
+    const auto works = [&](const wire::Contact& contact) { return contains(view.working, contact.node); };
+    if (!view.is_whole() || !std::ranges::all_of(wanted, works)) return false;
+  }
+  return true;
+}
+
+Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
+                 std::map<NodeId, host::StatusReply> statuses) {
+  std::map<RegionId, std::vector<Testimony>> heard;
+  for (const auto& [node, status] : statuses) {
+    for (const replica::ReplicaStatus& replica : status.replicas)
+      heard[replica.route.region].push_back({node, &replica, contains(status.serving, replica.route.region)});
+  }
+  Survey survey{std::move(cluster)};
+  for (std::size_t index = 0; index < survey.cluster->city->region_count(); ++index) {
+    const auto region = static_cast<RegionId>(index);
+    survey.regions.push_back(view_of(*survey.cluster, region, heard[region]));
+  }
+  for (const cluster::Node& node : survey.cluster->nodes) {
+    if (node.is_revoked()) continue;
+    NodeView& view = survey.nodes.emplace_back(NodeView{node});
+    if (const auto found = statuses.find(node.id); found != statuses.end())
+      view.status = std::move(found->second);
+  }
+  return survey;
+}
+
+Survey take_survey(link::OperatorClient& client) {
+  auto statuses = client.statuses(kPatience + kPatiencePerNode * client.cluster()->nodes.size());
+  Survey survey = survey_of(client.cluster(), std::move(statuses));
+  for (NodeView& view : survey.nodes) {
+    if (view.status) continue;
+    view.silence = client.last_failure(view.node.id);
+    if (view.silence.empty()) view.silence = "it is paused, overloaded or cut off";
+  }
+  return survey;
+}
+
+Survey survey_until(link::OperatorClient& client, Duration timeout,
+                    const std::function<bool(const Survey&)>& is_done) {
+  const Instant deadline = read_clocks().mono + timeout;
+  while (true) {
+    Survey survey = take_survey(client);
+    if (is_done(survey) || read_clocks().mono >= deadline) return survey;
+    std::this_thread::sleep_for(kSurveyInterval);
+  }
+}
+
+}  // namespace harborline::admin

@@ -1,0 +1,46 @@
+// What a cluster's nodes say of it, put together.
+#pragma once
+
+#include "link/operator_client.h"
+
+namespace harborline::admin {
+
+struct NodeView {
+  cluster::Node node;
+  std::optional<host::StatusReply> status;
+  std::string silence;  // Why there is no status.
+};
+
+struct RegionView {
+  std::optional<NodeId> leader;  // Only one that serves with trust.
+  Epoch epoch{};
+  std::vector<NodeId> replicas;  // The leader first.
+  std::vector<NodeId> working;   // Those of the replicas that answered, and count towards a majority.
+  std::vector<std::string> troubles;
+
+  bool is_whole() const { return leader && working.size() == replicas.size(); }
+};
+
+struct Survey {
+  std::shared_ptr<const cluster::Cluster> cluster;
+  std::vector<NodeView> nodes;  // Those that are not revoked.
+  std::vector<RegionView> regions;
+
+  std::size_t regions_served() const;
+  bool all_served() const { return regions_served() == regions.size(); }
+  // Every region is whole, and on the nodes that the cluster file gives it, so any one node may stop.
+  bool is_settled() const;
+};
+
+// `statuses` lacks the nodes that did not answer. No I/O.
+Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
+                 std::map<NodeId, host::StatusReply> statuses);
+
+// Asks every node, and waits about a second for those that are silent.
+Survey take_survey(link::OperatorClient& client);
+
+// Surveys until `is_done` or the time is up, and returns the last.
+Survey survey_until(link::OperatorClient& client, Duration timeout,
+                    const std::function<bool(const Survey&)>& is_done);
+
+}  // namespace harborline::admin

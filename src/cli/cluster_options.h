@@ -1,0 +1,67 @@
+// Options that the cluster commands share.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Validators.hpp>
+
+#include "admin/addresses.h"
+#include "admin/founding.h"
+#include "admin/local_cluster.h"
+#include "base/error.h"
+#include "city/city_file.h"
+#include "node/node.h"
+#include "trust/sensor_model_file.h"
+
+namespace harborline::cli {
+
+inline void add_directory(CLI::App& app, std::filesystem::path& directory) {
+  app.add_option("--dir", directory, "The cluster's directory")->required();
+}
+
+inline CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span,
+                                const std::string& help) {
+  return app
+      .add_option_function<double>(
+          name, [&span](double value) { span = from_seconds(value); }, help)
+      ->check(CLI::Range(0.0, 86400.0));
+}
+
+inline void add_threads(CLI::App& app, std::size_t& threads) {
+  app.add_option("--threads", threads,
+                 "The most threads that serve regions, in a node (default: by the cores)")
+      ->check(CLI::Range(std::size_t{1}, node::kMaxLanes));
+}
+
+inline void add_start_options(CLI::App& app, admin::StartOptions& options) {
+  add_threads(app, options.threads);
+  add_seconds(app, "--timeout", options.timeout, "Give up after this many seconds (default: 30)");
+}
+
+struct FoundingOptions {
+  void add_to(CLI::App& app) {
+    app.add_option("--city", city, "The map, as GeoJSON");
+    app.add_option("--nodes", node_count, "This many nodes, n0, n1 and so on, all on this machine")
+        ->check(CLI::Range(std::size_t{1}, admin::kMaxNodes));
+    app.add_option("--base-port", base_port,
+                   "They use two ports each, from here (default: any that are free)")
+        ->check(CLI::Range(1, 65535));
+    app.add_option("--sensor-model", sensor_model, "A model that `calibrate` fitted");
+  }
+
+  void found(const cluster::Directory& directory, std::vector<cluster::Node> nodes) const {
+    admin::found_cluster(directory, read_city(city),
+                         sensor_model.empty() ? trust::SensorModel{} : trust::read_sensor_model(sensor_model),
+                         std::move(nodes));
+  }
+
+  std::filesystem::path city;
+  std::filesystem::path sensor_model;
+  std::size_t node_count = 0;
+  std::optional<std::uint16_t> base_port;
+};
+
+inline void warn_if_unprotected(const cluster::Cluster& cluster) {
+  if (const auto lack = admin::lack_of_protection(cluster); !lack.empty()) fmt::print(stderr, "{}\n", lack);
+}
+
+}  // namespace harborline::cli

@@ -1,0 +1,44 @@
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  std::filesystem::path nodes_file;
+  FoundingOptions founding;
+};
+
+int run(const Options& options) {
+  const FoundingOptions& founding = options.founding;
+  if (options.nodes_file.empty() && founding.node_count == 0) throw Error("give --nodes-file or --nodes");
+  const cluster::Directory directory(options.directory);
+  founding.found(directory, options.nodes_file.empty()
+                                ? admin::local_nodes(founding.node_count, founding.base_port)
+                                : admin::read_nodes_file(options.nodes_file));
+  const auto cluster = directory.cluster_file().cluster;
+  fmt::print("Founded a cluster of {} nodes and {} regions in {}.\n", cluster->nodes.size(),
+             cluster->city->region_count(), directory.root().string());
+  if (!options.nodes_file.empty())
+    fmt::print(
+        "Each node's machine needs the file `cluster` and its own folder under `nodes`, and no more.\n");
+  warn_if_unprotected(*cluster);
+  return 0;
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_directory(app, options->directory);
+  options->founding.add_to(app);
+  app.get_option("--city")->required();
+  app.add_option("--nodes-file", options->nodes_file,
+                 "Nodes on separate machines, one a line: NAME HOST[:PORT]")
+      ->excludes("--nodes", "--base-port");
+  return [options] { return run(*options); };
+}
+
+const Command kInit{"init", "Found a cluster: its keys, its cluster file and its nodes' first data", declare};
+
+}  // namespace
+}  // namespace harborline::cli

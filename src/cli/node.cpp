@@ -1,0 +1,28 @@
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  node::Options node;
+};
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_directory(app, options->directory);
+  app.add_option("--name", options->node.name, "Which node to be (default: the only one in the directory)");
+  add_threads(app, options->node.threads);
+  app.add_option("--metrics-address", options->node.metrics_address, "Where to serve /metrics and /health")
+      ->capture_default_str();
+  return [options] {
+    node::run_node(cluster::Directory(options->directory), options->node);
+    return 0;
+  };
+}
+
+const Command kNode{"node", "Run one node, until SIGTERM has it hand over its regions and stop", declare};
+
+}  // namespace
+}  // namespace harborline::cli

@@ -1,0 +1,32 @@
+#include "admin/survey_text.h"
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  bool json = false;
+  Duration wait{};
+};
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_directory(app, options->directory);
+  app.add_flag("--json", options->json, "Print JSON");
+  const CLI::Option* wait =
+      add_seconds(app, "--wait", options->wait,
+                  "Wait up to this many seconds until any one node may stop, or exit with 1");
+  return [options, wait] {
+    link::OperatorClient client{cluster::Directory(options->directory)};
+    const admin::Survey survey = admin::survey_until(client, options->wait, &admin::Survey::is_settled);
+    fmt::print("{}", options->json ? admin::status_json(survey) : admin::status_text(survey));
+    return wait->empty() || survey.is_settled() ? 0 : 1;
+  };
+}
+
+const Command kStatus{"status", "Say who serves each segment, what is stuck, and what to do", declare};
+
+}  // namespace
+}  // namespace harborline::cli

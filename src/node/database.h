@@ -1,0 +1,56 @@
+// The little of SQLite that the store needs, with failures as exceptions.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace harborline::node {
+
+// The disk works, but what it holds is not what was written.
+class Corruption : public Error {
+ public:
+  using Error::Error;
+};
+
+class Database {
+ public:
+  explicit Database(const std::filesystem::path& path);
+
+  void execute(const char* statements);
+  // Throws Corruption or Error unless `result` is a success.
+  void check(int result) const;
+  sqlite3* handle() const { return handle_.get(); }
+
+ private:
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close_v2)> handle_{nullptr, sqlite3_close_v2};
+};
+
+class Statement {
+ public:
+  Statement(const Database& database, const char* text);
+
+  void run(const auto&... values) {
+    int position = 0;
+    (bind(++position, values), ...);
+    next_row();
+  }
+
+  // False after the last, and then the statement may be used again.
+  bool next_row();
+  std::int64_t number(int column) const;
+  ByteView bytes(int column) const;
+
+ private:
+  void bind(int position, std::int64_t number);
+  void bind(int position, ByteView bytes);
+
+  const Database& database_;
+  std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> handle_{nullptr, sqlite3_finalize};
+};
+
+}  // namespace harborline::node

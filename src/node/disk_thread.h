@@ -1,0 +1,69 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "node/store.h"
+#include "region/counters.h"
+
+namespace harborline::node {
+
+struct DiskCounters {
+  region::Histogram sync_time;
+  std::uint64_t bytes_written = 0;
+  bool set_aside = false;  // It was damaged when the node started.
+  std::string failure;     // Empty while the disk works.
+};
+
+// Writes for all of a node's lanes, with one sync for whatever has gathered. Safe across threads.
+class DiskThread {
+ public:
+  // They are called from any thread, and must not call back.
+  struct Handlers {
+    std::function<void(std::size_t lane, replica::WriteId through)> on_synced;
+    // At most once. No write completes after it.
+    std::function<void(const std::string& cause)> on_failed;
+    // A failed disk works again, and a fresh start can use it.
+    std::function<void()> on_mended;
+  };
+
+  // Reads the store. One that is damaged is set aside, and one that can't be read counts as failed.
+  DiskThread(std::filesystem::path folder, const wire::PublicKey& owner);
+
+  std::vector<replica::StoredReplica> take_replicas();
+  void start(Handlers handlers);
+  void submit(std::size_t lane, std::vector<replica::DiskWrite> writes);
+  // Gives up on a sync that hangs. Call it once a second.
+  void watch();
+  DiskCounters counters() const;
+
+ private:
+  struct Batch {
+    std::vector<replica::DiskWrite> writes;
+    std::map<std::size_t, replica::WriteId> last_of_lane;
+    std::size_t bytes = 0;
+  };
+
+  void open(const wire::PublicKey& owner);
+  void run(const std::stop_token& stop);
+  bool commit_next(const std::stop_token& stop);
+  bool probe() const;
+  void fail(const std::string& cause);
+
+  const std::filesystem::path folder_;
+  std::optional<Store> store_;
+  std::string unreadable_;  // Why there is no store.
+  Handlers handlers_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Batch pending_;
+  std::optional<int> watches_of_this_sync_;  // Empty between syncs.
+  DiskCounters counters_;
+
+  std::jthread thread_;
+};
+
+}  // namespace harborline::node

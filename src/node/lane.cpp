@@ -1,0 +1,202 @@
+#include "node/lane.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/use_future.hpp>
+
+namespace harborline::node {
+namespace {
+
+// One turn takes at most this much of each kind of input, so a flood of one can't starve the others or a
+// frame.
+constexpr std::size_t kMaxBatchesOfDatagrams = 2;
+constexpr std::size_t kMaxHandlers = 64;
+constexpr int kMaxRoundsOfOwnMail = 4;
+// A busy lane sleeps this long and takes what has gathered, rather than waking for each packet. More saves
+// CPU, and delays each step of a commit or a takeover.
+constexpr Duration kNap = 2ms;
+
+}  // namespace
+
+Lane::Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
+           std::vector<replica::StoredReplica> replicas)
+    : shared_(shared),
+      lane_(lane),
+      socket_(io_, shared.local, lane),
+      mesh_(io_, {shared.key, lane.index}, link::kBetweenNodes, std::move(file), *this),
+      mailbox_(io_,
+               [this](const MessageLabel& label, ByteView message) {
+                 host_->on_message(label.from, label.region, message, read_clocks());
+               }),
+      to_sessions_(shared.sessions.replies()),
+      replicas_(std::move(replicas)) {}
+
+void Lane::start() {
+  for (const auto& lane : shared_.lanes) to_lanes_.emplace_back(lane->mailbox_);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void Lane::stop() {
+  thread_.request_stop();
+  io_.stop();
+  thread_ = {};
+}
+
+void Lane::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), fmt::format("lane {}", lane_.index).c_str());
+  const auto keep_running = asio::make_work_guard(io_);
+  host_.emplace(mesh_.cluster_file().cluster, shared_.self, shared_.key, lane_, std::move(replicas_),
+                static_cast<host::Driver&>(*this), read_clocks());
+  bool busy = false;
+  while (!stop.stop_requested()) {
+    const Instant began = read_clocks().mono;
+    const Intake intake = take_input();
+    const Instant due = work();
+    flush();
+    const Instant ended = read_clocks().mono;
+    counters_.turn_time.add(ended - began);
+    if (intake.more_waiting || due <= ended) continue;
+    if (busy && intake.count > 0) {
+      std::this_thread::sleep_for(std::min(kNap, due - ended));
+    } else {
+      wait_for_input(due);
+      busy = read_clocks().mono - ended < kNap / 2;
+    }
+  }
+}
+
+Lane::Intake Lane::take_input() {
+  Intake intake;
+  while (intake.count < kMaxHandlers && io_.poll_one() > 0) ++intake.count;
+  intake.more_waiting = intake.count == kMaxHandlers;
+  for (std::size_t batch = 0; batch < kMaxBatchesOfDatagrams; ++batch) {
+    Now now;
+    const auto datagrams = socket_.receive(now);
+    for (const auto& [from, bytes, waited] : datagrams) host_->on_datagram(from, bytes, waited, now);
+    intake.count += datagrams.size();
+    if (datagrams.size() < VehicleSocket::kBatch) return intake;
+  }
+  intake.more_waiting = true;
+  return intake;
+}
+
+Instant Lane::work() {
+  auto& own_mail = to_lanes_[lane_.index];
+  for (int round = 0; round < kMaxRoundsOfOwnMail; ++round) {
+    own_mail.deliver_now();
+    const Instant due = host_->work(read_clocks());
+    if (own_mail.empty()) return due;
+  }
+  return Instant::min();
+}
+
+void Lane::flush() {
+  socket_.flush();
+  if (!writes_.empty()) shared_.disk.submit(lane_.index, std::exchange(writes_, {}));
+  mesh_.flush();
+  for (std::size_t other = 0; other < to_lanes_.size(); ++other) {
+    if (other != lane_.index) to_lanes_[other].flush();
+  }
+  to_sessions_.flush();
+  leads_any_.store(host_->leads_any(), std::memory_order_relaxed);
+}
+
+void Lane::wait_for_input(Instant due) {
+  // An alarm that rings early costs one idle turn, and moving it would cost as much.
+  if (!alarm_due_ || due < *alarm_due_) {
+    alarm_due_ = due;
+    alarm_.expires_at(due);
+    alarm_.async_wait([this](asio::error_code moved) {
+      if (!moved) alarm_due_.reset();
+    });
+  }
+  socket_.wake_on_datagram();
+  io_.run_one();
+}
+
+void Lane::with_host(std::function<void(host::Host&, Now)> action) {
+  asio::post(io_, [this, action = std::move(action)] { action(*host_, read_clocks()); });
+}
+
+void Lane::admit(NodeId from, link::Admitted caller) {
+  // Registers the socket with this lane's io_context, in place of the listener's.
+  asio::error_code error;
+  const auto protocol = caller.socket.local_endpoint(error).protocol();
+  caller.socket = link::Socket(io_, protocol, caller.socket.release());
+  asio::post(io_, [this, from, caller = std::move(caller)]() mutable {
+    mesh_.admit(from, caller.hello.lane, std::move(caller.socket), caller.agreement);
+  });
+}
+
+void Lane::set_cluster(cluster::ClusterFile file) {
+  with_host([this, file = std::move(file)](host::Host& host, Now now) {
+    mesh_.set_cluster(file);
+    host.on_cluster(file.cluster, now);
+  });
+}
+
+void Lane::close_idle_links() {
+  asio::post(io_, [this] { mesh_.close_idle(); });
+}
+
+std::future<LaneSnapshot> Lane::snapshot() {
+  return asio::post(
+      io_, asio::use_future([this] {
+        return LaneSnapshot{host_->counters(), socket_.counters(), counters_, mesh_.link_count()};
+      }));
+}
+
+void Lane::pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery) {
+  const std::size_t index = raw(label.region) % lane_.count;
+  if (to_lanes_[index].add(label, message, delivery)) return;
+  ++counters_.messages_dropped;
+  if (delivery == host::Delivery::kOrdered) {
+    shared_.lanes[index]->with_host(
+        [from = label.from](host::Host& host, Now now) { host.on_link_lost(from, now); });
+  }
+}
+
+void Lane::send_datagrams(const Endpoint& to, ByteView datagrams) { socket_.send(to, datagrams); }
+
+void Lane::send_message(NodeId to, RegionId region, ByteView message, host::Delivery delivery) {
+  if (to == shared_.self) return pass_on({to, region}, message, delivery);
+  if (mesh_.send(to, region, message, delivery)) {
+    counters_.message_bytes_sent += message.size();
+  } else {
+    ++counters_.messages_dropped;
+  }
+}
+
+void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) {
+  if (to_sessions_.add({session, delivery}, reply, delivery)) return;
+  ++counters_.messages_dropped;
+  if (delivery == host::Delivery::kOrdered) shared_.sessions.abort(session);
+}
+
+void Lane::write(replica::DiskWrite write) { writes_.push_back(std::move(write)); }
+
+std::uint64_t Lane::random() { return wire::random_number(); }
+
+void Lane::log(std::string_view event) { spdlog::info(event); }
+
+void Lane::on_message(NodeId from, RegionId region, ByteView message) {
+  if (!lane_.has(region)) return pass_on({from, region}, message, host::Delivery::kOrdered);
+  host_->on_message(from, region, message, read_clocks());
+}
+
+void Lane::on_link_lost(NodeId peer, const std::string& cause, bool news) {
+  if (news) {
+    ++counters_.links_lost;
+    spdlog::warn("no link to {}: {}", mesh_.cluster_file().cluster->name_of(peer), cause);
+  }
+  for (const auto& lane : shared_.lanes)
+    lane->with_host([peer](host::Host& host, Now now) { host.on_link_lost(peer, now); });
+}
+
+void Lane::on_link_restored(NodeId peer) {
+  spdlog::info("linked to {}", mesh_.cluster_file().cluster->name_of(peer));
+}
+
+void Lane::on_cluster_file(Bytes file) { shared_.on_cluster_file(std::move(file)); }
+
+}  // namespace harborline::node

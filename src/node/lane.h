@@ -1,0 +1,98 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <future>
+#include <thread>
+
+#include "host/host.h"
+#include "link/listener.h"
+#include "link/mesh.h"
+#include "node/disk_thread.h"
+#include "node/metrics.h"
+#include "node/sessions.h"
+#include "node/vehicle_socket.h"
+
+namespace harborline::node {
+
+// One thread of a node: a Host, with its own UDP socket and its own links. The public methods are safe from
+// any thread.
+class Lane final : private host::Driver, private link::Mesh::Events {
+ public:
+  // What a node's lanes share.
+  struct Shared {
+    NodeId self{};
+    wire::SecretKey key;
+    asio::ip::udp::endpoint local;
+    const std::vector<std::unique_ptr<Lane>>& lanes;
+    DiskThread& disk;
+    Sessions& sessions;
+    std::function<void(Bytes)> on_cluster_file;
+  };
+
+  Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
+       std::vector<replica::StoredReplica> replicas);
+
+  // Once all of the node's lanes exist.
+  void start();
+  // Every lane must be stopped before any is destroyed.
+  void stop();
+
+  // Runs on the lane's thread, in the order of the calls.
+  void with_host(std::function<void(host::Host&, Now)> action);
+  void admit(NodeId from, link::Admitted caller);
+  void set_cluster(cluster::ClusterFile file);
+  void close_idle_links();
+  std::future<LaneSnapshot> snapshot();
+  bool leads_any() const { return leads_any_; }
+
+ private:
+  struct MessageLabel {
+    NodeId from{};
+    RegionId region{};
+
+    void fields(auto& io) { io(from, region); }
+  };
+
+  struct Intake {
+    std::size_t count = 0;
+    bool more_waiting = false;
+  };
+
+  void run(const std::stop_token& stop);
+  Intake take_input();
+  Instant work();
+  void flush();
+  void wait_for_input(Instant due);
+  void pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery);
+
+  void send_datagrams(const Endpoint& to, ByteView datagrams) override;
+  void send_message(NodeId to, RegionId region, ByteView message, host::Delivery delivery) override;
+  void send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) override;
+  void write(replica::DiskWrite write) override;
+  std::uint64_t random() override;
+  void log(std::string_view event) override;
+
+  void on_message(NodeId from, RegionId region, ByteView message) override;
+  void on_link_lost(NodeId peer, const std::string& cause, bool news) override;
+  void on_link_restored(NodeId peer) override;
+  void on_cluster_file(Bytes file) override;
+
+  const Shared shared_;
+  const host::Lane lane_;
+  asio::io_context io_{1};
+  asio::steady_timer alarm_{io_};
+  std::optional<Instant> alarm_due_;
+  VehicleSocket socket_;
+  link::Mesh mesh_;
+  Mailbox<MessageLabel> mailbox_;
+  std::vector<Mailbox<MessageLabel>::Sender> to_lanes_;  // This one too.
+  Mailbox<ReplyLabel>::Sender to_sessions_;
+  std::vector<replica::DiskWrite> writes_;
+  LoopCounters counters_;
+  std::vector<replica::StoredReplica> replicas_;  // Until the Host takes them.
+  std::optional<host::Host> host_;                // Made on the lane's thread, since it may send at once.
+  std::atomic<bool> leads_any_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace harborline::node

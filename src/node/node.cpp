@@ -1,0 +1,293 @@
+#include "node/node.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/signal_set.hpp>
+
+#include "base/replace_file.h"
+#include "node/lane.h"
+#include "node/monitor.h"
+#include "node/process_lock.h"
+
+namespace harborline::node {
+namespace {
+
+// A link that is unused for one to two of these is closed. Less costs handshakes, and more costs memory.
+constexpr Duration kIdleLinkInterval = 60s;
+constexpr Duration kResolveInterval = 5s;
+// The longest that a stopping node waits for others to take its regions.
+constexpr Duration kHandoverTimeout = 2s;
+// It then relays for this long, so that every vehicle is answered and steered to the new leader.
+constexpr Duration kRelayAfterHandover = 300ms;
+constexpr Duration kSnapshotTimeout = 1s;
+// Lines that wait for a slow log. Past this the oldest are dropped, so that logging never stalls a lane.
+constexpr std::size_t kMaxLogBacklog = 1024;
+
+enum class Ending : std::uint8_t { kStopped, kDiskMended };
+
+const cluster::Node& listing_of(const cluster::Cluster& cluster, const wire::SecretKey& key) {
+  const cluster::Node* self = cluster.node_with(key.public_key());
+  if (self == nullptr) throw Error("this node's key is revoked, or newer than the cluster file here");
+  if (!self->is_resolved()) throw Error("this node's host name, {}, does not resolve", self->host);
+  return *self;
+}
+
+asio::ip::address listening_address(const cluster::Node& self) {
+  const asio::ip::address own = link::address_of(self.endpoint);
+  if (is_local(self)) return own;
+  if (own.is_loopback())
+    spdlog::warn("{} resolves to {} here, where vehicles can't reach it", self.host, own.to_string());
+  return own.is_v4() ? asio::ip::address(asio::ip::address_v4::any()) : asio::ip::address_v6::any();
+}
+
+// One run of a node, from reading its disk. Its own thread takes signals, callers and cluster files.
+class Node {
+ public:
+  Node(const cluster::Directory& directory, cluster::NodeFolder folder, const Options& options)
+      : folder_(std::move(folder)),
+        key_(folder_.key().secret),
+        file_(directory.cluster_file(folder_)),
+        self_(listing_of(*file_.cluster, key_)),
+        disk_(std::in_place, folder_.data_path(), self_.key),
+        sessions_(io_, file_, session_handlers()) {
+    listen(lane_count(options));
+    disk_->start(disk_handlers());
+    for (const auto& lane : lanes_) lane->start();
+    monitor_.emplace(options.metrics_address, self_.metrics_port, [this] { return snapshot(); });
+    spdlog::info("serving at {} with {} lanes, on version {} of the cluster file", to_string(self_.endpoint),
+                 lanes_.size(), file_.cluster->version);
+  }
+
+  ~Node() {
+    monitor_.reset();
+    for (const auto& lane : lanes_) lane->stop();
+    disk_.reset();
+  }
+
+  Ending run() {
+    signals_.async_wait([this](asio::error_code, int signal) { signal == SIGTERM ? retire() : io_.stop(); });
+    every(1s, [this] { disk_->watch(); });
+    every(kIdleLinkInterval, [this] {
+      for (const auto& lane : lanes_) lane->close_idle_links();
+    });
+    every(kResolveInterval, [this] { resolve_again(); });
+    io_.run();
+    return ending_;
+  }
+
+ private:
+  std::uint16_t lane_count(const Options& options) const {
+    const std::size_t led = std::ranges::count_if(
+        file_.cluster->placement, [this](const auto& preferred) { return preferred.front() == self_.id; });
+    const std::size_t most = options.threads > 0 ? options.threads : available_cores();
+    return std::clamp<std::size_t>(std::min(led, most), 1, kMaxLanes);
+  }
+
+  void listen(std::uint16_t lane_count) try {
+    const asio::ip::address address = listening_address(self_);
+    // First, since it can't share its port with a stranger, as the lanes' UDP sockets could.
+    listener_.emplace(io_, asio::ip::tcp::endpoint(address, self_.endpoint.port), key_, listener_handlers());
+    const auto on_cluster_file = [this](Bytes bytes) {
+      asio::post(io_, [this, bytes = std::move(bytes)]() mutable { consider(std::move(bytes)); });
+    };
+    const Lane::Shared shared{self_.id,  key_,           {address, self_.endpoint.port}, lanes_, *disk_,
+                              sessions_, on_cluster_file};
+    std::vector<std::vector<replica::StoredReplica>> replicas(lane_count);
+    for (replica::StoredReplica& replica : disk_->take_replicas())
+      replicas[raw(replica.region) % lane_count].push_back(std::move(replica));
+    for (std::uint16_t index = 0; index < lane_count; ++index) {
+      lanes_.push_back(
+          std::make_unique<Lane>(shared, host::Lane{index, lane_count}, file_, std::move(replicas[index])));
+    }
+  } catch (const std::system_error& error) {
+    throw Error("can't listen on port {}: {}", self_.endpoint.port, error.code().message());
+  }
+
+  link::Listener::Handlers listener_handlers() {
+    const auto is_listed = [this](const wire::PublicKey& key) {
+      return file_.cluster->node_with(key) != nullptr || file_.cluster->operator_with(key) != nullptr;
+    };
+    const auto on_admitted = [this](link::Admitted caller) {
+      if (const cluster::Node* node = file_.cluster->node_with(caller.hello.caller)) {
+        Lane& lane = *lanes_[caller.hello.lane % lanes_.size()];
+        lane.admit(node->id, std::move(caller));
+      } else if (const cluster::Operator* person = file_.cluster->operator_with(caller.hello.caller)) {
+        sessions_.admit(person->name, std::move(caller));
+      }
+    };
+    return {is_listed, on_admitted, [this] { ++links_refused_; }};
+  }
+
+  Sessions::Handlers session_handlers() {
+    const auto on_request = [this](host::SessionId session, const std::string& name,
+                                   const host::OperatorRequest& request) {
+      with_each_host([=](host::Host& host, Now now) { host.on_request(session, name, request, now); });
+    };
+    const auto on_closed = [this](host::SessionId session) {
+      with_each_host([session](host::Host& host, Now) { host.on_session_closed(session); });
+    };
+    return {on_request, on_closed, [this](Bytes bytes) { consider(std::move(bytes)); }};
+  }
+
+  DiskThread::Handlers disk_handlers() {
+    const auto on_synced = [this](std::size_t lane, replica::WriteId through) {
+      lanes_[lane]->with_host([through](host::Host& host, Now now) { host.on_synced(through, now); });
+    };
+    const auto on_failed = [this](const std::string& cause) {
+      with_each_host([cause](host::Host& host, Now now) { host.on_disk_failed(cause, now); });
+    };
+    const auto on_mended = [this] {
+      asio::post(io_, [this] {
+        if (!retiring_) ending_ = Ending::kDiskMended;
+        io_.stop();
+      });
+    };
+    return {on_synced, on_failed, on_mended};
+  }
+
+  void with_each_host(const std::function<void(host::Host&, Now)>& action) {
+    for (const auto& lane : lanes_) lane->with_host(action);
+  }
+
+  void consider(Bytes bytes) try {
+    if (bytes == *file_.bytes) return;
+    const cluster::Cluster& known = *file_.cluster;
+    cluster::ClusterFile file = cluster::open_cluster(std::move(bytes), known.authority, &known);
+    if (file.cluster->version <= known.version) return;
+    if (file.cluster->city->region_count() != known.city->region_count())
+      throw Error("for another number of regions, which would move every dossier's home");
+    spdlog::info("now on version {} of the cluster file", file.cluster->version);
+    store(file);
+    use(std::move(file));
+  } catch (const Error& error) {
+    spdlog::error("refused a cluster file that is {}", error.what());
+  }
+
+  void store(const cluster::ClusterFile& file) const try {
+    replace_file(folder_.cluster_path(), *file.bytes, Readers::kAll);
+  } catch (const Error& error) {
+    spdlog::error("{}. After a restart, this node will get the cluster file from its peers", error.what());
+  }
+
+  void use(cluster::ClusterFile file) {
+    file_ = std::move(file);
+    cluster_version_ = file_.cluster->version;
+    for (const auto& lane : lanes_) lane->set_cluster(file_);
+    sessions_.cluster_changed();
+    if (file_.cluster->node_with(self_.key) != nullptr) return;
+    spdlog::warn("this node is revoked, and stops");
+    io_.stop();
+  }
+
+  void resolve_again() {
+    const auto unresolved = [](const cluster::Cluster& cluster) {
+      return std::ranges::count_if(cluster.nodes,
+                                   [](auto& node) { return !node.is_revoked() && !node.is_resolved(); });
+    };
+    if (unresolved(*file_.cluster) == 0) return;
+    auto again = cluster::open_cluster(*file_.bytes, file_.cluster->authority, file_.cluster.get());
+    if (unresolved(*again.cluster) < unresolved(*file_.cluster)) use(std::move(again));
+  }
+
+  void retire() {
+    spdlog::info("handing over, and then stopping");
+    retiring_ = true;
+    with_each_host([](host::Host& host, Now now) { host.retire(now); });
+    signals_.async_wait([this](asio::error_code, int) { io_.stop(); });
+    every(10ms, [this, stop_at = read_clocks().mono + kHandoverTimeout]() mutable {
+      const Instant now = read_clocks().mono;
+      if (std::ranges::none_of(lanes_, &Lane::leads_any))
+        stop_at = std::min(stop_at, now + kRelayAfterHandover);
+      if (now >= stop_at) io_.stop();
+    });
+  }
+
+  void every(Duration interval, std::function<void()> action) {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, interval);
+    timer->async_wait([this, timer, interval, action = std::move(action)](asio::error_code) mutable {
+      action();
+      every(interval, std::move(action));
+    });
+  }
+
+  // On the monitor's threads.
+  NodeSnapshot snapshot() const {
+    NodeSnapshot node{.disk = disk_->counters(),
+                      .cluster_version = cluster_version_,
+                      .links_refused = links_refused_,
+                      .replies_dropped = sessions_.replies_dropped()};
+    for (const auto& lane : lanes_) {
+      std::future<LaneSnapshot> taken = lane->snapshot();
+      if (taken.wait_for(kSnapshotTimeout) == std::future_status::ready) {
+        node.lanes.push_back(taken.get());
+      } else {
+        ++node.stuck_lanes;
+      }
+    }
+    return node;
+  }
+
+  asio::io_context io_{1};
+  asio::signal_set signals_{io_, SIGTERM, SIGINT};
+  const cluster::NodeFolder folder_;
+  const wire::SecretKey key_;
+  cluster::ClusterFile file_;
+  const cluster::Node self_;
+  std::atomic<std::uint64_t> cluster_version_ = file_.cluster->version;
+  std::atomic<std::uint64_t> links_refused_ = 0;
+  std::optional<DiskThread> disk_;
+  Sessions sessions_;
+  std::optional<link::Listener> listener_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  std::optional<Monitor> monitor_;
+  bool retiring_ = false;
+  Ending ending_ = Ending::kStopped;
+};
+
+cluster::NodeFolder only_folder_in(const cluster::Directory& directory) {
+  const std::vector<cluster::NodeFolder> folders = directory.node_folders();
+  if (folders.size() != 1)
+    throw Error("{}: it has {} nodes' folders: give --name", directory.root().string(), folders.size());
+  return folders.front();
+}
+
+// Logs through a thread of its own for as long as it lives.
+class BackgroundLog {
+ public:
+  explicit BackgroundLog(const std::string& name) {
+    spdlog::init_thread_pool(kMaxLogBacklog, 1);
+    spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(name));
+    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+  }
+  ~BackgroundLog() { spdlog::shutdown(); }
+};
+
+}  // namespace
+
+std::size_t available_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+bool is_local(const cluster::Node& node) {
+  asio::error_code not_an_address;
+  return node.host == "localhost" || asio::ip::make_address(node.host, not_an_address).is_loopback();
+}
+
+void run_node(const cluster::Directory& directory, const Options& options) {
+  const cluster::NodeFolder folder =
+      options.name.empty() ? only_folder_in(directory) : directory.node(options.name);
+  if (!std::filesystem::exists(folder.key_path()))
+    throw Error("{}: no such node: it has no key", folder.root().string());
+  const BackgroundLog log(folder.name());
+  const ProcessLock lock(folder);
+  link::allow_many_sockets();
+  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is one more way for a disk to be full.
+  while (Node(directory, folder, options).run() == Ending::kDiskMended)
+    spdlog::info("the disk works again: starting afresh");
+  spdlog::info("stopped");
+}
+
+}  // namespace harborline::node

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "cluster/cluster_file.h"
+#include "host/operator_messages.h"
+#include "link/connection.h"
+#include "link/listener.h"
+#include "node/mailbox.h"
+
+namespace harborline::node {
+
+struct ReplyLabel {
+  host::SessionId session{};
+  host::Delivery delivery{};
+
+  void fields(auto& io) { io(session, delivery); }
+};
+
+// Operators' connections. They are on the node's main thread, so that sealing the feed delays no scene.
+class Sessions {
+ public:
+  struct Handlers {
+    std::function<void(host::SessionId, const std::string& operator_name, const host::OperatorRequest&)>
+        on_request;
+    std::function<void(host::SessionId)> on_closed;
+    std::function<void(Bytes)> on_cluster_file;
+  };
+
+  // It follows `file` as that changes.
+  Sessions(asio::io_context& io, const cluster::ClusterFile& file, Handlers handlers);
+
+  void admit(const std::string& operator_name, link::Admitted caller);
+  // Cuts off operators that the file no longer lists, and tells the rest of it.
+  void cluster_changed();
+  // Safe from any thread.
+  void abort(host::SessionId session);
+
+  Mailbox<ReplyLabel>& replies() { return replies_; }
+  // Safe from any thread.
+  std::uint64_t replies_dropped() const { return replies_dropped_; }
+
+ private:
+  struct Session {
+    wire::PublicKey key;
+    std::shared_ptr<link::Connection> connection;
+  };
+
+  void send(const ReplyLabel& label, ByteView reply);
+
+  asio::io_context& io_;
+  const cluster::ClusterFile& file_;
+  Handlers handlers_;
+  Mailbox<ReplyLabel> replies_;
+  std::map<host::SessionId, Session> sessions_;
+  bool flush_posted_ = false;
+  std::atomic<std::uint64_t> replies_dropped_ = 0;
+};
+
+}  // namespace harborline::node

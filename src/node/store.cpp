@@ -1,0 +1,153 @@
+#include "node/store.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <utility>
+
+#include "base/codec.h"
+#include "base/replace_file.h"
+#include "base/time.h"
+
+namespace harborline::node {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+constexpr const char* kFileName = "replicas.db";
+constexpr const char* kLogName = "replicas.db-wal";
+
+// The log is folded back at 8 MiB. More means fewer syncs, and a slower start.
+constexpr const char* kSetUp = R"(
+  PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA journal_mode = WAL;
+  PRAGMA synchronous = FULL;
+  PRAGMA secure_delete = OFF;
+  PRAGMA wal_autocheckpoint = 2048;
+  PRAGMA journal_size_limit = 16777216;
+  BEGIN;
+  CREATE TABLE IF NOT EXISTS label(format INTEGER, owner BLOB, checksum INTEGER);
+  CREATE TABLE IF NOT EXISTS replica(region INTEGER PRIMARY KEY, header BLOB, checksum INTEGER);
+  CREATE TABLE IF NOT EXISTS entry(row INTEGER PRIMARY KEY, region INTEGER, key BLOB, value BLOB);
+  COMMIT;
+)";
+
+std::uint64_t hash_of(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+std::uint64_t entry_hash(ByteView key, ByteView value) { return hash_of(value, hash_of(key, 0)); }
+
+std::int64_t checksum_of(ByteView bytes, std::uint64_t seed) {
+  return static_cast<std::int64_t>(hash_of(bytes, seed));
+}
+
+Database open_database(const std::filesystem::path& folder) {
+  if (std::filesystem::create_directories(folder)) {
+    std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
+    sync_path(folder / "..");
+  }
+  Database database(folder / kFileName);
+  database.execute(kSetUp);
+  return database;
+}
+
+}  // namespace
+
+Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
+    : database_(open_database(folder)),
+      put_entry_(database_, "REPLACE INTO entry VALUES(?, ?, ?, ?)"),
+      erase_entry_(database_, "DELETE FROM entry WHERE row = ?"),
+      put_replica_(database_, "REPLACE INTO replica VALUES(?, ?, ?)"),
+      erase_replica_(database_, "DELETE FROM replica WHERE region = ?") {
+  Statement check(database_, "PRAGMA quick_check(1)");
+  while (check.next_row()) {
+    const std::string verdict(check.bytes(0).begin(), check.bytes(0).end());
+    if (verdict != "ok") throw Corruption("its pages don't add up");
+  }
+  claim(owner);
+  load();
+  // What was read may have been written just before a crash, and never synced.
+  database_.execute("PRAGMA wal_checkpoint(FULL)");
+}
+
+void Store::claim(const wire::PublicKey& owner) {
+  Statement label(database_, "SELECT format, owner, checksum FROM label");
+  if (!label.next_row()) {
+    return Statement(database_, "INSERT INTO label VALUES(?, ?, ?)")
+        .run(kFormat, ByteView(owner), checksum_of(owner, kFormat));
+  }
+  if (label.number(2) != checksum_of(label.bytes(1), label.number(0)))
+    throw Corruption("its label is damaged");
+  if (label.number(0) != kFormat)
+    throw LaterFormat("the data is of format {}, and this program reads {}", label.number(0), kFormat);
+  if (!std::ranges::equal(label.bytes(1), owner)) throw Corruption("it is another node's");
+}
+
+void Store::load() {
+  std::map<RegionId, State> states;
+  for (Statement rows(database_, "SELECT row, region, key, value FROM entry"); rows.next_row();) {
+    const auto region = static_cast<RegionId>(rows.number(1));
+    const auto key = decode<Key>(rows.bytes(2));
+    const ByteView value = rows.bytes(3);
+    const Entry entry{rows.number(0), entry_hash(rows.bytes(2), value)};
+    if (!key) throw Corruption("an entry of region r{} is damaged", raw(region));
+    indexes_[region].entries[*key] = entry;
+    indexes_[region].hash_sum += entry.hash;
+    states[region][*key].assign(value.begin(), value.end());
+    last_row_ = std::max(last_row_, entry.row);
+  }
+  for (Statement rows(database_, "SELECT region, header, checksum FROM replica"); rows.next_row();) {
+    const auto region = static_cast<RegionId>(rows.number(0));
+    const ByteView header = rows.bytes(1);
+    if (rows.number(2) != checksum_of(header, indexes_[region].hash_sum + raw(region)))
+      throw Corruption("region r{} does not match its checksum", raw(region));
+    loaded_.push_back({region, {header.begin(), header.end()}, std::move(states[region])});
+  }
+  if (loaded_.size() != indexes_.size()) throw Corruption("a region has entries and no header");
+}
+
+void Store::commit(std::span<const replica::DiskWrite> writes) {
+  database_.execute("BEGIN");
+  for (const replica::DiskWrite& write : writes) apply(write);
+  database_.execute("COMMIT");
+}
+
+void Store::apply(const replica::DiskWrite& write) {
+  Index& index = indexes_[write.region];
+  if (write.wipe) {
+    for (const auto& [key, entry] : std::exchange(index, {}).entries) erase_entry_.run(entry.row);
+    if (write.header.empty()) return erase_replica_.run(raw(write.region));
+  }
+  if (write.changes) {
+    for (const Change& change : *write.changes) apply(write.region, change, index);
+  }
+  put_replica_.run(raw(write.region), write.header,
+                   checksum_of(write.header, index.hash_sum + raw(write.region)));
+}
+
+void Store::apply(RegionId region, const Change& change, Index& index) {
+  const auto [found, is_new] = index.entries.try_emplace(change.key);
+  Entry& entry = found->second;
+  index.hash_sum -= entry.hash;
+  if (!change.value) {
+    if (!is_new) erase_entry_.run(entry.row);
+    index.entries.erase(found);
+    return;
+  }
+  const Bytes key = encode(change.key);
+  entry = {is_new ? ++last_row_ : entry.row, entry_hash(key, *change.value)};
+  index.hash_sum += entry.hash;
+  put_entry_.run(entry.row, raw(region), key, *change.value);
+}
+
+std::filesystem::path Store::set_aside(const std::filesystem::path& folder) {
+  std::filesystem::path aside = folder / fmt::format("damaged-{:.3f}", unix_seconds(read_clocks().wall));
+  std::filesystem::create_directory(aside);
+  for (const char* name : {kLogName, kFileName}) {
+    if (std::filesystem::exists(folder / name)) std::filesystem::rename(folder / name, aside / name);
+  }
+  sync_path(folder);
+  return aside;
+}
+
+}  // namespace harborline::node

@@ -1,0 +1,171 @@
+#include "node/vehicle_socket.h"
+
+#include <linux/filter.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <spdlog/spdlog.h>
+
+namespace harborline::node {
+namespace {
+
+// Holds a deadline's worth of reports at the busiest junction. More would only hold reports that are late.
+constexpr int kBufferBytes = 4 << 20;
+// What the kernel takes in one send.
+constexpr std::size_t kMaxRunBytes = 48 * wire::kMaxDatagramBytes;
+
+template <class Value>
+int set_option(asio::ip::udp::socket& socket, int option, const Value& value) {
+  return setsockopt(socket.native_handle(), SOL_SOCKET, option, &value, sizeof value);
+}
+
+template <class Value>
+void require_option(asio::ip::udp::socket& socket, int option, const Value& value) {
+  if (set_option(socket, option, value) != 0) throw std::system_error(errno, std::system_category());
+}
+
+std::size_t datagrams_in(std::size_t bytes) {
+  return (bytes + wire::kMaxDatagramBytes - 1) / wire::kMaxDatagramBytes;
+}
+
+std::optional<WallTime> arrival_of(msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr) return std::nullopt;
+  timespec time{};
+  std::memcpy(&time, CMSG_DATA(control), sizeof time);
+  return WallTime{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
+}
+
+}  // namespace
+
+msghdr VehicleSocket::Slot::header(socklen_t address_bytes, std::size_t control_bytes) {
+  return {&address, address_bytes, &span, 1, control.data(), control_bytes};
+}
+
+VehicleSocket::VehicleSocket(asio::io_context& io, const asio::ip::udp::endpoint& local, host::Lane lane)
+    : socket_(io, local.protocol()) {
+  if (lane.count > 1) require_option(socket_, SO_REUSEPORT, 1);
+  require_option(socket_, SO_TIMESTAMPNS, 1);
+  enlarge_buffers();
+  socket_.bind(local);
+  if (lane.count > 1) steer_by_region(lane);
+  for (std::size_t index = 0; index < kBatch; ++index) expect_datagram(index);
+}
+
+void VehicleSocket::enlarge_buffers() {
+  // Only a privileged process may pass the system's limit.
+  if (set_option(socket_, SO_SNDBUFFORCE, kBufferBytes) != 0)
+    require_option(socket_, SO_SNDBUF, kBufferBytes);
+  if (set_option(socket_, SO_RCVBUFFORCE, kBufferBytes) != 0)
+    require_option(socket_, SO_RCVBUF, kBufferBytes);
+  asio::socket_base::receive_buffer_size granted;
+  socket_.get_option(granted);
+  if (granted.value() < kBufferBytes) {
+    spdlog::warn("a burst of reports may overflow the receive buffer: set net.core.rmem_max to {} or more",
+                 kBufferBytes);
+  }
+}
+
+void VehicleSocket::steer_by_region(host::Lane lane) {
+  // Lane::has, for the kernel: the little-endian region modulo the number of lanes.
+  std::array<sock_filter, 7> program{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, wire::kRegionHintOffset + 1),
+      BPF_STMT(BPF_ALU | BPF_LSH | BPF_K, 8),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, wire::kRegionHintOffset),
+      BPF_STMT(BPF_ALU | BPF_OR | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, lane.count),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  require_option(socket_, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{program.size(), program.data()});
+}
+
+void VehicleSocket::expect_datagram(std::size_t index) {
+  Slot& slot = in_slots_[index];
+  slot.span = {in_bytes_[index].data(), in_bytes_[index].size()};
+  in_headers_[index].msg_hdr = slot.header(sizeof slot.address, slot.control.size());
+}
+
+std::span<const VehicleSocket::Datagram> VehicleSocket::receive(Now& now) {
+  const Instant asked = read_clocks().mono;
+  const std::size_t count =
+      std::max(0, recvmmsg(socket_.native_handle(), in_headers_.data(), kBatch, MSG_DONTWAIT, nullptr));
+  now = read_clocks();
+  for (std::size_t index = 0; index < count; ++index) {
+    mmsghdr& header = in_headers_[index];
+    // The kernel stamps by the time of day, which may jump. The monotonic clock bounds the wait.
+    const Duration waited = std::clamp(now.wall - arrival_of(header.msg_hdr).value_or(now.wall), 0us,
+                                       now.mono - last_found_empty_);
+    received_[index] = {
+        endpoint_of(in_slots_[index].address.any), {in_bytes_[index].data(), header.msg_len}, waited};
+    counters_.bytes_received += header.msg_len;
+    expect_datagram(index);
+  }
+  if (count < kBatch) last_found_empty_ = asked;
+  return std::span(received_).first(count);
+}
+
+void VehicleSocket::wake_on_datagram() {
+  if (std::exchange(waking_, true)) return;
+  socket_.async_wait(asio::socket_base::wait_read, [this](asio::error_code) { waking_ = false; });
+}
+
+void VehicleSocket::send(const Endpoint& to, ByteView datagrams) {
+  while (!datagrams.empty()) {
+    const std::size_t size = std::min(datagrams.size(), segmenting_ ? kMaxRunBytes : wire::kMaxDatagramBytes);
+    outgoing_.push_back({to, out_bytes_.size(), size});
+    out_bytes_.insert(out_bytes_.end(), datagrams.begin(),
+                      datagrams.begin() + static_cast<std::ptrdiff_t>(size));
+    datagrams = datagrams.subspan(size);
+    if (outgoing_.size() == kBatch) flush();
+  }
+}
+
+msghdr VehicleSocket::describe(const Outgoing& outgoing, Slot& slot) {
+  slot.address = socket_address_of(outgoing.to);
+  slot.span = {&out_bytes_[outgoing.offset], outgoing.size};
+  if (outgoing.size <= wire::kMaxDatagramBytes) return slot.header(slot.address.size(), 0);
+  constexpr std::uint16_t kSegmentBytes = wire::kMaxDatagramBytes;
+  msghdr header = slot.header(slot.address.size(), CMSG_SPACE(sizeof kSegmentBytes));
+  cmsghdr* control = CMSG_FIRSTHDR(&header);
+  control->cmsg_len = CMSG_LEN(sizeof kSegmentBytes);
+  control->cmsg_level = SOL_UDP;
+  control->cmsg_type = UDP_SEGMENT;
+  std::memcpy(CMSG_DATA(control), &kSegmentBytes, sizeof kSegmentBytes);
+  return header;
+}
+
+void VehicleSocket::flush() {
+  std::array<Slot, kBatch> slots;
+  std::array<mmsghdr, kBatch> headers;
+  for (std::size_t index = 0; index < outgoing_.size(); ++index)
+    headers[index] = {describe(outgoing_[index], slots[index])};
+  for (std::size_t next = 0; next < outgoing_.size();) {
+    const int sent = sendmmsg(socket_.native_handle(), &headers[next], outgoing_.size() - next, MSG_DONTWAIT);
+    if (sent < 0 && errno == EIO && segmenting_) return resend_unsegmented(next);
+    if (sent < 0) counters_.send_drops += datagrams_in(outgoing_[next++].size);
+    for (int each = 0; each < sent; ++each, ++next) {
+      counters_.bytes_sent += outgoing_[next].size;
+      counters_.datagrams_sent += datagrams_in(outgoing_[next].size);
+    }
+  }
+  outgoing_.clear();
+  out_bytes_.clear();
+}
+
+void VehicleSocket::resend_unsegmented(std::size_t first) {
+  segmenting_ = false;
+  const std::vector<Outgoing> runs = std::exchange(outgoing_, {});
+  const Bytes bytes = std::exchange(out_bytes_, {});
+  for (const Outgoing& run : std::span(runs).subspan(first)) send(run.to, {&bytes[run.offset], run.size});
+  flush();
+}
+
+SocketCounters VehicleSocket::counters() {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(socket_.native_handle(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  counters_.receive_drops = memory[SK_MEMINFO_DROPS];
+  return counters_;
+}
+
+}  // namespace harborline::node
