@@ -166,8 +166,9 @@ Generation Replica::settled() const {
   const std::optional<Seat> seat = roster.seat_of(context_.self);
   if (!has_copy_ || !seat) return 0;
   const bool sole_survivor = roster.seats.size() < kReplicas;
-  const bool known =
-      committed_generation_ == roster.generation || seat->since == roster.generation || sole_survivor;
+  // A newcomer gets its copy, and the next replacement begins, only after the roster is committed.
+  const bool known = committed_generation_ == roster.generation || sole_survivor ||
+                     seat->since == roster.generation || membership_.replacement;
   return known ? roster.generation : roster.generation - 1;
 }
 

@@ -82,6 +82,14 @@ class Nemesis {
   Instant spoilt_at_;
 };
 
+std::string troubles(Rig& rig) {
+  std::string text;
+  for (int node = 0; node < kNodes; ++node) {
+    if (rig.has_replica(node)) text += std::to_string(node) + ": " + rig.status(node).trouble + "\n";
+  }
+  return text;
+}
+
 void run_seed(std::uint64_t seed) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   Rig rig(kNodes, seed);
@@ -104,10 +112,13 @@ void run_seed(std::uint64_t seed) {
   }
   nemesis.relent();
   rig.run(1s);
-  EXPECT_TRUE(rig.leader());
+  EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 1s), 10ms);
+  rig.longest_leaderless = {};
   rig.prefer({4, 2, 0, 1, 3});
   const auto is_settled = [&] { return rig.leader() == 4 && rig.members() == std::set{0, 2, 4}; };
-  EXPECT_LT(rig.run_until(is_settled, 20s), 20s);
+  EXPECT_LT(rig.run_until(is_settled, 20s), 20s) << troubles(rig);
+  // From a second after the last fault, only planned handovers interrupt the service.
+  EXPECT_LT(rig.longest_leaderless, 10ms);
   EXPECT_LT(rig.epoch(), 100);
 }
 
