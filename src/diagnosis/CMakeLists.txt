@@ -1,0 +1,1 @@
+harborline_library(diagnosis hl_plane hl_model)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "diagnosis/verdict.h"
+#include "diagnosis/votes.h"
+
+namespace harborline::diagnosis {
+
+// Finds the turn or mirroring that takes a vehicle's stated east and north to the true ones.
+class AxesCheck {
+ public:
+  // Something that lies at `true_deg` may be what the vehicle put at `stated_deg`.
+  void add(float stated_deg, float true_deg, float heading_deg);
+  Verdict verdict() const;
+
+ private:
+  // For each way of being mirrored or not and of turning with the vehicle or not, the remaining turn.
+  std::array<Votes, 4> turns_deg_;
+};
+
+}  // namespace harborline::diagnosis

@@ -1,0 +1,55 @@
+#include "diagnosis/clock.h"
+
+#include <fmt/format.h>
+
+namespace harborline::diagnosis {
+namespace {
+
+// No link delivers before the first, and a report after the second can't be answered in time.
+constexpr Duration kEarliest = -50ms;
+constexpr Duration kLatest = 2 * kDeadline;
+// One step of the votes, the farthest that they reach, and the steps that honest sightings scatter over.
+constexpr float kStepS = 0.02F;
+constexpr float kLongestLeadS = 2;
+constexpr int kToleranceSteps = 6;
+constexpr float kLeastVotes = 20;
+
+Verdict offset_of(double ahead_s, const char* of_what) {
+  const double size_s = std::abs(ahead_s);
+  const auto is_near = [&](double known_s) { return std::abs(size_s - known_s) < 0.5; };
+  const char* hint = is_near(18)                                                 ? ": GPS time, perhaps"
+                     : is_near(37)                                               ? ": TAI, perhaps"
+                     : size_s > 900 && is_near(std::round(size_s / 1800) * 1800) ? ": local time, perhaps"
+                                                                                 : "";
+  return Verdict::faulty(fmt::format("its times are {:.2f} s {} {}{}", size_s,
+                                     ahead_s > 0 ? "ahead of" : "behind", of_what, hint));
+}
+
+}  // namespace
+
+void ClockCheck::add_delay(Duration arrival_less_measured) {
+  ++delays_;
+  early_ += arrival_less_measured < kEarliest ? 1 : 0;
+  late_ += arrival_less_measured > kLatest ? 1 : 0;
+  total_delay_s_ += seconds(arrival_less_measured);
+}
+
+void ClockCheck::add_sighting(float lead_s) {
+  if (std::abs(lead_s) <= kLongestLeadS) leads_.add(lead_s / kStepS);
+}
+
+// The vehicles before and behind make peaks too, so a fault shows as none at zero.
+Verdict ClockCheck::by_sightings() const {
+  const Votes::Peak peak = leads_.peak(kToleranceSteps);
+  if (peak.votes < kLeastVotes) return Verdict::unknown();
+  if (leads_.near(0, kToleranceSteps) >= peak.votes / 4) return Verdict::sound();
+  return offset_of(peak.value * kStepS, "the other vehicles'");
+}
+
+Verdict ClockCheck::verdict() const {
+  if (std::max(early_, late_) > delays_ / 2) return offset_of(-total_delay_s_ / delays_, "their arrival");
+  const Verdict seen = by_sightings();
+  return seen.checked || delays_ == 0 ? seen : Verdict::sound();
+}
+
+}  // namespace harborline::diagnosis

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/time.h"
+#include "diagnosis/verdict.h"
+#include "diagnosis/votes.h"
+
+namespace harborline::diagnosis {
+
+// Finds how far a vehicle's clock is off, from when its reports arrive or from where others see it.
+class ClockCheck {
+ public:
+  void add_delay(Duration arrival_less_measured);
+  // Another vehicle reported something at the place that this one says it will reach in `lead_s`.
+  void add_sighting(float lead_s);
+  Verdict verdict() const;
+
+ private:
+  Verdict by_sightings() const;
+
+  double delays_ = 0;
+  double early_ = 0;
+  double late_ = 0;
+  double total_delay_s_ = 0;
+  Votes leads_;
+};
+
+}  // namespace harborline::diagnosis

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+
+#include "diagnosis/verdict.h"
+#include "diagnosis/votes.h"
+
+namespace harborline::diagnosis {
+
+// Finds the convention under which stated headings point the way that things move.
+class HeadingCheck {
+ public:
+  static constexpr std::size_t kConventions = 7;
+
+  void add(float stated, float course_deg);
+  Verdict verdict() const;
+
+ private:
+  std::array<float, kConventions> fits_{};
+  Votes errors_deg_;
+};
+
+}  // namespace harborline::diagnosis

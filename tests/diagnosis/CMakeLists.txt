@@ -1,0 +1,1 @@
+harborline_test(diagnosis hl_diagnosis)

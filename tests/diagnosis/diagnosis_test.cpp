@@ -1,0 +1,155 @@
+#include "diagnosis/diagnosis.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+namespace harborline::diagnosis {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+using Spoil = std::function<void(RecordedReport&)>;
+
+// Traffic on a ring road of two lanes, with noisy sensors.
+class Ring {
+ public:
+  explicit Ring(int connected) : connected_(connected) {}
+
+  // What is said of the fleet when vehicle 0 is spoilt, as "vehicle check: fault".
+  std::vector<std::string> faults(const Spoil& spoil) {
+    std::vector<RecordedReport> recording;
+    for (int step = 0; step < 400; ++step) {
+      for (int car = 0; car < connected_; ++car) {
+        recording.push_back(report_of(car, static_cast<float>(step) / 10 + static_cast<float>(car) / 100));
+        if (car == 0) spoil(recording.back());
+      }
+    }
+    std::ranges::stable_sort(recording, {}, &RecordedReport::arrives);
+    Diagnosis diagnosis;
+    for (const RecordedReport& recorded : recording) diagnosis.add(recorded);
+    std::vector<std::string> found;
+    for (const auto& [vehicle, checks] : diagnosis.results()) {
+      for (const auto& [name, verdict] : checks) {
+        if (!verdict.fault.empty()) found.push_back(vehicle + " " + name + ": " + verdict.fault);
+      }
+    }
+    return found;
+  }
+
+ private:
+  static constexpr int kCars = 14;
+
+  static Vec2 place_of(int car, float time_s) {
+    const auto index = static_cast<float>(car);
+    return direction_of(index * 97 + time_s * (car % 2 == 0 ? 9.0F : -11.0F)) *
+           (car % 2 == 0 ? 60.0F : 64.0F);
+  }
+  static Vec2 velocity_of(int car, float time_s) {
+    return (place_of(car, time_s + 0.05F) - place_of(car, time_s - 0.05F)) * 10;
+  }
+
+  Vec2 noise() { return {error_(random_), error_(random_)}; }
+
+  RecordedReport report_of(int car, float time_s) {
+    const WallTime time = WallTime{1799150000s} + from_seconds(time_s);
+    const Vec2 velocity = velocity_of(car, time_s);
+    Report report{time, plane_.to_lat_lon(place_of(car, time_s) + noise() * 0.3F), heading_of(velocity),
+                  norm(velocity)};
+    for (int other = 0; other < kCars; ++other) {
+      const Vec2 offset = place_of(other, time_s) - place_of(car, time_s);
+      if (other == car || norm(offset) > report.range_m) continue;
+      const Vec2 motion = velocity_of(other, time_s);
+      report.objects.push_back(
+          {other, ObjectClass::kCar, offset + noise(), motion + noise(), heading_of(motion)});
+    }
+    return {"v" + std::to_string(car), "", time, report};
+  }
+
+  int connected_;
+  Plane plane_{{53.54, 9.97}};
+  std::mt19937 random_{5};
+  std::normal_distribution<float> error_{0, 0.25F};
+};
+
+Spoil axes(const std::function<Vec2(Vec2, float heading_deg)>& change) {
+  return [change](RecordedReport& recorded) {
+    for (Detection& object : recorded.report.objects) {
+      object.offset = change(object.offset, recorded.report.heading_deg);
+      object.velocity = change(object.velocity.value_or(Vec2{}), recorded.report.heading_deg);
+    }
+  };
+}
+
+const Spoil kSwap = axes([](Vec2 v, float) { return Vec2{v.y, v.x}; });
+
+TEST(Diagnosis, ASoundFleetHasNoFaults) {
+  EXPECT_THAT(Ring(8).faults([](RecordedReport&) {}), IsEmpty());
+}
+
+TEST(Diagnosis, SwappedAxesAreNamedAmongOthersOrAlone) {
+  for (const int connected : {8, 1})
+    EXPECT_THAT(Ring(connected).faults(kSwap), ElementsAre("v0 axes: east and north are swapped"));
+}
+
+TEST(Diagnosis, NeighboursShowSwappedAxesWithoutIdsOrVelocities) {
+  const auto bare = [](RecordedReport& recorded) {
+    for (Detection& object : recorded.report.objects) object = {.offset = {object.offset.y, object.offset.x}};
+  };
+  EXPECT_THAT(Ring(8).faults(bare), ElementsAre("v0 axes: east and north are swapped"));
+}
+
+TEST(Diagnosis, ATurnedSensorIsNamedWithItsAngle) {
+  EXPECT_THAT(Ring(8).faults(axes([](Vec2 v, float) { return turned_clockwise(v, 7); })),
+              ElementsAre(StartsWith("v0 axes: objects are turned 7 degrees clockwise")));
+}
+
+TEST(Diagnosis, TheVehiclesOwnAxesAreNamed) {
+  EXPECT_THAT(
+      Ring(8).faults(axes([](Vec2 v, float heading_deg) { return turned_clockwise(v, 90 - heading_deg); })),
+      testing::Contains("v0 axes: east and north are the vehicle's own forward and left"));
+}
+
+TEST(Diagnosis, AWrongHeadingConventionIsNamed) {
+  EXPECT_THAT(Ring(8).faults([](RecordedReport& r) { r.report.heading_deg = 90 - r.report.heading_deg; }),
+              ElementsAre(StartsWith("v0 heading: it is counter-clockwise from east. ")));
+  EXPECT_THAT(Ring(1).faults([](RecordedReport& r) { r.report.heading_deg *= kRadiansPerDegree; }),
+              ElementsAre(StartsWith("v0 heading: it is in radians. ")));
+}
+
+TEST(Diagnosis, AClockOffsetShowsAgainstArrival) {
+  EXPECT_THAT(Ring(8).faults([](RecordedReport& r) { r.report.measured += 18s; }),
+              ElementsAre("v0 clock: its times are 18.00 s ahead of their arrival: GPS time, perhaps"));
+}
+
+TEST(Diagnosis, WithNoArrivalTimesAClockOffsetShowsInWhereOthersSeeIt) {
+  EXPECT_THAT(Ring(8).faults([](RecordedReport& r) { r.arrives = r.report.measured -= 550ms; }),
+              ElementsAre(testing::ContainsRegex("v0 clock: its times are 0.5. s behind the other")));
+}
+
+TEST(Diagnosis, WrongUnitsAndRelativeVelocitiesAreNamed) {
+  EXPECT_THAT(Ring(1).faults([](RecordedReport& r) { r.report.speed_mps *= 3.6F; }),
+              ElementsAre(HasSubstr("km/h")));
+  const auto relative = [](RecordedReport& r) {
+    for (Detection& object : r.report.objects) {
+      object.velocity =
+          object.velocity.value_or(Vec2{}) - direction_of(r.report.heading_deg) * r.report.speed_mps;
+      object.heading_deg.reset();
+    }
+  };
+  EXPECT_THAT(Ring(8).faults(relative), ElementsAre(HasSubstr("relative to the vehicle")));
+}
+
+TEST(Diagnosis, OneReportIsTooLittleToPassAnyCheck) {
+  Diagnosis diagnosis;
+  diagnosis.add({.vehicle = "v0"});
+  const auto results = diagnosis.results();
+  for (const Check& check : results.at("v0")) EXPECT_FALSE(check.verdict.checked) << check.name;
+}
+
+}  // namespace
+}  // namespace harborline::diagnosis
