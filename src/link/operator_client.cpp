@@ -55,6 +55,7 @@ class OperatorClient::Worker final : public Mesh::Events {
     asio::post(io_, [this, subscription = std::move(subscription), on_record = std::move(on_record)] {
       subscription_ = encode(host::OperatorRequest{kSubscriptionId, subscription});
       on_record_ = on_record;
+      subscribed_.clear();
       subscribe_where_missing();
     });
   }

@@ -24,7 +24,7 @@ class OperatorClient {
   std::shared_ptr<const cluster::Cluster> cluster() const;
 
   // Subscribes at every node, now and after each reconnection, so the feed follows failovers. It returns once
-  // the nodes within reach have the subscription, or after `timeout`. Call it at most once.
+  // the nodes within reach have the subscription, or after `timeout`. A later call replaces it.
   //
   // `on_record` runs on the client's thread until the client is destroyed, and must not call the client.
   // While it runs, nothing is read, and nodes drop the scenes that they can't send. Flags may come more than

@@ -1,0 +1,25 @@
+#include "cli/command.h"
+#include "cli/operator_options.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Arguments : OperatorOptions {
+  std::string out = "-";
+};
+
+Action declare(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  arguments->add_to(app);
+  app.add_option("--out", arguments->out, "The file to write")->capture_default_str();
+  return [arguments] {
+    console::Desk desk = arguments->desk();
+    console::Presenter presenter(desk.city(), desk.registry());
+    return arguments->print(presenter.audit(desk.ledger()), console::audit_csv, arguments->out);
+  };
+}
+
+const Command kAudit("audit", "Export every flag and every operator's act, as CSV or JSON", declare);
+
+}  // namespace
+}  // namespace harborline::cli

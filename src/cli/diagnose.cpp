@@ -1,0 +1,63 @@
+#include <CLI/CLI.hpp>
+
+#include "base/progress.h"
+#include "cli/command.h"
+#include "console/plain_text.h"
+#include "diagnosis/diagnosis.h"
+#include "records/report_reader.h"
+
+namespace harborline::cli {
+namespace {
+
+using console::Json;
+
+constexpr std::size_t kBrokenLinesShown = 10;
+
+// Returns the number of broken lines.
+std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path) {
+  records::ReportReader reader(path);
+  Progress progress;
+  std::size_t broken = 0;
+  for (RecordedReport recorded;;) {
+    try {
+      if (!reader.next(recorded)) return broken;
+      diagnosis.add(recorded);
+    } catch (const records::BrokenLine& error) {
+      if (++broken <= kBrokenLinesShown) fmt::print(stderr, "{}\n", error.what());
+    }
+    progress.show("read {} MiB", reader.bytes_read() >> 20);
+  }
+}
+
+int diagnose(const std::string& path, bool as_json) {
+  diagnosis::Diagnosis diagnosis;
+  const std::size_t broken = read_into(diagnosis, path);
+  const auto results = diagnosis.results();
+  if (results.empty()) throw Error("{}: it has no usable report", path);
+
+  Json faults = Json::array();
+  std::map<std::string, std::size_t> checked;
+  for (const auto& [vehicle, checks] : results) {
+    for (const auto& [name, verdict] : checks) {
+      checked[name] += verdict.checked ? 1 : 0;
+      if (!verdict.fault.empty())
+        faults.push_back({{"vehicle", vehicle}, {"check", name}, {"fault", verdict.fault}});
+    }
+  }
+  const Json answer{
+      {"vehicles", results.size()}, {"broken_lines", broken}, {"checked", checked}, {"faults", faults}};
+  fmt::print("{}", as_json ? console::text_of(answer, 2) + '\n' : console::diagnosis_report(answer));
+  return faults.empty() && broken == 0 ? 0 : 1;
+}
+
+Action declare(CLI::App& app) {
+  auto path = std::make_shared<std::string>();
+  app.add_option("--reports", *path, "The recording, or - for standard input")->required();
+  const CLI::Option* json = app.add_flag("--json")->description("Print JSON");
+  return [path, json] { return diagnose(*path, json->count() > 0); };
+}
+
+const Command kDiagnose("diagnose", "Name the usual integration faults in a recording", declare);
+
+}  // namespace
+}  // namespace harborline::cli

@@ -1,0 +1,39 @@
+// What the commands that question a running cluster share.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "base/file.h"
+#include "cli/cluster_options.h"
+#include "console/plain_text.h"
+
+namespace harborline::cli {
+
+struct OperatorOptions {
+  std::filesystem::path directory;
+  Duration timeout = 5s;
+  bool json = false;
+
+  void add_to(CLI::App& app) {
+    add_directory(app, directory);
+    add_seconds(app, "--timeout", timeout, "Give up after this many seconds (default: 5)");
+    app.add_flag("--json", json, "Print JSON");
+  }
+
+  console::Desk desk() const { return {cluster::Directory(directory), timeout}; }
+
+  // Returns the exit status, which is 1 if the answer may be incomplete.
+  int print(const console::Json& answer, std::string (*as_text)(const console::Json&),
+            const std::string& path = "-") const {
+    OutputFile out(path);
+    out.write(json ? console::text_of(answer, 2) + '\n' : as_text(answer));
+    out.flush();
+    const auto silent = answer.value("silent_regions", std::vector<std::string>{});
+    if (silent.empty()) return 0;
+    fmt::print(stderr, "harborline: this may be incomplete, as these regions did not answer: {}\n",
+               fmt::join(silent, " "));
+    return 1;
+  }
+};
+
+}  // namespace harborline::cli

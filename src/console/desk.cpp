@@ -1,0 +1,152 @@
+#include "console/desk.h"
+
+#include <charconv>
+#include <thread>
+
+#include "base/codec.h"
+#include "base/error.h"
+
+namespace harborline::console {
+namespace {
+
+// One round of asking. Shorter gets past a paused node sooner, and gives up on a busy one.
+constexpr Duration kAttempt = 1500ms;
+// Between rounds, so that a refused link is not hammered.
+constexpr Duration kPause = 100ms;
+
+// Calls `attempt` until it returns true, or the time is up.
+bool persist(Duration patience, auto&& attempt) {
+  const Instant deadline = read_clocks().mono + patience;
+  while (!attempt()) {
+    if (read_clocks().mono >= deadline) return false;
+    std::this_thread::sleep_for(kPause);
+  }
+  return true;
+}
+
+template <class Number>
+std::optional<Number> whole_number(std::string_view text, int base) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
+  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
+
+Desk::Desk(const cluster::Directory& directory, Duration patience)
+    : patience_(patience),
+      key_(directory.operator_key().secret.public_key()),
+      registry_(directory),
+      client_(directory) {}
+
+std::string Desk::operator_name() const {
+  const auto cluster = client_.cluster();
+  const auto found = std::ranges::find(cluster->operators, key_, &cluster::Operator::key);
+  return found == cluster->operators.end() ? "" : found->name;
+}
+
+VehicleId Desk::vehicle_named(std::string_view name) {
+  const auto id = name.size() == 2 * sizeof(VehicleId) ? whole_number<std::uint64_t>(name, 16) : std::nullopt;
+  return id && !registry_.find(vehicle_id(name)) ? VehicleId{*id} : vehicle_id(name);
+}
+
+std::optional<FlagId> Desk::flag_named(std::string_view id) {
+  const std::size_t dash = id.rfind('-');
+  const auto serial = whole_number<std::uint32_t>(id.substr(dash + 1), 10);
+  if (dash == std::string_view::npos || !serial) return std::nullopt;
+  return FlagId{vehicle_named(id.substr(0, dash)), *serial};
+}
+
+Desk::Answered Desk::ask_for_flags() {
+  Answered answered;
+  for (auto& [node, replies] : client_.ask_all(host::AskFlags{}, kAttempt)) {
+    for (link::Reply& reply : replies) {
+      auto* lane = std::get_if<host::FlagsReply>(&reply);
+      if (lane == nullptr) continue;
+      const std::scoped_lock lock(mutex_);
+      for (host::RegionFlags& flags : lane->regions) {
+        const RegionId region = flags.region;
+        leaders_[region] = node;
+        answered.emplace(region, std::move(flags));
+      }
+    }
+  }
+  return answered;
+}
+
+Ledger Desk::ledger() {
+  Answered answered;
+  std::vector<RegionId> silent;
+  for (std::uint16_t region = 0; region < city().region_count(); ++region) silent.push_back(RegionId{region});
+  persist(patience_, [&] {
+    Answered latest = ask_for_flags();
+    for (const auto& [region, flags] : latest) answered.erase(region);
+    answered.merge(latest);
+    std::erase_if(silent, [&](RegionId region) { return answered.contains(region); });
+    return silent.empty();
+  });
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(last_answered_, [&](const auto& item) { return answered.contains(item.first); });
+  last_answered_.merge(answered);
+  return join(last_answered_, std::move(silent));
+}
+
+std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {
+  const FlagId id = flag_named(flag_id).value_or(FlagId{});
+  const LedgerFlag* flag = ledger.find(id.vehicle, id.serial);
+  if (flag == nullptr) {
+    throw Error("there is no flag '{}'{}", flag_id,
+                ledger.silent.empty() ? "" : " in the regions that answered");
+  }
+  const auto leader = [&] {
+    const std::scoped_lock lock(mutex_);
+    return leaders_.at(flag->region);
+  };
+  FlagEvidence clip;
+  const bool answered = persist(patience_, [&] {
+    for (link::Reply& reply :
+         client_.ask(leader(), host::AskEvidence{flag->region, id.vehicle, id.serial}, kAttempt)) {
+      if (auto* found = std::get_if<FlagEvidence>(&reply)) {
+        clip = std::move(*found);
+        return true;
+      }
+    }
+    ask_for_flags();  // The region may have a new leader.
+    return false;
+  });
+  if (!answered) throw Error("region r{}, which keeps the evidence, did not answer", raw(flag->region));
+  return {*flag, std::move(clip)};
+}
+
+std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question& question,
+                                         std::string_view if_unanswered) {
+  const std::optional<link::Reply> reply = client_.ask_any(question, patience_);
+  if (const auto* failed = reply ? std::get_if<host::Failed>(&*reply) : nullptr)
+    throw Error("{}", failed->cause);
+  const auto* held = reply ? std::get_if<host::DossierReply>(&*reply) : nullptr;
+  if (held == nullptr)
+    throw Error("the vehicle's home or holder region did not answer{}. See `harborline status`",
+                if_unanswered);
+  if (held->dossier.empty()) return std::nullopt;
+  auto dossier = decode<trust::Dossier>(held->dossier);
+  if (!dossier) throw Error("the dossier is in a form that this version can't read");
+  return HeldDossier{vehicle, held->holder, std::move(*dossier)};
+}
+
+HeldDossier Desk::dossier(std::string_view name) {
+  const VehicleId vehicle = vehicle_named(name);
+  auto held = inquire(vehicle, host::AskDossier{vehicle}, "");
+  if (!held) throw Error("no vehicle named '{}' has reported", name);
+  return std::move(*held);
+}
+
+HeldDossier Desk::clear(std::string_view flag_id, const std::string& reason) {
+  const FlagId latest = flag_named(flag_id).value_or(FlagId{});
+  if (latest.serial == 0) throw Error("'{}' is not a flag's id, such as v17-1", flag_id);
+  auto held = inquire(latest.vehicle, host::ClearFlags{latest.vehicle, latest.serial, reason},
+                      ", so the flags may or may not be cleared. It is safe to try again");
+  if (!held) throw Error("there is no flag '{}'", flag_id);
+  return std::move(*held);
+}
+
+}  // namespace harborline::console

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "admin/survey.h"
+#include "console/presenter.h"
+
+namespace harborline::console {
+
+// The health of each region and node, and each region's latest load.
+Json overview_of(const admin::Survey& survey, const std::map<RegionId, LoadRecord>& loads);
+
+}  // namespace harborline::console

@@ -1,0 +1,152 @@
+#include "console/watch.h"
+
+#include <condition_variable>
+
+#include "console/overview.h"
+
+namespace harborline::console {
+namespace {
+
+constexpr Duration kPatience = 3s;
+// Between questions to every node. Shorter shows a failure sooner, and costs the nodes more.
+constexpr Duration kStatusGap = 1s;
+// The feed announces flags, but not another operator's clearing of them.
+constexpr Duration kLedgerGap = 5s;
+// The least between two readings of the ledger, however fast flags come.
+constexpr Duration kLedgerPause = 500ms;
+// The least between two changes of subscription, however fast the map moves.
+constexpr Duration kFollowGap = 150ms;
+// What is older than these is no longer shown.
+constexpr Duration kLoadLife = 2500ms;
+constexpr Duration kSceneLife = 1s;
+// A region stays followed this long after a browser last asked.
+constexpr Duration kInterestLife = 3s;
+
+std::jthread repeat(Duration gap, std::function<void()> task) {
+  return std::jthread([gap, task = std::move(task)](const std::stop_token& stop) {
+    std::mutex unshared;
+    std::unique_lock lock(unshared);
+    std::condition_variable_any sleeper;
+    while (!stop.stop_requested()) {
+      task();
+      sleeper.wait_for(lock, stop, gap, [] { return false; });
+    }
+  });
+}
+
+}  // namespace
+
+Watch::Watch(const cluster::Directory& directory) : desk_(directory, kPatience), scene_feed_(directory) {
+  desk_.client().subscribe({.scenes = false}, [this](NodeId, Record&& record) { hear(std::move(record)); });
+  refresh_overview();
+  threads_.push_back(repeat(kStatusGap, [this] { refresh_overview(); }));
+  threads_.push_back(repeat(kLedgerPause, [this] { refresh_ledger_if_due(); }));
+  threads_.push_back(repeat(kFollowGap, [this] { follow_wanted_regions(); }));
+}
+
+void Watch::hear(Record&& record) {
+  const Instant now = read_clocks().mono;
+  const std::scoped_lock lock(mutex_);
+  if (const auto* load = std::get_if<LoadRecord>(&record)) {
+    loads_[load->region] = {*load, now};
+  } else if (auto* scene = std::get_if<SceneRecord>(&record)) {
+    Heard<SceneRecord>& latest = scenes_[scene->scene.segment];
+    // A deposed leader may still be sending.
+    if (scene->scene.frame > latest.record.scene.frame || now - latest.when > kSceneLife)
+      latest = {std::move(*scene), now};
+  } else {
+    ledger_due_ = now;
+  }
+}
+
+void Watch::refresh_overview() {
+  const admin::Survey survey = admin::take_survey(desk_.client());
+  std::map<RegionId, LoadRecord> loads;
+  std::unique_lock lock(mutex_);
+  for (const auto& [region, load] : loads_) {
+    if (read_clocks().mono - load.when < kLoadLife) loads[region] = load.record;
+  }
+  lock.unlock();
+  Json overview = overview_of(survey, loads);
+  overview["operator"] = desk_.operator_name();
+  lock.lock();
+  overview_ = std::move(overview);
+}
+
+Json Watch::overview() const {
+  const std::scoped_lock lock(mutex_);
+  Json overview = overview_;
+  overview["open_flags"] = ledger_->open_count();
+  overview["flags_revision"] = ledger_revision_;
+  return overview;
+}
+
+std::shared_ptr<const Ledger> Watch::ledger() const {
+  const std::scoped_lock lock(mutex_);
+  return ledger_;
+}
+
+void Watch::refresh_ledger_if_due() {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (read_clocks().mono < ledger_due_) return;
+    ledger_due_ = read_clocks().mono + kLedgerGap;
+  }
+  refresh_ledger();
+}
+
+void Watch::refresh_ledger() {
+  const std::scoped_lock turn(ledger_turn_);
+  auto ledger = std::make_shared<const Ledger>(desk_.ledger());
+  const std::scoped_lock lock(mutex_);
+  ledger_ = std::move(ledger);
+  ++ledger_revision_;
+}
+
+void Watch::follow_wanted_regions() {
+  std::vector<RegionId> wanted;
+  {
+    const Instant now = read_clocks().mono;
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(wanted_until_, [&](const auto& item) { return item.second < now; });
+    std::erase_if(scenes_, [&](const auto& item) { return now - item.second.when > kSceneLife; });
+    for (const auto& [region, until] : wanted_until_) wanted.push_back(region);
+  }
+  if (wanted == followed_) return;
+  followed_ = wanted;
+  if (wanted.empty()) wanted = {kNoRegion};  // An empty list would mean all.
+  scene_feed_.subscribe(
+      {.regions = std::move(wanted)},
+      [this](NodeId, Record&& record) {
+        if (std::holds_alternative<SceneRecord>(record)) hear(std::move(record));
+      },
+      0s);
+}
+
+std::vector<Watch::LiveScene> Watch::scenes(const std::set<RegionId>& regions) {
+  const City city = desk_.city();
+  const Instant now = read_clocks().mono;
+  std::vector<LiveScene> found;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const RegionId region : regions) {
+      if (wanted_until_.size() < kMostWatchedRegions || wanted_until_.contains(region))
+        wanted_until_[region] = now + kInterestLife;
+    }
+    for (const auto& [segment, heard] : scenes_) {
+      if (raw(segment) < city.segments().size() && regions.contains(city.segment(segment).region)) {
+        found.push_back({heard.record, now - heard.when});
+      }
+    }
+  }
+  for (LiveScene& live : found) {
+    const auto is_elsewhere = [&](const auto& item) {
+      return city.segment_at(item.position) != live.record.scene.segment;
+    };
+    std::erase_if(live.record.scene.objects, is_elsewhere);
+    std::erase_if(live.record.vehicles, is_elsewhere);
+  }
+  return found;
+}
+
+}  // namespace harborline::console

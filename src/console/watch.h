@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+#include <thread>
+
+#include "console/presenter.h"
+
+namespace harborline::console {
+
+// Nodes are asked for the scenes of at most this many regions, whatever the browsers want.
+inline constexpr std::size_t kMostWatchedRegions = 48;
+
+// Follows a cluster, so that browsers are answered from memory and add no work for the nodes. Safe across
+// threads.
+class Watch {
+ public:
+  explicit Watch(const cluster::Directory& directory);
+
+  Desk& desk() { return desk_; }
+
+  Json overview() const;
+  std::shared_ptr<const Ledger> ledger() const;
+  void refresh_ledger();
+
+  struct LiveScene {
+    SceneRecord record;
+    Duration age{};
+  };
+  // The regions' latest scenes, each cut to what belongs to its segment so that nothing shows twice. Asking
+  // keeps them coming for a few seconds.
+  std::vector<LiveScene> scenes(const std::set<RegionId>& regions);
+
+ private:
+  template <class T>
+  struct Heard {
+    T record;
+    Instant when;
+  };
+
+  void hear(Record&& record);
+  void refresh_overview();
+  void refresh_ledger_if_due();
+  void follow_wanted_regions();
+
+  mutable std::mutex mutex_;
+  Json overview_;
+  std::shared_ptr<const Ledger> ledger_ = std::make_shared<Ledger>();
+  std::uint64_t ledger_revision_ = 0;
+  Instant ledger_due_;
+  std::map<RegionId, Heard<LoadRecord>> loads_;
+  std::map<SegmentId, Heard<SceneRecord>> scenes_;
+  std::map<RegionId, Instant> wanted_until_;
+  std::vector<RegionId> followed_;
+
+  std::mutex ledger_turn_;  // An older answer must not replace a newer one.
+  Desk desk_;
+  link::OperatorClient scene_feed_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace harborline::console

@@ -1,0 +1,82 @@
+// Builds the page. Strings only ever become text nodes, so what vehicles and operators wrote stays text.
+
+/** @typedef {Node | string | number | false | null} Child */
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...children.filter((child) => child !== null && child !== false));
+  return element;
+}
+
+/** @param {string} tag @param {object} attributes @param {...Child} children @returns {HTMLElement} */
+export function html(tag, attributes = {}, ...children) {
+  return fill(document.createElement(tag), attributes, children);
+}
+
+/** @param {string} tag @param {object} attributes @param {...Child} children @returns {SVGElement} */
+export function svg(tag, attributes = {}, ...children) {
+  return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** @param {string} label @param {() => void} onclick @param {object} attributes */
+export const button = (label, onclick, attributes = {}) => html("button", { type: "button", onclick, ...attributes }, label);
+
+/** @param {string} label @param {string} tone */
+export const pill = (label, tone) => html("span", { class: `pill ${tone}` }, label);
+
+/** @param {[string, Child][]} rows */
+export const facts = (rows) =>
+  html("dl", { class: "facts" }, ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
+
+/** Buttons of which one is pressed. @param {string[]} labels @param {string} first @param {(label: string) => void} onChoice */
+export function choices(labels, first, onChoice) {
+  const buttons = labels.map((label) => button(label, () => {
+    for (const other of buttons) other.setAttribute("aria-pressed", other.textContent === label);
+    onChoice(label);
+  }, { "aria-pressed": label === first }));
+  return buttons;
+}
+
+/** Leaves alone what hasn't changed, so that a refresh takes away neither the focus nor a click under way. */
+export function update(parent, ...children) {
+  children.forEach((child, index) => {
+    const old = parent.children[index];
+    if (!old) parent.append(child);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+  while (parent.children.length > children.length) parent.lastElementChild.remove();
+}
+
+const colours = new Map();
+
+/** One of the style sheet's colours. @param {string} tone @returns {string} */
+export function colour(tone) {
+  if (!colours.has(tone)) colours.set(tone, getComputedStyle(document.documentElement).getPropertyValue(`--${tone}`).trim());
+  return colours.get(tone);
+}
+
+/** Clears a canvas, and returns a context that draws sharply in CSS pixels. @param {HTMLCanvasElement} canvas */
+export function freshContext(canvas, width = canvas.clientWidth, height = canvas.clientHeight) {
+  const [columns, rows] = [width, height].map((size) => Math.round(size * devicePixelRatio));
+  if (canvas.width !== columns || canvas.height !== rows) Object.assign(canvas, { width: columns, height: rows });
+  const context = canvas.getContext("2d");
+  context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+  context.clearRect(0, 0, width, height);
+  return context;
+}
+
+/** @param {number} value */
+export const count = (value) => Math.round(value).toLocaleString("en");
+
+/** @param {string} text */
+export const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
+
+/** The time of day, with the date unless it is today. @param {number} unixSeconds */
+export function when(unixSeconds) {
+  const date = new Date(unixSeconds * 1000);
+  const time = date.toLocaleTimeString("en-GB");
+  return date.toDateString() === new Date().toDateString() ? time : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${time}`;
+}
