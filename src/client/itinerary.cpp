@@ -8,7 +8,8 @@ namespace harborline::client {
 
 Itinerary::Itinerary(std::vector<wire::Contact> seeds, std::uint64_t random) : seeds_(std::move(seeds)) {
   if (seeds_.empty()) throw Error("the vehicle's credentials name no node to report to");
-  std::ranges::rotate(seeds_, seeds_.begin() + static_cast<std::ptrdiff_t>(random % seeds_.size()));
+  std::rotate(seeds_.begin(), seeds_.begin() + static_cast<std::ptrdiff_t>(random % seeds_.size()),
+              seeds_.end());
   steering_ = {kNoRegion, 0, seeds_};
 }
 

@@ -9,7 +9,7 @@ namespace harborline::wire {
 namespace {
 
 // A datagram costs one token, and the report that it completes four more. That lets through 60 reports a
-// second, or 27 of the largest. More would let one vehicle take more of a node.
+// second, or 33 of the largest. More would let one vehicle take more of a node.
 constexpr Rate kSenderRate{.per_second = 300, .burst = 200};
 constexpr int kReportTokens = 4;
 constexpr std::size_t kMaxReportPieces = 8;

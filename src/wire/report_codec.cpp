@@ -6,10 +6,11 @@ namespace harborline::wire {
 namespace {
 
 constexpr double kStepsPerDegreeOfArc = 1e7;
-constexpr float kHeadingStepsPerDegree = 65536.0F / 360;
 constexpr float kOffsetStepsPerM = 50;
 constexpr float kRangeStepsPerM = 10;
-constexpr float kHundredths = 100;  // Speeds, sizes, sigmas and the field of view.
+constexpr float kHundredths = 100;  // Speeds, and the vehicle's own sigma and field of view.
+constexpr float kSizeStepsPerM = 40;
+constexpr float kObjectSigmaStepsPerM = 50;  // It saturates at 5.1 m, above what a sensor profile allows.
 constexpr float kConfidenceSteps = 250;
 
 // An object's first byte is its class, and which of its optional fields follow.
@@ -22,7 +23,10 @@ constexpr std::uint8_t kHasSize = 0x80;
 static_assert(kObjectClassCount <= kClassMask + 1);
 static_assert(kMaxDetections == UINT8_MAX);
 
-using Box = std::array<std::uint16_t, 3>;
+// A box is 32 bits: 12 of length, and 10 each of width and height, which saturate at 25 m.
+constexpr int kSideBits = 10;
+constexpr std::uint32_t kLongestSide = (1 << kSideBits) - 1;
+
 using Pair = std::array<std::int16_t, 2>;
 
 // The nearest whole number of steps that `Steps` can hold.
@@ -32,9 +36,21 @@ Steps quantise(float value, float steps_per_unit) {
   return static_cast<Steps>(
       std::lrint(std::clamp<float>(value * steps_per_unit, Limits::min(), Limits::max())));
 }
-std::uint16_t heading_steps(float degrees) { return std::llrint(degrees * kHeadingStepsPerDegree); }
+// A heading is a share of a turn, and wraps as the unsigned `Steps` does.
+template <class Steps>
+constexpr float kStepsPerDegree = (std::numeric_limits<Steps>::max() + 1) / 360.0F;
+template <class Steps>
+Steps heading_steps(float degrees) {
+  return static_cast<Steps>(std::llrint(degrees * kStepsPerDegree<Steps>));
+}
 std::uint16_t hundredths(float value) { return quantise<std::uint16_t>(value, kHundredths); }
-Box box_of(Size size) { return {hundredths(size.length), hundredths(size.width), hundredths(size.height)}; }
+std::uint32_t box_of(Size size) {
+  const auto steps = [](float metres) -> std::uint32_t {
+    return quantise<std::uint16_t>(metres, kSizeStepsPerM);
+  };
+  return steps(size.length) << 2 * kSideBits | std::min(steps(size.width), kLongestSide) << kSideBits |
+         std::min(steps(size.height), kLongestSide);
+}
 Pair pair_of(Vec2 value, float steps) {
   return {quantise<std::int16_t>(value.x, steps), quantise<std::int16_t>(value.y, steps)};
 }
@@ -46,9 +62,14 @@ T read(Reader& reader) {
   return value;
 }
 float read_hundredths(Reader& reader) { return read<std::uint16_t>(reader) / kHundredths; }
-float read_heading(Reader& reader) { return read<std::uint16_t>(reader) / kHeadingStepsPerDegree; }
+template <class Steps>
+float read_heading(Reader& reader) {
+  return read<Steps>(reader) / kStepsPerDegree<Steps>;
+}
 Size read_size(Reader& reader) {
-  return {read_hundredths(reader), read_hundredths(reader), read_hundredths(reader)};
+  const auto box = read<std::uint32_t>(reader);
+  return {(box >> 2 * kSideBits) / kSizeStepsPerM, (box >> kSideBits & kLongestSide) / kSizeStepsPerM,
+          (box & kLongestSide) / kSizeStepsPerM};
 }
 Vec2 read_pair(Reader& reader, float steps) {
   return {read<std::int16_t>(reader) / steps, read<std::int16_t>(reader) / steps};
@@ -59,12 +80,13 @@ void write_object(const Detection& object, Writer& writer) {
   const std::uint8_t form = raw(object.kind) | (object.id ? kHasIdLow : 0) |
                             (id > UINT16_MAX ? kHasIdHigh : 0) | (object.velocity ? kHasVelocity : 0) |
                             (object.heading_deg ? kHasHeading : 0) | (object.size != Size{} ? kHasSize : 0);
-  writer(form, pair_of(object.offset, kOffsetStepsPerM), hundredths(object.sigma_m),
+  writer(form, pair_of(object.offset, kOffsetStepsPerM),
+         quantise<std::uint8_t>(object.sigma_m, kObjectSigmaStepsPerM),
          quantise<std::uint8_t>(object.confidence, kConfidenceSteps));
   if (form & kHasIdLow) writer(static_cast<std::uint16_t>(id));
   if (form & kHasIdHigh) writer(static_cast<std::uint16_t>(id >> 16));
   if (object.velocity) writer(pair_of(*object.velocity, kHundredths));
-  if (object.heading_deg) writer(heading_steps(*object.heading_deg));
+  if (object.heading_deg) writer(heading_steps<std::uint8_t>(*object.heading_deg));
   if (form & kHasSize) writer(box_of(object.size));
 }
 
@@ -74,12 +96,12 @@ Detection read_object(Reader& reader) {
   object.kind = static_cast<ObjectClass>(form & kClassMask);
   if (object.kind > ObjectClass::kLast) reader.fail();
   object.offset = read_pair(reader, kOffsetStepsPerM);
-  object.sigma_m = read_hundredths(reader);
+  object.sigma_m = read<std::uint8_t>(reader) / kObjectSigmaStepsPerM;
   object.confidence = read<std::uint8_t>(reader) / kConfidenceSteps;
   if (form & kHasIdLow) object.id = read<std::uint16_t>(reader);
   if (form & kHasIdHigh) object.id = object.id.value_or(0) | std::uint32_t{read<std::uint16_t>(reader)} << 16;
   if (form & kHasVelocity) object.velocity = read_pair(reader, kHundredths);
-  if (form & kHasHeading) object.heading_deg = read_heading(reader);
+  if (form & kHasHeading) object.heading_deg = read_heading<std::uint8_t>(reader);
   if (form & kHasSize) object.size = read_size(reader);
   return object;
 }
@@ -92,10 +114,10 @@ void write_report(const Report& report, Bytes& out) {
   };
   Writer writer(out);
   writer(report.measured, arc(report.position.lat), arc(report.position.lon),
-         heading_steps(report.heading_deg), quantise<std::int16_t>(report.speed_mps, kHundredths),
-         hundredths(report.sigma_m), box_of(report.size),
-         quantise<std::uint16_t>(report.range_m, kRangeStepsPerM), hundredths(report.fov_deg),
-         static_cast<std::uint8_t>(report.objects.size()));
+         heading_steps<std::uint16_t>(report.heading_deg),
+         quantise<std::int16_t>(report.speed_mps, kHundredths), hundredths(report.sigma_m),
+         box_of(report.size), quantise<std::uint16_t>(report.range_m, kRangeStepsPerM),
+         hundredths(report.fov_deg), static_cast<std::uint8_t>(report.objects.size()));
   for (const Detection& object : report.objects) write_object(object, writer);
 }
 
@@ -105,7 +127,7 @@ void write_report(const Report& report, Bytes& out) {
   reader(report.measured);
   report.position = {read<std::int32_t>(reader) / kStepsPerDegreeOfArc,
                      read<std::int32_t>(reader) / kStepsPerDegreeOfArc};
-  report.heading_deg = read_heading(reader);
+  report.heading_deg = read_heading<std::uint16_t>(reader);
   report.speed_mps = read<std::int16_t>(reader) / kHundredths;
   report.sigma_m = read_hundredths(reader);
   report.size = read_size(reader);

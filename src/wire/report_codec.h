@@ -1,5 +1,5 @@
-// A report in fixed point: 33 bytes, and 8 to 24 for each object, so that 40 fit one datagram beside a
-// certificate.
+// A report in fixed point: 31 bytes, and 7 to 20 for each object, so that at least 48 fit one datagram
+// beside a certificate.
 #pragma once
 
 #include "base/codec.h"

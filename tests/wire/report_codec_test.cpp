@@ -19,7 +19,7 @@ Report round_trip(const Report& report) {
   return read;
 }
 
-TEST(ReportCodec, KeepsEveryFieldToACentimetreOrSo) {
+TEST(ReportCodec, KeepsEveryFieldToItsStep) {
   const Report sent = samples::report(kMaxDetections);
   const Report read = round_trip(sent);
   EXPECT_EQ(read.measured, sent.measured);
@@ -36,9 +36,9 @@ TEST(ReportCodec, KeepsEveryFieldToACentimetreOrSo) {
     EXPECT_EQ(std::tie(after.id, after.kind), std::tie(before.id, before.kind));
     EXPECT_LT(norm(after.offset - before.offset), 0.015);
     EXPECT_LT(norm(after.velocity.value_or(Vec2{}) - before.velocity.value_or(Vec2{})), 0.01);
-    EXPECT_NEAR(after.heading_deg.value_or(0), before.heading_deg.value_or(0), 0.01);
-    EXPECT_NEAR(after.size.length, before.size.length, 0.006);
-    EXPECT_NEAR(after.sigma_m, before.sigma_m, 0.006);
+    EXPECT_NEAR(after.heading_deg.value_or(0), before.heading_deg.value_or(0), 0.71);
+    EXPECT_NEAR(after.size.length, before.size.length, 0.013);
+    EXPECT_NEAR(after.sigma_m, before.sigma_m, 0.011);
     EXPECT_NEAR(after.confidence, before.confidence, 0.003);
   }
 }
