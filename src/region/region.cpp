@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "region/rhythm.h"
 #include "region/round_keys.h"
+#include "trust/two_tier.h"
 
 namespace harborline::region {
 namespace {
@@ -22,7 +23,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     : setup_(setup),
       outlet_(outlet),
       counters_(counters),
-      engine_(setup.city, setup.id, setup.model),
+      engine_(setup.city, setup.id, setup.model,
+              setup.make_examiner ? setup.make_examiner() : std::make_unique<trust::TwoTier>()),
       custody_(setup.id, setup.city.region_count(), committed, now.mono),
       archive_(committed),
       neighbours_(setup.city, setup.id),

@@ -9,13 +9,16 @@
 
 namespace harborline::region {
 
+using ExaminerMaker = std::function<std::unique_ptr<trust::Examiner>()>;
+
 struct Setup {
   const City& city;
   const trust::SensorModel& model;
   RegionId id{};
   Epoch epoch{};
-  Duration round_phase{};  // Spreads different nodes' commits over the round.
-  bool durable = true;     // False where nothing can crash, so that a round need not be encoded.
+  Duration round_phase{};       // Spreads different nodes' commits over the round.
+  bool durable = true;          // False where nothing can crash, so that a round need not be encoded.
+  ExaminerMaker make_examiner;  // For benchmarks. Empty means the two tiers.
 };
 
 // The report's frame will come through the outlet. The vehicle should send its next report to `next`.

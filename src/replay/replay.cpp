@@ -22,7 +22,8 @@ constexpr std::size_t kMostQueued = 1 << 15;
 
 }  // namespace
 
-Replay::Replay(const City& city, const trust::SensorModel& model) : city_(city), model_(model) {}
+Replay::Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner)
+    : city_(city), model_(model), make_examiner_(std::move(make_examiner)) {}
 
 void Replay::feed(RecordedReport report) {
   if (ahead_) {
@@ -50,7 +51,8 @@ void Replay::start(WallTime time) {
   last_arrival_ = time;
   step_ends_ = time + kStep;
   for (std::size_t id = 0; id < city_.region_count(); ++id) {
-    stages_.push_back(std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time));
+    stages_.push_back(
+        std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_examiner_));
   }
 }
 

@@ -13,7 +13,7 @@ namespace harborline::replay {
 class Replay {
  public:
   // Both must outlive it.
-  Replay(const City& city, const trust::SensorModel& model);
+  Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner = {});
 
   // In order of arrival. A vehicle is enrolled with the default profile and the group of its first report.
   void feed(RecordedReport report);
@@ -36,6 +36,7 @@ class Replay {
 
   const City& city_;
   const trust::SensorModel& model_;
+  region::ExaminerMaker make_examiner_;
   std::vector<std::unique_ptr<Stage>> stages_;
   absl::flat_hash_map<std::string, Identity> enrolled_;
   absl::flat_hash_map<VehicleId, RegionId> steering_;

@@ -4,12 +4,18 @@
 
 namespace harborline::replay {
 
-Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start)
+Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
+             const region::ExaminerMaker& make_examiner)
     : id_(id),
       start_(start),
       now_(at(start)),
-      region_({.city = city, .model = model, .id = id, .epoch = Epoch{1}, .durable = false}, {}, now_.mono,
-              *this, counters_, now_),
+      region_({.city = city,
+               .model = model,
+               .id = id,
+               .epoch = Epoch{1},
+               .durable = false,
+               .make_examiner = make_examiner},
+              {}, now_.mono, *this, counters_, now_),
       due_(now_.mono) {}
 
 Now Stage::at(WallTime time) const { return {Instant{1h + (time - start_)}, time}; }

@@ -18,7 +18,8 @@ class Stage : private region::Outlet {
     region::Message message;
   };
 
-  Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start);
+  Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
+        const region::ExaminerMaker& make_examiner);
 
   bool has_work_by(WallTime time) const;
   // Takes the mail and the arrivals, and does all that falls due up to `until`.
