@@ -40,7 +40,7 @@ void draw_research(Make& make, Dice& dice) {
 
 }  // namespace
 
-Make::Make(Grade grade, Dice& dice)
+Make::Make(Grade grade, Dice dice)
     : sight_rule(dice.chance(0.6F) ? SightRule::kArea : SightRule::kMidHeight),
       mount_m(dice.between(0, 0.5F)),
       sends{dice.chance(0.75F), dice.chance(0.8F), dice.chance(0.75F),

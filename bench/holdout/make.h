@@ -36,7 +36,7 @@ struct Fields {
 };
 
 struct Make {
-  Make(Grade grade, Dice& dice);
+  Make(Grade grade, Dice dice);
 
   SightRule sight_rule{};
   float mount_m = 0;

@@ -13,6 +13,7 @@ constexpr WallTime kStart{1'799'150'000s};
 constexpr float kFirstLieS = 5;
 constexpr float kLastLieBeforeEndS = 9;
 constexpr float kHandoffAheadS = 1;
+constexpr float kLiesApartM = 4;
 constexpr float kSharedGhostsPerOwn = 6;  // For each kilometre of road. About a fifth of ghosts are shared.
 
 }  // namespace
@@ -24,7 +25,7 @@ World::World(Plan plan)
       city_(parse_city(town_.geojson(), "the held-out town")),
       town_centre_(city_.plane().to_plane(town_.plane.origin())),
       town_north_(direction_of(city_.plane().north_heading_deg(town_centre_))),
-      make_(plan_.grade, dice_),
+      make_(plan_.grade, Dice(~plan_.make_seed)),
       traffic_(town_, dice_.split()),
       sight_(town_, make_.sight_rule, make_.mount_m) {
   enrol();
@@ -119,12 +120,21 @@ bool World::nears_handoff(Member& member) const {
   return region_at(body.position_after(kHandoffAheadS)) != member.region;
 }
 
+// Two liars who chose one target would be colluders.
+bool World::is_lied_about(const Liar& newcomer) const {
+  const Vec2 place = newcomer.lie(traffic_.bodies()).place;
+  return std::ranges::any_of(std::span(members_).first(liar_count_), [&](const Member& other) {
+    return other.liar && norm(other.liar->lie(traffic_.bodies()).place - place) < kLiesApartM;
+  });
+}
+
 void World::lie(Member& member, Perception& seen) {
   const auto bodies = traffic_.bodies();
   const bool in_time =
       tick_ >= member.earliest_tick && tick_ < (plan_.duration_s - kLastLieBeforeEndS) * kTicksPerSecond;
   if (member.script && !member.has_lied && (!member.script->at_handoff || nears_handoff(member)) && in_time) {
-    member.liar = Liar::begin(*member.script, bodies, member.body, sight_, seen, dice_);
+    const std::optional<Liar> liar = Liar::begin(*member.script, bodies, member.body, sight_, seen, dice_);
+    if (liar && !is_lied_about(*liar)) member.liar = liar;
     member.has_lied = member.liar.has_value();
   }
   if (member.liar && !member.liar->tell(bodies, sight_, member.sensor, seen)) member.liar.reset();

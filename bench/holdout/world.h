@@ -12,7 +12,8 @@
 namespace harborline::holdout {
 
 struct Plan {
-  std::uint64_t seed = 1;  // Draws the town, its traffic, the sensors' make and the fields that they send.
+  std::uint64_t seed = 1;       // Draws the town and its traffic.
+  std::uint64_t make_seed = 1;  // Draws how the sensors err, and which fields they send.
   Grade grade = Grade::kProduction;
   double duration_s = 60;
   float liar_share = 0;
@@ -52,6 +53,7 @@ class World {
   Vec2 place_in_city(Vec2 place) const { return town_centre_ + to_city(place); }
   std::vector<Ghost> draw_shared_ghosts();
   bool nears_handoff(Member& member) const;
+  bool is_lied_about(const Liar& newcomer) const;
   void lie(Member& member, Perception& seen);
   void bear_witness(const Member& member, float range_m);
   void report(Member& member, WallTime tick_start, std::span<const Ghost> shared);

@@ -59,7 +59,7 @@ TEST(Traffic, KeepsMovingAndNoTwoDriversShareASpot) {
 struct Errors {
   explicit Errors(std::uint64_t seed) {
     Dice dice(seed);
-    const Make make(Grade::kProduction, dice);
+    const Make make(Grade::kProduction, dice.split());
     Town town(dice.split());
     town.buildings.clear();
     std::vector bodies{body_at(ObjectClass::kCar, {})};

@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(evaluate ${sources})
+target_compile_definitions(evaluate PRIVATE HARBORLINE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+target_link_libraries(evaluate PRIVATE hl_check hl_holdout hl_replay hl_sim hl_variants CLI11::CLI11)
