@@ -1,7 +1,6 @@
 #include "drive/drive.h"
 
 #include "cli/command.h"
-#include "client/core.h"
 
 namespace harborline::cli {
 namespace {
@@ -21,7 +20,6 @@ Action declare(CLI::App& app) {
          "--radio-round-trip-ms", [&fleet](double ms) { fleet.radio.round_trip = from_seconds(ms / 1000); },
          "Add this much delay, half each way")
       ->check(CLI::Range(0.0, 1000.0));
-  app.add_option("--tactic", client::tactic, "0 deltas, 1 whole, 2 parity, 3 twin last try, 4 followers");
   return [options] {
     drive::play(*options);
     return 0;

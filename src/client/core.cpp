@@ -90,9 +90,7 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   const wire::Steering& steering = itinerary_.steering();
   wire::Request head{
       .sequence = pending.sequence, .route_digest = steering.digest, .resent = !pending.attempts.empty()};
-  head.parity = tactic == Tactic::kParity;
-  if (pending.base && tactic != Tactic::kWhole)
-    head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
+  if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
     driver_.resent();
@@ -114,10 +112,6 @@ void Core::resend(Pending& pending, Instant now) {
   // Steering may have named a new leader since the report first left.
   const bool first_tried = std::ranges::count(pending.attempts, itinerary_.first().node, &Attempt::node) > 0;
   send(pending, first_tried ? itinerary_.next_fallback() : itinerary_.first(), now);
-  if (tactic == Tactic::kTwin && pending.resend_at + round_trip_.slow() > pending.due + kDeadline) {
-    send(pending, itinerary_.next_fallback(), now);
-    pending.resend_at = Instant::max();
-  }
 }
 
 void Core::transmit(const wire::Contact& to, ByteView message) {
@@ -134,8 +128,6 @@ void Core::introduce(std::size_t first_contact, Instant now) {
 }
 
 bool Core::follow(std::optional<wire::Steering>& steering, Instant now) {
-  if (steering && tactic == Tactic::kFollowers && !steering->contacts.empty())
-    std::swap(steering->contacts[0], steering->contacts[raw(run()) % steering->contacts.size()]);
   if (!steering || !itinerary_.steer(std::move(*steering))) return false;
   introduce_at_ = now + Duration{static_cast<Duration::rep>(driver_.random() % kIntroduceWithin.count())};
   return true;

@@ -19,10 +19,6 @@ struct Delivered {
   Freshness freshness;
 };
 
-// Alternatives under comparison, chosen by `drive --tactic`.
-enum class Tactic : std::uint8_t { kDeltas, kWhole, kParity, kTwin, kFollowers };
-inline Tactic tactic = Tactic::kDeltas;
-
 // A Core's way to the world. No call may re-enter the Core.
 class Driver {
  public:

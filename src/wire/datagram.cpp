@@ -2,12 +2,14 @@
 
 #include <sodium.h>
 
+#include "base/error.h"
+
 namespace harborline::wire {
 namespace {
 
 constexpr std::size_t kNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
-constexpr std::size_t kPieceHeaderBytes = 7;
+constexpr std::size_t kPieceHeaderBytes = 6;
 constexpr std::size_t kSealBytes = kNonceBytes + kPieceHeaderBytes + kTagBytes;
 
 void write_header(const Header& header, Bytes& out) {
@@ -69,50 +71,37 @@ std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, Open
   Piece piece;
   reader(piece);
   piece.bytes = reader.rest();
-  if (piece.index > piece.count) return std::nullopt;
+  if (piece.index >= piece.count) return std::nullopt;
   return piece;
 }
 
 void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
-                  const Random& random, Bytes& out, bool parity) {
-  const std::size_t first = out.size();
-  write_header(header, out);
-  const std::size_t header_size = out.size() - first;
-  out.resize(first);
-  const std::size_t room = kMaxDatagramBytes - header_size - kSealBytes - (parity ? 2 : 0);
-  const auto count = static_cast<std::uint8_t>(std::max<std::size_t>(1, (message.size() + room - 1) / room));
-  const auto seal = [&](std::uint8_t index, ByteView bytes) {
+                  const Random& random, Bytes& out) {
+  Piece piece;
+  for (; piece.index < piece.count; ++piece.index) {
     const std::size_t start = out.size();
     write_header(header, out);
+    const std::size_t header_size = out.size() - start;
+    const std::size_t room = kMaxDatagramBytes - header_size - kSealBytes;
+    if (piece.index == 0) {
+      invariant(message.size() <= UINT8_MAX * room, "a message fits in 255 datagrams");
+      piece.count = std::max<std::size_t>(1, (message.size() + room - 1) / room);
+    }
+    piece.counter = counter++;
+    const ByteView bytes =
+        message.subspan(piece.index * room).first(std::min(room, message.size() - piece.index * room));
+
     const std::array<std::uint64_t, 2> nonce{random(), random()};
     Writer writer(out);
     writer.append(nonce.data(), kNonceBytes);
-    writer(Piece{counter + index, index, count, parity && count > 1});
+    writer(piece);
     writer.append(bytes.data(), bytes.size());
     out.resize(out.size() + kTagBytes);
     std::uint8_t* const clear = &out[start];
     std::uint8_t* const secret = clear + header_size + kNonceBytes;
     crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, kPieceHeaderBytes + bytes.size(),
                                               clear, header_size, nullptr, clear + header_size, key.data());
-  };
-  const auto part = [&](std::size_t index) {
-    return message.subspan(index * room, std::min(room, message.size() - index * room));
-  };
-  if (parity && count > 1) {
-    // Each piece starts with its length. The parity piece goes first, since only the last may be short.
-    std::vector<Bytes> pieces;
-    Bytes sum(room + 2);
-    for (std::uint8_t index = 0; index < count; ++index) {
-      Bytes& piece = pieces.emplace_back(encode(static_cast<std::uint16_t>(part(index).size())));
-      piece.insert(piece.end(), part(index).begin(), part(index).end());
-      std::transform(piece.begin(), piece.end(), sum.begin(), sum.begin(), std::bit_xor{});
-    }
-    seal(count, sum);
-    for (std::uint8_t index = 0; index < count; ++index) seal(index, pieces[index]);
-  } else {
-    for (std::uint8_t index = 0; index < count; ++index) seal(index, part(index));
   }
-  counter += count;
 }
 
 }  // namespace harborline::wire

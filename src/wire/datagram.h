@@ -68,10 +68,9 @@ struct Piece {
   std::uint32_t counter = 0;  // Rises by one with each datagram of a sender.
   std::uint8_t index = 0;
   std::uint8_t count = 1;
-  bool parity = false;
   ByteView bytes;
 
-  void fields(auto& io) { io(counter, index, count, parity); }
+  void fields(auto& io) { io(counter, index, count); }
 };
 
 // A datagram, parsed but not yet believed.
@@ -90,7 +89,7 @@ std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, Open
 // Appends the message's datagrams back to back, all but the last kMaxDatagramBytes long, and advances
 // `counter` past them.
 void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
-                  const Random& random, Bytes& out, bool parity = false);
+                  const Random& random, Bytes& out);
 
 // Calls `visit` with each of the datagrams that seal_message appended.
 void for_each_datagram(ByteView datagrams, auto visit) {

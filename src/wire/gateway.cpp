@@ -33,7 +33,6 @@ struct Gateway::Run {
   RunId id{};
   Ticket ticket{};
   ReplayWindow window;
-  bool parity = false;
   std::optional<std::uint32_t> last_sequence;
   Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
 };
@@ -151,7 +150,6 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
   request_.sender = sender.certificate.identity;
   request_.region = region;
-  run.parity = request_.parity;
   run.last_sequence = request_.sequence;
   return &request_;
 }
@@ -170,7 +168,7 @@ void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   writer(run.ticket);
   const_cast<Answer&>(answer).head_fields(writer);  // A Writer only reads.
   writer.append(answer.scene.data(), answer.scene.size());
-  seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out, run.parity);
+  seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out);
 }
 
 void Gateway::revocations_changed() {

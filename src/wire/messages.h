@@ -27,11 +27,10 @@ struct Request {
   bool resent = false;
   std::optional<Acknowledged> acknowledged;
   Report report;
-  bool parity = false;
 
   void fields(auto& io) { io(sender, sequence, region, route_digest, resent, acknowledged, report); }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
-  void head_fields(auto& io) { io(sequence, route_digest, resent, acknowledged, parity); }
+  void head_fields(auto& io) { io(sequence, route_digest, resent, acknowledged); }
 };
 
 struct Contact {

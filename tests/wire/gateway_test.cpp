@@ -77,14 +77,14 @@ class GatewayTest : public testing::Test {
   Request last_;
 };
 
-TEST_F(GatewayTest, FortyFullObjectsAndACertificateFitOneDatagram) {
-  const Datagrams datagrams = request(vehicle_, 40);
+TEST_F(GatewayTest, FortyEightFullObjectsAndACertificateFitOneDatagram) {
+  const Datagrams datagrams = request(vehicle_, 48);
   ASSERT_EQ(datagrams.size(), 1);
   EXPECT_EQ(outcome(datagrams[0]), "accepted");
   EXPECT_EQ(last_.sender.vehicle, vehicle_id("v1"));
   EXPECT_EQ(last_.sender.group, group_id("fleet", "v1"));
   EXPECT_EQ(last_.region, kRegion);
-  EXPECT_EQ(last_.report.objects.size(), 40);
+  EXPECT_EQ(last_.report.objects.size(), 48);
 }
 
 TEST_F(GatewayTest, TheRegionHintIsInTheClearWithAndWithoutATicket) {
