@@ -37,6 +37,7 @@ class Host : private replica::Environment {
   void retire(Now now);
   bool leads_any() const { return !leaderships_.empty(); }
   const Counters& counters() const { return context_.counters; }
+  const replica::Registers& registers() const { return registers_; }
 
  private:
   // host.cpp

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(fault-simulator ${sources})
+target_include_directories(fault-simulator PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(fault-simulator PRIVATE hl_host hl_client CLI11::CLI11)

@@ -1,0 +1,162 @@
+#include "bench/faults/ledger.h"
+
+#include "region/round_keys.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr std::size_t kStampsKept = 600;
+
+template <class T>
+T readable(std::optional<T> value) {
+  if (!value) throw Breach("storage: a committed value can't be read");
+  return std::move(*value);
+}
+
+trust::Dossier dossier_in(ByteView bytes) { return readable(decode<trust::Dossier>(bytes)); }
+
+float suspicion_in(const trust::Dossier& dossier) {
+  float nats = dossier.slow_sum;
+  for (const trust::Pair& pair : dossier.pairs) nats += pair.against;
+  return nats;
+}
+
+}  // namespace
+
+Ledger::Ledger(World& world, std::size_t regions) : world_(world) {
+  for (std::size_t index = 0; index < regions; ++index)
+    regions_.push_back({{world, static_cast<RegionId>(index)}});
+}
+
+void Ledger::synced(int machine, RegionId region, const State& state) {
+  regions_.at(raw(region)).lineage.synced(machine, Lineage::hash_of(state));
+}
+
+void Ledger::watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats) {
+  seats.resize(regions_.size());
+  for (std::size_t index = 0; index < seats.size(); ++index) {
+    const auto id = static_cast<RegionId>(index);
+    const std::optional<Epoch> epoch = registers.leading(id);
+    const bool pending = epoch && registers.has_pending(id);
+    if (epoch == seats[index].epoch && pending == seats[index].pending) continue;
+    const Seat before = std::exchange(seats[index], {epoch, pending});
+    if (!epoch) continue;
+
+    const Lineage::Hash hash = seats[index].state = Lineage::hash_of(registers.state(id));
+    if (epoch != before.epoch) {
+      world_.trace("n{} serves r{} under epoch {}", machine, index, raw(*epoch));
+      world_.tally.count(Event::kTakeover);
+      regions_[index].lineage.took_over(*epoch);
+    }
+    if (pending) {
+      regions_[index].lineage.proposed(before.state, hash);
+    } else {
+      commit(id, *epoch, hash, registers.state(id));
+    }
+  }
+}
+
+void Ledger::commit(RegionId id, Epoch epoch, Lineage::Hash hash, const State& state) {
+  if (!regions_[raw(id)].lineage.committed(epoch, hash)) return;
+  world_.tally.count(Event::kCommit);
+  read(id, state);
+  check_dossiers(id, state);
+}
+
+void Ledger::read(RegionId id, const State& state) {
+  Region& region = regions_[raw(id)];
+  region.copies.clear();
+  region.accepted.clear();
+  region.bytes = 0;
+  for (const auto& [key, value] : state) {
+    region.bytes += sizeof key + value.size();
+    const auto peer = static_cast<RegionId>(key.id);
+    if (key == region::kDossiersKey) {
+      for (Reader reader(value); !reader.rest().empty();) {
+        std::pair<VehicleId, Bytes> held;
+        reader(held);
+        region.copies.push_back({held.first, dossier_in(held.second), id});
+      }
+    } else if (key.table == Table::kHome) {
+      const auto home = readable(custody::unpack<custody::HomeRecord>(value));
+      if (home.parked()) region.copies.push_back({VehicleId{key.id}, dossier_in(home.dossier), kNoRegion});
+    } else if (key.table == Table::kOutbox) {
+      const auto parcel = readable(custody::unpack<custody::Parcel>(value));
+      region.copies.push_back({parcel.vehicle, dossier_in(parcel.dossier), peer, key.part});
+    } else if (key.table == Table::kChannel) {
+      region.accepted[peer] = readable(custody::unpack<custody::Sequences>(value)).accepted;
+    }
+  }
+}
+
+void Ledger::check_dossiers(RegionId changed, const State& state) {
+  std::map<VehicleId, int> copies;
+  for (std::size_t index = 0; index < regions_.size(); ++index) {
+    const auto id = static_cast<RegionId>(index);
+    for (const Copy& copy : regions_[index].copies) {
+      if (copy.sequence > 0 && copy.sequence <= regions_.at(raw(copy.place)).accepted[id]) continue;
+      require(++copies[copy.vehicle] == 1, "one dossier: v{} has two", raw(copy.vehicle));
+      if (id == changed) check_progress(copy, state);
+    }
+  }
+  for (const auto& [vehicle, record] : records_)
+    require(copies.contains(vehicle), "one dossier: v{}'s is lost", raw(vehicle));
+}
+
+void Ledger::check_progress(const Copy& copy, const State& state) {
+  const auto name = raw(copy.vehicle);
+  Record& record = records_.try_emplace(copy.vehicle, Record{copy.dossier, copy.place}).first->second;
+  const Stamp before = record.dossier.stamp();
+  const Stamp after = copy.dossier.stamp();
+  const bool cleared = state.contains({Table::kClearance, name, record.dossier.flags_raised});
+  require(after.version >= before.version && copy.dossier.flags_raised >= record.dossier.flags_raised,
+          "one dossier: v{}'s went back from version {} to {}", name, before.version, after.version);
+  require(after.version > before.version || after == before, "one version, one stamp: v{} version {} changed",
+          name, after.version);
+  require(after.flags >= before.flags || cleared, "flags stay: v{} lost one with no clearance on record",
+          name);
+  if (copy.dossier.judged == record.dossier.judged && after.flags == before.flags) {
+    require(after.trust <= before.trust, "only evidence raises trust: v{}'s rose with no report judged",
+            name);
+    require(suspicion_in(copy.dossier) >= suspicion_in(record.dossier),
+            "no lost sum: v{}'s fell with no report judged", name);
+  }
+
+  if (copy.place != record.place) {
+    world_.tally.count(copy.place == kNoRegion ? Event::kParking : Event::kHandoff);
+    world_.trace("v{}'s dossier goes to {}", name,
+                 copy.place == kNoRegion ? "rest" : fmt::format("r{}", raw(copy.place)));
+  }
+  if (const int nats = static_cast<int>(suspicion_in(copy.dossier)); nats != static_cast<int>(suspicion_in(record.dossier))) {
+    std::string pairs;
+    for (const trust::Pair& pair : copy.dossier.pairs) pairs += fmt::format(" + {:.1f} {}", pair.against, name_of(pair.kind));
+    world_.trace("v{} has {:.1f}{} against it", name, copy.dossier.slow_sum, pairs);
+  }
+  if (after.flags != before.flags) {
+    world_.tally.count(after.flags > before.flags ? Event::kFlag : Event::kClearance);
+    world_.trace("v{} has {} flags at version {}", name, after.flags, after.version);
+  }
+  record.dossier = copy.dossier;
+  record.place = copy.place;
+  record.stamps[after.version] = after;
+  if (record.stamps.size() > kStampsKept) record.stamps.erase(record.stamps.begin());
+}
+
+const Ledger::Record* Ledger::find(VehicleId vehicle) const {
+  const auto found = records_.find(vehicle);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+bool Ledger::transfers_finished() const {
+  return std::ranges::all_of(regions_, [](const Region& region) {
+    return std::ranges::all_of(region.copies, [](const Copy& copy) { return copy.sequence == 0; });
+  });
+}
+
+std::size_t Ledger::committed_bytes() const {
+  std::size_t bytes = 0;
+  for (const Region& region : regions_) bytes += region.bytes;
+  return bytes;
+}
+
+}  // namespace harborline::faults

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "bench/faults/lineage.h"
+#include "custody/formats.h"
+#include "replica/registers.h"
+#include "trust/dossier.h"
+
+namespace harborline::faults {
+
+// What the whole city has committed. After every commit, it checks that each vehicle has exactly one dossier,
+// and that the dossier has not gone back.
+class Ledger {
+ public:
+  // What one host was last seen doing in one region.
+  struct Seat {
+    std::optional<Epoch> epoch;
+    bool pending = false;
+    Lineage::Hash state = 0;
+  };
+
+  struct Record {
+    trust::Dossier dossier;
+    RegionId place{};                       // Where it is held or parked, or is going.
+    std::map<std::uint64_t, Stamp> stamps;  // Recent committed ones, by version.
+  };
+
+  Ledger(World& world, std::size_t regions);
+
+  void synced(int machine, RegionId region, const State& state);
+  // Call it after every call of a host. `seats` is that host's own, by region.
+  void watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats);
+
+  // Null until the vehicle's dossier is first committed.
+  const Record* find(VehicleId vehicle) const;
+  bool transfers_finished() const;
+  std::size_t region_count() const { return regions_.size(); }
+  std::size_t committed_bytes() const;
+
+ private:
+  struct Copy {
+    VehicleId vehicle{};
+    trust::Dossier dossier;
+    RegionId place{};
+    custody::Sequence sequence = 0;  // In an outbox, and otherwise 0.
+  };
+
+  struct Region {
+    Lineage lineage;
+    std::vector<Copy> copies;
+    std::map<RegionId, custody::Sequence> accepted;
+    std::size_t bytes = 0;
+  };
+
+  void commit(RegionId id, Epoch epoch, Lineage::Hash hash, const State& state);
+  void read(RegionId id, const State& state);
+  void check_dossiers(RegionId changed, const State& state);
+  void check_progress(const Copy& copy, const State& state);
+
+  World& world_;
+  std::vector<Region> regions_;
+  std::map<VehicleId, Record> records_;
+};
+
+}  // namespace harborline::faults

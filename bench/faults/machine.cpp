@@ -1,0 +1,256 @@
+#include "bench/faults/machine.h"
+
+#include "bench/faults/town.h"
+#include "wire/datagram.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr host::SessionId kSession{1};
+
+}  // namespace
+
+class Machine::Lane final : public host::Driver {
+ public:
+  explicit Lane(Machine& machine) : machine_(machine), ties_(machine.ties_) {}
+
+  void send_datagrams(const Endpoint& to, ByteView datagrams) override {
+    wire::for_each_datagram(datagrams, [&](ByteView datagram) {
+      if (machine_.may_output()) ties_.network.send_datagram(machine_.number_, station_at(to), datagram);
+    });
+  }
+  void send_message(NodeId to, RegionId region, ByteView message, host::Delivery delivery) override {
+    if (machine_.may_output())
+      ties_.network.send_message(machine_.number_, raw(to), region, message, delivery);
+  }
+  void send_reply(host::SessionId /*session*/, ByteView reply, host::Delivery /*delivery*/) override {
+    if (machine_.running_) replies.emplace_back(reply.begin(), reply.end());
+  }
+  void write(replica::DiskWrite write) override { machine_.write(*this, std::move(write)); }
+  std::uint64_t random() override { return ties_.world.random(); }
+  void log(std::string_view event) override { ties_.world.trace("n{} says {}", machine_.number_, event); }
+
+  std::unique_ptr<host::Host> host;
+  std::vector<Ledger::Seat> seats;
+  std::vector<Bytes> replies;  // Judged after the call, once the ledger has seen what it committed.
+  std::deque<replica::DiskWrite> unsynced;
+  std::optional<Duration> wakes_at;
+
+ private:
+  Machine& machine_;
+  Ties ties_;
+};
+
+Machine::Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster)
+    : ties_(ties),
+      number_(ties.network.attach(*this)),
+      cluster_(std::move(cluster)),
+      wake_delay_(ties.world.scattered(20us, 3ms)),
+      lanes_(ties.world.chance(0.25) ? 2 : 1) {
+  for (const RegionId region : cluster_->regions_of(static_cast<NodeId>(number_))) {
+    std::vector<NodeId> members = cluster_->preferred_nodes(region);
+    members.resize(cluster::kReplicasPerRegion);
+    disk_[region] = replica::genesis(region, members);
+  }
+}
+
+Machine::~Machine() = default;
+
+void Machine::start() {
+  ties_.world.trace("n{} starts", number_);
+  ties_.network.set_power(number_, Network::Power::kOn);
+  clocks_.reboot(ties_.world);
+  running_ = true;
+  disk_failed_ = false;
+  const auto count = static_cast<std::uint16_t>(lanes_.size());
+  for (std::uint16_t index = 0; index < count; ++index) {
+    const host::Lane share{index, count};
+    std::vector<replica::StoredReplica> stored;
+    for (const auto& [region, replica] : disk_) {
+      if (share.has(region)) stored.push_back(replica);
+    }
+    Lane& lane = *(lanes_[index] = std::make_unique<Lane>(*this));
+    lane.host =
+        std::make_unique<host::Host>(cluster_, static_cast<NodeId>(number_), Town::machine_key(number_),
+                                     share, std::move(stored), lane, clocks_.read(ties_.world));
+  }
+  ask({.body = host::Subscribe{}});
+}
+
+void Machine::crash(Crash crash, std::optional<Duration> downtime) {
+  if (!std::exchange(running_, false)) return;
+  ties_.world.trace("n{} {}", number_, crash == Crash::kKill ? "is killed" : "loses power");
+  ++life_;
+  trap_.reset();
+  paused_until_.reset();
+  backlog_.clear();
+  for (const auto& lane : lanes_) {
+    const bool keeps_some = !disk_failed_ && (crash == Crash::kKill || ties_.world.chance(0.3));
+    if (keeps_some) store(*lane, ties_.world.below(lane->unsynced.size() + 1));
+  }
+  ties_.network.set_power(number_,
+                          crash == Crash::kKill ? Network::Power::kRefusing : Network::Power::kSilent);
+  if (downtime) ties_.world.after(*downtime, [this] { start(); });
+}
+
+void Machine::pause(Duration span) {
+  if (!running_ || paused_until_) return;
+  ties_.world.trace("n{} is paused for {} ms", number_, span / 1ms);
+  paused_until_ = ties_.world.now() + span;
+  while_running(span, [this] { resume(); });
+}
+
+// A process that wakes may get to its timers before it reads what came meanwhile.
+void Machine::resume() {
+  paused_until_.reset();
+  const bool timers_first = ties_.world.chance(0.5);
+  for (const auto& lane : lanes_) {
+    if (timers_first && running_) call(*lane, [](host::Host& host, Now now) { host.work(now); });
+    wake(*lane, {});
+  }
+  for (auto& [lane, input] : std::exchange(backlog_, {})) give(*lane, std::move(input));
+}
+
+void Machine::retire() {
+  give_all([](host::Host& host, Now now) { host.retire(now); });
+}
+
+void Machine::fail_disk() {
+  if (std::exchange(disk_failed_, true)) return;
+  give_all([](host::Host& host, Now now) { host.on_disk_failed("a simulated failure", now); });
+}
+
+void Machine::adopt(std::shared_ptr<const cluster::Cluster> cluster) {
+  if (cluster->version <= cluster_->version) return;
+  cluster_ = std::move(cluster);
+  give_all([file = cluster_](host::Host& host, Now now) { host.on_cluster(file, now); });
+}
+
+void Machine::ask(const host::OperatorRequest& request) {
+  give_all([request](host::Host& host, Now now) { host.on_request(kSession, "operator", request, now); });
+}
+
+bool Machine::all_synced() const {
+  return running_ && std::ranges::all_of(lanes_, [](const auto& lane) { return lane->unsynced.empty(); });
+}
+
+std::optional<replica::ReplicaStatus> Machine::status(RegionId region) const {
+  if (!running_) return std::nullopt;
+  for (replica::ReplicaStatus& status :
+       lane_of(region).host->registers().status(clocks_.read(ties_.world).mono)) {
+    if (status.route.region == region) return std::move(status);
+  }
+  return std::nullopt;
+}
+
+void Machine::on_datagram(int from, Bytes datagram) {
+  if (!running_) return;
+  Reader hint(ByteView(datagram).subspan(wire::kRegionHintOffset));
+  RegionId region{};
+  hint(region);
+  give(lane_of(region),
+       [this, from, datagram = std::move(datagram), came = ties_.world.now()](host::Host& host, Now now) {
+         host.on_datagram(endpoint_of(from), datagram, ties_.world.now() - came, now);
+       });
+}
+
+void Machine::on_message(int from, RegionId region, Bytes message) {
+  if (!running_) return;
+  give(lane_of(region), [from, region, message = std::move(message)](host::Host& host, Now now) {
+    host.on_message(static_cast<NodeId>(from), region, message, now);
+  });
+}
+
+void Machine::on_link_lost(int peer) {
+  give_all([peer](host::Host& host, Now now) { host.on_link_lost(static_cast<NodeId>(peer), now); });
+}
+
+void Machine::while_running(Duration wait, std::function<void()> action) {
+  ties_.world.after(wait, [this, life = life_, action = std::move(action)] {
+    if (life == life_ && running_) action();
+  });
+}
+
+void Machine::give(Lane& lane, Input input) {
+  if (!running_) return;
+  if (paused_until_) {
+    backlog_.emplace_back(&lane, std::move(input));
+    return;
+  }
+  call(lane, input);
+  wake(lane, {});
+}
+
+void Machine::give_all(const Input& input) {
+  for (const auto& lane : lanes_) {
+    if (running_) give(*lane, input);
+  }
+}
+
+void Machine::call(Lane& lane, const Input& input) {
+  input(*lane.host, clocks_.read(ties_.world));
+  ties_.ledger.watch(number_, lane.host->registers(), lane.seats);
+  for (const Bytes& reply : std::exchange(lane.replies, {})) ties_.referee.on_reply(reply);
+}
+
+void Machine::wake(Lane& lane, Duration wait) {
+  const Duration due =
+      ties_.world.now() + std::max(wait, Duration{}) + ties_.world.between(Duration{}, wake_delay_);
+  if (!running_ || (lane.wakes_at && *lane.wakes_at <= due)) return;
+  lane.wakes_at = due;
+  while_running(due - ties_.world.now(), [this, &lane, due] {
+    if (lane.wakes_at != due) return;
+    lane.wakes_at.reset();
+    if (paused_until_) return;
+    Instant next;
+    call(lane, [&next](host::Host& host, Now now) { next = host.work(now); });
+    wake(lane, clocks_.until(next, ties_.world));
+  });
+}
+
+bool Machine::may_output() {
+  if (trap_ && ties_.world.now() > trap_->expires) trap_.reset();
+  if (trap_ && !trap_->after_writing && trap_->countdown-- == 0) {
+    ties_.world.tally.count(Fault::kCrashMidStep);
+    crash(trap_->crash, trap_->downtime);
+  }
+  return running_;
+}
+
+void Machine::write(Lane& lane, replica::DiskWrite write) {
+  if (trap_ && write.changes && std::ranges::any_of(*write.changes, [&](const Change& change) {
+        return change.key.table == trap_->after_writing;
+      })) {
+    trap_->after_writing.reset();
+  }
+  if (!may_output()) return;
+  lane.unsynced.push_back(std::move(write));
+  if (lane.unsynced.size() == 1) begin_sync(lane);
+}
+
+void Machine::begin_sync(Lane& lane) {
+  while_running(ties_.world.between(disk_delay_, 2 * disk_delay_),
+                [this, &lane, writes = lane.unsynced.size()] {
+                  if (disk_failed_) return;
+                  const replica::WriteId through = lane.unsynced[writes - 1].id;
+                  store(lane, writes);
+                  if (!lane.unsynced.empty()) begin_sync(lane);
+                  give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
+                });
+}
+
+void Machine::store(Lane& lane, std::size_t writes) {
+  for (; writes > 0; --writes, lane.unsynced.pop_front()) {
+    replica::DiskWrite& write = lane.unsynced.front();
+    if (write.wipe) disk_.erase(write.region);
+    if (write.wipe && write.header.empty()) continue;
+    replica::StoredReplica& stored = disk_[write.region];
+    stored.region = write.region;
+    stored.header = std::move(write.header);
+    if (!write.changes) continue;
+    apply_changes(*write.changes, stored.state);
+    ties_.ledger.synced(number_, write.region, stored.state);
+  }
+}
+
+}  // namespace harborline::faults

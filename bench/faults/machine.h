@@ -1,0 +1,93 @@
+#pragma once
+
+#include "bench/faults/network.h"
+#include "bench/faults/referee.h"
+
+namespace harborline::faults {
+
+// One node: the real hosts, one to a lane, over a simulated process, disk and clocks.
+class Machine final : public Station {
+ public:
+  struct Ties {
+    World& world;
+    Network& network;
+    Ledger& ledger;
+    Referee& referee;
+  };
+
+  using Disk = std::map<RegionId, replica::StoredReplica>;
+
+  enum class Crash : std::uint8_t { kKill, kPowerLoss };
+
+  // A crash in the middle of a host's call, just before one of its writes or sends.
+  struct Trap {
+    std::optional<Table> after_writing;  // The countdown waits for a write to this table.
+    int countdown = 0;
+    Crash crash{};
+    Duration downtime{};
+    Duration expires{};
+  };
+
+  Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster);
+  ~Machine() override;
+
+  void start();
+  // A kill keeps some of the unsynced writes, and a power loss may keep none. Nothing, if it is down already.
+  void crash(Crash crash, std::optional<Duration> downtime);
+  void set_trap(const Trap& trap) { trap_ = trap; }
+  void pause(Duration span);
+  void retire();
+  void fail_disk();
+  void set_disk_delay(Duration delay) { disk_delay_ = delay; }
+  void set_clock_error(Duration error) { clocks_.error = error; }
+  void adopt(std::shared_ptr<const cluster::Cluster> cluster);
+  void ask(const host::OperatorRequest& request);
+
+  int number() const { return number_; }
+  bool running() const { return running_; }
+  bool all_synced() const;
+  // What is synced. Change it only while the machine is down.
+  Disk& disk() { return disk_; }
+  // Nothing if it is down, or has no replica of the region.
+  std::optional<replica::ReplicaStatus> status(RegionId region) const;
+
+ private:
+  class Lane;
+  using Input = std::function<void(host::Host&, Now)>;
+
+  void on_datagram(int from, Bytes datagram) override;
+  void on_message(int from, RegionId region, Bytes message) override;
+  void on_link_lost(int peer) override;
+
+  Lane& lane_of(RegionId region) const { return *lanes_[raw(region) % lanes_.size()]; }
+  // Runs the action after `wait`, unless the process has ended by then.
+  void while_running(Duration wait, std::function<void()> action);
+  void give(Lane& lane, Input input);
+  void give_all(const Input& input);
+  void resume();
+  void call(Lane& lane, const Input& input);
+  void wake(Lane& lane, Duration wait);
+  // False if the process is dead, perhaps by a trap that this output springs.
+  bool may_output();
+  void write(Lane& lane, replica::DiskWrite write);
+  void begin_sync(Lane& lane);
+  void store(Lane& lane, std::size_t writes);
+
+  Ties ties_;
+  int number_;
+  std::shared_ptr<const cluster::Cluster> cluster_;
+  Clocks clocks_;
+  Disk disk_;
+  Duration disk_delay_ = 1ms;
+  Duration wake_delay_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
+
+  bool running_ = false;
+  std::uint64_t life_ = 0;
+  bool disk_failed_ = false;
+  std::optional<Duration> paused_until_;
+  std::vector<std::pair<Lane*, Input>> backlog_;
+  std::optional<Trap> trap_;
+};
+
+}  // namespace harborline::faults

@@ -1,0 +1,245 @@
+#include "bench/faults/nemesis.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr Duration kShortestFault = 5ms;
+constexpr Duration kLongestFault = 3s;
+constexpr Duration kLongestDrain = 5s;  // Replicas move only between machines that have been steady a while.
+constexpr Duration kTrapLasts = 1s;
+constexpr std::size_t kBackupsKept = 4;
+
+}  // namespace
+
+Nemesis::Nemesis(Testbed& testbed)
+    : testbed_(testbed),
+      world_(testbed.world),
+      fair_weather_{world_.scattered(50us, 2ms), world_.scattered(200us, 15ms)},
+      disk_delay_(world_.scattered(100us, 4ms)) {
+  testbed_.network.weather = fair_weather_;
+  for (Machine& machine : testbed_.machines) {
+    machine.set_disk_delay(disk_delay_);
+    backups_.push_back({machine.disk()});
+  }
+}
+
+void Nemesis::rage(Duration end, Fault first_kind) {
+  const double share = world_.between(0.15, 0.7);
+  while (kinds_.empty()) {
+    for (std::size_t kind = raw(first_kind); kind < kFaultNames.size(); ++kind) {
+      if (world_.chance(share)) kinds_.push_back(static_cast<Fault>(kind));
+    }
+  }
+  mean_gap_ = world_.scattered(80ms, 1s);
+  calm_at_ = std::max(calm_at_, end);
+  strike_again(end);
+}
+
+void Nemesis::strike_again(Duration end) {
+  // Some faults come hard on the heels of the last, to hit the takeover or recovery that it set off.
+  const Duration wait =
+      world_.chance(0.25) ? world_.scattered(100us, 100ms) : world_.between(Duration{}, 2 * mean_gap_);
+  if (world_.now() + wait >= end) return;
+  world_.after(wait, [this, end] {
+    if (!testbed_.flaw() && harmed_ != nullptr && harmed_->all_synced()) harmed_ = nullptr;
+    Machine& copied = victim();
+    std::vector<Machine::Disk>& backups = backups_[copied.number()];
+    if (backups.size() == kBackupsKept) backups.erase(backups.begin() + world_.below(kBackupsKept));
+    backups.push_back(copied.disk());
+
+    const Fault fault = kinds_[world_.below(kinds_.size())];
+    inflict(fault, world_.scattered(kShortestFault, kLongestFault));
+    strike_again(end);
+  });
+}
+
+void Nemesis::hunt(Duration end) {
+  if (world_.now() + 1s >= end) return;
+  world_.after(1s, [this, end] {
+    if (testbed_.referee.caught_at()) return;
+    if (Machine* leader = liars_leader()) {
+      world_.tally.count(Fault::kKill);
+      take_down(*leader, world_.between(100ms, 400ms));
+    }
+    hunt(end);
+  });
+}
+
+void Nemesis::inflict(Fault fault, Duration span) {
+  world_.trace("FAULT {}, {} ms", kFaultNames.at(raw(fault)), span / 1ms);
+  calm_at_ = std::max(calm_at_, world_.now() + span);
+  // These three may come to nothing, and are counted where they take effect.
+  if (fault == Fault::kCrashMidStep) return set_trap(span);
+  if (fault == Fault::kOldDisk || fault == Fault::kBlankDisk) return harm_disk(fault, span);
+  world_.tally.count(fault);
+  Machine& machine = victim();
+  Vehicle& vehicle = testbed_.vehicles[world_.below(Convoy::kCars)];
+  switch (fault) {
+    case Fault::kKill:
+      return machine.crash(Machine::Crash::kKill, span);
+    case Fault::kPowerLoss:
+      return machine.crash(Machine::Crash::kPowerLoss, span);
+    case Fault::kRetirement:
+      machine.retire();
+      return stop_later(machine, span);
+    case Fault::kCityPowerCut:
+      for (Machine& each : testbed_.machines)
+        each.crash(Machine::Crash::kPowerLoss, world_.between(span / 2, span));
+      return;
+    case Fault::kDiskFailure:
+      machine.fail_disk();
+      return stop_later(machine, span);
+    case Fault::kSlowDisk:
+      machine.set_disk_delay(world_.scattered(10ms, 500ms));
+      return undo_after(span, [this, &machine] { machine.set_disk_delay(disk_delay_); });
+    case Fault::kPause:
+      return machine.pause(span);
+    case Fault::kPartition:
+    case Fault::kOneWayPartition:
+      return partition(fault == Fault::kOneWayPartition, span);
+    case Fault::kBrokenLink:
+      return testbed_.network.break_link(machine.number(),
+                                         (machine.number() + 1 + world_.below(kMachines - 1)) % kMachines);
+    case Fault::kBadWeather:
+      return spoil_weather(span);
+    case Fault::kClockJump:
+      world_.trace("n{}'s clock is set wrong", machine.number());
+      machine.set_clock_error(clock_error(span));
+      return undo_after(span, [&machine] { machine.set_clock_error({}); });
+    case Fault::kDrain:
+      return drain(world_.between(span, kLongestDrain));
+    case Fault::kVehicleClockJump:
+      world_.trace("v{}'s clock is set wrong", raw(vehicle.id()));
+      vehicle.set_clock_error(clock_error(span));
+      return undo_after(span, [&vehicle] { vehicle.set_clock_error({}); });
+    case Fault::kVehiclePause:
+      return vehicle.pause(span);
+    case Fault::kVehicleSilence:
+      return silence(span);
+    default:
+      return inquire();
+  }
+}
+
+void Nemesis::undo_after(Duration span, std::function<void()> undo) {
+  calm_at_ = std::max(calm_at_, world_.now() + span);
+  world_.after(span, std::move(undo));
+}
+
+Machine* Nemesis::liars_leader() {
+  const Ledger::Record* liar = testbed_.ledger.find(testbed_.liar);
+  return liar != nullptr && liar->place != kNoRegion ? testbed_.leader_of(liar->place) : nullptr;
+}
+
+Machine& Nemesis::victim() {
+  Machine* leader = world_.chance(0.4) ? liars_leader() : nullptr;
+  return leader != nullptr ? *leader : testbed_.machines[world_.below(kMachines)];
+}
+
+Machine::Crash Nemesis::any_crash() {
+  return world_.chance(0.5) ? Machine::Crash::kKill : Machine::Crash::kPowerLoss;
+}
+
+void Nemesis::take_down(Machine& machine, Duration span) {
+  calm_at_ = std::max(calm_at_, world_.now() + span);
+  machine.crash(any_crash(), span);
+}
+
+void Nemesis::silence(Duration span) {
+  calm_at_ = std::max(calm_at_, world_.now() + span);
+  Vehicle& vehicle = testbed_.vehicles[world_.chance(0.5) ? Convoy::kLiar : Convoy::kCommuter];
+  world_.trace("v{} falls silent for {} ms", raw(vehicle.id()), span / 1ms);
+  vehicle.fall_silent(span);
+}
+
+void Nemesis::set_trap(Duration span) {
+  constexpr std::array kTables{Table::kRound, Table::kFlag,   Table::kHeld,
+                               Table::kHome,  Table::kOutbox, Table::kChannel};
+  Machine::Trap trap{{}, world_.below(12), any_crash(), span, world_.now() + kTrapLasts};
+  if (world_.chance(0.8)) trap.after_writing = kTables.at(world_.below(kTables.size()));
+  victim().set_trap(trap);
+  calm_at_ = std::max(calm_at_, trap.expires + span);
+}
+
+void Nemesis::stop_later(Machine& machine, Duration span) {
+  undo_after(span, [this, &machine] { take_down(machine, world_.scattered(kShortestFault, 500ms)); });
+}
+
+void Nemesis::harm_disk(Fault fault, Duration span) {
+  Machine& machine = victim();
+  if (harmed_ != nullptr || !machine.running()) return;
+  harmed_ = &machine;
+  world_.tally.count(fault);
+  take_down(machine, span);
+  const std::vector<Machine::Disk>& backups = backups_[machine.number()];
+  machine.disk() = fault == Fault::kOldDisk ? backups[world_.below(backups.size())] : Machine::Disk{};
+}
+
+// Either one machine is cut off, or all are split at random. Vehicles take sides only at times.
+void Nemesis::partition(bool one_way, Duration span) {
+  Network& network = testbed_.network;
+  const int stations = world_.chance(0.4) ? network.stations() : kMachines;
+  const int lone = world_.chance(0.5) ? victim().number() : -1;
+  const bool outward = world_.chance(0.5);
+  const double leak = world_.chance(0.25) ? 0.4 : 0;
+  std::vector<bool> inside(stations);
+  for (int station = 0; station < stations; ++station)
+    inside[station] = lone < 0 ? world_.chance(0.5) : station == lone;
+  for (int from = 0; from < stations; ++from) {
+    for (int to = 0; to < stations; ++to) {
+      if (inside[from] == inside[to] || (one_way && inside[from] != outward) || world_.chance(leak)) continue;
+      if (from < kMachines && to < kMachines) world_.trace("n{} can't reach n{}", from, to);
+      network.block(from, to);
+      undo_after(span, [&network, from, to] { network.unblock(from, to); });
+    }
+  }
+}
+
+void Nemesis::spoil_weather(Duration span) {
+  const auto perhaps = [this](double most) { return world_.chance(0.5) ? world_.between(0, most) : 0; };
+  testbed_.network.weather = {world_.scattered(100us, 60ms), world_.scattered(1ms, 100ms), perhaps(0.5),
+                              perhaps(0.3), perhaps(0.1)};
+  undo_after(span, [this] { testbed_.network.weather = fair_weather_; });
+}
+
+void Nemesis::drain(Duration span) {
+  const int drained = victim().number();
+  const auto set_standing = [this, drained](cluster::Standing standing) {
+    cluster::Cluster next = *testbed_.cluster;
+    next.nodes[drained].standing = standing;
+    ++next.version;
+    next.place_regions();
+    publish(next);
+  };
+  // One at a time, so that a region can still replace a machine that is lost.
+  if (std::ranges::count(testbed_.cluster->nodes, cluster::Standing::kActive, &cluster::Node::standing) <
+      kMachines)
+    return;
+  world_.trace("n{} is drained", drained);
+  set_standing(cluster::Standing::kDrained);
+  undo_after(span, [set_standing] { set_standing(cluster::Standing::kActive); });
+}
+
+void Nemesis::publish(const cluster::Cluster& cluster) {
+  testbed_.cluster = std::make_shared<const cluster::Cluster>(cluster);
+  for (Machine& machine : testbed_.machines)
+    undo_after(world_.scattered(1ms, 500ms), [&machine, file = testbed_.cluster] { machine.adopt(file); });
+}
+
+void Nemesis::inquire() {
+  const bool clears = world_.chance(0.5);
+  const VehicleId vehicle = clears ? testbed_.liar : testbed_.vehicles[world_.below(Convoy::kCars)].id();
+  const Ledger::Record* record = testbed_.ledger.find(vehicle);
+  host::OperatorRequest request{testbed_.referee.asking_about(vehicle), host::AskDossier{vehicle}};
+  if (clears && record != nullptr)
+    request.body = host::ClearFlags{vehicle, record->dossier.flags_raised, "an appeal"};
+  victim().ask(request);
+}
+
+Duration Nemesis::clock_error(Duration span) {
+  testbed_.referee.expect_wrong_clocks(span);
+  const Duration error = world_.scattered(10ms, 1h);
+  return world_.chance(0.5) ? error : -error;
+}
+
+}  // namespace harborline::faults

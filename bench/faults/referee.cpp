@@ -1,0 +1,164 @@
+#include "bench/faults/referee.h"
+
+#include "bench/faults/convoy.h"
+#include "region/frame_number.h"
+
+namespace harborline::faults {
+namespace {
+
+// The promises' own figures are written here afresh, so that loosening the service can't loosen its check.
+constexpr Duration kFreshWithin = 150ms;
+constexpr Duration kOldWeightWithin = 300ms;
+constexpr int kFewestWitnesses = 2;
+
+// A belief this strong, shown this lately by the last leader, must not be back near the prior under the next.
+constexpr float kStrongBelief = 0.9F;
+constexpr float kNearPrior = 0.6F;
+constexpr Duration kInheritWithin = 250ms;
+
+constexpr Duration kClocksSettleWithin = 6s;
+
+constexpr std::size_t kFramesKept = 200;
+
+// Returns the entry, and whether it is new. The oldest make room first, so that a long run stays small.
+template <class Value>
+auto remember(std::map<FrameNumber, Value>& frames, FrameNumber frame, Value value) {
+  if (frames.size() > kFramesKept) frames.erase(frames.begin());
+  return frames.try_emplace(frame, value);
+}
+
+std::uint64_t leader_of(FrameNumber frame) { return raw(frame) >> region::kCounterBits; }
+
+}  // namespace
+
+void Referee::on_reply(ByteView reply) {
+  const auto decoded = decode<host::OperatorReply>(reply);
+  if (!decoded) throw Breach("feed: a reply can't be read");
+  if (const auto* record = std::get_if<Record>(&decoded->body)) {
+    if (const auto* scene = std::get_if<SceneRecord>(record)) on_scene(*scene);
+    if (const auto* flag = std::get_if<FlagRecord>(record)) on_flag(*flag);
+  }
+  if (const auto* dossier = std::get_if<host::DossierReply>(&decoded->body))
+    on_dossier(asked_about_.at(decoded->id), *dossier);
+}
+
+std::uint64_t Referee::asking_about(VehicleId vehicle) {
+  asked_about_.push_back(vehicle);
+  return asked_about_.size() - 1;
+}
+
+void Referee::expect_wrong_clocks(Duration span) {
+  clocks_right_from_ = std::max(clocks_right_from_, world_.now() + span + kClocksSettleWithin);
+}
+
+void Referee::on_dossier(VehicleId vehicle, const host::DossierReply& reply) const {
+  const auto dossier = decode<trust::Dossier>(reply.dossier);
+  if (!dossier) return;
+  const Ledger::Record* record = ledger_.find(vehicle);
+  require(record != nullptr && dossier->version <= record->dossier.version,
+          "commit, then use: an operator was shown v{} version {}, which is not committed", raw(vehicle),
+          dossier->version);
+}
+
+void Referee::on_flag(const FlagRecord& flag) {
+  require(flag.vehicle == liar_, "honest vehicles: v{} was flagged as {}", raw(flag.vehicle),
+          name_of(flag.kind));
+  const Ledger::Record* record = ledger_.find(flag.vehicle);
+  if (record == nullptr || record->dossier.flags_raised < flag.serial)
+    throw Breach("commit, then use: a flag was published that no committed dossier counts");
+  if (flags_.contains(flag.serial)) return;
+  world_.trace("flag {} of v{} is published", flag.serial, raw(flag.vehicle));
+  // The newest run of flagged versions begins with this flag or an earlier one.
+  const auto flagged = [](const auto& entry) { return entry.second.flags > 0; };
+  const auto newest = std::find_if(record->stamps.rbegin(), record->stamps.rend(), flagged);
+  const auto first = std::find_if_not(newest, record->stamps.rend(), flagged).base();
+  flags_[flag.serial] = {world_.now(), first->first};
+  caught_at_ = caught_at_.value_or(world_.now());
+}
+
+void Referee::on_scene(const SceneRecord& record) {
+  const Scene& scene = record.scene;
+  Reel& reel = reels_[scene.segment];
+  const auto [entry, added] = remember(reel.published, scene.frame, world_.now());
+  const auto next = std::next(entry);
+  require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
+  require(next == reel.published.end() || leader_of(next->first) != leader_of(scene.frame),
+          "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
+  check_objects(scene, reel);
+  for (const Contributor& contributor : record.vehicles) {
+    if (!contributor.stamp) continue;
+    check_stamp(contributor.vehicle, *contributor.stamp, scene, reel);
+    last_weighed_[contributor.vehicle] = world_.now();
+  }
+}
+
+void Referee::check_objects(const Scene& scene, Reel& reel) {
+  float truck_existence = 0;
+  for (const SceneObject& object : scene.objects) {
+    require(object.status == Status::kUnverified || (!scene.degraded && object.witnesses >= kFewestWitnesses),
+            "unverified: segment {} shows an object as {} with {} witnesses", raw(scene.segment),
+            name_of(object.status), object.witnesses);
+    require(object.kind != Convoy::kPhantomClass || object.status != Status::kVerified,
+            "unverified: segment {} shows the phantom as verified", raw(scene.segment));
+    if (object.kind == ObjectClass::kTruck) truck_existence = std::max(truck_existence, object.existence);
+  }
+  if (truck_existence == 0 || scene.degraded || (reel.truck && scene.frame < reel.truck->frame)) return;
+  const auto last = std::exchange(reel.truck, Truck{scene.frame, world_.now(), truck_existence});
+  if (!last || leader_of(last->frame) == leader_of(scene.frame)) return;
+  if (last->existence < kStrongBelief || world_.now() - last->seen > kInheritWithin) return;
+  if (world_.now() < clocks_right_from_) return;
+  world_.tally.count(Event::kBeliefInherited);
+  require(truck_existence > kNearPrior,
+          "no lost belief: segment {}'s truck fell from {:.2f} to {:.2f} in a takeover", raw(scene.segment),
+          last->existence, truck_existence);
+}
+
+void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const {
+  const auto name = raw(vehicle);
+  const auto segment = raw(scene.segment);
+  const Ledger::Record* record = ledger_.find(vehicle);
+  require(!scene.degraded, "no weight unjudged: segment {} is degraded, and weighs v{}", segment, name);
+  if (record == nullptr || !record->stamps.contains(stamp.version))
+    throw Breach(fmt::format("commit, then use: segment {} weighs v{} by version {}, which is not committed",
+                             segment, name, stamp.version));
+  require(record->stamps.at(stamp.version) == stamp, "one version, one stamp: v{} version {} has two", name,
+          stamp.version);
+  require(vehicle == liar_ || !stamp.down_weighted(), "honest vehicles: v{} is down-weighted", name);
+  require(stamp.flags == 0 || stamp.down_weighted(), "flags stay: v{} is flagged, and has trust {}", name,
+          stamp.trust);
+
+  auto& versions = reel.versions[vehicle];
+  const auto entry = remember(versions, scene.frame, stamp.version).first;
+  require((entry == versions.begin() || std::prev(entry)->second <= stamp.version) &&
+              (std::next(entry) == versions.end() || std::next(entry)->second >= stamp.version),
+          "versions rise: segment {} shows v{} out of order at version {}", segment, name, stamp.version);
+
+  if (vehicle != liar_ || stamp.down_weighted()) return;
+  for (const auto& [serial, flag] : flags_) {
+    require(stamp.version >= flag.version || world_.now() - flag.published < kOldWeightWithin,
+            "no old weight: segment {} gives v{} version {}, {} ms after its flag", segment, name,
+            stamp.version, (world_.now() - flag.published) / 1ms);
+  }
+}
+
+void Referee::on_read(const wire::FrameHead& frame, bool stale) {
+  Reel& reel = reels_[frame.segment];
+  require(remember(reel.digests, frame.number, frame.digest).first->second == frame.digest,
+          "frame numbers: segment {} gave {} to two scenes", raw(frame.segment), raw(frame.number));
+  world_.tally.count(stale            ? Event::kStaleScene
+                     : frame.degraded ? Event::kDegradedScene
+                                      : Event::kFreshScene);
+  // The feed dates the frame without the client's help: it was cut no later than its leader's next published
+  // one.
+  const auto later = reel.published.lower_bound(frame.number);
+  if (stale || later == reel.published.end() || leader_of(later->first) != leader_of(frame.number)) return;
+  require(world_.now() - later->second <= kFreshWithin,
+          "freshness: a frame cut over {} ms ago was read as fresh", (world_.now() - later->second) / 1ms);
+}
+
+Duration Referee::last_weighed(VehicleId vehicle) const {
+  const auto found = last_weighed_.find(vehicle);
+  return found == last_weighed_.end() ? -Duration{1h} : found->second;
+}
+
+}  // namespace harborline::faults

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "bench/faults/ledger.h"
+#include "host/operator_messages.h"
+#include "wire/frame.h"
+
+namespace harborline::faults {
+
+// Checks all that leaves the service, on the operator feed and through vehicles' clients, against the
+// promises and against what is committed.
+class Referee {
+ public:
+  Referee(World& world, const Ledger& ledger, VehicleId liar) : world_(world), ledger_(ledger), liar_(liar) {}
+
+  void on_reply(ByteView reply);
+  // The operator's next question is about this vehicle. Returns the id to ask it under.
+  std::uint64_t asking_about(VehicleId vehicle);
+  // A vehicle's application read the frame just now.
+  void on_read(const wire::FrameHead& frame, bool stale);
+
+  // Only the time of day can tell a new leader how old the saved tracks are, so with a wrong one it may drop them.
+  void expect_wrong_clocks(Duration span);
+
+  // When a scene last gave the vehicle a weight, high or low.
+  Duration last_weighed(VehicleId vehicle) const;
+  // When a flag of the liar's was first published.
+  std::optional<Duration> caught_at() const { return caught_at_; }
+
+ private:
+  struct Truck {
+    FrameNumber frame{};
+    Duration seen{};
+    float existence = 0;
+  };
+
+  struct Reel {
+    std::map<FrameNumber, Duration> published;
+    std::map<FrameNumber, std::uint32_t> digests;
+    std::map<VehicleId, std::map<FrameNumber, std::uint64_t>> versions;
+    std::optional<Truck> truck;
+  };
+
+  struct Flagging {
+    Duration published{};
+    std::uint64_t version = 0;  // The first that counts the flag.
+  };
+
+  void on_scene(const SceneRecord& record);
+  void on_flag(const FlagRecord& flag);
+  void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
+  void check_objects(const Scene& scene, Reel& reel);
+  void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const;
+
+  World& world_;
+  const Ledger& ledger_;
+  VehicleId liar_;
+  std::map<SegmentId, Reel> reels_;
+  std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.
+  std::map<VehicleId, Duration> last_weighed_;
+  std::optional<Duration> caught_at_;
+  Duration clocks_right_from_{};
+  std::vector<VehicleId> asked_about_;
+};
+
+}  // namespace harborline::faults

@@ -1,0 +1,167 @@
+#include "bench/faults/stories.h"
+
+#include <malloc.h>
+
+#include "bench/faults/nemesis.h"
+#include "region/rhythm.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr Duration kGlance = 100ms;
+// From the last fault's end until the cluster is whole, and every vehicle is served and weighed.
+constexpr Duration kRecoverWithin = 5s;
+// A machine that never returns is replaced only after about 30 s of its absence.
+constexpr Duration kReplaceWithin = 45s;
+constexpr int kGlancesOfGoodService = 3;
+// Of lying in a calm, and of lying while handed off or losing its leader every second.
+constexpr Duration kCatchWithin = 3s;
+constexpr Duration kCatchHuntedWithin = 8s;
+
+std::optional<std::string> lapse(Testbed& testbed) {
+  if (auto flaw = testbed.flaw()) return flaw;
+  const Duration lately = testbed.world.now() - 2 * kGlance;
+  for (const Vehicle& vehicle : testbed.vehicles) {
+    if (vehicle.last_served() < lately)
+      return fmt::format("v{} gets no fresh, trusted scene", raw(vehicle.id()));
+    if (testbed.referee.last_weighed(vehicle.id()) < lately)
+      return fmt::format("v{} has null trust", raw(vehicle.id()));
+  }
+  return std::nullopt;
+}
+
+// Runs until `lack` gives nothing, which it must by the deadline.
+void await(World& world, Duration deadline, const std::function<std::optional<std::string>()>& lack) {
+  while (const auto missing = lack()) {
+    require(world.now() < deadline, "{}", *missing);
+    world.run_for(kGlance);
+  }
+}
+
+// Returns how long it took.
+Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration within) {
+  World& world = testbed.world;
+  while (world.now() < nemesis.calm_at()) world.run_for(nemesis.calm_at() - world.now());
+  world.trace("the faults are over");
+  const Duration calm = world.now();
+  Duration recovered = calm;
+  for (int good = 0; good < kGlancesOfGoodService; world.run_for(kGlance)) {
+    const auto lack = lapse(testbed);
+    require(!lack || world.now() < calm + within, "recovery: {}", lack.value_or(""));
+    if (lack) recovered = world.now() + kGlance;
+    good = lack ? 0 : good + 1;
+  }
+
+  await(world, std::max(world.now(), testbed.convoy.lie_begins()) + kCatchWithin,
+        [&]() -> std::optional<std::string> {
+          if (!testbed.referee.caught_at()) return "liars are caught: not even in the calm";
+          if (!testbed.ledger.transfers_finished()) return "recovery: a dossier is still in an outbox";
+          return std::nullopt;
+        });
+  return recovered - calm;
+}
+
+void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
+  World& world = testbed.world;
+  const Duration deadline = testbed.convoy.lie_begins() + kCatchHuntedWithin;
+  world.run_for(world.between(Duration{}, 1s));
+  if (kills) nemesis.hunt(deadline);
+  await(world, deadline, [&]() -> std::optional<std::string> {
+    if (!testbed.referee.caught_at()) return "liars are caught: not one that changes hands every second";
+    return std::nullopt;
+  });
+  world.tally.slowest_hunted_catch =
+      testbed.referee.caught_at().value_or(deadline) - testbed.convoy.lie_begins();
+}
+
+// A machine is gone for long enough to be replaced, and a vehicle is silent for long enough to be parked.
+void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
+  World& world = testbed.world;
+  Machine& machine = testbed.machines[world.below(kMachines)];
+  await(world, kRecoverWithin, [&] { return testbed.flaw(); });
+  world.run_for(world.between(Duration{}, 3s));
+  // A region needs an operator if one member restarts while another is gone for good.
+  nemesis.rage(world.between(33s, 38s), for_good ? Fault::kSlowDisk : Fault::kKill);
+  if (for_good) {
+    machine.crash(Machine::Crash::kPowerLoss, std::nullopt);
+  } else {
+    nemesis.take_down(machine, world.between(29s, 35s));
+  }
+  world.run_for(world.between(Duration{}, 15s));
+  nemesis.silence(world.between(9s, 16s));
+}
+
+enum class Story : std::uint8_t { kStorm, kHandoffs, kHunt, kParking, kOutage, kLoss };
+constexpr std::array<std::string_view, 6> kStoryNames{"storm",   "handoffs", "hunt",
+                                                      "parking", "outage",   "loss"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{80, 2, 5, 10, 2, 1};
+
+Story draw_story(World& world) {
+  std::size_t story = 0;
+  for (int left = world.below(100); left >= kStoryPercent.at(story); ++story) left -= kStoryPercent.at(story);
+  return static_cast<Story>(story);
+}
+
+std::size_t heap_bytes() {
+  const auto heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+}  // namespace
+
+void play(World& world, const Town& town) {
+  const Story story = draw_story(world);
+  const bool pickets = story == Story::kHandoffs || (story <= Story::kHunt && world.chance(0.25));
+  world.trace("a story of {}, on the {}", kStoryNames.at(raw(story)), pickets ? "pickets" : "quarters");
+  Testbed testbed(world, town, pickets ? Map::kPickets : Map::kQuarters,
+                  pickets ? Convoy::kTopSpeedMps : world.between(3, Convoy::kTopSpeedMps));
+  Nemesis nemesis(testbed);
+  if (story == Story::kStorm) {
+    world.run_for(world.between(Duration{}, 1500ms));
+    nemesis.rage(world.now() + world.between(1s, 5s));
+  } else if (story == Story::kParking) {
+    // The faults wait until the dossier is about to go home, since each takeover puts that off.
+    world.run_for(world.between(500ms, 3s));
+    nemesis.silence(region::kParkAfter + world.between(-200ms, 2s));
+    world.run_for(region::kParkAfter - world.between(Duration{}, 300ms));
+    nemesis.rage(world.now() + world.between(1s, 4s));
+  } else if (story <= Story::kHunt) {
+    hunt(testbed, nemesis, story == Story::kHunt);
+  } else {
+    outage(testbed, nemesis, story == Story::kLoss);
+  }
+  const Duration recovery =
+      demand_recovery(testbed, nemesis, story == Story::kLoss ? kReplaceWithin : kRecoverWithin);
+  if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
+  world.tally.simulated = world.now();
+  world.tally.fingerprint = testbed.network.fingerprint();
+}
+
+void soak(World& world, const Town& town, Duration span) {
+  constexpr int kSamples = 12;
+  constexpr Duration kTurnover = 5s;
+  constexpr double kFlat = 1.1;
+  Testbed testbed(world, town, Map::kQuarters, Convoy::kTopSpeedMps);
+  std::array<std::size_t, 2> peak_state{};  // In each half.
+  std::array<std::size_t, 2> peak_heap{};
+  for (int sample = 0, turn = 0; sample < kSamples; ++sample) {
+    const int half = 2 * sample / kSamples;
+    for (; world.now() < span * (sample + 1) / kSamples; ++turn) {
+      world.run_for(kTurnover);
+      peak_state.at(half) = std::max(peak_state.at(half), testbed.ledger.committed_bytes());
+      peak_heap.at(half) = std::max(peak_heap.at(half), heap_bytes());
+      // The liar stays, and the others take turns through all that are enrolled.
+      const int newcomer = 1 + (turn + Convoy::kCars - 1) % (Town::kEnrolled - 1);
+      testbed.vehicles[1 + turn % (Convoy::kCars - 1)].become(town.credentials(newcomer));
+    }
+    fmt::print("{:5} s: {:7} bytes of committed state, {:6} KiB of heap\n", world.now() / 1s,
+               testbed.ledger.committed_bytes(), heap_bytes() / 1024);
+  }
+  require(peak_state[1] <= kFlat * peak_state[0], "bounded state: it grew from {} to {} bytes", peak_state[0],
+          peak_state[1]);
+  require(peak_heap[1] <= kFlat * peak_heap[0], "bounded memory: it grew from {} to {} bytes", peak_heap[0],
+          peak_heap[1]);
+  world.tally.simulated = world.now();
+}
+
+}  // namespace harborline::faults

@@ -1,0 +1,16 @@
+// Whole runs. Each throws Breach at the first broken rule.
+#pragma once
+
+#include "bench/faults/town.h"
+#include "bench/faults/world.h"
+
+namespace harborline::faults {
+
+// Draws a story and its faults, plays it, then stops the faults and demands recovery.
+void play(World& world, const Town& town);
+
+// Vehicles come and go for `span`, with no faults. Prints the size of the state and the heap, and demands
+// that neither grows in the second half.
+void soak(World& world, const Town& town, Duration span);
+
+}  // namespace harborline::faults

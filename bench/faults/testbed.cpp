@@ -1,0 +1,52 @@
+#include "bench/faults/testbed.h"
+
+namespace harborline::faults {
+
+Testbed::Testbed(World& its_world, const Town& town, Map map, double speed_mps)
+    : world(its_world),
+      cluster(town.cluster(map)),
+      network(world, kMachines),
+      ledger(world, cluster->city->region_count()),
+      liar(town.credentials(Convoy::kLiar).certificate.identity.vehicle),
+      referee(world, ledger, liar),
+      convoy(world, cluster->city->plane(), speed_mps) {
+  for (int index = 0; index < kMachines; ++index)
+    machines.emplace_back(Machine::Ties{world, network, ledger, referee}, cluster);
+  for (int car = 0; car < Convoy::kCars; ++car)
+    vehicles.emplace_back(Vehicle::Ties{world, network, convoy, referee}, car, town.credentials(car));
+  for (Machine& machine : machines)
+    world.after(world.between(Duration{}, 50ms), [&machine] { machine.start(); });
+}
+
+Machine* Testbed::leader_of(RegionId region) {
+  for (Machine& machine : machines) {
+    const auto status = machine.status(region);
+    if (status && status->role == replica::Role::kLeader && status->has_majority) return &machine;
+  }
+  return nullptr;
+}
+
+std::optional<std::string> Testbed::flaw() {
+  for (std::size_t index = 0; index < ledger.region_count(); ++index) {
+    const auto region = static_cast<RegionId>(index);
+    const Machine* leader = leader_of(region);
+    const auto led = leader != nullptr ? leader->status(region) : std::nullopt;
+    if (!led) return fmt::format("r{} has no leader with a majority", index);
+    const std::set<NodeId> members(led->route.members.begin(), led->route.members.end());
+    if (members.size() != cluster::kReplicasPerRegion)
+      return fmt::format("r{} has {} members", index, members.size());
+    for (const NodeId member : members) {
+      const auto status = machines.at(raw(member)).status(region);
+      const bool follows =
+          status && status->role == replica::Role::kFollower && status->route.epoch == led->route.epoch;
+      if (!follows && raw(member) != leader->number())
+        return fmt::format("n{} does not follow r{}: {}", raw(member), index,
+                           status ? status->trouble : "no replica");
+    }
+    const std::set<NodeId> before = std::exchange(members_[region], members);
+    if (!before.empty() && before != members) world.tally.count(Event::kNewMembers);
+  }
+  return std::nullopt;
+}
+
+}  // namespace harborline::faults

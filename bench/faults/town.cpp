@@ -1,0 +1,60 @@
+#include "bench/faults/town.h"
+
+#include <fmt/format.h>
+
+#include "bench/faults/network.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr LatLon kOrigin{53.54, 9.97};
+constexpr int kRingPoints = 24;
+
+wire::Seed seed_of(std::uint8_t kind, int index) { return {0, kind, static_cast<std::uint8_t>(index)}; }
+
+std::shared_ptr<const City> ring_road(int segments, std::uint16_t regions) {
+  CityPlan plan{.origin = kOrigin, .region_count = regions};
+  const int points = kRingPoints / segments;
+  for (int index = 0; index < segments; ++index) {
+    Segment segment{.name = fmt::format("ring-{}", index), .region = static_cast<RegionId>(index % regions)};
+    for (int point = index * points; point <= (index + 1) * points; ++point)
+      segment.line.push_back(direction_of(360.0F * point / kRingPoints) * kRingRadiusM);
+    plan.segments.push_back(std::move(segment));
+  }
+  auto city = std::make_shared<const City>(std::move(plan));
+  // A city builds its areas on first use, and each run is a process of its own.
+  for (int index = 0; index < segments; ++index) city->scene_area(static_cast<SegmentId>(index));
+  for (int index = 0; index < regions; ++index) city->tracked_area(static_cast<RegionId>(index));
+  return city;
+}
+
+}  // namespace
+
+wire::SecretKey Town::machine_key(int machine) { return {seed_of('n', machine)}; }
+
+Town::Town() {
+  const wire::SigningKey authority(seed_of('a', 0));
+  cluster::Cluster cluster{.authority = authority.public_key()};
+  for (int machine = 0; machine < kMachines; ++machine) {
+    cluster.nodes.push_back({static_cast<NodeId>(machine), fmt::format("n{}", machine), endpoint_of(machine),
+                             machine_key(machine).public_key()});
+  }
+  for (const auto& city : {ring_road(4, 4), ring_road(kRingPoints, 3)}) {
+    auto placed = std::make_shared<cluster::Cluster>(cluster);
+    placed->city = city;
+    placed->place_regions();
+    clusters_.push_back(std::move(placed));
+  }
+
+  for (int vehicle = 0; vehicle < kEnrolled; ++vehicle) {
+    std::vector<wire::Contact> seeds;
+    for (std::size_t seed = 0; seed < cluster::kReplicasPerRegion; ++seed)
+      seeds.push_back(cluster.nodes[(vehicle + seed) % kMachines].contact());
+    // Small ids read well in a trace, and spread the homes evenly.
+    const Identity identity{static_cast<VehicleId>(vehicle), static_cast<GroupId>(vehicle)};
+    credentials_.push_back(
+        wire::make_credentials(authority, identity, {seed_of('v', vehicle)}, std::move(seeds)));
+  }
+}
+
+}  // namespace harborline::faults

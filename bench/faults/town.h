@@ -1,0 +1,35 @@
+// The maps, keys and vehicles that every run starts from.
+#pragma once
+
+#include "cluster/cluster.h"
+#include "wire/credentials.h"
+
+namespace harborline::faults {
+
+inline constexpr int kMachines = 5;
+inline constexpr float kRingRadiusM = 50;
+
+// Both are one ring road.
+enum class Map : std::uint8_t {
+  kQuarters,  // Four regions of one segment each.
+  kPickets,   // Segments so short, and so dealt among three regions, that a vehicle changes region every
+              // second.
+};
+
+// Built once, since maps and signatures cost more than a short run.
+class Town {
+ public:
+  static constexpr int kEnrolled = 40;
+
+  Town();
+
+  const std::shared_ptr<const cluster::Cluster>& cluster(Map map) const { return clusters_.at(raw(map)); }
+  const wire::Credentials& credentials(int vehicle) const { return credentials_.at(vehicle); }
+  static wire::SecretKey machine_key(int machine);
+
+ private:
+  std::vector<std::shared_ptr<const cluster::Cluster>> clusters_;
+  std::vector<wire::Credentials> credentials_;
+};
+
+}  // namespace harborline::faults

@@ -1,0 +1,81 @@
+#include "bench/faults/vehicle.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr Duration kReportGap = 100ms;
+constexpr Duration kSlowestRead = 30ms;
+
+}  // namespace
+
+Vehicle::Vehicle(Ties ties, int car, const wire::Credentials& credentials)
+    : ties_(ties), car_(car), station_(ties.network.attach(*this)) {
+  clocks_.reboot(ties_.world);
+  become(credentials);
+  when_awake(ties_.world.between(Duration{}, kReportGap), [this] { report(); });
+}
+
+void Vehicle::become(const wire::Credentials& credentials) {
+  id_ = credentials.certificate.identity.vehicle;
+  core_ = std::make_unique<client::Core>(credentials, static_cast<client::Driver&>(*this));
+  last_frames_.clear();
+}
+
+void Vehicle::when_awake(Duration wait, std::function<void()> action) {
+  ties_.world.after(wait, [this, action = std::move(action)]() mutable {
+    if (const Duration left = paused_until_ - ties_.world.now(); left > Duration{})
+      return when_awake(left, std::move(action));
+    action();
+  });
+}
+
+void Vehicle::report() {
+  when_awake(kReportGap, [this] { report(); });
+  if (ties_.world.now() < silent_until_) return;
+  const Now now = clocks_.read(ties_.world);
+  Report report = ties_.convoy.report(car_);
+  report.measured = now.wall;
+  const auto fault = core_->submit(report, now.mono, now.mono);
+  require(!fault, "client: it refused a good report: {}", fault.value_or(""));
+  set_alarm();
+}
+
+void Vehicle::on_datagram(int /*from*/, Bytes datagram) {
+  when_awake({}, [this, datagram = std::move(datagram)] {
+    core_->on_datagram(datagram, clocks_.read(ties_.world).mono);
+    set_alarm();
+  });
+}
+
+void Vehicle::set_alarm() {
+  const Instant due = core_->next_deadline();
+  if (due >= alarm_) return;
+  alarm_ = due;
+  when_awake(clocks_.until(due, ties_.world), [this, due] {
+    if (alarm_ != due) return;
+    alarm_ = Instant::max();
+    core_->tick(clocks_.read(ties_.world).mono);
+    set_alarm();
+  });
+}
+
+void Vehicle::send(const Endpoint& to, ByteView datagram) {
+  ties_.network.send_datagram(station_, station_at(to), datagram);
+}
+
+void Vehicle::deliver(const client::Delivered& scene) {
+  const wire::FrameHead& frame = scene.held->frame.head;
+  require(frame.number > std::exchange(last_frames_[frame.segment], frame.number),
+          "frame numbers: v{} was given {} of segment {} out of order", raw(id_), raw(frame.number),
+          raw(frame.segment));
+  when_awake(ties_.world.between(Duration{}, kSlowestRead), [this, scene] { read(scene); });
+}
+
+void Vehicle::read(const client::Delivered& scene) {
+  const wire::FrameHead& frame = scene.held->frame.head;
+  const bool stale = scene.freshness.stale(clocks_.read(ties_.world).mono);
+  ties_.referee.on_read(frame, stale);
+  if (!stale && !frame.degraded) last_served_ = ties_.world.now();
+}
+
+}  // namespace harborline::faults

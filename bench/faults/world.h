@@ -1,0 +1,115 @@
+// True time, chance and the trace: what every part of one simulated run shares.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <random>
+#include <stdexcept>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "bench/faults/tally.h"
+
+namespace harborline::faults {
+
+// A broken rule. It ends the run.
+class Breach : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+template <class... Args>
+void require(bool holds, fmt::format_string<Args...> breach, Args&&... args) {
+  if (!holds) [[unlikely]]
+    throw Breach(fmt::format(breach, std::forward<Args>(args)...));
+}
+
+// Folds bytes into a running hash.
+inline std::uint64_t mix(std::uint64_t hash, ByteView bytes) {
+  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  return hash * 0x9E3779B97F4A7C15 + std::hash<std::string_view>{}(text);
+}
+
+class World {
+ public:
+  World(std::uint64_t seed, bool tracing) : random_(seed), tracing_(tracing) {}
+
+  // Since the run began. No node or vehicle can read it.
+  Duration now() const { return now_; }
+  void after(Duration wait, std::function<void()> action) {
+    events_.push_back({now_ + std::max(wait, Duration{}), ++scheduled_, std::move(action)});
+    std::push_heap(events_.begin(), events_.end(), later);
+  }
+  void run_for(Duration span) {
+    const Duration end = now_ + span;
+    for (int at_one_instant = 0; !events_.empty() && events_.front().due <= end;) {
+      std::pop_heap(events_.begin(), events_.end(), later);
+      const Appointment event = std::move(events_.back());
+      events_.pop_back();
+      at_one_instant = event.due == now_ ? at_one_instant + 1 : 0;
+      require(at_one_instant < kLivelock, "progress: time has stopped");
+      now_ = event.due;
+      event.action();
+    }
+    now_ = end;
+  }
+
+  // The standard's distributions differ between libraries, and a seed must mean one run everywhere.
+  std::uint64_t random() { return random_(); }
+  int below(std::size_t bound) { return static_cast<int>(random_() % bound); }
+  double between(double low, double high) {
+    return low + (high - low) * static_cast<double>(random_() >> 11) * 0x1p-53;
+  }
+  bool chance(double probability) { return between(0, 1) < probability; }
+  Duration between(Duration low, Duration high) {
+    return low + Duration{random_() % ((high - low).count() + 1)};
+  }
+  // As likely to fall in one order of magnitude as in another.
+  Duration scattered(Duration low, Duration high) {
+    return from_seconds(seconds(low) * std::pow(seconds(high) / seconds(low), between(0, 1)));
+  }
+
+  template <class... Args>
+  void trace(fmt::format_string<Args...> format, Args&&... args) const {
+    if (tracing_)
+      fmt::print("{:10.6f} {}\n", seconds(now_), fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  Tally tally;
+
+ private:
+  static constexpr int kLivelock = 100'000;
+
+  struct Appointment {
+    Duration due{};
+    std::uint64_t order = 0;
+    std::function<void()> action;
+  };
+  static constexpr auto later = [](const Appointment& a, const Appointment& b) {
+    return std::tie(a.due, a.order) > std::tie(b.due, b.order);
+  };
+
+  std::mt19937_64 random_;
+  bool tracing_;
+  Duration now_{};
+  std::uint64_t scheduled_ = 0;
+  std::vector<Appointment> events_;
+};
+
+// One machine's or vehicle's clocks.
+struct Clocks {
+  static constexpr WallTime kStart{std::chrono::seconds{1'800'000'000}};
+
+  Now read(const World& world) const { return {booted + world.now(), kStart + error + world.now()}; }
+  Duration until(Instant instant, const World& world) const { return instant - read(world).mono; }
+  void reboot(World& world) { booted = Instant{world.between(Duration{10s}, Duration{1000s})}; }
+
+  Instant booted;
+  Duration error{};  // Of the time of day.
+};
+
+}  // namespace harborline::faults
