@@ -17,7 +17,9 @@ Held* Holdings::take_in(custody::Received received, Instant now) {
     unreadable_[received.vehicle] = std::move(received.dossier);
     return nullptr;
   }
-  return &(held_[received.vehicle] = {.dossier = std::move(*dossier), .last_report = now});
+  const Stamp stamp = dossier->stamp();
+  return &(
+      held_[received.vehicle] = {.dossier = std::move(*dossier), .came_with = stamp, .last_report = now});
 }
 
 std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody, Instant now) {

@@ -10,6 +10,7 @@ namespace harborline::region {
 
 struct Held {
   trust::Dossier dossier;
+  Stamp came_with;  // Committed by its last holder.
   Instant last_report;
   // The dossier leaves with the next commit, and is judged here until then. So a handoff costs no extra
   // commit, and leaves the vehicle unjudged only while that one is being synced.

@@ -19,12 +19,23 @@ struct ViewHeader {
   void fields(auto& io) { io(vehicle, group, measured, stamp); }
 };
 
+// A reading of one leader's monotonic clock.
+struct LeaderTime {
+  Epoch epoch{};
+  Instant instant;
+
+  void fields(auto& io) { io(epoch, instant); }
+};
+
 // Reports, cropped to what the receiver tracks. An empty batch only shows that the sender is alive.
 struct ViewBatch {
   WallTime sent;
+  LeaderTime sender_time;
+  // When the stamps lapse, on the receiver's clock. Empty until the sender has had a reading of it.
+  std::optional<LeaderTime> weight_until;
   Bytes views;  // Each is a ViewHeader, a size and the view.
 
-  void fields(auto& io) { io(sent, views); }
+  void fields(auto& io) { io(sent, sender_time, weight_until, views); }
 };
 
 struct CustodyLetter {

@@ -11,6 +11,10 @@ constexpr Duration kReplyGap = 100ms;
 // A dossier sent to a region that is down is out of reach until it returns, so one goes only to a region
 // heard from this recently.
 constexpr Duration kJustHeard = 300ms;
+// Two monotonic clocks drift apart by up to a millisecond a second, so the best reading of a neighbour's
+// gives way to any newer one after the first of these, and is dropped after the second.
+constexpr Duration kRelearnAfter = 1s;
+constexpr Duration kForgetClockAfter = 4s;
 
 }  // namespace
 
@@ -28,10 +32,20 @@ void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Ve
   }
 }
 
-void Neighbours::heard(RegionId from, bool wants_reply, Instant now) {
+Instant Neighbours::heard(RegionId from, const ViewBatch& batch, Instant now) {
   Neighbour& neighbour = neighbours_[from];
   neighbour.heard = now;
-  if (wants_reply && now - neighbour.sent >= kReplyGap) anything_queued_ = neighbour.owed_reply = true;
+  const ClockLead lead{batch.sender_time.epoch, batch.sender_time.instant - now, now};
+  std::optional<ClockLead>& best = neighbour.clock;
+  if (!best || now - best->learnt > kRelearnAfter ||
+      std::tie(lead.epoch, lead.at_least) > std::tie(best->epoch, best->at_least)) {
+    best = lead;
+  }
+
+  const bool knows_our_clock = batch.weight_until && batch.weight_until->epoch == epoch_;
+  if (!batch.views.empty() && (!knows_our_clock || now - neighbour.sent >= kReplyGap))
+    anything_queued_ = neighbour.owed_reply = true;
+  return knows_our_clock ? batch.weight_until->instant : Instant::min();
 }
 
 bool Neighbours::just_heard(RegionId region, Instant now) const {
@@ -39,12 +53,16 @@ bool Neighbours::just_heard(RegionId region, Instant now) const {
   return found != neighbours_.end() && found->second.heard && now - *found->second.heard < kJustHeard;
 }
 
-Instant Neighbours::flush(Outlet& outlet, Now now) {
+Instant Neighbours::flush(Outlet& outlet, Instant commit_sent, Now now) {
   if (!anything_queued_) return Instant::max();
   if (now.mono < next_flush_) return next_flush_;
   for (auto& [region, neighbour] : neighbours_) {
     if (neighbour.views.empty() && !neighbour.owed_reply) continue;
-    outlet.send(region, ViewBatch{now.wall, neighbour.views}, now);
+    std::optional<LeaderTime> weight_until;
+    if (const auto& clock = neighbour.clock; clock && now.mono - clock->learnt < kForgetClockAfter) {
+      weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
+    }
+    outlet.send(region, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);
     neighbour.views.clear();
     neighbour.owed_reply = false;
     neighbour.sent = now.mono;

@@ -10,27 +10,37 @@ namespace harborline::region {
 // Batches a region's reports for the regions that track what they saw, and knows which of those are alive.
 class Neighbours {
  public:
-  Neighbours(const City& city, RegionId self) : city_(city), self_(self) {}
+  Neighbours(const City& city, RegionId self, Epoch epoch) : city_(city), self_(self), epoch_(epoch) {}
 
   // Queues the report that the engine fused last.
   void share(const trust::Engine& engine, const ViewHeader& header, Vec2 position);
-  void heard(RegionId from, bool wants_reply, Instant now);
+  // Returns when the batch's stamps lapse, which may be past.
+  Instant heard(RegionId from, const ViewBatch& batch, Instant now);
   bool just_heard(RegionId region, Instant now) const;
 
   // Sends what is due, and returns when more will be.
-  Instant flush(Outlet& outlet, Now now);
+  Instant flush(Outlet& outlet, Instant commit_sent, Now now);
 
  private:
+  // A neighbour's clock is at least this far ahead of ours, since its reading took some time to get here.
+  struct ClockLead {
+    Epoch epoch{};
+    Duration at_least{};
+    Instant learnt;
+  };
+
   struct Neighbour {
     const Area* tracked = nullptr;
     Bytes views;
     std::optional<Instant> heard;
+    std::optional<ClockLead> clock;
     Instant sent{-1h};
     bool owed_reply = false;
   };
 
   const City& city_;
   RegionId self_;
+  Epoch epoch_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
   bool anything_queued_ = false;
   Instant next_flush_;

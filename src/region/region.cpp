@@ -27,7 +27,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
               setup.make_examiner ? setup.make_examiner() : std::make_unique<trust::TwoTier>()),
       custody_(setup.id, setup.city.region_count(), committed, now.mono),
       archive_(committed),
-      neighbours_(setup.city, setup.id),
+      neighbours_(setup.city, setup.id, setup.epoch),
       framer_(setup.city.segments_of(setup.id), setup.epoch, counters),
       commit_sent_(commit_sent),
       proposal_sent_(commit_sent),
@@ -75,7 +75,7 @@ Instant Region::work(Now now) {
         .truncated = now.mono<incomplete_until_, .stale = now.mono - newest_measured_> kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
-  next = std::min(next, neighbours_.flush(outlet_, now));
+  next = std::min(next, neighbours_.flush(outlet_, commit_sent_, now));
   if (now.mono >= next_round_) end_round(now);
   return std::min(next, next_round_);
 }

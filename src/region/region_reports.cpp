@@ -80,6 +80,8 @@ std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& w
   trust::Judgement judgement = engine_.judge(arrival, weight, held.dossier, now);
   for (FlagEvidence& flag : judgement.flags) archive_.add(std::move(flag));
   commit_early_ |= !judgement.flags.empty();
+  // This region's own stamp may date from an earlier visit, and neighbours may have shown a newer one since.
+  if (judgement.stamp && held.came_with.version > weight.version) judgement.stamp = held.came_with;
   if (weight.down_weighted() || !discredits(held.dossier.stamp(), weight)) return judgement.stamp;
   // The new stamp can't be used yet, and the old one must not travel further.
   commit_early_ = true;
@@ -87,7 +89,7 @@ std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& w
 }
 
 void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
-  neighbours_.heard(from, !batch.views.empty(), now.mono);
+  const Instant weight_until = neighbours_.heard(from, batch, now.mono);
   if (now.wall - batch.sent > kOldestReport) {
     if (!batch.views.empty()) incomplete_until_ = now.mono + kRound;
     return;
@@ -107,9 +109,10 @@ void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
       commit_early_ |= !weight && header.stamp->down_weighted();
     }
     if (visitor.admit(header.measured, header.stamp.has_value(), now)) continue;
-    if (!trusted(now.mono)) weight.reset();
+    if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
     engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
                       now.mono);
+    if (weight) engine_.expire_by(header.vehicle, weight_until);
     ++counters_.views;
   }
 }

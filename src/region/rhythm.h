@@ -11,6 +11,10 @@ inline constexpr Duration kRound = 100ms;
 inline constexpr Duration kEarlyCommitGap = 20ms;
 // A leader whose latest committed write was sent this long ago may have been replaced, and gives no weight.
 inline constexpr Duration kTrustLease = 250ms;
+// The same for a neighbour that got its stamp from that leader. Under 300 ms, so that an old weight is gone
+// by then however long its view was held up. Shorter drops witnesses over a boundary when a commit or a
+// report is late.
+inline constexpr Duration kForeignLease = 295ms;
 
 // Between a busy segment's frames. It is most of a report's latency. Longer shares a frame among more
 // reports.

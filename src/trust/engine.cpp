@@ -250,6 +250,11 @@ void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
   if (voter != nullptr) state_->voters.restamp(*voter, committed);
 }
 
+void Engine::expire_by(VehicleId vehicle, Instant latest) {
+  fusion::Voter* voter = state_->voters.find(vehicle);
+  if (voter != nullptr) voter->heard = std::min(voter->heard, latest - fusion::kVoteLifetime);
+}
+
 void Engine::close(VehicleId vehicle, Dossier& dossier, Instant /*now*/) {
   forget_tracks(dossier);
   state_->cases.erase(vehicle);

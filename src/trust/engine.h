@@ -58,6 +58,8 @@ class Engine {
 
   // Changes the weight of the vehicle's current report, if it has any, without waiting for its next.
   void restamp(VehicleId vehicle, const Stamp& committed);
+  // The vehicle's current report stops counting at this instant, if it hasn't before.
+  void expire_by(VehicleId vehicle, Instant latest);
   // The dossier is leaving. Moves into it whatever evidence is kept beside it, and drops the rest.
   void close(VehicleId vehicle, Dossier& dossier, Instant now);
 
