@@ -127,9 +127,11 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
     world_.trace("v{}'s dossier goes to {}", name,
                  copy.place == kNoRegion ? "rest" : fmt::format("r{}", raw(copy.place)));
   }
-  if (const int nats = static_cast<int>(suspicion_in(copy.dossier)); nats != static_cast<int>(suspicion_in(record.dossier))) {
+  if (const int nats = static_cast<int>(suspicion_in(copy.dossier));
+      nats != static_cast<int>(suspicion_in(record.dossier))) {
     std::string pairs;
-    for (const trust::Pair& pair : copy.dossier.pairs) pairs += fmt::format(" + {:.1f} {}", pair.against, name_of(pair.kind));
+    for (const trust::Pair& pair : copy.dossier.pairs)
+      pairs += fmt::format(" + {:.1f} {}", pair.against, name_of(pair.kind));
     world_.trace("v{} has {:.1f}{} against it", name, copy.dossier.slow_sum, pairs);
   }
   if (after.flags != before.flags) {
@@ -147,10 +149,14 @@ const Ledger::Record* Ledger::find(VehicleId vehicle) const {
   return found == records_.end() ? nullptr : &found->second;
 }
 
-bool Ledger::transfers_finished() const {
-  return std::ranges::all_of(regions_, [](const Region& region) {
-    return std::ranges::all_of(region.copies, [](const Copy& copy) { return copy.sequence == 0; });
-  });
+std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> Ledger::transfers() const {
+  std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> transfers;
+  for (std::size_t from = 0; from < regions_.size(); ++from) {
+    for (const Copy& copy : regions_[from].copies) {
+      if (copy.sequence > 0) transfers.emplace(from, copy.place, copy.sequence);
+    }
+  }
+  return transfers;
 }
 
 std::size_t Ledger::committed_bytes() const {

@@ -32,7 +32,8 @@ class Ledger {
 
   // Null until the vehicle's dossier is first committed.
   const Record* find(VehicleId vehicle) const;
-  bool transfers_finished() const;
+  // Every outbox entry: its region, the one that it is for, and its number.
+  std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> transfers() const;
   std::size_t region_count() const { return regions_.size(); }
   std::size_t committed_bytes() const;
 

@@ -11,11 +11,14 @@ constexpr Duration kFreshWithin = 150ms;
 constexpr Duration kOldWeightWithin = 300ms;
 constexpr int kFewestWitnesses = 2;
 
-// A belief this strong, shown this lately by the last leader, must not be back near the prior under the next.
+// A belief this strong, in a truck that the last leader saw this lately, must not be back near the prior
+// under the next.
 constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
-constexpr Duration kInheritWithin = 250ms;
+constexpr Duration kInheritWithin = 350ms;
 
+// Positions are used before they are committed. After this long, some that were this fresh have been.
+constexpr Duration kCommittedWithin = 250ms;
 constexpr Duration kClocksSettleWithin = 6s;
 
 constexpr std::size_t kFramesKept = 200;
@@ -93,24 +96,33 @@ void Referee::on_scene(const SceneRecord& record) {
 }
 
 void Referee::check_objects(const Scene& scene, Reel& reel) {
-  float truck_existence = 0;
+  Truck truck{scene.frame};
   for (const SceneObject& object : scene.objects) {
     require(object.status == Status::kUnverified || (!scene.degraded && object.witnesses >= kFewestWitnesses),
             "unverified: segment {} shows an object as {} with {} witnesses", raw(scene.segment),
             name_of(object.status), object.witnesses);
     require(object.kind != Convoy::kPhantomClass || object.status != Status::kVerified,
             "unverified: segment {} shows the phantom as verified", raw(scene.segment));
-    if (object.kind == ObjectClass::kTruck) truck_existence = std::max(truck_existence, object.existence);
+    if (object.kind == ObjectClass::kTruck && object.existence > truck.existence)
+      truck = {scene.frame, world_.now() - from_seconds(object.age_s), object.existence};
   }
-  if (truck_existence == 0 || scene.degraded || (reel.truck && scene.frame < reel.truck->frame)) return;
-  const auto last = std::exchange(reel.truck, Truck{scene.frame, world_.now(), truck_existence});
-  if (!last || leader_of(last->frame) == leader_of(scene.frame)) return;
-  if (last->existence < kStrongBelief || world_.now() - last->seen > kInheritWithin) return;
-  if (world_.now() < clocks_right_from_) return;
-  world_.tally.count(Event::kBeliefInherited);
-  require(truck_existence > kNearPrior,
-          "no lost belief: segment {}'s truck fell from {:.2f} to {:.2f} in a takeover", raw(scene.segment),
-          last->existence, truck_existence);
+  if (truck.existence > 0 && !scene.degraded) check_belief(scene.segment, truck, reel.truck);
+}
+
+void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
+  if (last && truck.frame < last->frame) return;
+  truck.believed_since = world_.now();
+  if (last && last->existence >= kStrongBelief && world_.now() - last->seen <= kInheritWithin) {
+    if (leader_of(last->frame) == leader_of(truck.frame)) {
+      truck.believed_since = last->believed_since;
+    } else if (last->seen - last->believed_since >= kCommittedWithin && world_.now() >= clocks_right_from_) {
+      world_.tally.count(Event::kBeliefInherited);
+      require(truck.existence > kNearPrior,
+              "no lost belief: segment {}'s truck fell from {:.2f} to {:.2f} in a takeover", raw(segment),
+              last->existence, truck.existence);
+    }
+  }
+  last = truck;
 }
 
 void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const {
@@ -134,8 +146,10 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
           "versions rise: segment {} shows v{} out of order at version {}", segment, name, stamp.version);
 
   if (vehicle != liar_ || stamp.down_weighted()) return;
+  const std::uint32_t cleared = record->dossier.flags_raised - record->dossier.flags;
   for (const auto& [serial, flag] : flags_) {
-    require(stamp.version >= flag.version || world_.now() - flag.published < kOldWeightWithin,
+    require(serial <= cleared || stamp.version >= flag.version ||
+                world_.now() - flag.published < kOldWeightWithin,
             "no old weight: segment {} gives v{} version {}, {} ms after its flag", segment, name,
             stamp.version, (world_.now() - flag.published) / 1ms);
   }

@@ -18,7 +18,8 @@ class Referee {
   // A vehicle's application read the frame just now.
   void on_read(const wire::FrameHead& frame, bool stale);
 
-  // Only the time of day can tell a new leader how old the saved tracks are, so with a wrong one it may drop them.
+  // Only the time of day can tell a new leader how old the saved tracks are, so with a wrong one it may drop
+  // them.
   void expect_wrong_clocks(Duration span);
 
   // When a scene last gave the vehicle a weight, high or low.
@@ -31,6 +32,7 @@ class Referee {
     FrameNumber frame{};
     Duration seen{};
     float existence = 0;
+    Duration believed_since{};  // Without a break, by this frame's leader.
   };
 
   struct Reel {
@@ -49,6 +51,7 @@ class Referee {
   void on_flag(const FlagRecord& flag);
   void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
   void check_objects(const Scene& scene, Reel& reel);
+  void check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last);
   void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const;
 
   World& world_;

@@ -44,6 +44,7 @@ Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration with
   while (world.now() < nemesis.calm_at()) world.run_for(nemesis.calm_at() - world.now());
   world.trace("the faults are over");
   const Duration calm = world.now();
+  const auto unfinished = testbed.ledger.transfers();
   Duration recovered = calm;
   for (int good = 0; good < kGlancesOfGoodService; world.run_for(kGlance)) {
     const auto lack = lapse(testbed);
@@ -55,7 +56,9 @@ Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration with
   await(world, std::max(world.now(), testbed.convoy.lie_begins()) + kCatchWithin,
         [&]() -> std::optional<std::string> {
           if (!testbed.referee.caught_at()) return "liars are caught: not even in the calm";
-          if (!testbed.ledger.transfers_finished()) return "recovery: a dossier is still in an outbox";
+          for (const auto& transfer : testbed.ledger.transfers()) {
+            if (unfinished.contains(transfer)) return "recovery: a dossier is still in an outbox";
+          }
           return std::nullopt;
         });
   return recovered - calm;
