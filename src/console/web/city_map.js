@@ -1,20 +1,22 @@
 // The city on Leaflet: buildings, roads coloured by region, and open flags.
 import { colour, count, html } from "./dom.js";
 import { bandOf } from "./measures.js";
+import { ROAD_WIDTH_M } from "./symbols.js";
 
 // From this zoom, at about two metres a pixel, the live scene shows.
 const SCENE_ZOOM = 16;
 const STREET_ZOOM = 18.5;
 // Scenes are asked for only the regions nearest the middle of the view.
 const MOST_REGIONS = 20;
-const ROAD_WIDTH_M = 22;
+const PIN = L.divIcon({ className: "pin", iconSize: [12, 16], iconAnchor: [1, 16] });
 
 export class CityMap {
   leaflet;
   /** The GeoJSON, for drawing evidence. */
   city = { features: [] };
   #ground = L.featureGroup();
-  #flags = L.layerGroup();
+  /** @type {Map<string, L.Marker>} */
+  #pins = new Map();
   #asphalt = L.featureGroup();
   /** @type {Map<number, L.FeatureGroup>} */
   #regions = new Map();
@@ -31,7 +33,6 @@ export class CityMap {
     L.control.scale({ position: "bottomright", imperial: false }).addTo(this.leaflet);
     L.control.zoom({ position: "bottomright" }).addTo(this.leaflet);
     this.#ground.addTo(this.leaflet);
-    this.#flags.addTo(this.leaflet);
     this.leaflet.on("zoomend", () => this.#restyle());
   }
 
@@ -79,26 +80,39 @@ export class CityMap {
     this.#measure = measure;
     for (const [index, roads] of this.#regions) {
       const tone = bandOf(measure, states[index]).tone;
-      if (roads.tone !== tone) roads.setStyle({ color: colour((roads.tone = tone)) });
+      if (roads.tone === tone) continue;
+      roads.tone = tone;
+      this.#styleRoads(roads);
     }
   }
 
   #restyle() {
-    const zoom = this.leaflet.getZoom();
     const metresPerPixel = this.leaflet.distance(this.leaflet.containerPointToLatLng([0, 0]), this.leaflet.containerPointToLatLng([1, 0]));
     this.#asphalt.setStyle({ weight: Math.max(8, ROAD_WIDTH_M / metresPerPixel) });
-    const line = this.showsScenes ? { weight: 1.5, opacity: 0.3 } : { weight: zoom < 13 ? 2.5 : 4, opacity: 0.95 };
-    for (const roads of this.#regions.values()) roads.setStyle(line);
+    for (const roads of this.#regions.values()) this.#styleRoads(roads);
+  }
+
+  // Under the live scene, only a region in trouble keeps a bold line.
+  #styleRoads(roads) {
+    const zoom = this.leaflet.getZoom();
+    const isFaint = this.showsScenes && !["caution", "warning", "bad"].includes(roads.tone);
+    const line = isFaint ? { weight: 2, opacity: zoom < 17.5 ? 0.6 : 0.25 } : { weight: zoom < 13 ? 2.5 : 4, opacity: 0.95 };
+    roads.setStyle({ color: colour(roads.tone ?? "idle"), ...line });
   }
 
   /** @param {object[]} flags */
   setFlags(flags) {
-    this.#flags.clearLayers();
-    for (const flag of flags.filter((entry) => !entry.cleared)) {
-      L.circleMarker([flag.lat, flag.lon], { radius: 5, weight: 2, color: colour("ground"), fillColor: colour("suspect"), fillOpacity: 1, bubblingMouseEvents: false })
-        .bindTooltip(html("span", {}, `${flag.id}: ${flag.kind} ${flag.class}`), { direction: "top" })
+    const open = new Map(flags.filter((flag) => !flag.cleared).map((flag) => [flag.id, flag]));
+    for (const [id, pin] of this.#pins) {
+      if (open.delete(id)) continue;
+      pin.remove();
+      this.#pins.delete(id);
+    }
+    for (const flag of open.values()) {
+      this.#pins.set(flag.id, L.marker([flag.lat, flag.lon], { icon: PIN, keyboard: false, alt: flag.id })
+        .bindTooltip(html("span", {}, `${flag.id}: ${flag.kind} ${flag.class}`), { direction: "top", offset: [0, -16] })
         .on("click", () => this.#go.flag(flag))
-        .addTo(this.#flags);
+        .addTo(this.leaflet));
     }
   }
 

@@ -1,13 +1,12 @@
 // One moment of a flag's evidence from above: who stood where, and who saw what.
 import { colour, freshContext, html } from "./dom.js";
-import { drawDisc, drawLabel, offsetOf } from "./symbols.js";
+import { ROAD_WIDTH_M, drawDisc, drawLabel, offsetOf } from "./symbols.js";
 
 const BORDER_PX = 26;
 const LEAST_SPAN_M = 30;
 const SURROUNDINGS_M = 600;
 
-// The first is the outline of a building, or the whole of a road.
-const linesOf = ({ geometry }) => (geometry.type === "Polygon" ? geometry.coordinates : [geometry.coordinates]);
+const outlineOf = ({ geometry }) => (geometry.type === "Polygon" ? geometry.coordinates[0] : geometry.coordinates);
 
 export class EvidencePlan {
   element = html("canvas", { class: "plan", role: "img", "aria-label": "The vehicle, its witnesses and the disputed object" });
@@ -24,7 +23,7 @@ export class EvidencePlan {
     this.#low = [0, 1].map((axis) => Math.min(...offsets.map((offset) => offset[axis])));
     this.#high = [0, 1].map((axis) => Math.max(...offsets.map((offset) => offset[axis])));
     this.#ground = city.features
-      .map((feature) => ({ isRoad: feature.geometry.type !== "Polygon", points: linesOf(feature)[0].map(([lon, lat]) => offsetOf({ lat, lon }, flag)) }))
+      .map((feature) => ({ isRoad: feature.geometry.type !== "Polygon", points: outlineOf(feature).map(([lon, lat]) => offsetOf({ lat, lon }, flag)) }))
       .filter(({ isRoad, points }) => isRoad || points.some((point) => Math.hypot(...point) < SURROUNDINGS_M));
   }
 
@@ -55,7 +54,7 @@ export class EvidencePlan {
   }
 
   #drawGround(context, pixel, scale) {
-    Object.assign(context, { fillStyle: colour("building"), strokeStyle: colour("asphalt"), lineWidth: 22 * scale, lineCap: "round" });
+    Object.assign(context, { fillStyle: colour("building"), strokeStyle: colour("asphalt"), lineWidth: ROAD_WIDTH_M * scale, lineCap: "round" });
     for (const { isRoad, points } of this.#ground) {
       context.beginPath();
       for (const { x, y } of points.map(pixel)) context.lineTo(x, y);

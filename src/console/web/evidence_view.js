@@ -35,7 +35,7 @@ function showClip(parent, flag, city) {
     plan.draw(sample);
     chart.point(sample);
     accounts.replaceChildren(...accountsOf(flag, sample));
-    moment.textContent = `−${sample.before_flag.toFixed(1)} s`;
+    moment.textContent = `${sample.before_flag.toFixed(1)} s before`;
   };
   const play = button("Replay", async () => {
     play.disabled = true;

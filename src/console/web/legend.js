@@ -1,6 +1,6 @@
 import { capitalised, freshContext, html } from "./dom.js";
 import { MEASURES } from "./measures.js";
-import { STATUS_TONES, drawDisc, drawObject, drawVehicle } from "./symbols.js";
+import { STATUS_TONES, drawObject, drawVehicle } from "./symbols.js";
 
 const MIDDLE = { x: 13, y: 10 };
 
@@ -20,6 +20,6 @@ export function legend(measure, showsScenes) {
     sample(capitalised(status), (context) => drawObject(context, MIDDLE, { status, length: 4.5, width: 2, heading: 90 }, 4)));
   const vehicles = [["Trusted", 1], ["No weight yet", null], ["Down-weighted", 0]].map(([label, trust]) =>
     sample(label, (context) => drawVehicle(context, MIDDLE, { trust }, 8)));
-  const flag = sample("Flag raised here", (context) => drawDisc(context, MIDDLE, 4, { fill: "suspect" }));
+  const flag = html("li", {}, html("span", { class: "pin" }), "Flag raised here");
   return [roads, group("Objects", [...objects, flag]), group("Reporting vehicles", vehicles)];
 }

@@ -7,6 +7,8 @@ const LONGEST_GUESS_S = 0.4;
 // A vehicle moves with the object that is this near its claimed position.
 const OWN_OBJECT_M = 3;
 const CLICK_RADIUS_PX = 14;
+// A label that would come this near another is left out.
+const LABEL_PX = { x: 70, y: 14 };
 
 export class SceneLayer {
   #map;
@@ -77,7 +79,11 @@ export class SceneLayer {
     const ring = Math.max(10, 4 * scale);
     eachInView(this.#objects, (at, object) => drawObject(context, at, object, scale));
     eachInView(this.#vehicles, (at, vehicle) => drawVehicle(context, at, vehicle, ring));
-    eachInView(this.#vehicles.filter(isDownWeighted), (at, vehicle) =>
-      drawLabel(context, { x: at.x, y: at.y - ring - 6 }, `${vehicle.vehicle} · ${vehicle.trust.toFixed(2)}`, "suspect"));
+    const labelled = [];
+    eachInView(this.#vehicles.filter(isDownWeighted), (at, vehicle) => {
+      if (labelled.some((other) => Math.abs(other.x - at.x) < LABEL_PX.x && Math.abs(other.y - at.y) < LABEL_PX.y)) return;
+      labelled.push(at);
+      drawLabel(context, { x: at.x, y: at.y - ring - 6 }, `${vehicle.vehicle} · ${vehicle.trust.toFixed(2)}`, "suspect");
+    });
   }
 }

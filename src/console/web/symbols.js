@@ -4,6 +4,8 @@ import { colour } from "./dom.js";
 /** @typedef {{x: number, y: number}} Pixel */
 
 const METRES_PER_DEGREE = 111320;
+// The city file has no widths, so every road is drawn with this one.
+export const ROAD_WIDTH_M = 22;
 
 /** Metres east and north of `origin`, for places within sight of it. @returns {[number, number]} */
 export function offsetOf(place, origin) {

@@ -1,0 +1,1 @@
+harborline_test(console hl_console)
