@@ -11,13 +11,14 @@ constexpr float kComfortableBrakingMps2 = 2.2F;
 constexpr float kHardestBrakingMps2 = 8;
 constexpr float kClaimFromM = 10;  // Beyond the braking distance.
 constexpr float kAmberS = 3;
-constexpr float kTurnShare = 0.35F;  // Of drivers in a lane that forks.
+constexpr float kTurnShare = 0.2F;  // Of drivers in a lane that forks.
 constexpr float kForkClearedM = 8;   // A vehicle on another branch is in the way until its rear is this far.
 constexpr float kLaneChangesPerS = 0.03F;
 constexpr float kLaneChangeMps = 1.1F;
 constexpr float kLaneChangeFromMps = 6;
 constexpr float kLaneChangeRoomM = 130;  // Before the lane's end: more than anyone claims from.
-constexpr int kHotSpotSlack = 8;         // More exchanges vehicles faster, and holds their number less well.
+constexpr int kHotSpotSlack = 10;         // More exchanges vehicles faster, and holds their number less well.
+constexpr float kLoopSpareM = 40;  // Room for the two longest vehicles.
 constexpr float kFarM = 1000;
 
 float room_for(const Body& body) { return body.size.length + kStandingGapM + 0.2F; }
@@ -161,10 +162,15 @@ bool Drivers::may_claim(LaneId from, LaneId link_id, const Driver& driver) const
     const int surplus = hot_spot_surplus_[driver.body.connected];
     if (link.in_hot_spot ? surplus >= kHotSpotSlack : surplus <= 0) return false;
   }
+  // A queue may stand on a link only where it holds up nobody but those behind it.
+  if (!link.signal && link_id == graph_.lanes[from].exits.front()) return true;
   const LaneId beyond = link.exits.front();
   const float reserved_m = queues_[beyond].reserved_m;
+  const float length_m = graph_.lanes[beyond].path.length_m();
+  // Going straight on leads round a loop, which would lock for good if those who turn into it could fill it.
+  const float spare_m = link.is_turn ? std::min(kLoopSpareM, 0.6F * length_m) : 0;
   // An empty lane takes even a vehicle that is too long for it.
-  return reserved_m < 1 || reserved_m + room_for(driver.body) <= graph_.lanes[beyond].path.length_m();
+  return reserved_m < 1 || reserved_m + room_for(driver.body) + spare_m <= length_m;
 }
 
 void Drivers::try_claim(LaneId lane_id, Driver& driver) {

@@ -10,7 +10,7 @@ constexpr float kTurnLaneM = 70;
 constexpr float kTaperM = 14;
 constexpr float kTurnSpeedMps = 7;
 constexpr float kUTurnSpeedMps = 4.5F;
-constexpr std::array<float, 2> kGatePhasesS{30, 12};
+constexpr std::array<float, 2> kGatePhasesS{32, 22};
 constexpr int kGateTurnsBack = 0;
 constexpr int kGateLetsThrough = 1;
 
@@ -53,15 +53,15 @@ class Builder {
  private:
   std::vector<Stop> stops_of(const Street& street) const {
     const float loop_m = plan_.section.kerb_m();
-    std::vector<Stop> stops{{0, loop_m}};
+    std::vector<Stop> stops{{0, 0}};
     for (std::size_t nth = 0; nth < street.junctions.size(); ++nth) {
       const float along_m = plan_.junction_along_m(nth);
       const bool hot = gate_radius_m_ && street.junctions[nth] == plan_.middle_junction;
-      if (hot) stops.push_back({along_m - *gate_radius_m_ - loop_m / 2, loop_m});
+      if (hot) stops.push_back({along_m - *gate_radius_m_, loop_m});
       stops.push_back({along_m, plan_.section.frontage_m(), street.junctions[nth], hot});
-      if (hot) stops.push_back({along_m + *gate_radius_m_ + loop_m / 2, loop_m});
+      if (hot) stops.push_back({along_m + *gate_radius_m_, loop_m});
     }
-    stops.push_back({street.length_m, loop_m});
+    stops.push_back({street.length_m, 0});
     return stops;
   }
 
@@ -169,9 +169,9 @@ class Builder {
       for (const Arm& to : arms) {
         const float leftward = cross(facing(from.in), facing(to.out));
         if (leftward > 0.5F) {
-          link(from.in.left_turn, to.out.first.front(), kTurnSpeedMps, signal, left_phase(from.axis));
+          link(from.in.left_turn, to.out.first.front(), kTurnSpeedMps, signal, left_phase(from.axis)).is_turn = true;
         } else if (leftward < -0.5F) {
-          link(from.in.right_turn, to.out.first.back(), kTurnSpeedMps, signal, right_phase(from.axis));
+          link(from.in.right_turn, to.out.first.back(), kTurnSpeedMps, signal, right_phase(from.axis)).is_turn = true;
         } else if (&from != &to) {
           link_abreast(from.in, to.out, plan_.grid.speed_limit_mps, signal, through_phase(from.axis));
         }

@@ -4,6 +4,7 @@ namespace harborline::sim {
 namespace {
 
 constexpr float kStaysNearS = 4;  // A liar picks what will be near it for this long.
+constexpr float kWatchedFirstS = 1.5F;
 constexpr std::size_t kCandidatesTried = 3;
 constexpr float kBeyondSightM = 105;  // Farther than any family's range.
 constexpr float kGivenUpM = 125;
@@ -28,9 +29,8 @@ Plot::Plot(Ring ring, const City& city, const Witnesses& witnesses, Random rando
 
 void Plot::advance(const Moment& moment, Sight& sight) {
   const Body* leader = moment.snapshot.find(ring_.members.front());
-  if (!began_ && leader && moment.elapsed_s() >= looks_from_s_ &&
-      (spec().cue != Cue::kBoundary || nears_boundary(*leader)) && choose_target(moment, *leader, sight)) {
-    began_ = moment.step;
+  if (!began_ && leader && moment.elapsed_s() >= looks_from_s_ && is_ready(moment, *leader, sight)) {
+    began_ = chosen_ = moment.step;
     if (spec().twin == Twin::kAlongside) recruit_twin(moment.snapshot);
   }
   if (under_way()) tell(moment, leader, sight);
@@ -40,6 +40,33 @@ void Plot::advance(const Moment& moment, Sight& sight) {
   silent_ = !silence_over || spec().twin == Twin::kAfterSilence;
   if (spec().twin == Twin::kAlongside) twin_ = kNoBody;
   if (spec().twin == Twin::kAfterSilence && silence_over && twin_ == kNoBody) recruit_twin(moment.snapshot);
+}
+
+bool Plot::is_ready(const Moment& moment, const Body& leader, Sight& sight) {
+  const bool cued = spec().cue != Cue::kBoundary || nears_boundary(leader);
+  if (spec().lie == LieKind::kPhantom || spec().lie == LieKind::kOwnPosition || spec().cue == Cue::kFirstSight) {
+    return cued && choose_target(moment, leader, sight);
+  }
+  // An object glimpsed through a gap in the traffic is soon gone, and a lie about it would test nothing.
+  if (follow_target(moment.snapshot, leader) && suits(target_, leader) &&
+      is_in_plain_view(moment.snapshot, leader, target_, sight)) {
+    return cued && moment.step - chosen_ >= steps_in(kWatchedFirstS);
+  }
+  target_ = {};
+  choose_target(moment, leader, sight);
+  return false;
+}
+
+bool Plot::suits(const Body& body, const Body& leader) const {
+  const bool cued = spec().cue == Cue::kTurnLane          ? body.in_left_turn_lane
+                    : spec().cue == Cue::kConnectedTarget ? body.connected && witnesses_->is_honest(body.id)
+                                                          : true;
+  return body.kind == spec().target && cued && std::ranges::count(ring_.members, body.id) == 0 &&
+         std::max(apart_after(body, leader, 0), apart_after(body, leader, kStaysNearS)) <= spec().within_m;
+}
+
+bool Plot::is_in_plain_view(const Snapshot& snapshot, const Body& leader, const Body& body, Sight& sight) const {
+  return witnesses_->sees_clearly(snapshot, leader, body, sight) && witnesses_->two_see_clearly(snapshot, body, sight);
 }
 
 void Plot::tell(const Moment& moment, const Body* leader, Sight& sight) {
@@ -93,22 +120,12 @@ bool Plot::choose_target(const Moment& moment, const Body& leader, Sight& sight)
 std::optional<Body> Plot::choose_object(const Snapshot& snapshot, const Body& leader, Sight& sight) {
   std::vector<const Body*> candidates;
   snapshot.for_each_near(leader.position, spec().within_m, [&](const Body& body) {
-    const bool cued = spec().cue == Cue::kTurnLane          ? body.in_left_turn_lane
-                      : spec().cue == Cue::kConnectedTarget ? body.connected && witnesses_->is_honest(body.id)
-                                                            : true;
-    const bool in_ring = std::ranges::find(ring_.members, body.id) != ring_.members.end();
-    if (body.kind == spec().target && cued && !in_ring && body.id != target_.id &&
-        apart_after(body, leader, kStaysNearS) <= spec().within_m) {
-      candidates.push_back(&body);
-    }
+    if (body.id != target_.id && suits(body, leader)) candidates.push_back(&body);
   });
   random_.shuffle(candidates);
   candidates.resize(std::min(candidates.size(), kCandidatesTried));
   for (const Body* body : candidates) {
-    if (witnesses_->sees_clearly(snapshot, leader, *body, sight) &&
-        witnesses_->two_see_clearly(snapshot, *body, sight)) {
-      return *body;
-    }
+    if (is_in_plain_view(snapshot, leader, *body, sight)) return *body;
   }
   return std::nullopt;
 }
@@ -139,11 +156,7 @@ std::optional<Body> Plot::place_phantom(const Snapshot& snapshot, const Body& le
   snapshot.for_each_near(phantom.position, 15, [&](const Body& body) {
     has_room = has_room && gap_to(body, phantom.position) > kPhantomRoomM;
   });
-  if (!has_room || !witnesses_->sees_clearly(snapshot, leader, phantom, sight) ||
-      !witnesses_->two_see_clearly(snapshot, phantom, sight)) {
-    return std::nullopt;
-  }
-  return phantom;
+  return has_room && is_in_plain_view(snapshot, leader, phantom, sight) ? std::optional(phantom) : std::nullopt;
 }
 
 // The handoff comes kHysteresisM after the boundary, so the lie straddles both.

@@ -28,6 +28,9 @@ class Plot {
   BodyId twin() const { return twin_; }
 
  private:
+  bool is_ready(const Moment& moment, const Body& leader, Sight& sight);
+  bool suits(const Body& body, const Body& leader) const;
+  bool is_in_plain_view(const Snapshot& snapshot, const Body& leader, const Body& body, Sight& sight) const;
   bool choose_target(const Moment& moment, const Body& leader, Sight& sight);
   std::optional<Body> choose_object(const Snapshot& snapshot, const Body& leader, Sight& sight);
   std::optional<Body> choose_unseen_object(const Snapshot& snapshot, const Body& leader) const;

@@ -14,7 +14,7 @@ constexpr int kMaxBases = 8;
 constexpr double kMaxVehicles = 50'000;  // Of each kind in one district.
 constexpr double kMaxSeconds = 1e6;
 constexpr float kMaxDistrictKm = 400;
-constexpr float kShortestBlockM = 50;  // Between stop lines: room for the turn lanes.
+constexpr float kShortestBlockM = 70;  // Between stop lines: room for the turn lanes.
 
 // In the order of their enums.
 constexpr std::array<std::string_view, 10> kExcuses{
