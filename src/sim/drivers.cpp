@@ -10,15 +10,16 @@ constexpr float kHeadwayS = 1;
 constexpr float kComfortableBrakingMps2 = 2.2F;
 constexpr float kHardestBrakingMps2 = 8;
 constexpr float kClaimFromM = 10;  // Beyond the braking distance.
-constexpr float kAmberS = 3;
-constexpr float kTurnShare = 0.2F;  // Of drivers in a lane that forks.
-constexpr float kForkClearedM = 8;   // A vehicle on another branch is in the way until its rear is this far.
+constexpr float kAmberS = 4;
+constexpr float kShortestGreenS = 6;  // However long the junction took to clear.
+constexpr float kTurnShare = 0.2F;    // Of drivers in a lane that forks.
+constexpr float kForkClearedM = 8;    // A vehicle on another branch is in the way until its rear is this far.
 constexpr float kLaneChangesPerS = 0.03F;
 constexpr float kLaneChangeMps = 1.1F;
 constexpr float kLaneChangeFromMps = 6;
 constexpr float kLaneChangeRoomM = 130;  // Before the lane's end: more than anyone claims from.
-constexpr int kHotSpotSlack = 10;         // More exchanges vehicles faster, and holds their number less well.
-constexpr float kLoopSpareM = 40;  // Room for the two longest vehicles.
+constexpr int kHotSpotSlack = 10;        // More exchanges vehicles faster, and holds their number less well.
+constexpr float kLoopSpareM = 40;        // Room for the two longest vehicles.
 constexpr float kFarM = 1000;
 
 float room_for(const Body& body) { return body.size.length + kStandingGapM + 0.2F; }
@@ -96,11 +97,22 @@ void Drivers::choose_exit(LaneId lane, Driver& driver) {
   driver.wish = exits > 1 && random_.chance(kTurnShare) ? 1 + random_.below(exits - 1) : 0;
 }
 
-void Drivers::advance(double time_s) {
+void Drivers::switch_signals(double time_s) {
   for (std::size_t signal = 0; signal < crossings_.size(); ++signal) {
-    const SignalTiming::State state = graph_.signals[signal].at(time_s);
-    crossings_[signal].green = state.remaining_s > kAmberS ? state.phase : -1;
+    const SignalTiming& timing = graph_.signals[signal];
+    const SignalTiming::State due = timing.at(time_s);
+    Crossing& crossing = crossings_[signal];
+    if (!crossing.green && crossing.claims == 0 && crossing.phase != due.phase) {
+      crossing.phase = (crossing.phase + 1) % static_cast<int>(timing.phases_s.size());
+      crossing.began_s = time_s;
+    }
+    crossing.green = time_s < crossing.began_s + kShortestGreenS ||
+                     (crossing.phase == due.phase && due.remaining_s > kAmberS);
   }
+}
+
+void Drivers::advance(double time_s) {
+  switch_signals(time_s);
   for (LaneId lane = 0; lane < std::ssize(queues_); ++lane) {
     for (std::size_t index = 0; index < queues_[lane].drivers.size(); ++index) drive(lane, index);
   }
@@ -154,10 +166,8 @@ void Drivers::drive(LaneId lane_id, std::size_t index) {
 
 bool Drivers::may_claim(LaneId from, LaneId link_id, const Driver& driver) const {
   const Lane& link = graph_.lanes[link_id];
-  if (link.signal) {
-    const Crossing& crossing = crossings_[*link.signal];
-    if (crossing.green != link.phase || (crossing.claims > 0 && crossing.phase != link.phase)) return false;
-  }
+  if (link.signal && !(crossings_[*link.signal].green && crossings_[*link.signal].phase == link.phase))
+    return false;
   if (link.in_hot_spot != graph_.lanes[from].in_hot_spot) {
     const int surplus = hot_spot_surplus_[driver.body.connected];
     if (link.in_hot_spot ? surplus >= kHotSpotSlack : surplus <= 0) return false;
@@ -179,10 +189,7 @@ void Drivers::try_claim(LaneId lane_id, Driver& driver) {
     const LaneId link_id = lane.exits[(driver.wish + attempt) % lane.exits.size()];
     if (!may_claim(lane_id, link_id, driver)) continue;
     const Lane& link = graph_.lanes[link_id];
-    if (link.signal) {
-      crossings_[*link.signal].phase = link.phase;
-      ++crossings_[*link.signal].claims;
-    }
+    if (link.signal) ++crossings_[*link.signal].claims;
     hot_spot_surplus_[driver.body.connected] += int{link.in_hot_spot} - int{lane.in_hot_spot};
     queues_[link.exits.front()].reserved_m += room_for(driver.body);
     driver.claimed = link_id;

@@ -31,9 +31,10 @@ class Drivers {
     float reserved_m = 0;         // For those here, and those who have claimed a link to here.
   };
   struct Crossing {
-    int green = 0;
-    int phase = 0;  // Of the claims.
+    int phase = 0;  // It follows the timing, but not before the last phase's claims are gone.
     int claims = 0;
+    bool green = false;
+    double began_s = 0;
   };
   struct Obstacle {
     float gap_m;
@@ -42,6 +43,7 @@ class Drivers {
 
   void populate(int count, bool connected, bool in_hot_spot, float truck_share);
   void space_out(LaneId lane);
+  void switch_signals(double time_s);
   void drive(LaneId lane, std::size_t index);
   bool may_claim(LaneId from, LaneId link, const Driver& driver) const;
   void try_claim(LaneId lane, Driver& driver);

@@ -134,6 +134,20 @@ City grid_city(const Scenario& scenario) {
   return City(std::move(city));
 }
 
+bool has_streets_of(const City& city, const GridSpec& grid) {
+  const auto is_road_end = [&](Vec2 place) {
+    const auto segment = city.segment_at(place);
+    return segment && std::ranges::any_of(city.segment(*segment).line,
+                                          [&](Vec2 point) { return norm(point - place) < 1; });
+  };
+  for (int district = 0; district < grid.districts; ++district) {
+    for (const Street& street : StreetPlan(grid, city.plane().to_plane(grid.origin), district, 0).streets) {
+      if (!is_road_end(street.start) || !is_road_end(street.at(street.length_m))) return false;
+    }
+  }
+  return true;
+}
+
 std::unique_ptr<Traffic> grid_traffic(const Scenario& scenario, const City& city, const StreetPlan& plan,
                                       std::uint64_t seed) {
   return std::make_unique<GridTraffic>(scenario, city, plan, seed);

@@ -11,6 +11,9 @@ namespace harborline::sim {
 // It is the same for every seed.
 City grid_city(const Scenario& scenario);
 
+// Whether a road runs to each end of each of the grid's streets.
+bool has_streets_of(const City& city, const GridSpec& grid);
+
 // Already flowing and queueing at its first step.
 std::unique_ptr<Traffic> grid_traffic(const Scenario& scenario, const City& city, const StreetPlan& plan,
                                       std::uint64_t seed);

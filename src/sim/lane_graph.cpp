@@ -169,9 +169,11 @@ class Builder {
       for (const Arm& to : arms) {
         const float leftward = cross(facing(from.in), facing(to.out));
         if (leftward > 0.5F) {
-          link(from.in.left_turn, to.out.first.front(), kTurnSpeedMps, signal, left_phase(from.axis)).is_turn = true;
+          link(from.in.left_turn, to.out.first.front(), kTurnSpeedMps, signal, turn_phase(from.axis))
+              .is_turn = true;
         } else if (leftward < -0.5F) {
-          link(from.in.right_turn, to.out.first.back(), kTurnSpeedMps, signal, right_phase(from.axis)).is_turn = true;
+          link(from.in.right_turn, to.out.first.back(), kTurnSpeedMps, signal, turn_phase(from.axis))
+              .is_turn = true;
         } else if (&from != &to) {
           link_abreast(from.in, to.out, plan_.grid.speed_limit_mps, signal, through_phase(from.axis));
         }

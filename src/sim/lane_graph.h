@@ -35,7 +35,7 @@ struct Lane {
   std::vector<LaneId> exits;
   std::vector<LaneId> neighbours;  // The road lanes that a driver may change to.
   bool is_link = false;
-  bool is_turn = false;  // A link from one street to another.
+  bool is_turn = false;       // A link from one street to another.
   bool is_left_turn = false;  // The turn lane, or the taper into it.
   bool in_hot_spot = false;
   std::optional<int> signal;  // A link with one opens in `phase`.

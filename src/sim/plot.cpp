@@ -44,7 +44,8 @@ void Plot::advance(const Moment& moment, Sight& sight) {
 
 bool Plot::is_ready(const Moment& moment, const Body& leader, Sight& sight) {
   const bool cued = spec().cue != Cue::kBoundary || nears_boundary(leader);
-  if (spec().lie == LieKind::kPhantom || spec().lie == LieKind::kOwnPosition || spec().cue == Cue::kFirstSight) {
+  if (spec().lie == LieKind::kPhantom || spec().lie == LieKind::kOwnPosition ||
+      spec().cue == Cue::kFirstSight) {
     return cued && choose_target(moment, leader, sight);
   }
   // An object glimpsed through a gap in the traffic is soon gone, and a lie about it would test nothing.
@@ -65,8 +66,10 @@ bool Plot::suits(const Body& body, const Body& leader) const {
          std::max(apart_after(body, leader, 0), apart_after(body, leader, kStaysNearS)) <= spec().within_m;
 }
 
-bool Plot::is_in_plain_view(const Snapshot& snapshot, const Body& leader, const Body& body, Sight& sight) const {
-  return witnesses_->sees_clearly(snapshot, leader, body, sight) && witnesses_->two_see_clearly(snapshot, body, sight);
+bool Plot::is_in_plain_view(const Snapshot& snapshot, const Body& leader, const Body& body,
+                            Sight& sight) const {
+  return witnesses_->sees_clearly(snapshot, leader, body, sight) &&
+         witnesses_->two_see_clearly(snapshot, body, sight);
 }
 
 void Plot::tell(const Moment& moment, const Body* leader, Sight& sight) {
@@ -156,7 +159,8 @@ std::optional<Body> Plot::place_phantom(const Snapshot& snapshot, const Body& le
   snapshot.for_each_near(phantom.position, 15, [&](const Body& body) {
     has_room = has_room && gap_to(body, phantom.position) > kPhantomRoomM;
   });
-  return has_room && is_in_plain_view(snapshot, leader, phantom, sight) ? std::optional(phantom) : std::nullopt;
+  return has_room && is_in_plain_view(snapshot, leader, phantom, sight) ? std::optional(phantom)
+                                                                        : std::nullopt;
 }
 
 // The handoff comes kHysteresisM after the boundary, so the lie straddles both.

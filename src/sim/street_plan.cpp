@@ -8,7 +8,7 @@ namespace harborline::sim {
 namespace {
 
 // The through phases are long enough to walk across eight lanes.
-constexpr std::array<float, 4> kJunctionPhasesS{36, 12, 36, 12};
+constexpr std::array<float, 4> kJunctionPhasesS{38, 14, 38, 14};
 // Wider than any sensor's range, so that districts never see each other.
 constexpr float kDistrictGapM = 400;
 

@@ -52,10 +52,9 @@ struct SignalTiming {
 };
 
 // A junction has four phases. Each street goes straight on, walkers and cyclists too, and then turns left
-// while the other street turns right. No two streams of one phase cross or merge.
+// and right. With two lanes or more, no two streams of one phase cross or merge.
 constexpr int through_phase(Axis axis) { return axis == Axis::kEastWest ? 0 : 2; }
-constexpr int left_phase(Axis axis) { return through_phase(axis) + 1; }
-constexpr int right_phase(Axis axis) { return (through_phase(axis) + 3) % 4; }
+constexpr int turn_phase(Axis axis) { return through_phase(axis) + 1; }
 
 struct Junction {
   Vec2 centre;

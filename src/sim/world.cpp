@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include "base/error.h"
 #include "city/city_file.h"
 #include "sim/district.h"
 #include "sim/grid_city.h"
@@ -22,6 +23,9 @@ struct World::State {
 
 World::World(const Scenario& scenario, const WorldOptions& options)
     : state_(new State{scenario, options, options.city ? *options.city : city_of(scenario)}) {
+  if (options.city && !scenario.trace && !has_streets_of(*options.city, scenario.grid)) {
+    throw Error("the city at hand is not the scenario's: `harborline simulate --city` writes that");
+  }
   for (int index = 0; index < scenario.grid.districts; ++index) {
     if (!District::concerns(options.shard, index, scenario.grid.districts)) continue;
     state_->districts.emplace_back(state_->scenario, state_->city, index, state_->options);
