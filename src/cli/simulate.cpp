@@ -23,7 +23,7 @@ Action declare(CLI::App& app) {
   outputs->add_option("--truth", options->files.truth, "Where to write the ground truth");
   outputs->require_option(1, 0);
   app.add_flag("--light", options->light, "Leave the true objects out of the ground truth");
-  app.add_option("--threads", options->threads, "For the sensors")
+  app.add_option("--threads", options->threads, "Threads that make the reports")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   return [options] {

@@ -1,0 +1,220 @@
+"""Runs a simulated fleet against a cluster on this machine, and prints latency, cost and detection.
+
+It uses only the documented commands and the kernel's own accounts, so that any two commits can be compared.
+The status is 1 if a promise was broken.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[1]
+REPORTS_PER_VEHICLE_S = 10
+SECONDS_PER_DAY = 86400
+
+Json = dict[str, Any]
+
+
+@dataclass
+class Usage:
+    """What a node's process has used since it started."""
+
+    cpu_s: float
+    written_bytes: int
+    peak_resident_bytes: int
+
+
+def usage_of(pid: int) -> Usage:
+    process = Path("/proc") / str(pid)
+
+    def field(file: str, name: str) -> int:
+        return int((process / file).read_text().split(f"\n{name}:")[1].split()[0])
+
+    user_ticks, system_ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+    cpu_s = (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+    return Usage(cpu_s, field("io", "write_bytes"), 1024 * field("status", "VmHWM"))
+
+
+class Bench:
+    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+        self.options = options
+        self.folder = folder
+        self.cluster = ["--dir", folder / "cluster"]
+        self.scenario = ["--scenario", options.scenario, "--seed", options.seed]
+        for line in options.set:
+            self.scenario += ["--set", line]
+        self.killed: dict[str, Usage] = {}
+
+    def command(self, *arguments: object) -> list[str]:
+        return [str(argument) for argument in (self.options.program, *arguments)]
+
+    def harborline(self, *arguments: object) -> str:
+        result = subprocess.run(self.command(*arguments), capture_output=True, text=True)
+        if result.returncode not in (0, 1):
+            sys.exit(result.stderr.strip())
+        return result.stdout
+
+    def pid_of(self, node: str) -> int:
+        return int((self.folder / "cluster" / "nodes" / node / "pid").read_text())
+
+    def usages(self) -> list[Usage]:
+        nodes = [f"n{index}" for index in range(self.options.nodes)]
+        return [self.killed.get(node) or usage_of(self.pid_of(node)) for node in nodes]
+
+    def kill_first_leader(self) -> None:
+        status = json.loads(self.harborline("status", *self.cluster, "--json"))
+        node = status["regions"][0]["leader"]
+        self.killed[node] = usage_of(self.pid_of(node))
+        os.kill(self.pid_of(node), signal.SIGKILL)
+        print(f"killed {node}", file=sys.stderr)
+
+    def run(self) -> Json:
+        options = self.options
+        self.harborline("simulate", *self.scenario, "--city", self.folder / "city.geojson")
+        start = ["--city", self.folder / "city.geojson", "--nodes", options.nodes]
+        start += ["--base-port", options.base_port] if options.base_port else []
+        start += ["--threads", options.node_threads] if options.node_threads else []
+        try:
+            self.harborline("up", *self.cluster, *start)
+            nodes = self.drive()
+        finally:
+            subprocess.run(self.command("down", *self.cluster), capture_output=True)
+        verdict = json.loads(self.check("--json"))
+        reports = max(verdict["latency"]["all"]["reports"], 1)
+        nodes["cpu_us_per_report"] = 1e6 * nodes["cores"] * options.duration / reports
+        effort = json.loads((self.folder / "effort.json").read_text())
+        return {"nodes": nodes, "fleet": effort, "verdict": verdict}
+
+    def check(self, *arguments: str) -> str:
+        return self.harborline("check", "--summaries", self.folder / "summary", *arguments)
+
+    def drive(self) -> Json:
+        options = self.options
+        command = self.command(
+            *("fleet", *self.cluster, *self.scenario, *options.fleet_options),
+            *("--duration", options.warm_up + options.duration, "--warm-up", options.warm_up),
+            *("--summary", self.folder / "summary", "--effort", self.folder / "effort.json"),
+            *("--threads", options.fleet_threads, "--sensor-threads", options.fleet_threads),
+        )
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as fleet:
+            assert fleet.stderr
+            try:
+                for line in fleet.stderr:
+                    if line == "playing\n":
+                        break
+                    sys.stderr.write(line)
+                else:
+                    sys.exit("the fleet never started")
+                relay = threading.Thread(target=sys.stderr.writelines, args=[fleet.stderr])
+                relay.start()
+                nodes = self.measure_nodes()
+                relay.join()
+            except BaseException:
+                fleet.kill()
+                raise
+        if fleet.returncode not in (0, 1):
+            sys.exit("the fleet failed")
+        return nodes
+
+    def measure_nodes(self) -> Json:
+        """Covers the same seconds as the latency does."""
+        options = self.options
+        time.sleep(options.warm_up)
+        began, before = time.monotonic(), self.usages()
+        if options.kill_at is not None:
+            time.sleep(options.kill_at)
+            self.kill_first_leader()
+        time.sleep(max(0, began + options.duration - time.monotonic()))
+        span_s, after = time.monotonic() - began, self.usages()
+        cores = [(end.cpu_s - start.cpu_s) / span_s for start, end in zip(before, after)]
+        writes = [(end.written_bytes - start.written_bytes) / span_s for start, end in zip(before, after)]
+        return {
+            "count": options.nodes,
+            "killed": list(self.killed),
+            "cores": sum(cores),
+            "busiest_cores": max(cores),
+            "peak_resident_bytes": max(usage.peak_resident_bytes for usage in after),
+            "mean_written_bytes_per_s": sum(writes) / len(writes),
+            "most_written_bytes_per_s": max(writes),
+        }
+
+
+def cost_text(figures: Json, duration_s: float) -> str:
+    nodes, fleet, latency = figures["nodes"], figures["fleet"], figures["verdict"]["latency"]["all"]
+    reports = max(fleet["reports"], 1)
+    cpu_us = nodes["cpu_us_per_report"]
+
+    def traffic(way: str) -> str:
+        each_second = REPORTS_PER_VEHICLE_S / reports
+        size, datagrams = fleet[f"bytes_{way}"] * each_second, fleet[f"datagrams_{way}"] * each_second
+        return f"{size / 1e3:.1f} KB and {datagrams:.1f} datagrams a second"
+
+    def disk(key: str) -> str:
+        return f"{nodes[key] / 1e6:.2f} MB/s ({nodes[key] * SECONDS_PER_DAY / 1e9:.0f} GB a day)"
+
+    rows = {
+        "load": f"{fleet['vehicles']} vehicles, {fleet['objects'] / reports:.1f} objects a report, "
+        f"{nodes['count']} nodes, {duration_s:g} s",
+        "all nodes' CPU": f"{cpu_us:.1f} us a report, "
+        f"{1e6 / REPORTS_PER_VEHICLE_S / cpu_us:.0f} vehicles a core",
+        "cores": f"{nodes['cores']:.2f} in all, {nodes['busiest_cores']:.2f} for the busiest node",
+        "a node's peak memory": f"{nodes['peak_resident_bytes'] / 1e6:.0f} MB",
+        "a vehicle sends": traffic("sent"),
+        "a vehicle receives": traffic("received"),
+        "a node writes": f"{disk('mean_written_bytes_per_s')}, at most {disk('most_written_bytes_per_s')}",
+        "the fleet's own CPU": f"{1e6 * fleet['cpu_s'] / reports:.1f} us a report, "
+        f"{fleet['cpu_s'] / fleet['played_s']:.2f} cores",
+        "sent over 5 ms late": f"{100 * fleet['late_sends'] / reports:.3f}%, "
+        f"by at most {fleet['latest_send_ms']:.1f} ms",
+    }
+    p99 = "never" if latency["p99_ms"] is None else f"{latency['p99_ms']:.1f} ms"
+    lines = [f"  {label:<34}{value}\n" for label, value in rows.items()]
+    return f"Cost\n{''.join(lines)}In short: p99 {p99}, {cpu_us:.1f} us of CPU a report.\n"
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/bench", description=__doc__)
+    add = parser.add_argument
+    add("--scenario", type=Path, default=ROOT / "scenarios" / "harborline.toml", help="default: the pilot")
+    add("--seed", type=int, default=1)
+    add("--set", action="append", default=[], metavar="LINE", help="TOML to read after the scenario")
+    add("--nodes", type=int, default=8, help="node processes (default: 8)")
+    add("--duration", type=float, default=30, help="seconds measured (default: 30)")
+    add("--warm-up", type=float, default=3, help="seconds before those, left out (default: 3)")
+    add("--kill-at", type=float, metavar="S", help="kill the hot spot's leader after S measured seconds")
+    add("--base-port", type=int, help="default: any that are free")
+    add("--node-threads", type=int, help="default: the cores, shared among the nodes")
+    add("--fleet-threads", type=int, default=3, help="for the sensors, and as many for the clients")
+    add("--scratch", type=Path, help="a folder on the disk to measure (default: the temporary folder)")
+    add("--program", type=Path, default=ROOT / "build" / "harborline")
+    add("--json", type=Path, metavar="FILE", help="also write every figure here")
+    add("fleet_options", nargs="*", help="after --, options for `harborline fleet`")
+    options = parser.parse_args()
+    if options.duration <= 0 or options.warm_up < 0 or not 0 <= (options.kill_at or 0) < options.duration:
+        parser.error("--duration must be above 0, --warm-up at least 0, and --kill-at within the duration")
+    return options
+
+
+def main() -> int:
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
+    with tempfile.TemporaryDirectory(prefix="harborline-bench-", dir=options.scratch) as folder:
+        bench = Bench(options, Path(folder))
+        figures = bench.run()
+        print(bench.check() + cost_text(figures, options.duration), end="")
+    if options.json:
+        options.json.write_text(json.dumps(figures) + "\n")
+    return 0 if figures["verdict"]["passed"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,84 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/file.h"
+#include "check/verdict.h"
+#include "cli/client_options.h"
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "cli/scenario_options.h"
+#include "fleet/live_run.h"
+
+namespace harborline::cli {
+namespace {
+
+constexpr int kMaxShards = 10'000;
+
+struct Arguments {
+  ScenarioOptions scenario;
+  fleet::Options run;
+  std::filesystem::path summary;
+  std::filesystem::path effort;
+};
+
+sim::Shard parse_shard(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('/', 1));
+  sim::Shard shard;
+  if (!absl::SimpleAtoi(parts.first, &shard.index) || !absl::SimpleAtoi(parts.second, &shard.count) ||
+      shard.index < 0 || shard.index >= shard.count || shard.count > kMaxShards) {
+    throw Error("--shard is I/N, with I from 0 to N - 1 and N at most {}", kMaxShards);
+  }
+  return shard;
+}
+
+int run(const Arguments& arguments) {
+  const bool whole = arguments.run.world.shard.count == 1;
+  if (!whole && (!arguments.run.start || arguments.summary.empty())) {
+    throw Error("a shard needs --start, the same for all, and --summary, for `check --summaries` to merge");
+  }
+  const fleet::Outcome outcome = fleet::run(arguments.scenario.load(), arguments.run);
+  fmt::print(stderr, "{}\n", describe(outcome.effort));
+  if (!arguments.summary.empty()) check::write_summary(arguments.summary, outcome.summary);
+  if (!arguments.effort.empty()) {
+    OutputFile file(arguments.effort);
+    file.write(json_of(outcome.effort).dump() + "\n");
+    file.flush();
+  }
+  if (!whole) return 0;
+  fmt::print(arguments.run.log == "-" ? stderr : stdout, "{}", check::verdict_text(outcome.summary));
+  return check::breaches_in(outcome.summary).any() ? 1 : 0;
+}
+
+Action declare(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  fleet::Options& options = arguments->run;
+  add_directory(app, options.directory);
+  arguments->scenario.declare(app);
+  app.add_option_function<std::string>(
+      "--shard", [&options](const std::string& text) { options.world.shard = parse_shard(text); },
+      "I/N: drive part I of N, counting from 0");
+  app.add_option_function<double>(
+         "--start", [&options](double unix_s) { options.start = from_unix_seconds(unix_s); },
+         "When the first report leaves, in Unix seconds (default: once ready)")
+      ->check(CLI::Range(0.0, 1e10));
+  add_seconds(app, "--warm-up", options.warm_up, "Leave the first seconds out of the latency");
+  app.add_option("--name-prefix", options.world.name_prefix, "Another prefix gives vehicles with no record")
+      ->capture_default_str();
+  app.add_option("--summary", arguments->summary, "Where to write the scores, for `check --summaries`");
+  app.add_option("--effort", arguments->effort, "Where to write the fleet's own traffic, CPU and lateness");
+  app.add_option("--out", options.log, "Where to write the whole log, on the time line that `simulate` uses");
+  app.add_option("--sensor-threads", options.world.threads, "Threads that make the reports")
+      ->check(CLI::Range(1, 256))
+      ->default_val(2);
+  add_client_options(app, options.clients);
+  app.add_flag("--own-nodes-only", options.own_nodes_only,
+               "In a huge cluster: read the feed only from the nodes preferred for this shard's regions");
+  app.add_flag("!--wrong-clocks", options.clocks_right,
+               "Some node's time of day is wrong: don't compare scenes' times");
+  return [arguments] { return run(*arguments); };
+}
+
+const Command kFleet("fleet", "Drive a running cluster with a scenario's vehicles, and score it", declare);
+
+}  // namespace
+}  // namespace harborline::cli

@@ -1,0 +1,1 @@
+harborline_library(fleet hl_check hl_drive hl_sim)

@@ -1,0 +1,48 @@
+#include "fleet/scorer.h"
+
+#include <fmt/format.h>
+
+namespace harborline::fleet {
+
+void Scorer::begin(WallTime start, Duration warm_up) {
+  const std::lock_guard lock(mutex_);
+  start_ = start;
+  warm_from_ = warm_up > Duration{} ? start + warm_up : WallTime::min();
+}
+
+void Scorer::on_feed(Record record) {
+  const std::lock_guard lock(mutex_);
+  // Each new leader repeats all of its region's flags, those of earlier runs too.
+  if (const auto* flag = std::get_if<FlagRecord>(&record)) {
+    if (flag->time < start_ || !flags_.emplace(flag->vehicle, flag->serial).second) return;
+  } else if (read_clocks().wall < start_) {
+    return;
+  }
+  checker_.add(std::move(record));
+}
+
+void Scorer::add(TruthFrame frame) {
+  const std::lock_guard lock(mutex_);
+  checker_.add(std::move(frame));
+}
+
+void Scorer::add(std::span<const DeliveryRecord> deliveries) {
+  const std::lock_guard lock(mutex_);
+  for (const DeliveryRecord& delivery : deliveries) {
+    if (delivery.time < warm_from_) continue;
+    fresh_.add(delivery.latency && !delivery.stale && !delivery.degraded);
+    checker_.add(Record(delivery));
+  }
+}
+
+std::string Scorer::progress() const {
+  const std::lock_guard lock(mutex_);
+  return fmt::format("{} of {} reports answered fresh, {} flags", fresh_.hits, fresh_.total, flags_.size());
+}
+
+check::Summary Scorer::finish() {
+  const std::lock_guard lock(mutex_);
+  return checker_.finish();
+}
+
+}  // namespace harborline::fleet
