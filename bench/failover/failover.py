@@ -1,0 +1,164 @@
+#!/usr/bin/python3
+"""Measures what vehicles see while a live cluster's nodes fail. Prints one JSON object.
+
+  kill, stop, term   SIGKILL, SIGSTOP or SIGTERM to the first region's leader, again and again
+  power              SIGKILL to every node, timed from the last one's restart
+  none               no faults: the undisturbed gap, and takeovers that nothing called for
+"""
+import argparse
+import json
+import os
+import signal
+import statistics
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+WARM_UP_S = 4.0
+PERIOD_S = 6.0  # Leaves time for the leadership to return before the next fault.
+OUTAGE_S = 1.5
+SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP, "term": signal.SIGTERM, "power": signal.SIGKILL}
+
+
+@dataclass
+class Delivery:
+    sent_s: float  # Since the first report.
+    fresh_s: float | None  # When a fresh scene that wasn't degraded answered it.
+
+
+class Cluster:
+    def __init__(self, program: str, folder: Path) -> None:
+        self.program = program
+        self.folder = folder
+
+    def run(self, command: str, *arguments: str) -> str:
+        line = [self.program, command, "--dir", str(self.folder), *arguments]
+        return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def status(self) -> Any:
+        return json.loads(self.run("status", "--json"))
+
+    def pid(self, node: str) -> int:
+        return int((self.folder / "nodes" / node / "pid").read_text())
+
+    def epochs(self) -> int:
+        return sum(region["epoch"] for region in self.status()["regions"])
+
+    def used(self) -> tuple[float, int]:
+        """The nodes' processor seconds, and the bytes that they have sent to the disk."""
+        ticks = written = 0
+        for node in self.status()["nodes"]:
+            process = Path("/proc", str(self.pid(node["node"])))
+            ticks += sum(map(int, (process / "stat").read_text().split()[13:15]))
+            written += int((process / "io").read_text().split("write_bytes:")[1].split()[0])
+        return ticks / os.sysconf("SC_CLK_TCK"), written
+
+
+def strike(cluster: Cluster, fault: str, began: float) -> float:
+    """Makes one fault and mends it. Returns when its measurement starts, in seconds since `began`."""
+    status = cluster.status()
+    nodes = [node["node"] for node in status["nodes"]] if fault == "power" else [status["regions"][0]["leader"]]
+    pids = [cluster.pid(node) for node in nodes]
+    struck = time.monotonic()
+    for pid in pids:
+        os.kill(pid, SIGNALS[fault])
+    time.sleep(OUTAGE_S)
+    if fault == "stop":
+        os.kill(pids[0], signal.SIGCONT)
+    else:
+        struck = time.monotonic() if fault == "power" else struck
+        cluster.run("up")
+    return struck - began
+
+
+def read_deliveries(log: Path) -> list[list[Delivery]]:
+    with log.open() as lines:
+        records = [json.loads(line) for line in lines if '"delivery"' in line[:24]]
+    first = min(record["t"] for record in records)
+    vehicles = defaultdict(list)
+    for record in sorted(records, key=lambda record: record["t"]):
+        good = record["latency_ms"] is not None and not record["stale"] and not record["degraded"]
+        sent_s = record["t"] - first
+        vehicles[record["vehicle"]].append(Delivery(sent_s, sent_s + record["latency_ms"] / 1e3 if good else None))
+    return list(vehicles.values())
+
+
+def measure(vehicles: list[list[Delivery]], start_s: float, end_s: float) -> dict[str, float]:
+    """The longest gap that overlaps the window, when the last such gap closed, and the reports missed."""
+    gap_s = closed_s = 0.0
+    reports = missed = 0
+    for deliveries in vehicles:
+        within = [delivery for delivery in deliveries if start_s <= delivery.sent_s <= end_s]
+        reports += len(within)
+        missed += sum(delivery.fresh_s is None for delivery in within)
+        fresh = sorted(delivery.fresh_s for delivery in deliveries if delivery.fresh_s is not None)
+        for before, after in zip(fresh, fresh[1:]):
+            if after >= start_s and before <= end_s:
+                gap_s = max(gap_s, after - before)
+            if before <= start_s <= after:
+                closed_s = max(closed_s, after - start_s)
+    return {"gap_ms": gap_s * 1e3, "served_after_ms": closed_s * 1e3, "reports": reports, "missed": missed}
+
+
+def summarise(windows: list[dict[str, float]], figure: str) -> dict[str, Any]:
+    values = [round(window[figure]) for window in windows]
+    return {figure: {"median": statistics.median(values), "worst": max(values), "each": values}}
+
+
+def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, Any]:
+    epochs, (cpu_s, written) = cluster.epochs(), cluster.used()
+    line = [options.program, "drive", "--dir", str(cluster.folder), "--reports", options.reports, "--out", str(log),
+            "--radio-loss", options.radio_loss]
+    with subprocess.Popen(line, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as drive:
+        assert drive.stderr
+        next(line for line in drive.stderr if "playing" in line)
+        began = time.monotonic()
+        strikes = []
+        for turn in range(0 if options.fault == "none" else options.faults):
+            time.sleep(max(0.0, began + WARM_UP_S + turn * PERIOD_S - time.monotonic()))
+            strikes.append(strike(cluster, options.fault, began))
+        drive.communicate()
+    vehicles = read_deliveries(log)
+    result: dict[str, Any] = {"fault": options.fault, "takeovers": cluster.epochs() - epochs}
+    if options.fault == "none":
+        used = cluster.used()
+        result |= {"cpu_s": round(used[0] - cpu_s, 2), "written_mb": round((used[1] - written) / 1e6, 1)}
+        return result | summarise([measure(vehicles, WARM_UP_S, float("inf"))], "gap_ms") | {
+            "missed": measure(vehicles, WARM_UP_S, float("inf"))["missed"]}
+    if options.fault == "power":
+        return result | summarise([measure(vehicles, at, at) for at in strikes], "served_after_ms")
+    # The windows after the outages have the node's return, and the handover back to it.
+    outages = [measure(vehicles, at - 0.2, at + OUTAGE_S - 0.2) for at in strikes]
+    returns = [measure(vehicles, at + OUTAGE_S - 0.2, at + PERIOD_S - 0.2) for at in strikes]
+    return result | summarise(outages, "gap_ms") | summarise(outages, "missed") | {
+        "return": summarise(returns, "gap_ms") | summarise(returns, "missed")}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("fault", choices=[*SIGNALS, "none"])
+    parser.add_argument("--city", required=True)
+    parser.add_argument("--reports", required=True, help=f"{WARM_UP_S} s long, and {PERIOD_S} s more for each fault")
+    parser.add_argument("--faults", type=int, default=6)
+    parser.add_argument("--nodes", default="3")
+    parser.add_argument("--radio-loss", default="0")
+    parser.add_argument("--program", default="build/harborline")
+    parser.add_argument("--base-port", default="16000")
+    parser.add_argument("--keep", type=Path, help="a new folder for the cluster and the log, which stay")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = options.keep or Path(scratch)
+        cluster = Cluster(options.program, folder / "cluster")
+        try:
+            cluster.run("up", "--city", options.city, "--nodes", options.nodes, "--base-port", options.base_port)
+            print(json.dumps(play(cluster, options, folder / "log.jsonl")))
+        finally:
+            cluster.run("down")
+
+
+if __name__ == "__main__":
+    main()
