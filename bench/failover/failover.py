@@ -31,12 +31,12 @@ class Delivery:
 
 
 class Cluster:
-    def __init__(self, program: str, folder: Path) -> None:
+    def __init__(self, program: list[str], folder: Path) -> None:
         self.program = program
         self.folder = folder
 
     def run(self, command: str, *arguments: str) -> str:
-        line = [self.program, command, "--dir", str(self.folder), *arguments]
+        line = [*self.program, command, "--dir", str(self.folder), *arguments]
         return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def status(self) -> Any:
@@ -127,8 +127,8 @@ def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, 
     if options.fault == "none":
         used = cluster.used()
         result |= {"cpu_s": round(used[0] - cpu_s, 2), "written_mb": round((used[1] - written) / 1e6, 1)}
-        return result | summarise([measure(vehicles, WARM_UP_S, float("inf"))], "gap_ms") | {
-            "missed": measure(vehicles, WARM_UP_S, float("inf"))["missed"]}
+        whole = measure(vehicles, WARM_UP_S, float("inf"))
+        return result | {figure: round(whole[figure]) for figure in ("gap_ms", "reports", "missed")}
     if options.fault == "power":
         return result | summarise([measure(vehicles, at, at) for at in strikes], "served_after_ms")
     # The windows after the outages have the node's return, and the handover back to it.
@@ -146,17 +146,23 @@ def main() -> None:
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--nodes", default="3")
     parser.add_argument("--radio-loss", default="0")
+    parser.add_argument("--cores", help="confine the nodes to these, such as 0,1")
+    parser.add_argument("--spinners", type=int, default=0, help="busy processes that share those cores")
     parser.add_argument("--program", default="build/harborline")
     parser.add_argument("--base-port", default="16000")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and the log, which stay")
     options = parser.parse_args()
+    pinned = ["taskset", "--cpu-list", options.cores] if options.cores else []
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep or Path(scratch)
-        cluster = Cluster(options.program, folder / "cluster")
+        cluster = Cluster([*pinned, options.program], folder / "cluster")
+        spinners = [subprocess.Popen([*pinned, "sha256sum", "/dev/zero"]) for _ in range(options.spinners)]
         try:
             cluster.run("up", "--city", options.city, "--nodes", options.nodes, "--base-port", options.base_port)
             print(json.dumps(play(cluster, options, folder / "log.jsonl")))
         finally:
+            for spinner in spinners:
+                spinner.kill()
             cluster.run("down")
 
 

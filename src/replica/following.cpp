@@ -12,11 +12,10 @@ constexpr Duration kEndorsementLife = 3 * kRetry;
 // Puts any node with a lesser fitness behind every preferred node and spare.
 constexpr std::uint32_t kRanksPerFitness = 1 << 16;
 
-bool is_sure(const Following& following) { return following.probes > kProbes; }
-
 }  // namespace
 
 Following& Replica::follow(NodeId leader, Epoch epoch) {
+  if (epoch > leader_epoch_) tolerance_.leader_changed(context_.now);
   leader_ = leader;
   leader_epoch_ = epoch;
   return role_.emplace<Following>(Following{.wake_at = context_.now + kSilence});
@@ -24,7 +23,7 @@ Following& Replica::follow(NodeId leader, Epoch epoch) {
 
 void Replica::lose_leader(Duration stand_delay) {
   leader_.reset();
-  role_ = Following{.probes = kProbes, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
+  role_ = Following{.sure = true, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
 }
 
 // A sign of life. Unless the leader is stalled, the next probe waits for `quiet_for`.
@@ -37,7 +36,8 @@ void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration qui
   }
   auto* following = std::get_if<Following>(&role_);
   if (!stalled) {
-    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + quiet_for};
+    follow(leader, epoch) = {.heard_at = context_.now,
+                             .wake_at = context_.now + (kHeartbeat > 0ms ? 2 * kHeartbeat : quiet_for)};
     return;
   }
   if (!following || !leader_ || epoch > leader_epoch_) following = &follow(leader, epoch);
@@ -49,6 +49,7 @@ void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration qui
     *following = {.tested_disk = true, .wake_at = context_.now + kSilence};
   } else if (!is_synced()) {
     following->probes = std::min(following->probes, 1);
+    following->sure = false;
   }
 }
 
@@ -62,15 +63,20 @@ void Replica::on_append(NodeId from, const Append& append, Changes changes) {
 }
 
 void Replica::suspect_leader() {
-  auto* following = std::get_if<Following>(&role_);
-  if (!following || following->probes > 0) return;
-  if (!following->heard_at || context_.now - *following->heard_at >= kProbeInterval) probe(*following);
+  if (kHeartbeat > 0ms) return;
+  if (auto* following = std::get_if<Following>(&role_)) start_doubting(*following, false);
+}
+
+// A doubt that came from the other follower is not passed back at once, or the two could keep it going.
+void Replica::start_doubting(Following& following, bool alone) {
+  const bool just_heard = following.heard_at && context_.now - *following.heard_at < kProbeInterval;
+  if (following.probes == 0 && !following.sure && !just_heard) probe(following, alone);
 }
 
 void Replica::link_lost(NodeId peer) {
   auto* following = std::get_if<Following>(&role_);
-  if (!following || leader_ != peer || is_sure(*following)) return;
-  following->probes = kProbes;
+  if (!following || leader_ != peer || following->sure) return;
+  following->sure = true;
   probe(*following);
 }
 
@@ -79,30 +85,32 @@ void Replica::on_doubt(Following& following, NodeId from, const Doubt& doubt) {
   if (leader_ == from) lose_leader();  // This keeps the role, so `following` stays valid.
   if (!doubt.sure) {
     following.endorsements.erase(from);
-    return suspect_leader();
+    return start_doubting(following, true);
   }
   const bool is_news =
       following.endorsements.insert_or_assign(from, Following::Endorsement{doubt, context_.now}).second;
-  if (!is_sure(following)) return suspect_leader();
+  if (!following.sure) return start_doubting(following, true);
   if (is_news) send(from, own_doubt(following));
   consider_standing(following);
 }
 
 // Probes are counted, not timed. A pause of this node, however long, then counts as one, and the answers that
 // wait for it are read before it gives up.
-void Replica::probe(Following& following) {
-  following.probes = std::min(following.probes + 1, kProbes + 1);
-  following.wake_at = context_.now + (is_sure(following) ? kRetry : kProbeInterval);
+void Replica::probe(Following& following, bool alone) {
+  if (!following.sure) {
+    if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
+    following.sure = following.probes++ >= tolerance_.probes(context_.now);
+  }
+  following.wake_at = context_.now + (following.sure ? kRetry : kProbeInterval);
   const Doubt doubt = own_doubt(following);
   for (const NodeId voter : membership_.voters_besides(context_.self)) {
-    // Most doubts come from a client's lost packet, and the first answer ends them.
-    if (following.probes > 1 || voter == leader_) send(voter, doubt);
+    if (!alone || voter == leader_) send(voter, doubt);
   }
-  if (is_sure(following)) consider_standing(following);
+  if (following.sure) consider_standing(following);
 }
 
 Doubt Replica::own_doubt(const Following& following) const {
-  return {is_sure(following) && membership_.is_voter(context_.self),
+  return {following.sure && membership_.is_voter(context_.self),
           raw(fitness()) * kRanksPerFitness + rank_of(context_.self, preferred_), promise_};
 }
 

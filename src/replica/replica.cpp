@@ -25,6 +25,7 @@ Replica::Replica(Context& context, StoredReplica stored)
 }
 
 void Replica::receive(NodeId from, Message message) {
+  tolerance_.heard(from, context_.now);
   if (message.roster.is_newer_than(roster_)) learn(message.roster);
   if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) return on_inquiry(from, *inquiry);
   if (std::holds_alternative<Invite>(message.body)) return on_invite(from);
@@ -177,7 +178,7 @@ std::optional<Version> Replica::version() const {
 
 // A replica that is not behind is told the version alone.
 Replica::Offer Replica::offer_since(std::optional<Version> base) const {
-  if (base) {
+  if (base && (!kWholeState || *base >= copy_.version())) {
     base = std::min(*base, copy_.version());
     if (auto keys = copy_.keys_since(*base)) return {{base, copy_.version(), membership_}, std::move(*keys)};
   }

@@ -6,6 +6,7 @@
 #include "replica/disk_queue.h"
 #include "replica/roles.h"
 #include "replica/status.h"
+#include "replica/tolerance.h"
 
 namespace harborline::replica {
 
@@ -113,7 +114,8 @@ class Replica {
   void hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration quiet_for);
   void on_append(NodeId from, const Append& append, Changes changes);
   void on_doubt(Following& following, NodeId from, const Doubt& doubt);
-  void probe(Following& following);
+  void start_doubting(Following& following, bool alone);
+  void probe(Following& following, bool alone = false);
   Doubt own_doubt(const Following& following) const;
   void consider_standing(Following& following);
 
@@ -169,6 +171,7 @@ class Replica {
   Generation committed_generation_ = 0;
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
+  Tolerance tolerance_;
   std::optional<Granted> granted_;
   Duration stand_backoff_{};
   std::uint64_t commits_ = 0;

@@ -35,6 +35,7 @@ struct Following {
 
   std::optional<Instant> heard_at;  // The last sign of a leader that commits.
   int probes = 0;                   // Sent since then.
+  bool sure = false;                // It has given up on the leader, or has none.
   bool tested_disk = false;
   std::map<NodeId, Endorsement> endorsements;
   std::optional<Instant> agreed_at;  // When it first found that a majority had given up.
@@ -67,6 +68,7 @@ struct Leading {
   std::optional<Commit> pending;
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   std::optional<Handing> handing;
+  Instant heartbeat_at;
   Instant plan_at;
   std::size_t invitations = 0;  // Since the last move, so that each candidate gets its turn.
   std::optional<NodeId> accepted;

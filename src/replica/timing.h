@@ -10,8 +10,18 @@ namespace harborline::replica {
 inline constexpr Duration kSilence = 150ms;
 // A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
 // sooner, and depose more leaders that were only waiting for a processor.
-inline constexpr int kProbes = 4;
+inline constexpr int kFewestProbes = 4;
 inline constexpr Duration kProbeInterval = 10ms;
+// It allows up to this many to a leader that is new or has lately been slow. With a client's wait before them
+// and the takeover after, the gap must stay under 300 ms.
+inline constexpr int kMostProbes = 10;
+// A leader is new for this long, while it loads its region and works off the reports that waited.
+inline constexpr Duration kWarmUp = 300ms;
+// How long a slow answer is remembered. Longer spares more takeovers, and slows more of the needed ones.
+inline constexpr Duration kDelayMemory = 3s;
+// Experiments, for the journal. With a heartbeat, clients' complaints are ignored.
+inline constexpr Duration kHeartbeat = 0ms;
+inline constexpr bool kWholeState = false;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
 // The longest wait between a stuck recovery's questions, and after a failed candidacy.

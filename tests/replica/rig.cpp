@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "replica/timing.h"
 
 namespace harborline::replica {
 namespace {
@@ -82,7 +83,7 @@ Rig::Rig(int nodes, std::uint64_t seed) : random_(seed) {
   for (const NodeId founder : founders) disk(raw(founder)) = genesis(kRegion, founders);
   for (int node = 0; node < nodes; ++node) start(node);
   run_until([this] { return leader().has_value(); }, 1s);
-  run(kRound / 2);
+  run(kWarmUp + kRound / 2);
   longest_leaderless = {};
 }
 

@@ -88,6 +88,35 @@ TEST(Takeover, AFollowerThatIsCutOffRaisesNoEpoch) {
   EXPECT_EQ(rig.status(1).sequence, rig.status(0).sequence);
 }
 
+// Each new leader is deaf for a while, as it works off the reports that waited.
+TEST(Takeover, ALeaderThatIsBusyWarmingUpIsNotDeposed) {
+  Rig rig;
+  rig.clients_complain = true;
+  rig.kill(0);
+  rig.start(0);
+  rig.run_until([&] { return rig.epoch() == 2; }, 1s);
+  const int leader = rig.leader().value();
+  rig.pause(leader);
+  rig.run(90ms);
+  rig.resume(leader);
+  rig.run(1s);
+  EXPECT_EQ(rig.epoch(), 2);
+}
+
+TEST(Takeover, ALoadThatKeepsAnyLeaderBusyCostsFewEpochs) {
+  Rig rig;
+  rig.clients_complain = true;
+  for (int burst = 0; burst < 100; ++burst) {
+    rig.run_until([&] { return rig.leader().has_value(); }, 1s);
+    const int leader = rig.leader().value();
+    rig.pause(leader);
+    rig.run(80ms);
+    rig.resume(leader);
+    rig.run(20ms);
+  }
+  EXPECT_LE(rig.epoch(), 3);
+}
+
 TEST(Takeover, ALeaderThatCanSendButNotHearIsDeposed) {
   Rig rig;
   rig.block(1, 0);

@@ -1,0 +1,2 @@
+add_executable(replica_commit_bench commit.cpp)
+target_link_libraries(replica_commit_bench PRIVATE hl_replica)

@@ -1,0 +1,29 @@
+#include "replica/tolerance.h"
+
+#include <algorithm>
+
+#include "replica/timing.h"
+
+namespace harborline::replica {
+
+void Tolerance::leader_changed(Instant now) { warming_until_ = now + kWarmUp; }
+
+void Tolerance::heard(NodeId node, Instant now) {
+  if (!unanswered_ || unanswered_->leader != node) return;
+  const Duration delay = now - unanswered_->sent;
+  unanswered_.reset();
+  // A much longer silence was a fault, and says nothing of the load.
+  if (delay > 2 * kMostProbes * kProbeInterval) return;
+  if (now >= remembered_until_ || delay >= longest_delay_) {
+    longest_delay_ = delay;
+    remembered_until_ = now + kDelayMemory;
+  }
+}
+
+int Tolerance::probes(Instant now) const {
+  if (now < warming_until_) return kMostProbes;
+  if (now >= remembered_until_) return kFewestProbes;
+  return std::clamp(static_cast<int>(2 * longest_delay_ / kProbeInterval), kFewestProbes, kMostProbes);
+}
+
+}  // namespace harborline::replica
