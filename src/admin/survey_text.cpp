@@ -15,12 +15,6 @@ constexpr std::size_t kMaxNamesInALine = 12;
 
 std::string region_name(std::size_t region) { return fmt::format("r{}", region); }
 
-std::string some_of(const std::vector<std::string>& names) {
-  const std::size_t shown = std::min(names.size(), kMaxNamesInALine);
-  const std::string text = fmt::format("{}", fmt::join(std::span(names).first(shown), ", "));
-  return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
-}
-
 std::string_view state_of(const NodeView& view) {
   if (!view.status) return "silent";
   const auto any_is = [&](replica::Role role) {
@@ -82,6 +76,12 @@ std::string nodes_table(const Survey& survey) {
 }
 
 }  // namespace
+
+std::string some_of(const std::vector<std::string>& names) {
+  const std::size_t shown = std::min(names.size(), kMaxNamesInALine);
+  const std::string text = fmt::format("{}", fmt::join(std::span(names).first(shown), ", "));
+  return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
+}
 
 std::string troubles_text(const Survey& survey) {
   std::string text;

@@ -85,3 +85,31 @@ def write_reports(path, *spans):
             lone_objects = [("cyclist", LONER[0] + 15, 3, 0), ("car", LONER[0] - 20, -3, 0)]
             print(json.dumps(_report("loner", tick / 10 + 0.09, LONER, 0, lone_objects, noise)), file=out)
     return path
+
+
+def catch_liars(cluster):
+    """Drives until both liars are flagged."""
+    folder = cluster.dir.parent
+    log = cluster.drive(write_reports(folder / "lies.jsonl", (1, 8)), folder / "lies.log").finish()
+    assert {flag["vehicle"] for flag in log["flag"]} == {"hider", "inventor"}
+
+
+def drive_honestly(cluster, seconds=2):
+    folder = cluster.dir.parent
+    return cluster.drive(write_reports(folder / "honest.jsonl", (10, 10 + seconds)), folder / "honest.log")
+
+
+def flagged_in(log):
+    """The vehicles that are down-weighted in every scene that gives them a trust. The rest must be in none."""
+    verdicts = {
+        (entry["vehicle"], entry["trust"] < 0.5)
+        for scene in log["scene"]
+        for entry in scene["vehicles"]
+        if entry["trust"] is not None
+    }
+    assert len(verdicts) == len(dict(verdicts)), verdicts
+    return {vehicle for vehicle, down_weighted in verdicts if down_weighted}
+
+
+def assert_liars_remembered(cluster):
+    assert flagged_in(drive_honestly(cluster).finish()) == {"hider", "inventor"}

@@ -29,6 +29,15 @@ def read_log(path):
     return records
 
 
+def eventually(condition, timeout=30):
+    """The condition's first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, "it never came true"
+        time.sleep(0.1)
+    return value
+
+
 class Cluster:
     """Node processes on this machine, for the length of a `with` block."""
 
@@ -51,12 +60,26 @@ class Cluster:
     def run(self, command, *arguments, **options):
         return harborline(*command.split(), "--dir", self.dir, *arguments, **options)
 
+    def status(self):
+        return json.loads(self.run("status", "--json").stdout)
+
     def segment(self, name):
-        status = json.loads(self.run("status", "--json", check=False).stdout)
-        return next(entry for entry in status["segments"] if entry["segment"] == name)
+        return next(entry for entry in self.status()["segments"] if entry["segment"] == name)
+
+    def node(self, name):
+        return next(entry for entry in self.status()["nodes"] if entry["node"] == name)
+
+    def settle(self):
+        self.run("status", "--wait", 60)
+
+    def folder(self, node):
+        return self.dir / "nodes" / node
+
+    def pid(self, node):
+        return int((self.folder(node) / "pid").read_text())
 
     def signal(self, node, number):
-        os.kill(int((self.dir / "nodes" / node / "pid").read_text()), number)
+        os.kill(self.pid(node), number)
 
     def kill(self, *nodes):
         for node in nodes:

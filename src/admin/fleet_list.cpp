@@ -1,0 +1,142 @@
+#include "admin/fleet_list.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "admin/table.h"
+#include "base/error.h"
+#include "base/file.h"
+
+namespace harborline::admin {
+namespace {
+
+// About a million vehicles.
+constexpr std::size_t kMaxFileBytes = 64 << 20;
+constexpr std::string_view kDelimiters = ",;\t";
+
+// "Min range (m)" and "min_range_m" are one heading.
+std::string plain(std::string heading) {
+  std::erase_if(heading, [](char letter) { return !absl::ascii_isalnum(letter); });
+  return absl::AsciiStrToLower(heading);
+}
+
+bool heads_names(const std::string& heading) {
+  const std::string word = plain(heading);
+  return word == "name" || word == "vehicle";
+}
+
+struct Columns {
+  std::size_t count = 0;
+  std::optional<std::size_t> name;
+  std::optional<std::size_t> group;
+  std::array<std::optional<std::size_t>, kProfileFields.size()> profile;
+  std::vector<std::string> ignored;
+
+  Columns(const TableRow& header, std::string_view source) : count(header.cells.size()) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::string& heading = header.cells[index];
+      std::optional<std::size_t>* column = headed(heading);
+      if (column == nullptr && !heading.empty()) ignored.push_back(heading);
+      if (column == nullptr) continue;
+      if (*column) {
+        throw Error("{}:{}: the columns \"{}\" and \"{}\" mean the same: remove or rename one", source,
+                    header.line, header.cells[**column], heading);
+      }
+      *column = index;
+    }
+    if (!name) throw Error("{}:{}: the header mixes commas, semicolons and tabs", source, header.line);
+  }
+
+  std::optional<std::size_t>* headed(const std::string& heading) {
+    if (heads_names(heading)) return &name;
+    if (plain(heading) == "group") return &group;
+    for (std::size_t field = 0; field < profile.size(); ++field) {
+      if (plain(heading) == plain(kProfileFields[field].name)) return &profile[field];
+    }
+    return nullptr;
+  }
+};
+
+// No figure of a profile reaches a thousand, so a comma in one can only be a decimal mark.
+float number_in(const std::string& cell, std::string_view field, const std::string& origin) {
+  float value = 0;
+  if (!absl::SimpleAtof(absl::StrReplaceAll(cell, {{",", "."}}), &value))
+    throw Error("{}{} is \"{}\", which is not a number", origin, field, cell);
+  return value;
+}
+
+Application application_in(TableRow row, const Columns& columns, std::string_view source) {
+  const std::string origin = fmt::format("{}:{}: ", source, row.line);
+  while (row.cells.back().empty()) row.cells.pop_back();
+  if (row.cells.size() > columns.count)
+    throw Error("{}the row has {} cells, and the header {}", origin, row.cells.size(), columns.count);
+  row.cells.resize(columns.count);
+  Application application{.name = row.cells[*columns.name], .origin = origin};
+  if (columns.group) application.group = row.cells[*columns.group];
+  for (std::size_t field = 0; field < kProfileFields.size(); ++field) {
+    if (const auto column = columns.profile[field]; column && !row.cells[*column].empty())
+      application.profile[field] = number_in(row.cells[*column], kProfileFields[field].name, origin);
+  }
+  return application;
+}
+
+// From the header on, so that a title above it does no harm.
+std::vector<TableRow> rows_of(const std::string& text, std::string_view source) {
+  std::size_t line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    ++line_number;
+    const std::vector<std::string> cells = absl::StrSplit(line, absl::ByAnyChar(std::string(kDelimiters)));
+    if (std::ranges::none_of(cells, heads_names)) continue;
+    const char delimiter =
+        std::ranges::max(kDelimiters, {}, [&](char each) { return std::ranges::count(line, each); });
+    return split_table(std::string_view(text).substr(line.data() - text.data()), delimiter, source,
+                       line_number);
+  }
+  throw Error("{}: no row has a column headed \"name\" or \"vehicle\"", source);
+}
+
+// Vehicles of two spellings of one group would count as independent witnesses.
+void require_no_repeats(const std::vector<Application>& vehicles) {
+  std::map<std::string, const Application*> by_name;
+  std::map<std::string, std::string> spellings;
+  for (const Application& vehicle : vehicles) {
+    if (const auto [first, is_new] = by_name.emplace(vehicle.name, &vehicle);
+        !is_new && !vehicle.name.empty())
+      throw Error("{}\"{}\" is listed twice. {}it is listed first", vehicle.origin, vehicle.name,
+                  first->second->origin);
+    const std::string group = vehicle.group.value_or("");
+    if (const auto& earlier = spellings.emplace(absl::AsciiStrToLower(group), group).first->second;
+        earlier != group)
+      throw Error("{}the group \"{}\" is spelt \"{}\" above: use one spelling", vehicle.origin, group,
+                  earlier);
+  }
+}
+
+}  // namespace
+
+FleetList parse_fleet_list(std::string_view text, std::string_view source) {
+  if (text.find('\0') != std::string_view::npos)
+    throw Error("{}: not UTF-8 text: save it as CSV UTF-8", source);
+  const std::string lines = absl::StrReplaceAll(
+      std::string(text), {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}, {"\xC2\xA0", " "}});
+  const std::vector<TableRow> rows = rows_of(lines, source);
+  const Columns columns(rows.front(), source);
+  FleetList list{.ignored_columns = columns.ignored};
+  for (const TableRow& row : std::span(rows).subspan(1)) {
+    if (row.cells != rows.front().cells) list.vehicles.push_back(application_in(row, columns, source));
+  }
+  if (list.vehicles.empty()) throw Error("{}: it lists no vehicle", source);
+  require_no_repeats(list.vehicles);
+  return list;
+}
+
+FleetList read_fleet_list(const std::filesystem::path& path) {
+  InputFile file(path);
+  return parse_fleet_list(file.read_all(kMaxFileBytes), file.name());
+}
+
+}  // namespace harborline::admin

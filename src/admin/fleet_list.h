@@ -1,0 +1,19 @@
+// A list of vehicles, as a spreadsheet saves it in CSV.
+#pragma once
+
+#include "admin/application.h"
+
+namespace harborline::admin {
+
+struct FleetList {
+  std::vector<Application> vehicles;
+  std::vector<std::string> ignored_columns;
+};
+
+// The header is the first row with a `name` or `vehicle` column, and may also have `group` and any of
+// kProfileFields, in any order and letter case. Cells are split by commas, semicolons or tabs, as the header
+// is. Throws Error, naming the line.
+FleetList parse_fleet_list(std::string_view text, std::string_view source);
+FleetList read_fleet_list(const std::filesystem::path& path);
+
+}  // namespace harborline::admin

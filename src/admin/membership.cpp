@@ -1,0 +1,123 @@
+#include "admin/membership.h"
+
+#include "admin/addresses.h"
+#include "admin/founding.h"
+#include "admin/processes.h"
+#include "base/error.h"
+#include "node/node.h"
+
+namespace harborline::admin {
+namespace {
+
+cluster::Node& node_named(Publication& next, const std::string& name) {
+  return next.draft().nodes.at(raw(next.draft().named(name).id));
+}
+
+// A member that is revoked can't be asked again, so the others must be able to commit its replacement.
+void require_dispensable(const Survey& survey, const cluster::Node& node) {
+  for (std::size_t index = 0; index < survey.regions.size(); ++index) {
+    const RegionView& region = survey.regions[index];
+    if (std::ranges::count(region.replicas, node.id) == 0) continue;
+    if (region.working.size() - std::ranges::count(region.working, node.id) >= 2) continue;
+    throw Error(
+        "without {}, region r{} would have fewer than two working replicas, and would stop until you vouch "
+        "for "
+        "what is left. Mend its other replicas or drain {} first, or give --force",
+        node.name, index, node.name);
+  }
+}
+
+// Its data is kept for the record, out of the way of a node that takes its name.
+void archive_folder(const cluster::Directory& directory, const cluster::Node& node) {
+  const cluster::NodeFolder folder = directory.node(node.name);
+  if (!std::filesystem::exists(folder.root())) return;
+  stop_nodes({folder}, Stop::kAfterHandover);
+  const std::filesystem::path archive = directory.root() / "revoked";
+  std::filesystem::create_directories(archive);
+  std::filesystem::rename(folder.root(),
+                          archive / fmt::format("{}-{:.3f}", node.name, unix_seconds(read_clocks().wall)));
+}
+
+}  // namespace
+
+void add_node(Publication& next, const std::string& name, const std::string& address) {
+  cluster::Cluster& draft = next.draft();
+  if (address.empty() && !std::ranges::all_of(draft.nodes, node::is_local))
+    throw Error("this cluster is on several machines: give the new node's address");
+  cluster::Node node = address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address);
+  require_distinct(node, draft.nodes);
+  archive_folder(next.directory(), node);
+  enlist(next.directory(), std::move(node), draft);
+  draft.place_regions();
+}
+
+void drain_node(Publication& next, const std::string& name) {
+  cluster::Node& node = node_named(next, name);
+  if (node.standing == cluster::Standing::kActive &&
+      next.draft().active_nodes().size() <= cluster::kReplicasPerRegion)
+    throw Error("that would leave fewer than {} nodes for the replicas: add one first",
+                cluster::kReplicasPerRegion);
+  node.standing = cluster::Standing::kDrained;
+  next.draft().place_regions();
+}
+
+void restore_node(Publication& next, const std::string& name) {
+  node_named(next, name).standing = cluster::Standing::kActive;
+  next.draft().place_regions();
+}
+
+void revoke_node(Publication& next, const std::string& name, Risk risk) {
+  cluster::Node& node = node_named(next, name);
+  if (risk == Risk::kRefuse) require_dispensable(next.before(), node);
+  node.standing = cluster::Standing::kRevoked;
+  next.draft().place_regions();
+  archive_folder(next.directory(), node);
+}
+
+void replace_node(Publication& next, const std::string& name, const std::string& address, Risk risk) {
+  cluster::Cluster& draft = next.draft();
+  const cluster::Node old = draft.named(name);
+  if (risk == Risk::kRefuse) require_dispensable(next.before(), old);
+  cluster::Node heir = address.empty() ? old : node_at(name, address);
+  heir.standing = cluster::Standing::kActive;
+  node_named(next, name).standing = cluster::Standing::kRevoked;
+  require_distinct(heir, draft.nodes);
+  archive_folder(next.directory(), old);
+  enlist(next.directory(), std::move(heir), draft);
+  for (std::vector<NodeId>& preferred : draft.placement)
+    std::ranges::replace(preferred, old.id, draft.nodes.back().id);
+  draft.place_regions();
+}
+
+Survey add_operator(const cluster::Directory& directory, const std::string& name,
+                    const cluster::Directory& home) {
+  require_plain_name(name);
+  Publication next(directory);
+  cluster::Cluster& draft = next.draft();
+  if (std::ranges::count(draft.operators, name, &cluster::Operator::name) > 0)
+    throw Error("there is an operator named {} already", name);
+  if (home.has_cluster() && home.operator_key().authority != draft.authority)
+    throw Error("{}: it is another cluster's directory", home.root().string());
+  std::filesystem::create_directories(home.root());
+  const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
+  draft.operators.push_back({name, key.secret.public_key()});
+  Survey survey = next.publish();  // With the old key, since the nodes don't know the new one yet.
+  home.write_operator_key(key);
+  if (std::filesystem::equivalent(home.root(), directory.root())) return survey;
+  for (const auto& file : {directory.cluster_path(), directory.registry_path()}) {
+    if (std::filesystem::exists(file))
+      std::filesystem::copy(file, home.root(), std::filesystem::copy_options::overwrite_existing);
+  }
+  return survey;
+}
+
+void revoke_operator(Publication& next, const std::string& name) {
+  cluster::Cluster& draft = next.draft();
+  if (std::erase_if(draft.operators, [&](const cluster::Operator& each) { return each.name == name; }) == 0)
+    throw Error("the cluster has no operator named \"{}\"", name);
+  if (draft.operator_with(next.directory().operator_key().secret.public_key()) == nullptr)
+    throw Error("{} is this directory's own operator: first run `harborline operators add NAME --out {}`",
+                name, next.directory().root().string());
+}
+
+}  // namespace harborline::admin

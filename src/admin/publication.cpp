@@ -1,0 +1,59 @@
+#include "admin/publication.h"
+
+#include <sys/file.h>
+
+#include <cstring>
+
+#include "admin/founding.h"
+#include "base/error.h"
+
+namespace harborline::admin {
+namespace {
+
+// For a big map to reach every node, and be checked there.
+constexpr Duration kSpreadTimeout = 20s;
+
+FileHandle lock(const std::filesystem::path& folder) {
+  FileHandle file(std::fopen(folder.c_str(), "re"), [](std::FILE* opened) { return std::fclose(opened); });
+  if (!file || flock(fileno(file.get()), LOCK_EX) != 0)
+    throw Error("{}: {}", folder.string(), std::strerror(errno));
+  return file;
+}
+
+bool all_agree(const Survey& survey) {
+  return std::ranges::all_of(survey.nodes, [&](const NodeView& view) {
+    return !view.status || view.status->cluster_version == survey.cluster->version;
+  });
+}
+
+// Asking is also what passes the newest file round, either way.
+Survey survey_in_agreement(const cluster::Directory& directory) {
+  link::OperatorClient client(directory);
+  return survey_until(client, kSpreadTimeout, all_agree);
+}
+
+}  // namespace
+
+Publication::Publication(cluster::Directory directory)
+    : directory_(std::move(directory)),
+      authority_(directory_.authority()),
+      lock_(lock(directory_.root())),
+      before_(survey_in_agreement(directory_)),
+      draft_(*before_.cluster) {}
+
+Survey Publication::publish() {
+  ++draft_.version;
+  write_cluster(directory_, draft_, authority_);
+  return survey_in_agreement(directory_);
+}
+
+std::vector<std::string> nodes_behind(const Survey& survey) {
+  std::vector<std::string> names;
+  for (const NodeView& view : survey.nodes) {
+    if (!view.status || view.status->cluster_version < survey.cluster->version)
+      names.push_back(view.node.name);
+  }
+  return names;
+}
+
+}  // namespace harborline::admin

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "admin/survey.h"
+#include "base/file.h"
+
+namespace harborline::admin {
+
+// The next version of the cluster file, from drafting it to seeing it in use. One directory drafts one at a
+// time.
+class Publication {
+ public:
+  // The draft starts as the newest file that the directory or a running node has.
+  explicit Publication(cluster::Directory directory);
+
+  const cluster::Directory& directory() const { return directory_; }
+  const Survey& before() const { return before_; }
+  cluster::Cluster& draft() { return draft_; }
+
+  // Signs and stores the draft, and returns once every node within reach uses it. The others get it from
+  // their peers when they return.
+  Survey publish();
+
+ private:
+  cluster::Directory directory_;
+  wire::SigningKey authority_;
+  FileHandle lock_;
+  Survey before_;
+  cluster::Cluster draft_;
+};
+
+// The nodes that don't use the survey's cluster file yet.
+std::vector<std::string> nodes_behind(const Survey& survey);
+
+}  // namespace harborline::admin

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace harborline::admin {
+
+struct TableRow {
+  std::size_t line = 0;            // Where it begins.
+  std::vector<std::string> cells;  // Without the spaces around them.
+};
+
+// CSV's rows, without those whose cells are all empty. Throws Error, naming the line, for a quote out of
+// place.
+std::vector<TableRow> split_table(std::string_view text, char delimiter, std::string_view source,
+                                  std::size_t first_line = 1);
+
+}  // namespace harborline::admin

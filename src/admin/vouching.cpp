@@ -1,0 +1,60 @@
+#include "admin/vouching.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/error.h"
+
+namespace harborline::admin {
+namespace {
+
+// A region that is served again within this was only changing its leader, and must not lose a commit for it.
+constexpr Duration kFailoverTimeout = 2s;
+constexpr Duration kReplyTimeout = 3s;
+constexpr Duration kRestartTimeout = 10s;
+
+// Empty if one of the region's replicas took it.
+std::string offer(link::OperatorClient& client, const Survey& survey, const host::Vouch& order) {
+  std::string refusal = "none of its replicas answers: start one";
+  for (const NodeView& view : survey.nodes) {
+    const auto is_of_region = [&](const auto& replica) { return replica.route.region == order.region; };
+    if (!view.status || std::ranges::none_of(view.status->replicas, is_of_region)) continue;
+    const std::vector<link::Reply> replies = client.ask(view.node.id, order, kReplyTimeout);
+    if (replies.empty()) continue;
+    const auto* failed = std::get_if<host::Failed>(&replies.front());
+    if (failed == nullptr) return {};
+    refusal = failed->cause;
+  }
+  return refusal;
+}
+
+}  // namespace
+
+std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
+                           const std::string& reason) {
+  Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_served);
+  if (regions.empty()) {
+    for (std::size_t index = 0; index < survey.regions.size(); ++index) {
+      if (!survey.regions[index].leader) regions.push_back(static_cast<RegionId>(index));
+    }
+  }
+  std::vector<Vouched> outcomes;
+  outcomes.reserve(regions.size());
+  for (const RegionId region : regions)
+    outcomes.push_back({region, false, offer(client, survey, {region, reason})});
+  survey_until(client, kRestartTimeout, [&](const Survey& latest) {
+    for (Vouched& outcome : outcomes) outcome.served = latest.regions[raw(outcome.region)].leader.has_value();
+    return std::ranges::all_of(outcomes,
+                               [](const Vouched& each) { return each.served || !each.refusal.empty(); });
+  });
+  return outcomes;
+}
+
+RegionId region_named(const City& city, std::string_view name) {
+  std::size_t index = 0;
+  if (!absl::SimpleAtoi(std::string(name.substr(name.starts_with('r') ? 1 : 0)), &index) ||
+      index >= city.region_count())
+    throw Error("no region is named \"{}\": they run from r0 to r{}", name, city.region_count() - 1);
+  return static_cast<RegionId>(index);
+}
+
+}  // namespace harborline::admin

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "admin/survey.h"
+
+namespace harborline::admin {
+
+struct Vouched {
+  RegionId region{};
+  bool served = false;
+  std::string refusal;  // Why no replica took the vouch, if none did.
+};
+
+// Has each region restart from the newest copy within reach, and waits to see it served. With `regions`
+// empty, that is every region that stays unserved.
+std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
+                           const std::string& reason);
+
+// From "r7" or "7". Throws Error if the city has no such region.
+RegionId region_named(const City& city, std::string_view name);
+
+}  // namespace harborline::admin

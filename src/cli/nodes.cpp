@@ -1,0 +1,88 @@
+#include "admin/membership.h"
+#include "cli/command.h"
+#include "cli/outcome.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  std::string name;
+  std::string address;
+  std::vector<std::string> names;
+  bool force = false;
+  admin::StartOptions start;
+  Outcome outcome;
+};
+
+int restart(Options& options) {
+  const cluster::Directory directory(options.directory);
+  if (options.names.empty()) {
+    const auto cluster = directory.cluster_file().cluster;
+    for (const cluster::Node& node : cluster->nodes) {
+      if (!node.is_revoked()) options.names.push_back(node.name);
+    }
+  }
+  for (const std::string& name : options.names) {
+    fmt::print(stderr, "restarting {}\n", name);
+    admin::restart_node(directory, name, options.start);
+  }
+  options.outcome["restarted"] = options.names;
+  options.outcome.say(fmt::format("Restarted {} nodes.", options.names.size()));
+  return options.outcome.print();
+}
+
+std::string how_to_start(const cluster::Directory& directory, const cluster::Node& node) {
+  if (node::is_local(node)) return fmt::format("Start {} with `harborline up`.", node.name);
+  return fmt::format("Copy {} and {} to {}, and start the node there.", directory.cluster_path().string(),
+                     directory.node(node.name).root().string(), node.host);
+}
+
+int change(Options& options, const std::string& verb) {
+  admin::Publication next{cluster::Directory(options.directory)};
+  const admin::Risk risk = options.force ? admin::Risk::kAccept : admin::Risk::kRefuse;
+  if (verb == "add") admin::add_node(next, options.name, options.address);
+  if (verb == "replace") admin::replace_node(next, options.name, options.address, risk);
+  if (verb == "drain") admin::drain_node(next, options.name);
+  if (verb == "restore") admin::restore_node(next, options.name);
+  options.outcome.published(next.publish());
+  if (verb == "add" || verb == "replace")
+    options.outcome.say(how_to_start(next.directory(), next.draft().nodes.back()));
+  options.outcome.say("`harborline status --wait 60` returns once the replicas have moved.");
+  return options.outcome.print();
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.require_subcommand(1);
+  const auto verb = [&](const char* name, const char* summary) {
+    CLI::App* parser = app.add_subcommand(name, summary);
+    add_directory(*parser, options->directory);
+    options->outcome.add_to(*parser);
+    return parser;
+  };
+  const auto on_one_node = [&](const char* name, const char* summary) {
+    CLI::App* parser = verb(name, summary);
+    parser->add_option("name", options->name, "The node")->required();
+    return parser;
+  };
+  on_one_node("add", "List a new node, and give it a share of the regions")
+      ->add_option("address", options->address, "HOST[:PORT] (default: on this machine)");
+  on_one_node("drain", "Move all of a node's regions to the others");
+  on_one_node("restore", "Give a drained node a share of the regions again");
+  CLI::App* replace = on_one_node("replace", "Revoke a node, and give its name and regions to a new one");
+  replace->add_option("address", options->address, "HOST[:PORT] (default: the old node's)");
+  replace->add_flag("--force", options->force, "Even if a region then stops until you vouch");
+  CLI::App* rolling = verb("restart", "Restart this machine's nodes one at a time, with no break in service");
+  rolling->add_option("names", options->names, "The nodes (default: all)");
+  add_start_options(*rolling, options->start);
+  return [options, &app, rolling] {
+    return rolling->parsed() ? restart(*options)
+                             : change(*options, app.get_subcommands().front()->get_name());
+  };
+}
+
+const Command kNodes{"nodes", "Add, drain, replace and restart a running cluster's nodes", declare};
+
+}  // namespace
+}  // namespace harborline::cli

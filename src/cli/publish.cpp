@@ -1,0 +1,40 @@
+#include "cli/command.h"
+#include "cli/outcome.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  std::filesystem::path city;
+  std::filesystem::path sensor_model;
+  Outcome outcome;
+};
+
+int run(Options& options) {
+  admin::Publication next{cluster::Directory(options.directory)};
+  cluster::Cluster& draft = next.draft();
+  if (!options.sensor_model.empty()) draft.sensor_model = trust::read_sensor_model(options.sensor_model);
+  if (!options.city.empty()) {
+    const auto city = std::make_shared<const City>(remap(*draft.city, read_city(options.city)));
+    if (city->plan() != draft.city->plan()) ++draft.map_generation;
+    draft.city = city;
+  }
+  options.outcome.published(next.publish());
+  return options.outcome.print();
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_directory(app, options->directory);
+  app.add_option("--city", options->city, "A new map. Segments keep their regions, by name");
+  app.add_option("--sensor-model", options->sensor_model, "A model that `calibrate` fitted");
+  options->outcome.add_to(app);
+  return [options] { return run(*options); };
+}
+
+const Command kPublish{
+    "publish", "Sign a new cluster file, with a new map or sensor model, and pass it to the nodes", declare};
+
+}  // namespace
+}  // namespace harborline::cli

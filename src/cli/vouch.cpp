@@ -1,0 +1,54 @@
+#include "admin/vouching.h"
+#include "cli/command.h"
+#include "cli/outcome.h"
+
+namespace harborline::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  std::vector<std::string> regions;
+  std::string reason;
+  Outcome outcome;
+};
+
+int run(Options& options) {
+  link::OperatorClient client{cluster::Directory(options.directory)};
+  std::vector<RegionId> regions;
+  regions.reserve(options.regions.size());
+  for (const std::string& name : options.regions)
+    regions.push_back(admin::region_named(*client.cluster()->city, name));
+  const std::vector<admin::Vouched> outcomes = admin::vouch(client, regions, options.reason);
+
+  options.outcome["regions"] = nlohmann::json::array();
+  if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");
+  for (const auto& [region, served, refusal] : outcomes) {
+    const std::string name = fmt::format("r{}", raw(region));
+    options.outcome["regions"].push_back(
+        {{"region", name}, {"vouched", refusal.empty()}, {"served", served}, {"refusal", refusal}});
+    const char* result =
+        served ? "served again" : "vouched for, and still not served: see `harborline status`";
+    options.outcome.say(fmt::format("{}: {}", name, refusal.empty() ? result : refusal));
+  }
+  const auto is_mended = [](const admin::Vouched& each) { return each.served && each.refusal.empty(); };
+  return options.outcome.print(std::ranges::all_of(outcomes, is_mended) ? 0 : 1);
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_directory(app, options->directory);
+  CLI::App* which = app.add_option_group("Which regions")->require_option(1);
+  which->add_option("--region", options->regions, "As `status` names them");
+  which->add_flag("--all-stuck")->description("Every region that is not served");
+  app.add_option("--reason", options->reason, "Why the missing disks won't return, for the record")
+      ->required();
+  options->outcome.add_to(app);
+  app.footer("A commit that only the missing disks held is lost, and with it any flag that it raised.");
+  return [options] { return run(*options); };
+}
+
+const Command kVouch{"vouch", "Restart a stuck region from the newest disk within reach, on the record",
+                     declare};
+
+}  // namespace
+}  // namespace harborline::cli

@@ -1,0 +1,54 @@
+"""Enrolling, revoking and rekeying vehicles."""
+
+import json
+import stat
+
+import convoy
+
+
+def answered(log):
+    return {delivery["vehicle"] for delivery in log["delivery"] if delivery["latency_ms"] is not None}
+
+
+def test_a_spreadsheets_vehicles_each_get_a_private_file(trio, tmp_path):
+    sheet = tmp_path / "fleet.csv"
+    sheet.write_bytes('\ufeffName;Group;Depot;Min range (m)\r\nbus-1;Transit;East;62,5\r\n"../tram;2";;West;\r\n'.encode())
+    result = trio.run("enrol", "--csv", sheet, "--out", tmp_path / "keys", "--json")
+    vehicles = json.loads(result.stdout)["vehicles"]
+    assert [(v["vehicle"], v["group"], v["min_range_m"]) for v in vehicles] == [
+        ("bus-1", "Transit", 62.5),
+        ("../tram;2", "", 0),
+    ]
+    assert "Depot" in result.stderr
+    files = sorted((tmp_path / "keys").iterdir())
+    assert [file.name for file in files] == ["%2E.%2Ftram%3B2.key", "bus-1.key"]
+    assert {stat.S_IMODE(file.stat().st_mode) for file in files} == {0o600}
+
+
+def test_one_bad_row_enrols_nobody(trio, tmp_path):
+    sheet = tmp_path / "fleet.csv"
+    sheet.write_text("name,min_fov_deg\nbus-1,120\nbus-2,400\n")
+    result = trio.run("enrol", "--csv", sheet, "--out", tmp_path / "keys", check=False)
+    assert result.returncode == 2 and "fleet.csv:3: min_fov_deg" in result.stderr
+    assert "no vehicle named" in trio.run("revoke", "--vehicle", "bus-1", check=False).stderr
+
+
+def test_a_group_changes_only_with_the_key(trio, tmp_path):
+    def issue(command, group):
+        result = trio.run(command, "bus-1", "--group", group, "--out", tmp_path, check=False)
+        return (tmp_path / "bus-1.key").read_text() if result.returncode == 0 else result.stderr
+
+    first = issue("enrol", "east")
+    assert issue("enrol", "east") == first
+    assert "use `rekey`" in issue("enrol", "west")
+    assert issue("rekey", "west") == issue("enrol", "west") != first
+
+
+def test_a_revoked_liar_is_shut_out_and_rekeying_keeps_its_flag(trio, tmp_path):
+    convoy.catch_liars(trio)
+    trio.run("revoke", "--vehicle", "hider")
+    assert answered(convoy.drive_honestly(trio).finish()) == {*convoy.CONNECTED, "loner"} - {"hider"}
+    assert "is revoked" in trio.run("enrol", "hider", "--out", tmp_path, check=False).stderr
+
+    trio.run("rekey", "hider", "--out", tmp_path)
+    convoy.assert_liars_remembered(trio)

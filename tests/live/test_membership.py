@@ -1,0 +1,100 @@
+"""Changing a running cluster's nodes, map and operators."""
+
+import json
+
+import convoy
+from rig import Cluster, harborline
+
+
+def holders(cluster):
+    return {node for entry in cluster.status()["segments"] for node in entry["replicas"]}
+
+
+def test_every_node_can_be_changed_under_load_and_the_flags_stay(trio):
+    convoy.catch_liars(trio)
+    drive = convoy.drive_honestly(trio, seconds=25)
+
+    trio.run("nodes add", "n3")
+    trio.run("up")
+    trio.run("nodes drain", "n0")
+    trio.settle()
+    assert holders(trio) == {"n1", "n2", "n3"}
+
+    old_key = (trio.folder("n1") / "key").read_text()
+    trio.run("nodes replace", "n1")
+    trio.run("up")
+    trio.settle()
+    assert (trio.folder("n1") / "key").read_text() != old_key
+
+    trio.run("nodes restore", "n0")
+    trio.run("revoke", "--node", "n2")
+    trio.settle()
+    assert holders(trio) == {"n0", "n1", "n3"}
+
+    assert convoy.flagged_in(drive.finish()) == {"hider", "inventor"}
+    convoy.assert_liars_remembered(trio)
+
+
+def test_a_rolling_restart_keeps_every_vehicle_served(trio):
+    before = {trio.pid(node) for node in trio.names}
+    drive = convoy.drive_honestly(trio, seconds=8)
+    drive.wait_until(1)
+    trio.run("nodes restart")
+    deliveries = drive.finish()["delivery"]
+    assert not before & {trio.pid(node) for node in trio.names}
+    assert sum(delivery["latency_ms"] is None for delivery in deliveries) <= len(deliveries) // 100
+
+
+def test_one_node_grows_into_a_protected_cluster(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=1) as cluster:
+        convoy.catch_liars(cluster)
+        cluster.run("nodes add", "n1")
+        cluster.run("nodes add", "n2")
+        cluster.run("up")
+        cluster.settle()
+        cluster.kill("n0")
+        convoy.assert_liars_remembered(cluster)
+
+
+def test_changes_that_would_stop_a_region_are_refused(trio):
+    assert "add one first" in trio.run("nodes drain", "n0", check=False).stderr
+    trio.kill("n1")
+    assert "--force" in trio.run("revoke", "--node", "n0", check=False).stderr
+    assert "--force" in trio.run("nodes replace", "n0", check=False).stderr
+    assert "left running" in trio.run("nodes restart", "n0", "--timeout", 1, check=False).stderr
+    assert trio.status()["cluster_version"] == 1
+
+
+def test_a_new_map_is_served_with_rising_frames_and_the_same_flags(trio, city):
+    convoy.catch_liars(trio)
+    frames = [scene["frame"] for scene in convoy.drive_honestly(trio).finish()["scene"] if scene["segment"] == "road-1"]
+
+    streets = json.loads(city.read_text())
+    streets["features"][5]["properties"]["id"] = "new-road"
+    city.write_text(json.dumps(streets))
+    trio.run("publish", "--city", city)
+    trio.settle()
+
+    assert {entry["segment"] for entry in trio.status()["segments"]} == {f"road-{i}" for i in range(5)} | {"new-road"}
+    log = convoy.drive_honestly(trio).finish()
+    assert convoy.flagged_in(log) == {"hider", "inventor"}
+    assert min(scene["frame"] for scene in log["scene"] if scene["segment"] == "road-1") > max(frames)
+
+
+def test_a_directory_restored_from_backup_builds_on_the_newest_cluster_file(trio):
+    backup = (trio.dir / "cluster").read_bytes()
+    trio.run("nodes add", "n3")
+    (trio.dir / "cluster").write_bytes(backup)
+    assert json.loads(trio.run("publish", "--json").stdout)["cluster_version"] == 3
+    assert trio.node("n3")
+
+
+def test_an_operator_has_no_authority_and_is_shut_out_once_revoked(trio, tmp_path):
+    desk = tmp_path / "desk"
+    trio.run("operators add", "maria", "--out", desk)
+    harborline("status", "--dir", desk, "--wait", 10)
+    assert "authority.key" in harborline("publish", "--dir", desk, check=False).stderr
+
+    trio.run("revoke", "--operator", "maria")
+    assert "does not accept this key" in harborline("status", "--dir", desk).stdout
+    assert "own operator" in trio.run("revoke", "--operator", "admin", check=False).stderr
