@@ -105,7 +105,10 @@ class Bench:
             *("--summary", self.folder / "summary", "--effort", self.folder / "effort.json"),
             *("--threads", options.fleet_threads, "--sensor-threads", options.fleet_threads),
         )
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as fleet:
+        # Linux shares a busy machine out by session, and each node has one of its own.
+        with subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, start_new_session=True
+        ) as fleet:
             assert fleet.stderr
             try:
                 for line in fleet.stderr:

@@ -102,22 +102,18 @@ class Run {
     set_start();
     std::this_thread::sleep_until(start_ - kLookAhead);
     const double cpu_before_s = own_cpu_s();
-    const std::jthread herald([this] {
-      std::this_thread::sleep_until(start_);
-      fmt::print(stderr, "playing\n");
-    });
+    std::jthread collector([this](const std::stop_token& stop) { keep_collecting(stop); });
     for (sim::Step& step : opening) submit(step);
-    Progress progress;
     for (sim::Step step; world_.advance(step);) {
       const Duration played = step.truth.time - options_.world.start;
       submit(step);
-      collect();
-      progress.show("played {:.0f} s: {}", seconds(played), scorer_.progress());
+
       std::this_thread::sleep_until(start_ + played + kTruthStep - kLookAhead);
     }
     clients_.wait();
     effort_.played_s = seconds(read_clocks().mono - start_);
     effort_.cpu_s = own_cpu_s() - cpu_before_s;
+    collector = {};
     collect();
     std::this_thread::sleep_for(kSettling);
   }
@@ -156,6 +152,15 @@ class Run {
     }
     step.truth.time += shift_;
     scorer_.add(std::move(step.truth));
+  }
+
+  void keep_collecting(const std::stop_token& stop) {
+    std::this_thread::sleep_until(start_);
+    fmt::print(stderr, "playing\n");
+    for (Progress progress; !stop.stop_requested(); std::this_thread::sleep_for(kTruthStep)) {
+      collect();
+      progress.show("played {:.0f} s: {}", seconds(read_clocks().mono - start_), scorer_.progress());
+    }
   }
 
   void collect() {

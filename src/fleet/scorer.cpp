@@ -22,12 +22,17 @@ void Scorer::on_feed(Record record) {
 }
 
 void Scorer::add(TruthFrame frame) {
-  const std::lock_guard lock(mutex_);
-  checker_.add(std::move(frame));
+  const std::lock_guard lock(truth_mutex_);
+  truth_.push_back(std::move(frame));
 }
 
 void Scorer::add(std::span<const DeliveryRecord> deliveries) {
+  std::unique_lock truth_lock(truth_mutex_);
+  std::vector<TruthFrame> truth = std::exchange(truth_, {});
+  truth_lock.unlock();
+
   const std::lock_guard lock(mutex_);
+  for (TruthFrame& frame : truth) checker_.add(std::move(frame));
   for (const DeliveryRecord& delivery : deliveries) {
     if (delivery.time < warm_from_) continue;
     fresh_.add(delivery.latency && !delivery.stale && !delivery.degraded);

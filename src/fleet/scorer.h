@@ -16,6 +16,7 @@ class Scorer {
   void begin(WallTime start, Duration warm_up);
 
   void on_feed(Record record);
+  // It never waits for the scoring, so a busy feed can't hold up the reports. The next deliveries take it in.
   void add(TruthFrame frame);
   void add(std::span<const DeliveryRecord> deliveries);
 
@@ -31,6 +32,8 @@ class Scorer {
   WallTime warm_from_ = WallTime::max();
   std::set<std::pair<VehicleId, std::uint32_t>> flags_;
   check::Share fresh_;
+  std::mutex truth_mutex_;
+  std::vector<TruthFrame> truth_;
 };
 
 }  // namespace harborline::fleet
