@@ -14,7 +14,9 @@ namespace harborline::evaluate {
 namespace {
 
 // Measuring costs more than judging, so only one report in this many is measured.
-constexpr std::uint64_t kMeasureEvery = 61;
+constexpr std::uint64_t kMeasureEvery = 31;
+// The thread's own clock is too slow to time one judgement. One that takes longer than this was preempted.
+constexpr double kPreemptedS = 100e-6;
 
 double thread_cpu_s() {
   timespec time{};
@@ -37,11 +39,10 @@ class Metered final : public trust::Examiner {
   void examine(const trust::Examination& examination, trust::Dossier& dossier,
                std::vector<trust::Conviction>& convictions) override {
     if (++meter_.reports % kMeasureEvery != 0) return inner_->examine(examination, dossier, convictions);
-    // The first span is the cost of reading the clock.
-    const double first_s = thread_cpu_s();
-    const double began_s = thread_cpu_s();
+    const auto began = std::chrono::steady_clock::now();
     inner_->examine(examination, dossier, convictions);
-    meter_.judging_s += thread_cpu_s() - began_s - (began_s - first_s);
+    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+    meter_.judging_s += std::min(took.count(), kPreemptedS);
     const std::size_t bytes = encode(dossier).size();
     meter_.samples += 1;
     meter_.dossier_bytes += static_cast<double>(bytes);

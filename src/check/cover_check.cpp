@@ -55,15 +55,17 @@ void CoverCheck::check_thin_cover(const SceneRecord& record) {
           std::ranges::count(groups, standpoint.group) == 0)
         groups.push_back(standpoint.group);
     }
-    if (object.witnesses >= kLeastWitnesses && groups.size() == kLeastWitnesses && !record.scene.degraded)
-      continue;
+    // The witnesses of an object at the edge of the scene's margin need not be among its vehicles.
+    const bool in_reach =
+        groups.size() == kLeastWitnesses || city_.segment_at(object.position) != record.scene.segment;
+    if (object.witnesses >= kLeastWitnesses && in_reach && !record.scene.degraded) continue;
     summary_.breaches.add(
         Breach::kThinCoverDecided,
         {record.scene.time,
          {},
          fmt::format("object {:x} of {} is {} with {} witnesses, and {} in reach", raw(object.id),
                      city_.segment(record.scene.segment).name, name_of(object.status), object.witnesses,
-                     groups.size() == kLeastWitnesses ? "enough" : "too few")});
+                     in_reach ? "enough" : "too few")});
   }
 }
 

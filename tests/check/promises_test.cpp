@@ -93,10 +93,16 @@ TEST_F(Promises, AVersionThatFallsInASegmentIsABreach) {
   EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
 }
 
-TEST_F(Promises, ADossierResetAcrossTownIsABreach) {
-  run.scenes.push_back({{SegmentId{1}, FrameNumber{1}, CleanRun::time_at(50)},
-                        false,
-                        {{vehicle_id("a"), Stamp{0, 0.75F, 0}}}});
+TEST_F(Promises, AnOldVersionMayLingerAcrossTownForOneCommitButNotGoOn) {
+  const auto reappear = [&](int from_step, int to_step) {
+    for (int step = from_step; step < to_step; ++step) {
+      const Scene scene{SegmentId{1}, FrameNumber{100U + step}, CleanRun::time_at(step)};
+      run.scenes.push_back({scene, false, {{vehicle_id("a"), Stamp{0, 0.75F, 0}}}});
+    }
+  };
+  reappear(50, 53);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  reappear(53, 57);
   EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
 }
 
