@@ -105,10 +105,7 @@ class Bench:
             *("--summary", self.folder / "summary", "--effort", self.folder / "effort.json"),
             *("--threads", options.fleet_threads, "--sensor-threads", options.fleet_threads),
         )
-        # Linux shares a busy machine out by session, and each node has one of its own.
-        with subprocess.Popen(
-            command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, start_new_session=True
-        ) as fleet:
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as fleet:
             assert fleet.stderr
             try:
                 for line in fleet.stderr:
