@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "region/frame_number.h"
 #include "region/rhythm.h"
 #include "region/round_keys.h"
 #include "trust/two_tier.h"
@@ -33,6 +34,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       proposal_sent_(commit_sent),
       last_input_(now.mono),
       next_load_record_(now.mono + 1s) {
+  if (raw(setup.epoch) >> kEpochBits != 0)
+    throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
   restore(committed, now);
 }
 
