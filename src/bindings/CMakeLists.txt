@@ -1,5 +1,6 @@
 # The vehicle maker's kit: libharborline-client, its C and C++ headers, a CMake package and a Python package.
 include(CMakePackageConfigHelpers)
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
 
 add_library(harborline-client SHARED c_interface.cpp ../model/object_class.cpp)
 target_link_libraries(harborline-client PRIVATE hl_client)
@@ -9,6 +10,8 @@ target_include_directories(harborline-client INTERFACE $<BUILD_INTERFACE:${CMAKE
                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 set_target_properties(harborline-client PROPERTIES EXPORT_NAME client VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR} LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+# Building the program is then enough for `cmake --install`.
+cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL add_dependencies harborline harborline-client)
 install(FILES harborline/client.h DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/harborline)
 
 # A target apart, so that only those who ask get these short paths on their include path.

@@ -112,6 +112,11 @@ void Core::resend(Pending& pending, Instant now) {
   // Steering may have named a new leader since the report first left.
   const bool first_tried = std::ranges::count(pending.attempts, itinerary_.first().node, &Attempt::node) > 0;
   send(pending, first_tried ? itinerary_.next_fallback() : itinerary_.first(), now);
+  // The last try that can be answered in time goes twice.
+  const Instant last_chance = pending.due + kDeadline - round_trip_.slow();
+  if (now > last_chance || pending.resend_at <= last_chance) return;
+  send(pending, itinerary_.next_fallback(), now);
+  pending.resend_at = Instant::max();
 }
 
 void Core::transmit(const wire::Contact& to, ByteView message) {

@@ -203,6 +203,16 @@ TEST(ClientOnARadio, IsFreshAtOnePercentLossAndFiftyMilliseconds) {
   EXPECT_GE(std::ranges::count_if(rig.records, fresh), 4990);
 }
 
+TEST(ClientOnARadio, SendsItsLastTryToTwoContacts) {
+  Rig rig;
+  rig.round_trip = 50ms;
+  rig.warm_up();
+  rig.nodes[0].alive = rig.nodes[1].alive = false;
+  rig.drive();
+  rig.wait(kDeadline);
+  EXPECT_EQ(rig.records.at(0).latency, 130ms);
+}
+
 TEST(ClientOnARadio, FramesOnlyRiseThroughHeavyLossAndReordering) {
   Rig rig(500);
   rig.loss = 0.1F;
