@@ -1,14 +1,11 @@
 #include "link/framing.h"
 
-#include <sodium.h>
-
 #include "base/codec.h"
 
 namespace harborline::link {
 namespace {
 
 using BatchSize = std::uint32_t;
-constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 
 // A batch is sealed once it is this big. More saves a little CPU, and makes the reader wait for more.
 constexpr std::size_t kFullBatchBytes = 32 << 10;
@@ -17,12 +14,6 @@ constexpr std::size_t kMaxBatchBytes = kMaxMessageBytes + 2 * kFullBatchBytes;
 constexpr std::size_t kLeastBufferBytes = 2 << 10;
 // A buffer that outgrew this is given back after use. More saves allocations, and costs memory on each link.
 constexpr std::size_t kKeptBufferBytes = 256 << 10;
-
-std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> nonce_of(std::uint64_t batch) {
-  std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> nonce{};
-  std::memcpy(nonce.data(), &batch, sizeof batch);
-  return nonce;
-}
 
 }  // namespace
 
@@ -40,13 +31,11 @@ void Sealer::add(const Message& message) {
 
 void Sealer::seal_batch() {
   if (!open_batch_) return;
-  const std::size_t plain_bytes = buffer_.size() - *open_batch_ - sizeof(BatchSize);
-  const auto size = static_cast<BatchSize>(plain_bytes + kTagBytes);
-  buffer_.resize(buffer_.size() + kTagBytes);
+  buffer_.resize(buffer_.size() + Cipher::kTagBytes);
+  const auto batch = std::span(buffer_).subspan(*open_batch_ + sizeof(BatchSize));
+  const auto size = static_cast<BatchSize>(batch.size());
   std::memcpy(&buffer_[*open_batch_], &size, sizeof size);
-  std::uint8_t* text = &buffer_[*open_batch_ + sizeof size];
-  crypto_aead_chacha20poly1305_ietf_encrypt(text, nullptr, text, plain_bytes, nullptr, 0, nullptr,
-                                            nonce_of(batches_++).data(), key_.data());
+  cipher_.seal(batch);
   open_batch_.reset();
 }
 
@@ -63,7 +52,7 @@ void Sealer::sent(std::size_t bytes) {
   if (buffer_.empty() && buffer_.capacity() > 2 * kKeptBufferBytes) buffer_ = Bytes{};
 }
 
-Opener::Opener(const SessionKey& key) : key_(key), buffer_(kLeastBufferBytes) {}
+Opener::Opener(const SessionKey& key) : cipher_(key), buffer_(kLeastBufferBytes) {}
 
 bool Opener::received(std::size_t bytes, const std::function<void(const Message&)>& deliver) {
   filled_bytes_ += bytes;
@@ -89,11 +78,8 @@ bool Opener::received(std::size_t bytes, const std::function<void(const Message&
 }
 
 bool Opener::open_batch(std::span<std::uint8_t> sealed, const std::function<void(const Message&)>& deliver) {
-  if (crypto_aead_chacha20poly1305_ietf_decrypt(sealed.data(), nullptr, nullptr, sealed.data(), sealed.size(),
-                                                nullptr, 0, nonce_of(batches_++).data(), key_.data()) != 0) {
-    return false;
-  }
-  Reader reader(sealed.first(sealed.size() - kTagBytes));
+  if (!cipher_.open(sealed)) return false;
+  Reader reader(sealed.first(sealed.size() - Cipher::kTagBytes));
   while (!reader.rest().empty()) {
     Message message;
     reader(message.kind, message.region);

@@ -1,6 +1,6 @@
 // A link's byte stream, with no I/O. Messages are gathered into batches, and each batch is sealed once:
 //
-//   batch    = size:u32  ChaCha20-Poly1305(message...)   with the count of earlier batches as its nonce
+//   batch    = size:u32  sealed(message...)  tag
 //   message  = kind:u8  region:u16  size:LEB128  body
 #pragma once
 
@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "cluster/cluster_file.h"
-#include "link/handshake.h"
+#include "link/cipher.h"
 
 namespace harborline::link {
 
@@ -31,7 +31,7 @@ struct Message {
 
 class Sealer {
  public:
-  explicit Sealer(const SessionKey& key) : key_(key) {}
+  explicit Sealer(const SessionKey& key) : cipher_(key) {}
 
   void add(const Message& message);
   // Seals what has been added, and returns all that is not yet sent.
@@ -42,8 +42,7 @@ class Sealer {
  private:
   void seal_batch();
 
-  SessionKey key_;
-  std::uint64_t batches_ = 0;
+  Cipher cipher_;
   Bytes buffer_;
   std::size_t sent_bytes_ = 0;
   std::optional<std::size_t> open_batch_;  // Where it starts in the buffer.
@@ -61,8 +60,7 @@ class Opener {
  private:
   bool open_batch(std::span<std::uint8_t> sealed, const std::function<void(const Message&)>& deliver);
 
-  SessionKey key_;
-  std::uint64_t batches_ = 0;
+  Cipher cipher_;
   Bytes buffer_;
   std::size_t filled_bytes_ = 0;
 };

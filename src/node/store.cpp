@@ -16,13 +16,16 @@ constexpr std::uint32_t kFormat = 1;
 constexpr const char* kFileName = "replicas.db";
 constexpr const char* kLogName = "replicas.db-wal";
 
-// The log is folded back at 8 MiB. More means fewer syncs, and a slower start.
+// Bigger pages save CPU on big values, and write more for small ones. The cache holds what each round
+// rewrites. The log is folded back at 8 MiB. More means fewer syncs, and a slower start.
 constexpr const char* kSetUp = R"(
+  PRAGMA page_size = 8192;
+  PRAGMA cache_size = -4096;
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   PRAGMA secure_delete = OFF;
-  PRAGMA wal_autocheckpoint = 2048;
+  PRAGMA wal_autocheckpoint = 1024;
   PRAGMA journal_size_limit = 16777216;
   BEGIN;
   CREATE TABLE IF NOT EXISTS label(format INTEGER, owner BLOB, checksum INTEGER);
