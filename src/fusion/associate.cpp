@@ -23,11 +23,11 @@ constexpr float kExcuseM = 1.0F;
 
 // Costs are in square metres, and add to the squared distance.
 constexpr float kOtherFamilyCost = 0.6F;
-constexpr float kUnlikeCost = 3;
+constexpr float kUnlikeCost = 5;
 constexpr float kCostPerSquaredMps = 0.1F;
 constexpr float kMostVelocityCost = 2;
 // By the count of witnesses that see the track. Preferring the well-supported one lets duplicates die.
-constexpr std::array<float, 4> kThinSupportCost{1.2F, 0.5F, 0.15F, 0};
+constexpr std::array<float, 4> kThinSupportCost{4, 0.8F, 0.2F, 0};
 
 constexpr float kStripsPerM = 0.5F;
 constexpr int kMiddleStrip = 64;

@@ -12,6 +12,9 @@ constexpr float kHeadingFromSpeedMps = 1.5F;
 // jitter.
 constexpr float kVelocityGain = 0.25F;
 
+// More forgives the last vehicle that still sees a hard object, and one that goes on claiming what has gone.
+constexpr Duration kCorroboration = 4s;
+
 HARBORLINE_VECTORISED void extrapolate(const float* __restrict at, const float* __restrict speed,
                                        float* __restrict out, std::size_t count, float origin, float time_s) {
   for (std::size_t index = 0; index < count; ++index) out[index] = at[index] - origin + speed[index] * time_s;
@@ -93,6 +96,8 @@ void Tracks::advance(Slot slot, Duration step) {
   }
   place(slot, here, motion);
   track.round_position = here;
+  if (tally.ballot.seen >= 3 && tally.ballot.seen > tally.ballot.missed)
+    track.corroborated_until = epoch_ + kCorroboration;
   track.rounds += track.rounds < 255;
   if (tally.boxes > 0) track.size = size_or_typical(tally.size(), track.kind);
   if (norm_squared(motion) > square(kHeadingFromSpeedMps)) {

@@ -43,6 +43,10 @@ struct Track {
   Vec2 derived_velocity;  // Stands in for the velocity that a sighting lacks.
   VehicleId occupant{};   // The connected vehicle that this object is, while occupied().
   Instant occupied_until;
+  // Until then it is no vehicle's phantom: three witnesses have lately seen it, and outnumbered the rest.
+  Instant corroborated_until;
+  // The object that this track's only reporter stopped listing, close by, just as this track began.
+  ObjectId split_from{};
 
   bool occupied(Instant now) const { return now < occupied_until; }
 };

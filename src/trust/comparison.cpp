@@ -12,51 +12,62 @@ using fusion::square;
 using fusion::Stance;
 using fusion::Track;
 
-// A sighting is moved when it lies this many sigmas from its reference. Fewer catches smaller shifts, and
-// blames more honest drift.
-constexpr float kMovedSigmas = 4;
+// A sighting starts to count as moved this many sigmas from its reference, and counts in full kFullyWrong
+// times as far. Fewer catches smaller shifts, and blames more honest drift.
+constexpr float kMovedSigmas = 4.1F;
+constexpr float kFullyWrong = 1.5F;
 // The sigma that a sighting claims for itself, once clamped, excuses this many of itself.
-constexpr float kClaimedSigmas = 1.9F;
-// Errors grow with range, and with speed, since no clock is aligned exactly.
-constexpr float kMovedPerM = 0.008F;
-constexpr float kMovedPerMps = 0.03F;
+constexpr float kClaimedSigmas = 1.6F;
 // A sighting within this share of the moved distance fits well.
 constexpr float kCloseShare = 0.65F;
-// A lone sighting this near a missed object is that object, moved.
+// A lone sighting this near an unreported object may be that object, moved.
 constexpr float kFarthestMoveM = 8;
+// Within this many times the moved distance, it is taken to be, with no further proof.
+constexpr float kSurelySame = 1.35F;
 
-constexpr float kResizedSigmas = 4;
-constexpr float kLeastResizeM = 0.7F;
+// A lone sighting this near an unreported object may be that object, badly placed.
+constexpr float kCrowdM = 4;
+// How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
+constexpr float kMaybeGhostLikeness = 0.9F;
+
+constexpr float kResizedSigmas = 4.6F;
+// A smaller dimension is measured no better than one this large.
+constexpr float kLeastDimensionM = 2;
 // The share of witnesses that must give one family for it to be the reference.
 constexpr float kFamilyMajority = 0.7F;
-// A ghost of the least confidence that a profile allows counts for this much.
-constexpr float kDiffidentClarity = 0.9F;
 
-bool resized(float claimed, float reference, float ratio) {
-  const auto [low, high] = std::minmax(claimed, reference);
-  return high > low * ratio && high - low > kLeastResizeM;
+// Errors grow with range and with the object's length. This is 1 for a car at 30 m.
+float error_growth(float range_m, float length_m) {
+  return (0.82F + range_m / 165) * (0.92F + length_m / 56);
 }
 
-bool resized(const Claim& claim, const fusion::Tally& others, const SensorModel& model) {
-  if (claim.size.length == 0 || others.boxes < 2) return false;
+// From 0 at the error where blame starts, to 1.
+float blame(float error, float start) {
+  return std::clamp((error / start - 1) / (kFullyWrong - 1), 0.0F, 1.0F);
+}
+
+// The greatest difference in any dimension, as a share of the mean of the two boxes.
+float size_error(const Claim& claim, const fusion::Tally& others) {
+  if (claim.size.length == 0 || others.boxes < 2) return 0;
   const Size claimed = claim.size.value();
   const Size reference = others.size();
-  const float ratio = 1 + kResizedSigmas * model.size_sigma;
-  return resized(claimed.length, reference.length, ratio) || resized(claimed.width, reference.width, ratio) ||
-         resized(claimed.height, reference.height, ratio);
+  const auto error = [](float a, float b) {
+    return 2 * std::abs(a - b) / std::max(a + b, 2 * kLeastDimensionM);
+  };
+  return std::max({error(claimed.length, reference.length), error(claimed.width, reference.width),
+                   error(claimed.height, reference.height)});
 }
 
-// Pedestrians and riders are told apart too poorly to blame anyone.
+// Honest detectors call a van a truck, or a cyclist a pedestrian, for as long as they see it.
 bool reclassified(ObjectClass called, ObjectClass kind, const fusion::Tally& others) {
-  const Family family = fusion::family_of(kind);
-  const Family claimed = fusion::family_of(called);
-  if (claimed == family || called == ObjectClass::kUnknown || kind == ObjectClass::kUnknown) return false;
-  if (is_small(family) && is_small(claimed)) return false;
+  if (fusion::confusable(called, kind)) return false;
+  const bool small = is_small(fusion::family_of(kind));
   int agreeing = 0;
   int all = 0;
   for (std::size_t index = 1; index < kObjectClassCount; ++index) {
     all += others.classes[index];
-    if (fusion::family_of(static_cast<ObjectClass>(index)) == family) agreeing += others.classes[index];
+    if (is_small(fusion::family_of(static_cast<ObjectClass>(index))) == small)
+      agreeing += others.classes[index];
   }
   return agreeing >= 2 && static_cast<float>(agreeing) >= kFamilyMajority * static_cast<float>(all);
 }
@@ -94,11 +105,14 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
 // late.
 void Comparison::look_again(const Matched& matched) {
   for (const fusion::Vote& vote : matched.voter.votes) {
-    if (!vote.unwitnessed || !tracks_.holds(vote.slot, vote.object)) continue;
+    if (!vote.unwitnessed || !tracks_.holds(vote.slot, vote.object) ||
+        matched.now < tracks_[vote.slot].corroborated_until)
+      continue;
     const Look look{.track = vote.object,
                     .slot = vote.slot,
                     .finding = Finding::kSaw,
                     .object = vote.claim.kind,
+                    .range_m = norm(vote.claim.position - matched.voter.standpoint),
                     .position = vote.claim.position,
                     .others = voters_.others(matched.voter, vote.slot).ballot};
     if (verdict_of(look) == Verdict::kDisagrees) looks_.push_back(look);
@@ -116,13 +130,24 @@ void Comparison::look_at_sighting(const Matched& matched, std::size_t index, Cla
                                         .claim = static_cast<std::int16_t>(index),
                                         .position = claim.position,
                                         .others = others.ballot});
-  if (others.ballot.seen >= 2) return check_details(matched, others, claim, look, fit);
+  if (others.ballot.seen >= 2 && !refuted(others.ballot))
+    return check_details(matched, others, claim, look, fit);
   if (others.ballot.seen == 0) lone_.push_back(static_cast<std::uint16_t>(looks_.size() - 1));
-  if (index == 0) {
+  if (matched.now < track.corroborated_until) {
+    look.clarity = 0;
+  } else if (index == 0) {
     look.clarity = conditions_.connected_are_listed() ? 1 : 0;
-  } else if (matched.report.objects[index - 1].confidence <= matched.profile.min_confidence) {
-    look.clarity = kDiffidentClarity;
   }
+  look.range_m = norm(claim.position - matched.forecast.standpoint);
+  if (index > 0)
+    look.confidence = std::max(matched.report.objects[index - 1].confidence, matched.profile.min_confidence);
+}
+
+float Comparison::moved_distance_m(const Matched& matched, std::size_t claim, Family family,
+                                   float growth) const {
+  const float sigma_m = claim == 0 ? matched.report.sigma_m : matched.report.objects[claim - 1].sigma_m;
+  return std::max(kMovedSigmas * conditions_.position_sigma_m(family) * growth,
+                  kClaimedSigmas * std::min(sigma_m, matched.profile.max_sigma_m));
 }
 
 void Comparison::check_details(const Matched& matched, const fusion::Tally& others, Claim& claim, Look& look,
@@ -131,28 +156,30 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   const Family called = fusion::family_of(claim.kind);
   look.position = others.position_at(matched.forecast.since_epoch_s);
   const float squared_m = norm_squared(claim.position - look.position);
-  const float sigma_m =
-      look.claim == 0 ? matched.report.sigma_m : matched.report.objects[look.claim - 1].sigma_m;
-  const float moved_m = std::max(kMovedSigmas * conditions_.position_sigma_m(family),
-                                 kClaimedSigmas * std::min(sigma_m, matched.profile.max_sigma_m)) +
-                        kMovedPerM * norm(claim.position - matched.forecast.standpoint) +
-                        kMovedPerMps * norm(claim.velocity);
+  const float growth =
+      error_growth(norm(claim.position - matched.forecast.standpoint), tracks_[look.slot].size.length);
+  const float moved_m = moved_distance_m(matched, look.claim, family, growth);
   ++(squared_m < square(kCloseShare * moved_m) ? fit.close : fit.astray);
   const bool detected = claim.stance == Stance::kSaw;
-  const bool wrong_size = detected && resized(claim, others, model_);
+  // A cyclist taken for a pedestrian gets a pedestrian's box.
+  const float wrong_size =
+      is_small(called) && is_small(family) && called != family ? 0 : size_error(claim, others);
+  const float resized_at = kResizedSigmas * conditions_.size_sigma(family);
   if (squared_m > square(moved_m)) {
     look.finding = Finding::kMoved;
+    look.clarity = blame(std::sqrt(squared_m), moved_m);
   } else if (detected && reclassified(claim.kind, look.object, others)) {
     look.finding = Finding::kReclassified;
-    look.clarity = conditions_.reclassify_clarity(family, called);
-  } else if (wrong_size) {
+    look.clarity = conditions_.reclassify_clarity(family);
+  } else if (detected && wrong_size > resized_at) {
     look.finding = Finding::kResized;
-    look.clarity = conditions_.resize_clarity(family);
+    look.clarity = blame(wrong_size, resized_at);
   }
-  claim.outlier = look.finding != Finding::kSaw || (!detected && resized(claim, others, model_));
+  claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.sampled && detected) {
-    conditions_.note_offset(family, std::min(squared_m, square(moved_m)));
-    conditions_.note_label(family, claim.kind == ObjectClass::kUnknown ? family : called, wrong_size);
+    conditions_.note_offset(family, std::min(squared_m, square(moved_m)) / square(growth));
+    conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));
+    if (wrong_size > 0) conditions_.note_size(family, std::min(wrong_size, resized_at));
   }
 }
 
@@ -183,15 +210,12 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
                     .object = track.kind,
                     .band = glimpse.band,
                     .clarity = worth.clarity,
+                    .miss_rate = worth.miss_rate,
                     .position = position,
                     .others = others});
 }
 
-// An object moved beyond its gate shows as a lone sighting and a miss. They are one disagreement, and it
-// holds if either half does, or if the two boxes couldn't both be there.
-void Comparison::join_moved(const Matched& matched, const fusion::View& view, Look& lone) {
-  const Claim& claim = view.claims[lone.claim];
-  const bool refuted = verdict_of(lone) == Verdict::kDisagrees && lone.clarity > 0;
+Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) const {
   const Vec2 offset = claim.position - matched.forecast.standpoint;
   Slot nearest = fusion::kNoSlot;
   float least = square(kFarthestMoveM);
@@ -199,30 +223,61 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
     const float squared_m = norm_squared(matched.forecast.offset(slot) - offset);
     if (squared_m >= least || matched.matches.claim_on(slot) >= 0) continue;
     const Track& track = tracks_[slot];
-    if (track.tally.ballot.seen < 2 || fusion::family_of(track.kind) != fusion::family_of(claim.kind))
-      continue;
+    if (track.tally.ballot.seen == 0 || !fusion::confusable(track.kind, claim.kind)) continue;
     least = squared_m;
     nearest = static_cast<Slot>(slot);
   }
+  return nearest;
+}
+
+// An object moved beyond its gate shows as a lone sighting and an unreported track. They are one disagreement
+// if they can't be two objects, if one turned into the other, or if the miss or the sighting is itself to
+// blame.
+void Comparison::join_moved(const Matched& matched, const fusion::View& view, Look& lone) {
+  const Claim& claim = view.claims[lone.claim];
+  const Slot nearest = nearest_unreported(matched, claim);
   if (nearest == fusion::kNoSlot) return;
   const Track& track = tracks_[nearest];
+  Track& copy = tracks_[lone.slot];
+  const Family family = fusion::family_of(track.kind);
+  const bool alike = family == fusion::family_of(claim.kind) && track.tally.ballot.seen >= 2;
+  const auto saw_it = [&](const fusion::Vote& vote) {
+    return vote.object == track.id && affirms(vote.claim.stance);
+  };
+  if (alike && copy.rounds == 0 && std::ranges::any_of(matched.voter.votes, saw_it))
+    copy.split_from = track.id;
+
+  const Vec2 place = matched.forecast.standpoint + matched.forecast.offset(nearest);
+  const float apart_m = norm(place - claim.position);
+  const float moved_m =
+      moved_distance_m(matched, lone.claim, family, error_growth(lone.range_m, track.size.length));
   const auto miss = std::ranges::find(looks_, track.id, &Look::track);
-  const bool was_missed = miss != looks_.end() && miss->finding == Finding::kMissed && miss->clarity > 0;
-  const bool small = is_small(fusion::family_of(track.kind));
-  const bool overlapping = !small && overlaps(track, matched.forecast.offset(nearest) - offset);
-  if (!(overlapping || (was_missed && refuted) || (!small && (was_missed || refuted)))) return;
-  const float clarity = overlapping || refuted ? 1 : miss->clarity;
+  const float missed = miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity : 0;
+  const bool denied = refuted(lone.others) && lone.clarity > 0;
+  float likeness = 0;
+  if (apart_m < kSurelySame * moved_m ||
+      (alike && copy.split_from == track.id && matched.now > copy.corroborated_until)) {
+    likeness = 1;
+  } else if (alike && is_small(family)) {
+    likeness = denied ? missed : 0;
+  } else if (alike) {
+    likeness = std::max(missed, denied || overlaps(track, place - claim.position) ? kMaybeGhostLikeness : 0);
+  }
+  if (likeness == 0) {
+    lone.crowded = apart_m < kCrowdM;
+    return;
+  }
   if (miss != looks_.end()) miss->slot = fusion::kNoSlot;
   for (Look& look : looks_) {
     if (look.track == lone.track && look.claim < 0) look.slot = fusion::kNoSlot;
   }
   lone = {.track = track.id,
           .slot = nearest,
-          .finding = Finding::kMoved,
+          .finding = apart_m > moved_m ? Finding::kMoved : Finding::kSaw,
           .object = track.kind,
           .claim = lone.claim,
-          .clarity = clarity,
-          .position = matched.forecast.standpoint + matched.forecast.offset(nearest),
+          .clarity = likeness * blame(apart_m, moved_m),
+          .position = place,
           .others = voters_.others(matched.voter, nearest).ballot};
 }
 

@@ -26,8 +26,8 @@ struct Fit {
 
 class Comparison {
  public:
-  Comparison(const Area& judged, const SensorModel& model, const fusion::Tracks& tracks,
-             fusion::Voters& voters, Conditions& conditions)
+  Comparison(const Area& judged, const SensorModel& model, fusion::Tracks& tracks, fusion::Voters& voters,
+             Conditions& conditions)
       : judged_(judged), model_(model), tracks_(tracks), voters_(voters), conditions_(conditions) {}
 
   // Works out the looks, marks the view's outliers, and appends its misses to it. `slots` gets each claim's
@@ -39,15 +39,18 @@ class Comparison {
  private:
   void look_again(const Matched& matched);
   void look_at_sighting(const Matched& matched, std::size_t index, fusion::Claim& claim, Fit& fit);
+  float moved_distance_m(const Matched& matched, std::size_t claim, fusion::Family family,
+                         float growth) const;
   void check_details(const Matched& matched, const fusion::Tally& others, fusion::Claim& claim, Look& look,
                      Fit& fit);
   void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
                        std::vector<fusion::Slot>& slots);
+  fusion::Slot nearest_unreported(const Matched& matched, const fusion::Claim& claim) const;
   void join_moved(const Matched& matched, const fusion::View& view, Look& lone);
 
   const Area& judged_;
   const SensorModel& model_;
-  const fusion::Tracks& tracks_;
+  fusion::Tracks& tracks_;
   fusion::Voters& voters_;
   Conditions& conditions_;
   std::vector<Look> looks_;

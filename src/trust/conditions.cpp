@@ -16,23 +16,38 @@ constexpr float kMemory = 3000;
 struct SightPrior {
   float least_miss_rate;
   float samples;
+  float tolerated;  // Misses count in full until they are this many times as common as the model says.
 };
 constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{
-    {{0, 100}, {0, 40}, {0.5F, 4}, {0.5F, 6}, {0.5F, 6}}};
+    {{0, 200, 2}, {0, 80, 1.8F}, {0.5F, 3, 1.5F}, {0.5F, 10, 0.75F}, {0.5F, 6, 0}}};
 
 // A miss is a vote where honest sensors miss less often than the first, and makes a witness below the second.
 constexpr float kVoteBelowMissRate = 0.4F;
 constexpr float kWitnessBelowMissRate = 0.15F;
 
-// The shares of looks at which honest sensors are taken to give a wrong size or family.
-constexpr float kEverydayMislabelRate = 0.01F;
-constexpr float kLabelPriorSamples = 100;
+// The share of looks at which honest sensors are taken to call a vehicle a person, or the reverse.
+constexpr float kEverydayMislabelRate = 0.004F;
+constexpr float kLabelPriorSamples = 1000;
 constexpr float kGhostPriorSamples = 200;
-constexpr float kOffsetPriorSamples = 50;
+constexpr float kOffsetPriorSamples = 100;
 
-// 1 while errors are as rare as expected, and falling as they grow common.
-float clarity_at(float rate, float expected) {
-  return fusion::square(std::min(ln(std::clamp(rate, expected, 1.0F)) / ln(expected), 1.0F));
+// 1 up to the tolerated rate, and 0 from twice that. An excess may be a few views that fail for as long as
+// they last, so the fall is steep.
+float clarity_at(float rate, float tolerated) {
+  return rate >= 2 * tolerated ? 0 : std::min(2 - rate / tolerated, 1.0F);
+}
+
+constexpr float fourth_power(float value) { return fusion::square(fusion::square(value)); }
+
+// Of a normal error with a sigma of 1.
+constexpr float kEighthMomentOnLine = 105;
+constexpr float kEighthMomentOnPlane = 384;
+
+// The sigma that gives these eighth powers. It grows with a heavy tail, which is what flags honest vehicles.
+float tail_sigma(const Rate& powers, float normal_moment, float expected) {
+  const float prior = normal_moment * fourth_power(expected * expected);
+  const float moment = std::max(powers.mean(prior, kOffsetPriorSamples), prior);
+  return std::sqrt(std::sqrt(std::sqrt(moment / normal_moment)));
 }
 
 }  // namespace
@@ -46,15 +61,14 @@ void Conditions::note_look(Family family, const fusion::Glimpse& glimpse, bool m
 void Conditions::note_connected(bool missed) { connected_.add(missed, kMemory); }
 
 void Conditions::note_offset(Family family, float squared_m) {
-  offsets_[raw(family)].add(squared_m, kMemory);
+  offsets_[raw(family)].add(fourth_power(squared_m), kMemory);
 }
 
-void Conditions::note_label(Family family, Family called, bool resized) {
-  resizes_[raw(family)].add(resized, kMemory);
-  for (std::size_t other = 0; other < fusion::kFamilyCount; ++other) {
-    labels_[raw(family)][other].add(other == raw(called), kMemory);
-  }
+void Conditions::note_size(Family family, float error) {
+  sizes_[raw(family)].add(fourth_power(error * error), kMemory);
 }
+
+void Conditions::note_label(Family family, bool wrong) { labels_[raw(family)].add(wrong, kMemory); }
 
 void Conditions::note_ghost(bool returned) { ghost_returns_.add(returned, kMemory); }
 
@@ -64,30 +78,26 @@ void Conditions::refresh() {
     const std::size_t band = index / fusion::kSightCount % fusion::kBandCount;
     const float expected = model_->families[index / fusion::kSightCount / fusion::kBandCount].miss_rate[band];
     const SightPrior& prior = kSightPriors[sight];
-    const float rate = std::clamp(
-        misses_[index].mean(std::max(prior.least_miss_rate, expected), prior.samples), expected, 1.0F);
+    const float measured = misses_[index].mean(std::max(prior.least_miss_rate, expected), prior.samples);
+    const float rate = std::clamp(measured, expected, 1.0F);
     const bool partial = sight == raw(Sight::kPartial);
     const bool votes = rate < kVoteBelowMissRate;
     worth_[index] = {
-        .clarity = votes && !partial ? clarity_at(rate, expected) : 0,
+        .miss_rate = rate,
+        .clarity = clarity_at(measured, prior.tolerated * expected),
         .surprise = fusion::quantise<std::uint8_t>(votes ? -ln(rate) : 0, fusion::kStrengthPerNat),
         .clear = rate < kWitnessBelowMissRate && !partial};
   }
-  const float expected = model_->position_sigma_m;
   for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
-    const float variance = offsets_[family].mean(2 * fusion::square(expected), kOffsetPriorSamples) / 2;
-    position_sigma_m_[family] = std::sqrt(std::max(variance, fusion::square(expected)));
+    position_sigma_m_[family] = tail_sigma(offsets_[family], kEighthMomentOnPlane, model_->position_sigma_m);
+    size_sigma_[family] = tail_sigma(sizes_[family], kEighthMomentOnLine, model_->size_sigma);
   }
 }
 
 bool Conditions::connected_are_listed() const { return connected_.mean(0.5F, 4) < kVoteBelowMissRate; }
 
-float Conditions::resize_clarity(Family family) const {
-  return clarity_at(resizes_[raw(family)].mean(0, kLabelPriorSamples), kEverydayMislabelRate);
-}
-
-float Conditions::reclassify_clarity(Family family, Family called) const {
-  return clarity_at(labels_[raw(family)][raw(called)].mean(0, kLabelPriorSamples), kEverydayMislabelRate);
+float Conditions::reclassify_clarity(Family family) const {
+  return clarity_at(labels_[raw(family)].mean(0, kLabelPriorSamples), kEverydayMislabelRate);
 }
 
 float Conditions::ghost_return_nats() const {

@@ -24,6 +24,7 @@ struct Rate {
 
 // What a miss is worth, for one family, range and kind of sight.
 struct MissWorth {
+  float miss_rate = 1;
   float clarity = 0;          // Scales it as evidence of hiding.
   std::uint8_t surprise = 0;  // As a vote, in kStrengthPerNat. Zero is no vote.
   bool clear = false;         // The vehicle is a witness.
@@ -37,7 +38,8 @@ class Conditions {
   void note_look(fusion::Family family, const fusion::Glimpse& glimpse, bool missed);
   void note_connected(bool missed);
   void note_offset(fusion::Family family, float squared_m);
-  void note_label(fusion::Family family, fusion::Family called, bool resized);
+  void note_size(fusion::Family family, float error);
+  void note_label(fusion::Family family, bool wrong);
   // A ghost has gone without being flagged.
   void note_ghost(bool returned);
   // Works what has been noted into the answers below.
@@ -49,11 +51,11 @@ class Conditions {
   // Whether vehicles list the connected vehicles that they see.
   bool connected_are_listed() const;
   float position_sigma_m(fusion::Family family) const { return position_sigma_m_[raw(family)]; }
-  float resize_clarity(fusion::Family family) const;
-  float reclassify_clarity(fusion::Family family, fusion::Family called) const;
+  float size_sigma(fusion::Family family) const { return size_sigma_[raw(family)]; }
+  float reclassify_clarity(fusion::Family family) const;
   float ghost_return_nats() const;
 
-  void fields(auto& io) { io(misses_, connected_, offsets_, resizes_, labels_, ghost_returns_); }
+  void fields(auto& io) { io(misses_, connected_, offsets_, sizes_, labels_, ghost_returns_); }
 
  private:
   template <class T>
@@ -68,12 +70,13 @@ class Conditions {
   std::array<Rate, kCells> misses_{};
   Rate connected_;
   ByFamily<Rate> offsets_{};
-  ByFamily<Rate> resizes_{};
-  ByFamily<ByFamily<Rate>> labels_{};
+  ByFamily<Rate> sizes_{};
+  ByFamily<Rate> labels_{};
   Rate ghost_returns_;
 
   std::array<MissWorth, kCells> worth_{};
   ByFamily<float> position_sigma_m_{};
+  ByFamily<float> size_sigma_{};
 };
 
 }  // namespace harborline::trust

@@ -25,19 +25,21 @@ struct Pair {
   FlagKind kind{};  // Of the latest disagreement.
   ObjectClass object{};
   std::uint8_t returns = 0;  // How often a phantom has come back to this place.
+  bool lingered = false;     // The phantom has had a run too long to be a flash.
   Vec2 position;             // At the vehicle's last judged report.
   fusion::PackedVec2 velocity;
-  float against = 0;  // The cumulative sum, and in the second tier the Beta's beta.
-  float credit = 0;   // What agreement has added to the Beta's alpha.
-  float run_s = 0;    // The length of the current run of disagreement.
-  float quiet_s = 0;  // Of reports since the vehicle last disagreed or claimed the phantom.
+  float against = 0;   // The cumulative sum, and in the second tier the Beta's beta.
+  float credit = 0;    // What agreement has added to the Beta's alpha.
+  float leniency = 0;  // The nats that a second of agreement takes off.
+  float run_s = 0;     // The length of the current run of disagreement.
+  float quiet_s = 0;   // Of reports since the vehicle last disagreed or claimed the phantom.
   // The object's track. It means nothing in another region, so it is never stored.
   ObjectId track{};
   fusion::Slot slot = fusion::kNoSlot;
 
   float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
   void fields(auto& io) {
-    io(tier, kind, object, returns, position, velocity, against, credit, run_s, quiet_s);
+    io(tier, kind, object, returns, lingered, position, velocity, against, credit, leniency, run_s, quiet_s);
   }
 };
 

@@ -13,6 +13,8 @@ constexpr float kRoundS = 0.1F;
 // One report in this many teaches the region's conditions. Fewer learns faster, and costs a sight test for
 // each object that was seen.
 constexpr std::uint32_t kSampleEvery = 4;
+// A vehicle under suspicion teaches nothing, or a liar could make its own lie look common.
+constexpr float kTeacherTrust = 0.7F;
 // How far off a match may be and still steer the alignment: when following a vehicle, and when first finding
 // it.
 constexpr float kFollowToleranceM = 1.2F;
@@ -107,7 +109,9 @@ struct Engine::State {
 
   void mark_unwitnessed(fusion::Voter& voter) const {
     for (const Look& look : comparison.looks()) {
-      if (look.claim <= 0 || look.others.seen >= 2 || verdict_of(look) != Verdict::kUnwitnessed) continue;
+      if (look.claim <= 0 || look.crowded || look.others.seen >= 2 ||
+          verdict_of(look) != Verdict::kUnwitnessed)
+        continue;
       const auto vote = std::ranges::find(voter.votes, look.track, &fusion::Vote::object);
       if (vote != voter.votes.end()) vote->unwitnessed = true;
     }
@@ -177,7 +181,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   fusion::Voter& voter = state.voters.enter(arrival.sender.vehicle, arrival.sender.group);
   const bool was_lost = dossier.bearings.lost();
   state.locate(arrival, dossier.bearings.alignment, was_lost || elapsed_s > 1, now);
-  const bool sampled = ++file.reports % kSampleEvery == 0 && !committed.down_weighted() && !was_lost;
+  const bool sampled = ++file.reports % kSampleEvery == 0 && committed.trust >= kTeacherTrust && !was_lost;
   const fusion::Reach reach =
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(

@@ -23,8 +23,14 @@ struct Look {
   ObjectClass object{};  // The class that the others give it, if any of them sees it.
   std::uint8_t band = 0;
   std::int16_t claim = -1;  // The index of the vehicle's sighting in its view, if this report has one.
-  // From 0 to 1: how far the vehicle's view, or its confidence, allows a disagreement to be held against it.
+  // From 0 to 1: how far the vehicle's view, or the size of its error, allows a disagreement to be held
+  // against it.
   float clarity = 1;
+  float miss_rate = 0;  // For a miss: how often honest sensors miss such an object with such a view.
+  // For a sighting that fewer than two others share.
+  float range_m = 0;
+  float confidence = 1;  // Clamped to the vehicle's profile.
+  bool crowded = false;  // The vehicle left out a like object close by.
   Vec2 position;
   fusion::Ballot others;  // Without the vehicle's own group.
 };

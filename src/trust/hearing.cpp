@@ -6,10 +6,10 @@ namespace {
 // A run's first look counts for this long however soon the next report follows, so a flood can't shorten a
 // lie.
 constexpr float kFirstLookS = 0.1F;
-// What a second of agreement takes off a pair. More forgets honest lapses sooner, and lets on-off lying last.
-constexpr float kForgivenNatsPerS = 1.5F;
-// Not reporting a phantom is much less to a vehicle's credit than seeing a real object.
-constexpr float kPhantomForgivenNatsPerS = 0.4F;
+// A sighting that the others share takes at least this much a second off its pair.
+constexpr float kVindicatedNatsPerS = 1.5F;
+// The least that an open pair holds. A pair with nothing against it is over.
+constexpr float kTraceNats = 0.001F;
 // A pair's Beta fades by a share of each second's witnessed evidence: this many seconds fade it by about e.
 constexpr float kPairMemoryS = 30;
 // A second-tier pair with no more than this left against it goes back to screening.
@@ -17,6 +17,11 @@ constexpr float kDemotionNats = 2;
 
 // A phantom that is gone this long and comes back has returned, and has not just flickered.
 constexpr float kReturnAfterS = 0.45F;
+constexpr float kLongestFlashS = 0.55F;
+// A return lies this near the last flash, and this near the vehicle: far detections come and go by
+// themselves.
+constexpr float kReturnM = 1.3F;
+constexpr float kFarthestReturnM = 50;
 // The shares of a return's surprise that count, for the first return and for later ones. One may be chance.
 constexpr float kFirstReturnShare = 0.4F;
 constexpr float kLaterReturnShare = 1.3F;
@@ -86,14 +91,14 @@ class Hearing {
   // A phantom stays where it was last claimed, since the motion claimed for it may be false too.
   void follow(Pair& pair) const {
     pair.quiet_s += step_s_;
-    if (pair.kind == FlagKind::kPhantom && pair.quiet_s > kReturnAfterS) return;
+    if (pair.kind == FlagKind::kPhantom) return;
     if (tracked(pair)) {
       pair.position = examination_.tracks.position(pair.slot, examination_.since_epoch_s);
       pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(pair.slot));
     } else {
       pair.position += pair.velocity.value() * examination_.elapsed_s;
     }
-    if (pair.slot == fusion::kNoSlot && pair.kind != FlagKind::kPhantom) adopt_track(pair);
+    if (pair.slot == fusion::kNoSlot) adopt_track(pair);
   }
 
   // The pair came from another region or leader.
@@ -121,7 +126,7 @@ class Hearing {
     Pair* nearest = nullptr;
     float least = fusion::square(kSamePlaceAfterHandoffM);
     for (Pair& pair : dossier_.pairs) {
-      const float squared_m = norm_squared(look.position - pair.position);
+      const float squared_m = squared_distance_m(pair, look.position);
       if (squared_m < least && (pair.slot == fusion::kNoSlot || squared_m < fusion::square(kSamePlaceM)) &&
           fusion::confusable(look.object, pair.object) && !in_hand(pair)) {
         least = squared_m;
@@ -142,7 +147,9 @@ class Hearing {
       forgive(*pair, look);
     } else if (pair != nullptr && pair->kind == FlagKind::kPhantom && look.claim >= 0 &&
                pair->quiet_s < kReturnAfterS) {
-      pair->quiet_s = 0;  // The run goes on unwitnessed.
+      // The run goes on unwitnessed.
+      pair->quiet_s = 0;
+      bind(*pair, look);
     }
   }
 
@@ -175,9 +182,23 @@ class Hearing {
     pair = {};
   }
 
-  float return_nats(Pair& pair, FlagKind kind) const {
-    if (kind != FlagKind::kPhantom || pair.kind != kind || pair.quiet_s <= kReturnAfterS) return 0;
+  // From the pair's place. A phantom may also have gone where its claimed motion would take it.
+  static float squared_distance_m(const Pair& pair, Vec2 place) {
+    const Vec2 carried =
+        pair.position + pair.velocity.value() * (pair.kind == FlagKind::kPhantom ? pair.quiet_s : 0);
+    return std::min(norm_squared(place - pair.position), norm_squared(place - carried));
+  }
+
+  static bool comes_back(const Pair& pair, const Look& look) {
+    return look.object == pair.object && !pair.lingered && look.range_m < kFarthestReturnM &&
+           squared_distance_m(pair, look.position) < fusion::square(kReturnM);
+  }
+
+  float return_nats(Pair& pair, const Look& look, const Weighed& weighed) const {
+    if (weighed.kind != FlagKind::kPhantom || pair.kind != weighed.kind || pair.quiet_s <= kReturnAfterS)
+      return 0;
     pair.run_s = 0;
+    if (weighed.grace_s > 0 || !comes_back(pair, look)) return 0;
     pair.returns += pair.returns < 255;
     return examination_.conditions.ghost_return_nats() *
            (pair.returns == 1 ? kFirstReturnShare : kLaterReturnShare);
@@ -185,30 +206,34 @@ class Hearing {
 
   void accuse(Pair& pair, const Look& look) {
     const Weighed weighed = weigh(look, examination_.model);
-    float nats = return_nats(pair, weighed.kind);
-    const float run_s = pair.run_s + (pair.run_s > 0 ? step_s_ : kFirstLookS);
-    nats += run_surprise(run_s, weighed.limit_s) - run_surprise(pair.run_s, weighed.limit_s);
-    nats *= look.clarity;
+    float nats = return_nats(pair, look, weighed) * look.clarity;
+    const float run_s = pair.run_s + (pair.run_s > 0 ? step_s_ : kFirstLookS) * look.clarity;
+    nats += (run_surprise(run_s, weighed) - run_surprise(pair.run_s, weighed)) * look.clarity;
+    // An error that honest drift could give is itself a sign of honesty.
+    if (look.finding == Finding::kMoved || look.finding == Finding::kResized)
+      nats -= (1 - look.clarity) * weighed.leniency * step_s_;
     bind(pair, look);
     pair.kind = weighed.kind;
     pair.object = look.object;
     pair.run_s = run_s;
+    pair.lingered |= run_s > kLongestFlashS;
+    pair.leniency = weighed.leniency;
     pair.quiet_s = 0;
     if (pair.tier == Tier::kFlagged) return;
     // Screening is generous. Only the second tier asks how firm the reference and how sound the vehicle is.
     const float weight = weighed.reference * health_;
     if (pair.tier == Tier::kScreened) {
       if (pair.against + nats < kPromotionNats) {
-        pair.against += nats;
+        pair.against = std::max(pair.against + nats, kTraceNats);
         return;
       }
       make_room(false, kMaxSecondTier);
       pair.tier = Tier::kSecond;
-      pair.against *= weight;
+      pair.against = std::max(pair.against * weight, kTraceNats);
     }
     const float before = std::max(net(pair), kPromotionNats);
     fade(pair);
-    pair.against += nats * weight;
+    (nats > 0 ? pair.against : pair.credit) += std::abs(nats) * weight;
     dossier_.slow_sum += std::max(net(pair) - before, 0.0F);
     if (net(pair) >= kConvictionNats || dossier_.slow_sum >= kSlowConvictionNats) convict(pair);
   }
@@ -231,7 +256,7 @@ class Hearing {
     if (pair.tier == Tier::kFlagged) return;
     pair.run_s = 0;
     const float nats =
-        step_s_ * (look.finding == Finding::kMissed ? kPhantomForgivenNatsPerS : kForgivenNatsPerS);
+        step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw ? kVindicatedNatsPerS : 0);
     // What the others now see too was no ghost, and its later sightings are no returns.
     if (pair.kind == FlagKind::kPhantom && look.finding == Finding::kSaw) pair.kind = FlagKind::kHidden;
     if (pair.tier == Tier::kScreened) {

@@ -17,16 +17,43 @@ constexpr float kEasyShare = 0.75F;
 constexpr float kFullRefutationNats = 5.5F;
 constexpr float kFellowReporterNats = 1.5F;
 
+// What a second of agreement takes off a pair, at the least. More forgets honest lapses sooner, and lets
+// on-off lying last. Not reporting a phantom is much less to a vehicle's credit than seeing a real object.
+constexpr float kLeniency = 1.5F;
+constexpr float kPhantomLeniency = 0.4F;
+// Where honest sensors miss more than kSteadyMissRate, some flicker all the time. Grace and leniency grow
+// with the excess, so that flicker never adds up.
+constexpr float kSteadyMissRate = 0.02F;
+constexpr float kGraceSPerMissRate = 12;
+constexpr float kLeniencyPerMissRate = 120;
+constexpr float kMostGraceShare = 0.3F;  // Of the limit.
+// A sighting that may be of a real, hard object is weighed as flicker at this rate.
+constexpr float kDoubtfulGhostRate = 0.05F;
+// The leniency for an error of place or size, which drifts in and out of blame.
+constexpr float kErrorLeniency = 4;
+
+// Most honest ghosts are faint or far, so those get longer limits. A liar can choose its confidence, so that
+// stretches a limit only as far as kDiffidentLimitS, which still convicts in time.
+constexpr float kConfident = 0.85F;
+constexpr float kDiffident = 0.7F;
+constexpr float kDiffidentLimitS = 2.6F;
+constexpr float kNearGhostM = 40;
+constexpr float kFarGhostM = 55;
+constexpr float kFarGhostStretch = 0.4F;
+// Also for a ghost that another vehicle shares, that has no class, or that stands by an unreported object.
+constexpr float kDoubtfulGhostStretch = 0.35F;
+
+float ramp(float value, float from, float to) { return std::clamp((value - from) / (to - from), 0.0F, 1.0F); }
+
+Weighed allow_flicker(Weighed weighed, float miss_rate) {
+  const float excess = std::max(miss_rate - kSteadyMissRate, 0.0F);
+  weighed.grace_s = std::min(kGraceSPerMissRate * excess, kMostGraceShare * weighed.limit_s);
+  weighed.leniency = kLeniency + kLeniencyPerMissRate * excess;
+  return weighed;
+}
+
 float share(std::int32_t part, std::int32_t rest) {
   return static_cast<float>(part) / static_cast<float>(part + rest);
-}
-
-bool affirmed(const fusion::Ballot& others) {
-  return others.seen >= 2 && share(others.seen_weight, others.missed_weight) >= kClearMajority;
-}
-
-bool refuted(const fusion::Ballot& others) {
-  return others.doubted >= 2 && share(others.doubted_weight, others.seen_weight) >= kClearMajority;
 }
 
 float firmness_of_sighting(const fusion::Ballot& others) {
@@ -39,7 +66,30 @@ float firmness_of_refutation(const fusion::Ballot& others) {
   return std::clamp(nats / kFullRefutationNats, 0.0F, 1.0F);
 }
 
+Weighed weigh_phantom(const Look& look, const FamilyModel& family) {
+  const bool maybe_real = look.crowded || look.others.seen > 0;
+  const float stretch = kFarGhostStretch * ramp(look.range_m, kNearGhostM, kFarGhostM) +
+                        (maybe_real || look.object == ObjectClass::kUnknown ? kDoubtfulGhostStretch : 0);
+  const float diffident_s =
+      std::lerp(family.ghost_limit_s, kDiffidentLimitS, ramp(look.confidence, kConfident, kDiffident));
+  const Weighed ghost{.verdict = Verdict::kDisagrees,
+                      .kind = FlagKind::kPhantom,
+                      .limit_s = std::max(family.ghost_limit_s * (1 + stretch), diffident_s),
+                      .leniency = kPhantomLeniency,
+                      .reference = firmness_of_refutation(look.others)};
+  return maybe_real ? allow_flicker(ghost, kDoubtfulGhostRate) : ghost;
+}
+
 }  // namespace
+
+bool affirmed(const fusion::Ballot& others) {
+  return others.seen >= 2 && share(others.seen_weight, others.missed_weight) >= kClearMajority;
+}
+
+bool refuted(const fusion::Ballot& others) {
+  return others.doubted >= 2 && share(others.doubted_weight, others.seen_weight) >= kClearMajority &&
+         !affirmed(others);
+}
 
 Verdict verdict_of(const Look& look) {
   if (affirmed(look.others)) return look.finding == Finding::kSaw ? Verdict::kAgrees : Verdict::kDisagrees;
@@ -52,17 +102,25 @@ Weighed weigh(const Look& look, const SensorModel& model) {
   if (verdict != Verdict::kDisagrees) return {verdict};
   const FamilyModel& family = model.of(fusion::family_of(look.object));
   if (!affirmed(look.others)) {
-    return {verdict, FlagKind::kPhantom, family.ghost_limit_s, firmness_of_refutation(look.others)};
+    return weigh_phantom(look, family);
   }
   const float reference = firmness_of_sighting(look.others);
-  if (look.finding == Finding::kMissed)
-    return {verdict, FlagKind::kHidden, family.miss_limit_s[look.band], reference};
-  return {verdict, FlagKind::kAltered,
-          look.finding == Finding::kMoved ? model.moved_limit_s : model.mislabel_limit_s, reference};
+  if (look.finding == Finding::kMissed) {
+    return allow_flicker({verdict, FlagKind::kHidden, family.miss_limit_s[look.band], 0, 0, reference},
+                         look.miss_rate);
+  }
+  const float limit_s = look.finding == Finding::kMoved ? model.moved_limit_s : model.mislabel_limit_s;
+  return {verdict,
+          FlagKind::kAltered,
+          limit_s,
+          0,
+          look.finding == Finding::kReclassified ? kLeniency : kErrorLeniency,
+          reference};
 }
 
-float run_surprise(float run_s, float limit_s) {
-  return kConvictionNats * ln(1 + run_s / kRunScaleS) / ln(1 + limit_s / kRunScaleS);
+float run_surprise(float run_s, const Weighed& weighed) {
+  return kConvictionNats * ln(1 + std::max(run_s - weighed.grace_s, 0.0F) / kRunScaleS) /
+         ln(1 + (weighed.limit_s - weighed.grace_s) / kRunScaleS);
 }
 
 }  // namespace harborline::trust

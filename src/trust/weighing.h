@@ -12,17 +12,22 @@ struct Weighed {
   // The rest is for a disagreement.
   FlagKind kind{};
   float limit_s = 0;    // The run of such looks that convicts.
+  float grace_s = 0;    // Runs this short are everyday flicker, and count for nothing.
+  float leniency = 0;   // The nats that a second of agreement then takes off.
   float reference = 0;  // From 0 to 1: how firmly the others contradict it.
 };
 
-// A look is witnessed only by two independent others with a clear weighted majority.
+// A reference takes two independent others and a clear weighted majority.
+bool affirmed(const fusion::Ballot& others);
+bool refuted(const fusion::Ballot& others);
+
 Verdict verdict_of(const Look& look);
 Weighed weigh(const Look& look, const SensorModel& model);
 
 // The surprise of a run of disagreement, in nats. Honest runs have a power-law tail, so the surprise grows as
 // the logarithm of the length, scaled to reach kConvictionNats at the limit:
 //
-//   S(t) = kConvictionNats ln(1 + t / t0) / ln(1 + limit / t0)
-float run_surprise(float run_s, float limit_s);
+//   S(t) = kConvictionNats ln(1 + (t - grace) / t0) / ln(1 + (limit - grace) / t0)
+float run_surprise(float run_s, const Weighed& weighed);
 
 }  // namespace harborline::trust
