@@ -13,6 +13,8 @@ constexpr float kStepS = 0.02F;
 constexpr float kLongestLeadS = 2;
 constexpr int kToleranceSteps = 6;
 constexpr float kLeastVotes = 20;
+// At walking pace, an honest error of position looks like a lead of up to this.
+constexpr float kLeastLeadS = 0.3F;
 
 Verdict offset_of(double ahead_s, const char* of_what) {
   const double size_s = std::abs(ahead_s);
@@ -42,7 +44,8 @@ void ClockCheck::add_sighting(float lead_s) {
 Verdict ClockCheck::by_sightings() const {
   const Votes::Peak peak = leads_.peak(kToleranceSteps);
   if (peak.votes < kLeastVotes) return Verdict::unknown();
-  if (leads_.near(0, kToleranceSteps) >= peak.votes / 4) return Verdict::sound();
+  if (std::abs(peak.value * kStepS) < kLeastLeadS || leads_.near(0, kToleranceSteps) >= peak.votes / 4)
+    return Verdict::sound();
   return offset_of(peak.value * kStepS, "the other vehicles'");
 }
 

@@ -1,5 +1,7 @@
 #include "records/json_fields.h"
 
+#include <absl/strings/ascii.h>
+
 namespace harborline::records {
 namespace {
 
@@ -25,6 +27,12 @@ WallTime Field::time() const {
   const double time_s = number();
   if (std::abs(time_s) > kLatestTimeS) refuse("in Unix seconds");
   return from_unix_seconds(time_s);
+}
+
+ObjectClass Field::object_class() const {
+  const std::string_view given = if_it_is<std::string_view>().value_or("");
+  const absl::string_view word = absl::StripAsciiWhitespace({given.data(), given.size()});
+  return parse_object_class({word.data(), word.size()}).value_or(ObjectClass::kUnknown);
 }
 
 std::string Field::name() const {

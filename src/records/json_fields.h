@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "model/object_class.h"
 #include "records/line_reader.h"
 
 namespace harborline::records {
@@ -42,7 +43,8 @@ class Field {
   std::string_view text() const { return as<std::string_view>("text"); }
   simdjson::dom::array list() const { return as<simdjson::dom::array>("a list"); }
   WallTime time() const;
-  std::string name() const;  // Text, or a number as text.
+  ObjectClass object_class() const;  // Unknown, unless it names one.
+  std::string name() const;          // Text, or a number as text.
 
   [[noreturn]] void refuse(std::string_view expected) const;
 

@@ -22,10 +22,6 @@ Enum one_of(const Field& field, std::string_view choices) {
   field.refuse(choices);
 }
 
-ObjectClass class_in(const Field& kind) {
-  return parse_object_class(kind ? kind.text() : "").value_or(ObjectClass::kUnknown);
-}
-
 Duration span_in(const Field& milliseconds) {
   return from_seconds(std::clamp(milliseconds.number(), -1e12, 1e12) / 1000);
 }
@@ -65,7 +61,7 @@ class RecordParser {
     const float north_deg = city_.plane().north_heading_deg(position);
     const auto number = number_in<std::uint32_t>(name, 16);
     return {.id = ObjectId{number ? *number : static_cast<std::uint32_t>(std::hash<std::string>{}(name))},
-            .kind = class_in(kind),
+            .kind = kind.object_class(),
             .status = one_of<Status>(status, "verified, unverified or refuted"),
             .witnesses = static_cast<std::uint8_t>(std::min<std::uint64_t>(witnesses.count(), UINT8_MAX)),
             .position = position,
@@ -108,7 +104,7 @@ class RecordParser {
                       .serial = number_in<std::uint32_t>(name.substr(name.rfind('-') + 1)).value_or(0),
                       .time = t.time(),
                       .kind = one_of<FlagKind>(kind, "a kind of flag"),
-                      .object = class_in(object_class),
+                      .object = object_class.object_class(),
                       .position = place(lat, lon)};
     for (const JsonElement witness : witnessed_by.list()) {
       result.witnessed_by.push_back(names_.add(Field("witnessed_by", witness).name()));

@@ -19,8 +19,7 @@ void read_detection(JsonElement element, Detection& out) {
       pick(element, {"id", "class", "east", "north", "v_east", "v_north", "heading", "length", "width",
                      "height", "sigma", "confidence"});
   out.id = track_number(id);
-  out.kind =
-      parse_object_class(kind.if_it_is<std::string_view>().value_or("")).value_or(ObjectClass::kUnknown);
+  out.kind = kind.object_class();
   out.offset = {east.real(), north.real()};
   if (v_east && v_north) out.velocity = Vec2{v_east.real(), v_north.real()};
   if (heading) out.heading_deg = heading.real();

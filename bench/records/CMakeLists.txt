@@ -1,0 +1,2 @@
+add_executable(records_cost_bench cost.cpp)
+target_link_libraries(records_cost_bench PRIVATE hl_records)
