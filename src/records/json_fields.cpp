@@ -1,6 +1,7 @@
 #include "records/json_fields.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 namespace harborline::records {
 namespace {
@@ -21,6 +22,18 @@ JsonElement parse_json(std::string_view line) {
     throw Error("not one whole JSON object ({})", simdjson::error_message(error));
   }
   return root;
+}
+
+void assign(std::span<Field> fields, std::string_view key, JsonElement value) {
+  if (value.is_null()) return;
+  auto field = std::ranges::find(fields, key, &Field::key);
+  if (field == fields.end()) {
+    field = std::ranges::find_if(fields, [&](const Field& each) {
+      return !each &&
+             absl::EqualsIgnoreCase({each.key().data(), each.key().size()}, {key.data(), key.size()});
+    });
+  }
+  if (field != fields.end()) *field = {field->key(), value};
 }
 
 WallTime Field::time() const {

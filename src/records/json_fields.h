@@ -1,7 +1,6 @@
 // Reads JSON objects whose fields are known. Faults are thrown as Error, with only their cause.
 #pragma once
 
-#include <absl/strings/match.h>
 #include <simdjson.h>
 
 #include <array>
@@ -25,6 +24,7 @@ class Field {
   Field() = default;
   Field(std::string_view key, std::optional<JsonElement> value) : key_(key), value_(value) {}
 
+  std::string_view key() const { return key_; }
   explicit operator bool() const { return value_.has_value(); }
   template <class T>
   std::optional<T> if_it_is() const {
@@ -60,30 +60,27 @@ class Field {
   std::optional<JsonElement> value_;
 };
 
-// Picks the named fields out of an object in one pass, which is quickest if they come in this order. A key in
-// other letter case stands in for an absent one.
+// Puts the value in the field of that name, if there is one. A key in other letter case stands in for an
+// absent one.
+void assign(std::span<Field> fields, std::string_view key, JsonElement value);
+
+// Picks the named fields out of an object in one pass, which is quickest if they come in this order. Inlined
+// and unrolled, it compares each key with a constant.
 template <std::size_t N>
-std::array<Field, N> pick(JsonElement element, const std::string_view (&keys)[N]) {
+[[gnu::always_inline]] inline std::array<Field, N> pick(JsonElement element,
+                                                        const std::string_view (&keys)[N]) {
   simdjson::dom::object object;
   if (element.get(object) != simdjson::SUCCESS) throw Error("expected a JSON object");
   std::array<Field, N> fields;
-  for (std::size_t index = 0; index < N; ++index) fields[index] = {keys[index], std::nullopt};
-  std::size_t expected = 0;
-  for (const auto [key, value] : object) {
-    if (value.is_null()) continue;
-    std::size_t index = expected;
-    while (index < N && keys[index] != key) ++index;
-    if (index == N) {
-      for (index = 0; index < N; ++index) {
-        if (keys[index].size() == key.size() &&
-            absl::EqualsIgnoreCase({keys[index].data(), key.size()}, {key.data(), key.size()}))
-          break;
-      }
-      if (index == N || (fields[index] && keys[index] != key)) continue;
-    }
-    fields[index] = {keys[index], value};
-    expected = index + 1;
+  auto next = object.begin();
+  const auto end = object.end();
+#pragma GCC unroll 16
+  for (std::size_t index = 0; index < N; ++index) {
+    const bool is_next = next != end && next.key() == keys[index] && !next.value().is_null();
+    fields[index] = {keys[index], is_next ? std::optional(next.value()) : std::nullopt};
+    if (is_next) ++next;
   }
+  for (; next != end; ++next) assign(fields, next.key(), next.value());
   return fields;
 }
 

@@ -1,5 +1,7 @@
 #include "records/truth_file.h"
 
+#include <absl/strings/match.h>
+
 #include "records/json_fields.h"
 #include "records/json_text.h"
 
@@ -38,10 +40,6 @@ void append_lie(const Lie& lie, const Plane& plane, const VehicleNames& names, J
   json.boolean(R"(,"active":)", lie.active).boolean(R"(,"witnessed":)", lie.witnessed).raw("}");
 }
 
-ObjectClass class_in(const Field& field) {
-  return field ? parse_object_class(field.text()).value_or(ObjectClass::kUnknown) : ObjectClass::kUnknown;
-}
-
 TrueVehicle read_vehicle(JsonElement element) {
   const auto [vehicle, group, liar] = pick(element, {"vehicle", "group", "liar"});
   return {vehicle.name(), group ? group.name() : "", liar.is_true()};
@@ -53,14 +51,15 @@ TrueObject read_object(JsonElement element, const Plane& plane) {
                      "seen_clearly_by", "vehicle"});
   const Vec2 position = plane.to_plane({lat.number(), lon.number()});
   const float north_deg = plane.north_heading_deg(position);
-  return {.id = static_cast<std::uint32_t>(id.count()),
-          .kind = class_in(kind),
-          .position = position,
-          .velocity = turned_clockwise({v_east.real_or(0), v_north.real_or(0)}, north_deg),
-          .heading_deg = heading.real_or(0) + north_deg,
-          .size = size_or_typical({length.real_or(0), width.real_or(0), height.real_or(0)}, class_in(kind)),
-          .vehicle = vehicle ? std::optional(vehicle_id(vehicle.name())) : std::nullopt,
-          .seen_clearly_by = seen_by.small_count_or_zero()};
+  return {
+      .id = static_cast<std::uint32_t>(id.count()),
+      .kind = kind.object_class(),
+      .position = position,
+      .velocity = turned_clockwise({v_east.real_or(0), v_north.real_or(0)}, north_deg),
+      .heading_deg = heading.real_or(0) + north_deg,
+      .size = size_or_typical({length.real_or(0), width.real_or(0), height.real_or(0)}, kind.object_class()),
+      .vehicle = vehicle ? std::optional(vehicle_id(vehicle.name())) : std::nullopt,
+      .seen_clearly_by = seen_by.small_count_or_zero()};
 }
 
 Lie read_lie(JsonElement element, const Plane& plane) {
@@ -74,7 +73,7 @@ Lie read_lie(JsonElement element, const Plane& plane) {
   return {.liar = vehicle_id(liar.name()),
           .kind = static_cast<LieKind>(known - kLieKindNames.begin()),
           .script = std::string(script ? script.text() : *known),
-          .target = class_in(target),
+          .target = target.object_class(),
           .object = object ? std::optional(object.small_count_or_zero()) : std::nullopt,
           .place = plane.to_plane({lat.number(), lon.number()}),
           .active = active.is_true(),
