@@ -35,7 +35,7 @@ void Vehicle::report() {
   const Now now = clocks_.read(ties_.world);
   Report report = ties_.convoy.report(car_);
   report.measured = now.wall;
-  const auto fault = core_->submit(report, now.mono, now.mono);
+  const auto fault = core_->submit(report, now.mono, now);
   require(!fault, "client: it refused a good report: {}", fault.value_or(""));
   set_alarm();
 }

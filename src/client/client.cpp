@@ -65,7 +65,8 @@ class Client::Connection final : Driver {
   void submit(const Report& report) {
     const Instant now = read_boot_clock();
     const std::lock_guard lock(mutex_);
-    if (const auto fault = core_.submit(report, now, now)) throw Error("the report is refused: {}", *fault);
+    if (const auto fault = core_.submit(report, now, {now, read_clocks().wall}))
+      throw Error("the report is refused: {}", *fault);
     socket_.flush();
   }
 

@@ -32,8 +32,10 @@ void Core::prepare(std::optional<wire::Steering> steering, Instant now) {
   }
 }
 
-std::optional<std::string_view> Core::submit(const Report& report, Instant due, Instant now) {
+std::optional<std::string_view> Core::submit(const Report& report, Instant due, Now clocks) {
   if (const auto fault = fault_in(report)) return fault;
+  clocks_ = clocks;
+  const Instant now = clocks.mono;
   if (pending_.size() == kMaxPending) settle_oldest(1);
   Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++, .due = due, .base = base_});
   pending.record = {sealer_.vehicle(), report.measured};
@@ -88,8 +90,10 @@ Instant Core::next_deadline() const {
 
 void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   const wire::Steering& steering = itinerary_.steering();
-  wire::Request head{
-      .sequence = pending.sequence, .route_digest = steering.digest, .resent = !pending.attempts.empty()};
+  wire::Request head{.sequence = pending.sequence,
+                     .route_digest = steering.digest,
+                     .resent = !pending.attempts.empty(),
+                     .sent = clocks_.wall + (now - clocks_.mono)};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);

@@ -44,7 +44,7 @@ class Core {
   // Optional: introduces the vehicle ahead of its first report, to the nodes of its region if it knows them.
   void prepare(std::optional<wire::Steering> steering, Instant now);
   // Freshness and latency count from `due`. A report with a fault is not sent, and the fault is returned.
-  std::optional<std::string_view> submit(const Report& report, Instant due, Instant now);
+  std::optional<std::string_view> submit(const Report& report, Instant due, Now clocks);
   void on_datagram(ByteView datagram, Instant now);
   // Call it by next_deadline, which is Instant::max() when every report is settled.
   void tick(Instant now);
@@ -92,6 +92,7 @@ class Core {
   std::shared_ptr<const wire::HeldFrame> base_;
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
   absl::flat_hash_map<std::string, FrameNumber> last_frames_;
+  Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
   Instant ask_seed_at_ = Instant::max();
 };

@@ -159,6 +159,8 @@ void FleetWorker::set_alarm(std::size_t index) {
 }
 
 void FleetWorker::send_due_reports() {
+  const Now clocks = read_clocks();
+  now_ = clocks.mono;
   for (int count = 0; count < kReportsPerTurn && !submissions_.empty() && submissions_.front().due <= now_;
        ++count) {
     const Submission& next = submissions_.front();
@@ -167,7 +169,7 @@ void FleetWorker::send_due_reports() {
     ++counters_.reports;
     counters_.late_sends += now_ - next.due > FleetCounters::kLateSend ? 1 : 0;
     counters_.latest_send = std::max(counters_.latest_send, now_ - next.due);
-    if (vehicles_[index].core->submit(next.report, next.due, now_))
+    if (vehicles_[index].core->submit(next.report, next.due, clocks))
       settle({next.vehicle, next.report.measured});
     set_alarm(index);
     submissions_.pop_front();

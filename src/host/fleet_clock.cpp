@@ -33,8 +33,8 @@ Now FleetClock::correct(Now node) {
   return {node.mono, node.wall + offset_};
 }
 
-void FleetClock::observe(GroupId group, WallTime measured, Now arrived) {
-  if (ages_.size() < kMostVotes) ages_[group] = arrived.wall - measured;
+void FleetClock::observe(GroupId group, WallTime sent, Now arrived) {
+  if (ages_.size() < kMostVotes) ages_[group] = arrived.wall - sent;
 }
 
 void FleetClock::decide(Instant now) {

@@ -15,8 +15,8 @@ class FleetClock {
  public:
   // The node's reading, with the fleet's time of day.
   Now correct(Now node);
-  // A report's own date, and the corrected time of its arrival.
-  void observe(GroupId group, WallTime measured, Now arrived);
+  // When a vehicle says that it sent a report, and the corrected time of its arrival.
+  void observe(GroupId group, WallTime sent, Now arrived);
 
   // The fleet's time of day, less the node's.
   Duration offset() const { return offset_; }

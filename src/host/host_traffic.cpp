@@ -27,8 +27,7 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   if (std::holds_alternative<wire::Incomplete>(opened)) return;
 
   const wire::Request& request = *std::get<const wire::Request*>(opened);
-  if (!request.resent)
-    clock_.observe(request.sender.group, request.report.measured, {now.mono, now.wall - waited});
+  if (!request.resent) clock_.observe(request.sender.group, request.sent, {now.mono, now.wall - waited});
   const Caller caller{{context_.self, context_.lane.address(), from}, now.mono - waited};
   if (context_.has_region(request.region)) {
     dispatch(request, request.region, caller, now);

@@ -27,10 +27,11 @@ struct Request {
   bool resent = false;
   std::optional<Acknowledged> acknowledged;
   Report report;
+  WallTime sent;  // The vehicle's time of day when it sealed this copy.
 
-  void fields(auto& io) { io(sender, sequence, region, route_digest, resent, acknowledged, report); }
+  void fields(auto& io) { io(sender, sequence, region, route_digest, resent, acknowledged, report, sent); }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
-  void head_fields(auto& io) { io(sequence, route_digest, resent, acknowledged); }
+  void head_fields(auto& io) { io(sequence, sent, route_digest, resent, acknowledged); }
 };
 
 struct Contact {

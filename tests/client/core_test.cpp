@@ -62,6 +62,7 @@ TEST_F(ClientCore, OnlyTheFirstReportWaitsForADeadLeader) {
   rig_.drive(3);
   EXPECT_THAT(latencies(), ElementsAre(40ms, 5ms, 5ms));
   EXPECT_TRUE(rig_.nodes[1].requests.at(0).resent);
+  EXPECT_EQ(rig_.nodes[1].requests.at(0).sent, rig_.clocks().wall - 265ms);
 }
 
 TEST_F(ClientCore, StopsAskingFallbacksOnceTheLeaderAnswersAgain) {
@@ -143,7 +144,7 @@ TEST_F(ClientCore, ARepeatedFrameSettlesItsReportAndIsNotDeliveredAgain) {
 TEST_F(ClientCore, IgnoresAReplayedAnswer) {
   rig_.drive();
   const Bytes recorded = rig_.last_answer;
-  rig_.core.submit(samples::report(1), rig_.now, rig_.now);
+  rig_.core.submit(samples::report(1), rig_.now, rig_.clocks());
   rig_.core.on_datagram(recorded, rig_.now);
   EXPECT_EQ(rig_.scenes.size(), 1);
   EXPECT_EQ(rig_.records.size(), 1);
@@ -172,21 +173,21 @@ TEST_F(ClientCore, BelievesANodeThatMarksASceneStale) {
 }
 
 TEST_F(ClientCore, CountsLatencyFromWhenAReportWasDue) {
-  rig_.core.submit(samples::report(1), rig_.now - 148ms, rig_.now);
+  rig_.core.submit(samples::report(1), rig_.now - 148ms, rig_.clocks());
   rig_.wait(10ms);
   EXPECT_THAT(latencies(), ElementsAre(153ms));
   EXPECT_TRUE(rig_.records.at(0).stale);
 }
 
 TEST_F(ClientCore, RefusesToSendAFaultyReport) {
-  EXPECT_TRUE(rig_.core.submit(samples::report(kMaxDetections + 1), rig_.now, rig_.now));
+  EXPECT_TRUE(rig_.core.submit(samples::report(kMaxDetections + 1), rig_.now, rig_.clocks()));
   rig_.wait(1s);
   EXPECT_THAT(requests(), ElementsAre(0, 0, 0, 0));
 }
 
 TEST_F(ClientCore, SettlesEveryReportOfABurstThatNobodyAnswers) {
   for (Rig::Node& node : rig_.nodes) node.alive = false;
-  for (int count = 0; count < 200; ++count) rig_.core.submit(samples::report(1), rig_.now, rig_.now);
+  for (int count = 0; count < 200; ++count) rig_.core.submit(samples::report(1), rig_.now, rig_.clocks());
   rig_.wait(Core::kGiveUpAfter);
   EXPECT_EQ(rig_.records.size(), 200);
 }

@@ -39,10 +39,12 @@ class Rig final : Driver {
     for (const std::uint8_t node : members) steering_.contacts.push_back(samples::contact(node));
   }
 
+  Now clocks() const { return {now, samples::kNoon + now.time_since_epoch()}; }
+
   // Ten reports a second, and then the rest of the last one's 100 ms.
   void drive(int reports = 1) {
     for (; reports > 0; --reports) {
-      core.submit(report_, now, now);
+      core.submit(report_, now, clocks());
       wait(100ms);
     }
   }

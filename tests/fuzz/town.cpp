@@ -120,7 +120,7 @@ void Town::drive(Duration span) {
   for (const Duration end = elapsed_ + span; elapsed_ < end; elapsed_ += kStep) {
     for (std::size_t index = 0; index < vehicles_.size(); ++index) {
       client::Core& core = vehicles_[index]->core;
-      if (elapsed_ % 100ms == 5 * kStep) core.submit(report_of(index), now().mono, now().mono);
+      if (elapsed_ % 100ms == 5 * kStep) core.submit(report_of(index), now().mono, now());
       core.tick(now().mono);
     }
     drain();

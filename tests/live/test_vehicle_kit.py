@@ -1,0 +1,132 @@
+"""The installed client library, from C and from Python, against real nodes."""
+
+import importlib
+import os
+import random
+import socket
+import subprocess
+import sys
+import time
+
+import convoy
+import pytest
+from rig import BASE_PORT, ROOT, Cluster
+
+PLACE = convoy.lat_lon(1250, 0)
+
+
+def run(*command, **environment):
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, env=os.environ | environment)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+@pytest.fixture(scope="module")
+def prefix(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("prefix")
+    run("cmake", "--install", ROOT / "build", "--prefix", folder, "--component", "client")
+    return folder
+
+
+@pytest.fixture(scope="module")
+def kit(prefix):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(prefix / "lib/python3/dist-packages")
+        yield importlib.import_module("harborline")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("kit")
+    with Cluster(folder, convoy.write_city(folder / "city.geojson"), nodes=3) as running:
+        yield running
+
+
+@pytest.fixture
+def credentials(cluster, tmp_path):
+    cluster.run("enrol", tmp_path.name, "--out", tmp_path)
+    return tmp_path / f"{tmp_path.name}.key"
+
+
+def scene_for(kit, client, place=PLACE, objects=()):
+    """Reports until a fresh scene comes, since a busy machine may be late with any one."""
+    for _ in range(30):
+        client.submit(kit.Report(time.time(), *place, heading=90, speed=0, objects=objects))
+        scene = client.read(timeout=0.15)
+        if scene and not scene.stale:
+            return scene
+    return None
+
+
+def test_the_c_example_builds_against_the_cmake_package_and_runs(prefix, credentials, tmp_path):
+    run("cmake", "-S", ROOT / "examples", "-B", tmp_path, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run("cmake", "--build", tmp_path)
+    assert run(tmp_path / "vehicle", credentials, *convoy.lat_lon(250, 0)).startswith("road-0: 2 objects")
+
+
+def test_the_cxx_headers_are_complete(prefix, credentials, tmp_path):
+    source = tmp_path / "main.cpp"
+    source.write_text('#include "client/client.h"\nint main(int, char** v) { harborline::client::Client c(v[1]); }\n')
+    library = next(prefix.rglob("libharborline-client.so"))
+    run("c++", "-std=c++20", f"-I{prefix}/include/harborline/cxx", source, library, "-o", tmp_path / "main")
+    run(tmp_path / "main", credentials, LD_LIBRARY_PATH=str(library.parent))
+
+
+def test_the_python_example_runs(prefix, credentials):
+    said = run(sys.executable, ROOT / "examples/vehicle.py", credentials, *convoy.lat_lon(750, 0),
+               PYTHONPATH=str(prefix / "lib/python3/dist-packages"))
+    assert said.count("road-1 frame") >= 10
+
+
+def test_an_object_comes_back_where_and_as_it_was_reported(kit, credentials):
+    truck = kit.Detection(20, -6, kit.Kind.TRUCK, id=7, v_east=0.5, v_north=0, heading=120, length=14, width=2.4)
+    with kit.Client(credentials) as client:
+        scene = scene_for(kit, client, convoy.lat_lon(2750, 0), [truck])
+    [seen] = [item for item in scene.objects if item.kind is kit.Kind.TRUCK]
+    assert scene.segment == "road-5"
+    assert convoy.distance(vars(seen), (2770, -6)) < 0.5
+    assert (seen.v_east, seen.heading, seen.length) == pytest.approx((0.5, 120, 14), rel=0.2)
+    assert (seen.status, seen.witnesses) == (kit.Status.UNVERIFIED, 0)
+
+
+def test_a_scene_that_is_held_goes_stale(kit, credentials):
+    with kit.Client(credentials) as client:
+        scene = scene_for(kit, client)
+    time.sleep(0.15)
+    assert scene.stale and scene.age > 0.15
+
+
+def test_faults_and_refusals_are_named(kit, credentials, tmp_path):
+    with pytest.raises(kit.Error, match="missing.key: No such file"):
+        kit.Client(tmp_path / "missing.key")
+    with kit.Client(credentials) as client:
+        with pytest.raises(kit.Error, match="heading is not a number"):
+            client.submit(kit.Report(time.time(), *PLACE, heading=float("nan"), speed=0))
+        client.submit(kit.Report(time.time(), 0, 0, heading=0, speed=0))
+        assert client.read(timeout=1) is None
+        assert client.refusal == "off_map"
+    with pytest.raises(kit.Error, match="closed"):
+        client.read()
+
+
+def test_a_restarted_client_is_served_and_a_revoked_one_is_not(kit, cluster, credentials):
+    for _ in range(2):
+        with kit.Client(credentials) as client:
+            assert scene_for(kit, client)
+    with kit.Client(credentials) as client:
+        assert scene_for(kit, client)
+        cluster.run("revoke", "--vehicle", credentials.stem)
+        time.sleep(0.5)
+        assert scene_for(kit, client) is None
+
+
+def test_unauthenticated_datagrams_draw_no_answer_and_stop_nobody(kit, cluster, credentials):
+    noise = random.Random(1)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger, kit.Client(credentials) as client:
+        stranger.connect(("127.0.0.1", BASE_PORT))
+        for count in range(2000):
+            stranger.send(bytes([0x10 + count % 3]) + noise.randbytes(count % 1300))
+        assert scene_for(kit, client)
+        stranger.settimeout(0.3)
+        with pytest.raises(TimeoutError):
+            stranger.recv(2000)
