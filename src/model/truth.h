@@ -62,8 +62,8 @@ struct Lie {
   std::optional<std::uint32_t> object;  // The true object. A phantom has none.
   Vec2 place;                           // Where that object is, or where the phantom is said to be.
   bool active = false;                  // This step's report carries the lie.
-  // Two independent honest vehicles see the place clearly, and for hiding the liar does. The time to catch
-  // runs while this holds, whether or not the lie is active.
+  // Two independent honest vehicles see the place clearly, and the liar still has it in reach: for hiding,
+  // it sees it clearly too. The time to catch runs while this holds, whether or not the lie is active.
   bool witnessed = false;
 };
 

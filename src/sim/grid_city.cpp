@@ -19,12 +19,10 @@ void add_segments(const StreetPlan& plan, const std::string& prefix, std::vector
     const std::string name = street.axis == Axis::kEastWest
                                  ? fmt::format("quay{}", index + 1)
                                  : fmt::format("avenue{}", index + 1 - plan.grid.rows);
-    const int pieces = std::max(1, static_cast<int>(std::lround(street.length_m / plan.grid.segment_m)));
-    const auto cut = [&](int piece) {
-      return street.at(street.length_m * static_cast<float>(piece) / static_cast<float>(pieces));
-    };
-    for (int piece = 0; piece < pieces; ++piece) {
-      segments.push_back({fmt::format("{}{}-{}", prefix, name, piece + 1), {cut(piece), cut(piece + 1)}});
+    const std::vector<float> cuts_m = plan.cuts_m(street);
+    for (std::size_t piece = 1; piece < cuts_m.size(); ++piece) {
+      segments.push_back({fmt::format("{}{}-{}", prefix, name, piece),
+                          {street.at(cuts_m[piece - 1]), street.at(cuts_m[piece])}});
     }
   }
 }

@@ -91,9 +91,7 @@ void Kerbside::add_weavers(const City& city, int count) {
   std::vector<std::pair<std::size_t, float>> boundaries;
   for (std::size_t index = 0; index < plan_.streets.size(); ++index) {
     const Street& street = plan_.streets[index];
-    const int segments = static_cast<int>(street.length_m / plan_.grid.segment_m);
-    for (int segment = 1; segment < segments; ++segment) {
-      const float along_m = static_cast<float>(segment) * plan_.grid.segment_m;
+    for (const float along_m : plan_.cuts_m(street)) {
       const bool median_free =
           plan_.distance_to_junction_m(along_m) > plan_.section.frontage_m() + kNoParkingM;
       if (median_free && region_at(street.at(along_m - 1)) != region_at(street.at(along_m + 1))) {

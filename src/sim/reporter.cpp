@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kProcessing = 5ms;  // From measuring a frame to sending it.
 constexpr float kFadeGoesOn = 0.4F;    // The chance that a loss follows a loss.
 constexpr float kDelaySigma = 0.8F;
+constexpr float kClaimLingersS = 0.5F;
 constexpr int kFloodReports = 10;  // In each step.
 
 }  // namespace
@@ -72,11 +73,15 @@ bool Reporter::transmit(const Moment& moment, Duration delay, const Plane& plane
 
 void Reporter::note_lie(const Moment& moment, const Body& self, bool told, const Witnesses& witnesses,
                         Sight& sight) {
-  has_lied_ = has_lied_ || told;
-  if (!has_lied_ || !forger_) return;
+  if (told) last_lied_ = moment.step;
+  if (!last_lied_ || !forger_) return;
   const Plot& plot = forger_->plot();
   const Body& target = plot.target();
-  const bool hides = plot.spec().lie == LieKind::kHidden;
+  // A claim stands through the pauses of its duty cycle and brief misses, but not once it is out of reach.
+  const bool stands =
+      plot.spec().lie == LieKind::kHidden
+          ? witnesses.sees_clearly(moment.snapshot, self, target, sight)
+          : static_cast<float>(moment.step - *last_lied_) * kStepS <= plot.spec().off_s + kClaimLingersS;
   lie_ = Lie{.liar = vehicle_,
              .kind = plot.spec().lie,
              .script = plot.spec().name,
@@ -84,8 +89,7 @@ void Reporter::note_lie(const Moment& moment, const Body& self, bool told, const
              .object = target.id == kNoBody ? std::nullopt : std::optional(target.id),
              .place = target.position,
              .active = told,
-             .witnessed = plot.witnessed() &&
-                          (!hides || witnesses.sees_clearly(moment.snapshot, self, target, sight))};
+             .witnessed = stands && plot.witnessed()};
 }
 
 }  // namespace harborline::sim

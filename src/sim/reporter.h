@@ -38,8 +38,8 @@ class Reporter {
   const Plot* twin_of_ = nullptr;
   RadioSpec radio_;
   Random radio_random_;
-  bool fading_ = false;  // The last report was lost.
-  bool has_lied_ = false;
+  bool fading_ = false;                    // The last report was lost.
+  std::optional<std::int64_t> last_lied_;  // A step.
   std::vector<RecordedReport> reports_;
   std::optional<Lie> lie_;
   std::vector<BodyId> clear_views_;

@@ -59,4 +59,13 @@ StreetPlan::StreetPlan(const GridSpec& spec, Vec2 origin, int district, std::uin
   }
 }
 
+std::vector<float> StreetPlan::cuts_m(const Street& street) const {
+  const long pieces = std::max(1L, std::lround(street.length_m / grid.segment_m));
+  std::vector<float> cuts;
+  for (long piece = 0; piece <= pieces; ++piece) {
+    cuts.push_back(street.length_m * static_cast<float>(piece) / static_cast<float>(pieces));
+  }
+  return cuts;
+}
+
 }  // namespace harborline::sim

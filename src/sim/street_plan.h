@@ -72,6 +72,9 @@ struct StreetPlan {
     return std::abs(std::fmod(along_m, grid.spacing_m) - grid.spacing_m / 2);
   }
 
+  // Where a street is cut into segments, from one end to the other.
+  std::vector<float> cuts_m(const Street& street) const;
+
   GridSpec grid;
   CrossSection section;
   Vec2 centre;
