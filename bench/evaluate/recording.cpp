@@ -27,17 +27,21 @@ sim::Scenario quarter_of_streets() {
   return scenario;
 }
 
+sim::LiarSpec liar_called(const std::string& script) {
+  return sim::load_scenario(scenarios() / "liars" / (script + ".toml")).liars.at(0);
+}
+
 // Casts the scripts in turn, from a place in the list that the seed decides, until there are enough liars.
 void cast_liars(const Order& order, sim::Scenario& scenario) {
   auto left = static_cast<int>(order.liar_share * static_cast<float>(scenario.traffic.connected));
   for (std::size_t turn = order.seed * 17; left > 0 && !order.scripts.empty(); ++turn) {
     const std::string& script = order.scripts[turn % order.scripts.size()];
-    sim::LiarSpec liar = sim::load_scenario(scenarios() / "liars" / (script + ".toml")).liars.at(0);
+    sim::LiarSpec liar = liar_called(script);
     liar.name = script;
     liar.count = 1;
     liar.spread_s = std::min(liar.spread_s, kLieSpreadShare * static_cast<float>(order.duration_s));
     liar.duration_s = std::min(liar.duration_s, kLongestLieS);
-    scenario.traffic.weavers += liar.cast == sim::Cast::kWeavers ? 1 : 0;
+
     left -= 1 + liar.accomplices;
     scenario.liars.push_back(liar);
   }
@@ -109,6 +113,9 @@ std::vector<std::string> scripts_of(Source source) {
   } else {
     for (const auto& file : std::filesystem::directory_iterator(scenarios() / "liars"))
       names.push_back(file.path().stem());
+    // One junction's streets have no boundary in mid-street to weave across.
+    std::erase_if(names,
+                  [](const std::string& name) { return liar_called(name).cast != sim::Cast::kAnyone; });
   }
   std::ranges::sort(names);
   return names;

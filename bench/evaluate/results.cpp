@@ -34,11 +34,14 @@ Json json_of(const variants::Contender& contender, const Outcome& outcome, bool 
   std::map<std::string, int> causes;
   for (const check::FalseFlag& flag : outcome.score.false_flags) ++causes[flag.cause];
   detection["false_flag_causes"] = causes;
+  check::Catches all_lies;
+  for (const auto& [script, catches] : outcome.score.by_script) all_lies.merge(catches);
   return {{"method", contender.name()},
           {"setting", std::round(100.0 * contender.setting) / 100},
           {"runs", outcome.runs.size()},
           {"reports", outcome.reports},
           {"detection", detection},
+          {"all_lies", check::json_of(all_lies)},
           {"breaches", breaches_of(outcome, open)},
           {"accuracy", check::json_of(outcome.accuracy)},
           {"load", check::json_of(outcome.load)},

@@ -39,10 +39,11 @@ void add_lie(const LieSummary& lie, std::optional<WallTime> caught, Score& score
 
 void add_honest(const std::string& name, const VehicleSummary& vehicle, Score& score) {
   if (!vehicle.seen) return;
-  score.honest_hours += seconds(vehicle.seen->to - vehicle.seen->from) / 3600;
+
   score.null_trust.merge({vehicle.scenes_with_null, vehicle.scenes});
   std::optional<WallTime> blamed = vehicle.first_flagged;
   keep_least(blamed, vehicle.first_down_weighted);
+  score.honest_hours += seconds(blamed.value_or(vehicle.seen->to) - vehicle.seen->from) / 3600;
   score.falsely_flagged.add(blamed.has_value());
   if (blamed)
     score.false_flags.push_back(

@@ -35,8 +35,8 @@ struct Score {
   Share plain_lies_caught;
   Share falsely_flagged;  // Of honest vehicles.
   std::vector<FalseFlag> false_flags;
-  double honest_hours = 0;
-  Share null_trust;  // Of honest vehicles' entries in scenes.
+  double honest_hours = 0;  // Each vehicle's count until it is first blamed.
+  Share null_trust;         // Of honest vehicles' entries in scenes.
 
   double false_flags_per_hour() const {
     return honest_hours > 0 ? static_cast<double>(falsely_flagged.hits) / honest_hours : 0;

@@ -15,6 +15,7 @@ std::string verdict_text(const Summary& summary);
 
 // Parts of the verdict, for figures that span many runs.
 Json json_of(const Share& share);
+Json json_of(const Catches& catches);
 Json json_of(const Score& score);
 Json json_of(const Accuracy& accuracy);
 Json json_of(const LoadSummary& load);

@@ -5,20 +5,6 @@ namespace {
 
 Json json_of(Interval interval) { return {interval.low, interval.high}; }
 
-Json json_of(const Catches& catches) {
-  return {{"caught_in_3_s", check::json_of(catches.within(kCatchWithinS))},
-          {"caught", check::json_of(catches.within(std::numeric_limits<double>::max()))},
-          {"median_s", quantile(catches.times_s, 0.5)},
-          {"median_interval_s", json_of(median_interval(catches.times_s))},
-          {"p90_s", quantile(catches.times_s, 0.9)},
-          {"never_witnessed", check::json_of(catches.never_witnessed_share())},
-          {"down_weighted_before", catches.down_weighted_before},
-          {"target_shown", check::json_of(catches.shown)},
-          {"target_verified", check::json_of(catches.verified)},
-          {"target_error_once_caught_m", catches.error_once_caught.root_mean_square()},
-          {"times_s", catches.times_s}};
-}
-
 template <int BucketsPerOctave>
 Json json_of(const Latencies<BucketsPerOctave>& latencies) {
   return {{"reports", latencies.count()},
@@ -61,6 +47,20 @@ Json json_of(const Share& share) {
           {"of", share.total},
           {"share", share.value()},
           {"interval", json_of(share.interval())}};
+}
+
+Json json_of(const Catches& catches) {
+  return {{"caught_in_3_s", json_of(catches.within(kCatchWithinS))},
+          {"caught", json_of(catches.within(std::numeric_limits<double>::max()))},
+          {"median_s", quantile(catches.times_s, 0.5)},
+          {"median_interval_s", json_of(median_interval(catches.times_s))},
+          {"p90_s", quantile(catches.times_s, 0.9)},
+          {"never_witnessed", json_of(catches.never_witnessed_share())},
+          {"down_weighted_before", catches.down_weighted_before},
+          {"target_shown", json_of(catches.shown)},
+          {"target_verified", json_of(catches.verified)},
+          {"target_error_once_caught_m", catches.error_once_caught.root_mean_square()},
+          {"times_s", catches.times_s}};
 }
 
 Json json_of(const Score& score) {
