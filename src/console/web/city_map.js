@@ -28,7 +28,7 @@ export class CityMap {
   constructor(element, go) {
     this.#go = go;
     this.leaflet = L.map(element, {
-      renderer: L.canvas({ tolerance: 5 }), zoomControl: false, attributionControl: false, zoomSnap: 0.5, maxZoom: 21,
+      renderer: L.canvas({ tolerance: 5 }), zoomControl: false, attributionControl: false, zoomSnap: 0.25, maxZoom: 21,
     }).setView([0, 0], 2);
     L.control.scale({ position: "bottomright", imperial: false }).addTo(this.leaflet);
     L.control.zoom({ position: "bottomright" }).addTo(this.leaflet);
@@ -70,6 +70,8 @@ export class CityMap {
     };
     L.polyline(points, { lineCap: "butt" })
       .bindTooltip(describe, { sticky: true, direction: "top", offset: [0, -8] })
+      .on("mouseover", () => this.showsScenes || this.#regions.get(index).setStyle({ weight: 9 }))
+      .on("mouseout", () => this.#styleRoads(this.#regions.get(index)))
       .on("click", () => this.showsScenes || this.#go.region(index))
       .addTo(this.#regions.get(index));
   }

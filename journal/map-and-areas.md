@@ -1,0 +1,44 @@
+# The map: a tangent plane, a grid and rasters
+
+Every report asks which segment it is on, which regions it concerns and which walls are near. Every object of every
+frame asks whether it is in a scene, and every logged object is turned back into latitude and longitude. The budget for
+a whole report is 50 us, so these had to be tens of nanoseconds to a few hundred.
+
+Figures are from `records_cost_bench` on the pilot's city, on a shared 32-core AMD EPYC virtual machine that was busy at
+the time, so they are high rather than low.
+
+## The projection
+
+| option | back to latitude and longitude |
+| --- | --- |
+| GeographicLib's transverse Mercator (a throwaway loop, not committed) | 660 ns |
+| GeographicLib's local Cartesian frame, with the height dropped | 220 ns |
+
+Transverse Mercator is conformal, and gives the angle to true north. The tangent plane is not, but 20 km out its lengths
+are wrong by five parts in a million, far below any sensor. It won. It has two traps. Going back needs the height that
+was dropped, which a paraboloid gives to under a centimetre at 50 km. And the far side of the Earth lands on the city
+itself, so a liar's antipode would have been on a road: such places are now sent far off the map.
+
+## Areas
+
+A scene holds what belongs to its segment, which is a Voronoi cell of a line, clipped at 1 km, joined with a 50 m margin.
+Asking `segment_at` for each object costs 47 ns and doesn't answer the margin. A bitmap of 4 m cells answers both in 2 ns.
+
+The difficulty is building it. Asking `segment_at` for each cell is some 300,000 wide searches for a segment at the
+city's edge, and isn't even right, since a thin sliver can miss every cell's centre. A quadtree with the obvious test
+(keep a square while two distances differ by less than its diagonal) is right but loose: between two segments in a
+straight line, the distances differ so slowly that 1 km out it would overreach by about 100 m. Both were rejected on
+paper. What is used bounds one distance below by its tangent plane, and the other above by the distance to a fixed
+point. The difference is concave, so four corners decide a square. All 360 of the pilot's areas take 0.24 s, about
+0.7 ms each, and a node builds only its own.
+
+`regions_near` needs no raster. A place within r of a vehicle that is d from a road belongs to a line within d + 2r of
+the vehicle. For an 80 m sensor that is hardly more than the 160 m that the tracking margin needs anyway. It takes 230 ns.
+
+Indexing the 600 km city takes 6 ms, and its plan is 680 KiB.
+
+## Regions
+
+Greedy growth from seeds along a Hilbert curve gives compact regions with near ids, and is deterministic. It can't
+promise a count, though, and the pilot is 240 segments of 250 m that must make exactly 120. So a city file may state its
+regions, which also lets an operator split a hot junction by hand (2f96c02).

@@ -1,0 +1,26 @@
+# Reading and writing JSON Lines
+
+`replay` should run the pilot at five times real time on eight cores: 200,000 reports of 6 KB a second in, and about
+1.5 million objects out. Each microsecond spent on a report is a fifth of a core.
+
+Figures are from `records_cost_bench` and, for the options not taken, a throwaway loop over the same pilot reports. The
+shared 32-core AMD EPYC virtual machine was overloaded, and repeats differed by up to a half, so only the ratios hold.
+
+| reading one report | us |
+| --- | --- |
+| nlohmann-json, parsing only | 190 |
+| simdjson's DOM, with a search of the known keys for each field (fe00f84) | 20 |
+| the same, with the search unrolled against constant keys (b6e7e2f) | 12 |
+| simdjson's DOM, parsing only | 11 to 13 |
+| simdjson On Demand, visiting the objects' values and storing nothing | 8.5 to 10 |
+
+The wrong guess was that parsing would be all of the cost. A profile showed that matching keys took as long: some 400
+fields a report, each compared through a call to `memcmp`. With the keys as constants and expected in the documented
+order, matching nearly vanishes, and any other order or letter case still works through the slow path.
+
+On Demand would save perhaps a fifth more. It was not taken, as it doesn't validate what it skips and can visit each
+value only once, so defaults, letter case and messages that quote the bad value would each need their own code.
+
+Writing an object's ten numbers with fmt's fixed precision took 1.4 us. Rounding to an integer and printing that takes
+0.32 us for the whole object, 0.22 us of it the projection. Trust is the exception, and is written exactly: rounded,
+0.49999 would read as not down-weighted.
