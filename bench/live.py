@@ -20,6 +20,8 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[1]
 REPORTS_PER_VEHICLE_S = 10
 SECONDS_PER_DAY = 86400
+FLEET_SHARE_OF_CORES = 0.375
+MOST_FLEET_CORES = 8
 
 Json = dict[str, Any]
 
@@ -53,6 +55,10 @@ class Bench:
         for line in options.set:
             self.scenario += ["--set", line]
         self.killed: dict[str, Usage] = {}
+        # Linux shares out a core by session, and each node has its own, so many nodes would starve the fleet.
+        cores = sorted(os.sched_getaffinity(0))
+        count = options.fleet_cores or min(MOST_FLEET_CORES, round(len(cores) * FLEET_SHARE_OF_CORES)) or 1
+        self.fleet_cores, self.node_cores = cores[-count:], cores[:-count] or cores
 
     def command(self, *arguments: object) -> list[str]:
         return [str(argument) for argument in (self.options.program, *arguments)]
@@ -84,7 +90,9 @@ class Bench:
         start += ["--base-port", options.base_port] if options.base_port else []
         start += ["--threads", options.node_threads] if options.node_threads else []
         try:
+            os.sched_setaffinity(0, self.node_cores)
             self.harborline("up", *self.cluster, *start)
+            os.sched_setaffinity(0, self.fleet_cores)
             nodes = self.drive()
         finally:
             subprocess.run(self.command("down", *self.cluster), capture_output=True)
@@ -99,11 +107,12 @@ class Bench:
 
     def drive(self) -> Json:
         options = self.options
+        threads = (len(self.fleet_cores) + 1) // 2
         command = self.command(
             *("fleet", *self.cluster, *self.scenario, *options.fleet_options),
             *("--duration", options.warm_up + options.duration, "--warm-up", options.warm_up),
             *("--summary", self.folder / "summary", "--effort", self.folder / "effort.json"),
-            *("--threads", options.fleet_threads, "--sensor-threads", options.fleet_threads),
+            *("--threads", threads, "--sensor-threads", threads),
         )
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as fleet:
             assert fleet.stderr
@@ -193,7 +202,7 @@ def parse_options() -> argparse.Namespace:
     add("--kill-at", type=float, metavar="S", help="kill the hot spot's leader after S measured seconds")
     add("--base-port", type=int, help="default: any that are free")
     add("--node-threads", type=int, help="default: the cores, shared among the nodes")
-    add("--fleet-threads", type=int, default=3, help="for the sensors, and as many for the clients")
+    add("--fleet-cores", type=int, help="kept from the nodes (default: three eighths, and at most 8)")
     add("--scratch", type=Path, help="a folder on the disk to measure (default: the temporary folder)")
     add("--program", type=Path, default=ROOT / "build" / "harborline")
     add("--json", type=Path, metavar="FILE", help="also write every figure here")
