@@ -29,6 +29,7 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 harborline_add_each(src)
+add_subdirectory(packaging)
 if(HARBORLINE_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -126,6 +126,7 @@ std::string metrics_text(const NodeSnapshot& node) {
   if (node.stuck_lanes == 0) add_lane_metrics(node, page);
   page.scalar("healthy", "1 if the health endpoint finds nothing wrong.", ailments_of(node).empty() ? 1 : 0);
   page.scalar("cluster_version", "The version of the cluster file in use.", node.cluster_version);
+  page.scalar("regions", "Regions in the whole city.", node.regions);
   page.scalar("links_refused_total", "Callers that did not prove a listed key.", node.links_refused);
   page.scalar("feed_drops_total", "Records dropped because an operator read too slowly.",
               node.replies_dropped);

@@ -26,6 +26,7 @@ struct NodeSnapshot {
   std::size_t stuck_lanes = 0;  // They gave no snapshot in time.
   DiskCounters disk;
   std::uint64_t cluster_version = 0;
+  std::size_t regions = 0;
   std::uint64_t links_refused = 0;
   std::uint64_t replies_dropped = 0;
   double cpu_s = 0;

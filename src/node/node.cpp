@@ -156,7 +156,7 @@ class Node {
     const cluster::Cluster& known = *file_.cluster;
     cluster::ClusterFile file = cluster::open_cluster(std::move(bytes), known.authority, &known);
     if (file.cluster->version <= known.version) return;
-    if (file.cluster->city->region_count() != known.city->region_count())
+    if (file.cluster->city->region_count() != region_count_)
       throw Error("for another number of regions, which would move every dossier's home");
     spdlog::info("now on version {} of the cluster file", file.cluster->version);
     store(file);
@@ -216,6 +216,7 @@ class Node {
   NodeSnapshot snapshot() const {
     NodeSnapshot node{.disk = disk_->counters(),
                       .cluster_version = cluster_version_,
+                      .regions = region_count_,
                       .links_refused = links_refused_,
                       .replies_dropped = sessions_.replies_dropped()};
     for (const auto& lane : lanes_) {
@@ -235,6 +236,7 @@ class Node {
   const wire::SecretKey key_;
   cluster::ClusterFile file_;
   const cluster::Node self_;
+  const std::size_t region_count_ = file_.cluster->city->region_count();
   std::atomic<std::uint64_t> cluster_version_ = file_.cluster->version;
   std::atomic<std::uint64_t> links_refused_ = 0;
   std::optional<DiskThread> disk_;

@@ -1,0 +1,97 @@
+# Example alerts, for nodes scraped as the job "harborline". The runbook says what to do about each.
+groups:
+  - name: harborline-service
+    rules:
+      - alert: HarborlineRegionDegraded
+        expr: harborline_regions_degraded > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} leads regions without a majority, so their scenes carry no trust"
+
+      - alert: HarborlineRegionUnserved
+        expr: sum(harborline_regions_led) < max(harborline_regions)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Some regions have no leader"
+
+      - alert: HarborlineScenesLate
+        expr: rate(harborline_stale_answers_total[2m]) > 0.01 * rate(harborline_reports_total[2m])
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} answers over 1% of its reports late"
+
+      - alert: HarborlineOverloaded
+        expr: >-
+          sum without (cause) (rate(harborline_refusals_total{cause="overloaded"}[2m]))
+          + rate(harborline_receive_drops_total[2m]) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is shedding reports"
+
+      - alert: HarborlineManyFlags
+        expr: sum(increase(harborline_flags_total[10m])) > 0.02 * sum(harborline_dossiers_held) + 5
+        labels: {severity: page}
+        annotations:
+          summary: "Over 2% of vehicles were flagged in ten minutes: an attack, or a sensor model that does not fit"
+
+  - name: harborline-nodes
+    rules:
+      - alert: HarborlineNodeDown
+        expr: up{job="harborline"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: HarborlineDiskFailed
+        expr: harborline_disk_failed == 1 or harborline_store_set_aside == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, failing or damaged"
+
+      - alert: HarborlineDiskSlow
+        expr: histogram_quantile(0.99, rate(harborline_sync_seconds_bucket[5m])) > 0.06
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 60 ms to sync"
+
+      - alert: HarborlineReplicaStuck
+        expr: harborline_replicas_recovering > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} can't finish recovering"
+
+      - alert: HarborlineLeadersFlapping
+        expr: increase(harborline_takeovers_total[10m]) > 10 * (harborline_regions_led + 1)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps taking regions over"
+
+      - alert: HarborlineClockWrong
+        expr: abs(harborline_clock_offset_seconds) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The time of day on {{ $labels.instance }} differs from the vehicles'"
+
+      - alert: HarborlineClusterFileBehind
+        expr: harborline_cluster_version < scalar(max(harborline_cluster_version))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the newest cluster file, and may admit a revoked key"
+
+      - alert: HarborlineStrangers
+        expr: >-
+          sum without (cause) (rate(harborline_refusals_total{cause=~"unauthenticated|revoked"}[5m]))
+          + rate(harborline_links_refused_total[5m]) > 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Unknown or revoked keys keep calling {{ $labels.instance }}"

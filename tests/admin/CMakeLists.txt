@@ -1,0 +1,1 @@
+harborline_test(admin hl_admin)

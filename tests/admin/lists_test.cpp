@@ -1,0 +1,88 @@
+// The two lists that operators type or export: nodes and vehicles.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "admin/addresses.h"
+#include "admin/fleet_list.h"
+#include "base/error.h"
+#include "tests/cluster/sample.h"
+
+namespace harborline::admin {
+namespace {
+
+using testing::HasSubstr;
+
+// What the text enrols, or why it can't.
+std::string fleet_in(std::string_view text) try {
+  std::string summary;
+  for (const Application& vehicle : parse_fleet_list(text, "f").vehicles) {
+    const cluster::Enrolment enrolment = vehicle.applied_to({});
+    summary += fmt::format("{}|{}|{} ", enrolment.name, enrolment.group, enrolment.profile.min_range_m);
+  }
+  return summary;
+} catch (const Error& error) {
+  return error.what();
+}
+
+std::string nodes_in(std::string_view text) try {
+  const cluster::ScratchFolder scratch;
+  std::ofstream(scratch.path() / "f") << text;
+  std::string summary;
+  for (const cluster::Node& node : read_nodes_file(scratch.path() / "f"))
+    summary += fmt::format("{}|{}|{}|{} ", node.name, node.host, node.endpoint.port, node.metrics_port);
+  return summary;
+} catch (const Error& error) {
+  return error.what();
+}
+
+TEST(FleetList, ReadsTheSameHoweverItWasSaved) {
+  for (const char* text : {
+           "name,group,min_range_m\n007,Nord,62.5\nbüs,,\n",
+           "\xEF\xBB\xBFName;Group;Min range (m)\r\n007;Nord;62,5\r\n;;\r\nbüs;;\r\n\r\n",
+           "GROUP\tnotes\tMIN_RANGE_M\tVehicle\rNord\t\"two\rlines\"\t62.5\t007\r\t\t\tbüs",
+           "Fleet of 5\" wheels\n\n\"name\", \"group\", \"min_range_m\",\n\"007\", \"Nord\", \"62.5\",\n büs "
+           "\n",
+       }) {
+    EXPECT_EQ(fleet_in(text), "007|Nord|62.5 büs||0 ") << text;
+  }
+}
+
+TEST(FleetList, NamesTheLineAndCauseOfAFault) {
+  const std::vector<std::pair<const char*, const char*>> cases{
+      {"name,min_range_m\n\na,far\n", "f:3: min_range_m is \"far\""},
+      {"name,min_range_m\na,nan\n", "f:2: min_range_m is nan"},
+      {"name,min_range_m\na,62,5\n", "f:2: the row has 3 cells"},
+      {"name,note\na,\"x\ny\"\na,\n", "f:4: \"a\" is listed twice"},
+      {"name,group\n,Nord\n", "f:2: the vehicle has no name"},
+      {"name,group\na,Nord\nb,NORD\n", "f:3: the group \"NORD\" is spelt \"Nord\""},
+      {"name\na\n\"b\nc\n", "f:3: a quote is never closed"},
+      {"name\nb\xFCs\n", "f:2: the name is not UTF-8"},
+      {"name,vehicle\na,b\n", "f:1: the columns"},
+      {"a,Nord\nb,Nord\n", "no row has a column headed"},
+      {"name\n", "it lists no vehicle"},
+  };
+  for (const auto& [text, message] : cases) EXPECT_THAT(fleet_in(text), HasSubstr(message));
+}
+
+TEST(NodesFile, TakesEachFormOfAddress) {
+  EXPECT_EQ(
+      nodes_in("\xEF\xBB\xBF# cabinets\r\nquay Quay.example\r\n\r\nbridge, 10.0.0.2:7500, 9100 # new\r\n"
+               "[fd00::3]:7401\nfd00::4"),
+      "quay|quay.example|7400|8400 bridge|10.0.0.2|7500|9100 n2|fd00::3|7401|8401 n3|fd00::4|7400|8400 ");
+}
+
+TEST(NodesFile, NamesTheLineAndCauseOfAFault) {
+  const std::vector<std::pair<const char*, const char*>> cases{
+      {"a h1\n\na h2\n", "f:3: there is a node named a"},
+      {"a h\nb h\n", "f:2: a and b would both use port 7400"},
+      {"a h:70000\n", "f:1: \"70000\" is not a port"},
+      {"10.0.0.1 7400\n", "f:1: \"7400\" is not a host"},
+      {"../a h\n", "f:1: \"../a\" can't be a name"},
+      {"# none\n", "it lists no node"},
+  };
+  for (const auto& [text, message] : cases) EXPECT_THAT(nodes_in(text), HasSubstr(message));
+}
+
+}  // namespace
+}  // namespace harborline::admin

@@ -1,0 +1,63 @@
+#include "admin/survey.h"
+
+#include "tests/cluster/sample.h"
+
+namespace harborline::admin {
+namespace {
+
+using replica::Role;
+
+class SurveyTest : public testing::Test {
+ protected:
+  // Both regions are on all three nodes, and the first leads them.
+  SurveyTest() {
+    for (const int node : {0, 1, 2}) says(node, node == 0 ? Role::kLeader : Role::kFollower, 1);
+  }
+
+  void says(int node, Role role, std::uint32_t epoch) {
+    host::StatusReply& status = statuses[static_cast<NodeId>(node)] = {.cluster_version = 1};
+    for (const RegionId region : {RegionId{0}, RegionId{1}}) {
+      status.replicas.push_back({{region, Epoch{epoch}, {}, {NodeId{0}, NodeId{1}, NodeId{2}}}, role});
+      if (role == Role::kLeader) status.serving.push_back(region);
+    }
+  }
+
+  Survey survey() const { return survey_of(std::make_shared<cluster::Cluster>(listing), statuses); }
+
+  cluster::Cluster listing = cluster::sample_cluster(3);
+  std::map<NodeId, host::StatusReply> statuses;
+};
+
+TEST_F(SurveyTest, IsSettledOnlyWhileEveryReplicaCounts) {
+  EXPECT_TRUE(survey().is_settled());
+  says(2, Role::kRecovering, 1);
+  EXPECT_TRUE(survey().all_served());
+  EXPECT_FALSE(survey().is_settled());
+}
+
+TEST_F(SurveyTest, IsNotSettledWhileADrainedNodeHasAReplica) {
+  listing = cluster::sample_cluster(4);
+  listing.nodes[2].standing = cluster::Standing::kDrained;
+  listing.place_regions();
+  EXPECT_FALSE(survey().is_settled());
+}
+
+TEST_F(SurveyTest, BelievesTheLeaderOfTheHigherEpoch) {
+  says(2, Role::kLeader, 2);
+  EXPECT_EQ(survey().regions[0].leader, NodeId{2});
+  EXPECT_EQ(survey().regions[0].replicas.front(), NodeId{2});
+}
+
+TEST_F(SurveyTest, NamesNoLeaderWhenItServesWithoutTrust) {
+  statuses[NodeId{0}].serving.clear();
+  EXPECT_EQ(survey().regions[0].leader, std::nullopt);
+}
+
+TEST_F(SurveyTest, NamesTheNodesToStartWhenNoneAnswers) {
+  statuses.clear();
+  EXPECT_EQ(survey().regions[0].replicas.size(), 3);
+  EXPECT_EQ(survey().regions[0].troubles.size(), 1);
+}
+
+}  // namespace
+}  // namespace harborline::admin

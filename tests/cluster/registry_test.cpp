@@ -1,0 +1,49 @@
+#include "cluster/registry.h"
+
+#include <fstream>
+
+#include "tests/cluster/sample.h"
+
+namespace harborline::cluster {
+namespace {
+
+class RegistryTest : public testing::Test {
+ protected:
+  ScratchFolder scratch;
+  Directory directory{scratch.path()};
+};
+
+TEST_F(RegistryTest, KeepsAVehiclesFirstGroup) {
+  Registry(directory).enrol("bus-1", "transit");
+  EXPECT_EQ(Registry(directory).enrol("bus-1", "taxis").group, "transit");
+}
+
+TEST_F(RegistryTest, SeesWhatAnotherEnrolsLater) {
+  Registry reader(directory);
+  EXPECT_EQ(reader.name_of(VehicleId{0xAB}), "00000000000000ab");
+  Registry(directory).enrol("Straßenbahn \"7\"\n", "");
+  EXPECT_EQ(reader.name_of(vehicle_id("Straßenbahn \"7\"\n")), "Straßenbahn \"7\"\n");
+}
+
+TEST_F(RegistryTest, LosesOnlyALineThatACrashCutShort) {
+  Registry(directory).enrol("before", "");
+  std::ofstream(directory.registry_path(), std::ios::app) << R"({"format":1,"name":"cut)";
+  Registry(directory).enrol("after", "");
+  Registry registry(directory);
+  EXPECT_TRUE(registry.find(vehicle_id("before")));
+  EXPECT_TRUE(registry.find(vehicle_id("after")));
+}
+
+TEST(Issuer, ChangesTheKeyAndKeepsTheIdentityOnRekeying) {
+  const auto cluster = file_of(sample_cluster(20)).cluster;
+  const Issuer issuer(sample_authority(), cluster);
+  const wire::Credentials first = issuer.credentials_of({.name = "bus-1"});
+  const wire::Credentials second = issuer.credentials_of({.name = "bus-1", .key_number = 1});
+  EXPECT_TRUE(wire::verify(cluster->authority, second.certificate));
+  EXPECT_EQ(first.certificate.identity.vehicle, second.certificate.identity.vehicle);
+  EXPECT_NE(first.certificate.key, second.certificate.key);
+  EXPECT_NE(Issuer(wire::SigningKey({8}), cluster).key_of({.name = "bus-1"}).bytes, first.key.bytes);
+}
+
+}  // namespace
+}  // namespace harborline::cluster

@@ -1,0 +1,1 @@
+harborline_test(link hl_link)

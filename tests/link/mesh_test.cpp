@@ -1,0 +1,163 @@
+#include "link/mesh.h"
+
+#include "link/listener.h"
+#include "tests/cluster/sample.h"
+
+namespace harborline::link {
+namespace {
+
+using host::Delivery;
+
+// One node's links, on a loopback port.
+struct End : Mesh::Events {
+  End(std::size_t index, std::uint16_t port)
+      : key(cluster::sample_key(index)),
+        listener(io, {asio::ip::address_v4::loopback(), port}, key,
+                 {[this](const wire::PublicKey& caller) { return node_with(caller) != nullptr; },
+                  [this](Admitted caller) {
+                    mesh->admit(node_with(caller.hello.caller)->id, 0, std::move(caller.socket),
+                                caller.agreement);
+                  },
+                  [] {}}) {}
+
+  void start(const cluster::Cluster& cluster) {
+    mesh.emplace(io, Caller{key}, kBetweenNodes, file_of(cluster), *this);
+  }
+  bool send(int to, const Bytes& message, Delivery delivery = Delivery::kOrdered) {
+    const bool taken = mesh->send(static_cast<NodeId>(to), RegionId{0}, message, delivery);
+    mesh->flush();
+    return taken;
+  }
+  const cluster::Node* node_with(const wire::PublicKey& caller) {
+    return mesh->cluster_file().cluster->node_with(caller);
+  }
+
+  void on_message(NodeId, RegionId, ByteView message) override {
+    heard.emplace_back(message.begin(), message.end());
+  }
+  void on_link_lost(NodeId, const std::string& cause, bool) override { losses.push_back(cause); }
+  void on_link_restored(NodeId) override {}
+  void on_cluster_file(Bytes file) override { files.push_back(std::move(file)); }
+
+  asio::io_context io;
+  wire::SecretKey key;
+  Listener listener;
+  std::optional<Mesh> mesh;
+  std::vector<Bytes> heard;
+  std::vector<std::string> losses;
+  std::vector<Bytes> files;
+};
+
+class MeshTest : public testing::Test {
+ protected:
+  MeshTest() {
+    listing.nodes[0].endpoint.port = a->listener.port();
+    listing.nodes[1].endpoint.port = b->listener.port();
+    a->start(listing);
+    b->start(listing);
+  }
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    for (const Instant deadline = read_clocks().mono + 20s; read_clocks().mono < deadline;) {
+      if (condition()) return true;
+      a->io.run_for(1ms);
+      if (b && !b_is_paused) b->io.run_for(1ms);
+    }
+    return false;
+  }
+
+  void link_up() {
+    a->send(1, {0});
+    ASSERT_TRUE(run_until([&] { return b->heard.size() == 1; }));
+    b->heard.clear();
+  }
+
+  cluster::Cluster listing = cluster::sample_cluster(2);
+  std::optional<End> a{std::in_place, 0, 0};
+  std::optional<End> b{std::in_place, 1, 0};
+  bool b_is_paused = false;
+};
+
+TEST_F(MeshTest, KeepsOrderBothWaysWhenBothDialAtOnce) {
+  std::vector<Bytes> sent;
+  ASSERT_TRUE(run_until([&] {
+    sent.emplace_back(sent.size() * 997, static_cast<std::uint8_t>(sent.size()));
+    a->send(1, sent.back());
+    b->send(0, sent.back());
+    return sent.size() == 50;
+  }));
+  ASSERT_TRUE(run_until([&] { return a->heard.size() == 50 && b->heard.size() == 50; }));
+  EXPECT_EQ(a->heard, sent);
+  EXPECT_EQ(b->heard, sent);
+}
+
+TEST_F(MeshTest, AnswersOverTheCallersConnection) {
+  link_up();
+  b->send(0, {1});
+  ASSERT_TRUE(run_until([&] { return a->heard.size() == 1; }));
+  EXPECT_EQ(a->mesh->link_count(), 1);
+}
+
+TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {
+  link_up();
+  b.reset();
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  b.emplace(1, listing.nodes[1].endpoint.port).start(listing);
+  link_up();
+}
+
+TEST_F(MeshTest, ClosesAnIdleLinkWithNothingLost) {
+  link_up();
+  a->mesh->close_idle();
+  a->mesh->close_idle();
+  b->send(0, {1});  // It crosses the goodbye.
+  ASSERT_TRUE(run_until([&] { return !a->heard.empty(); }));
+  for (int sweep = 0; sweep < 3; ++sweep) {
+    ASSERT_TRUE(run_until([&, turns = 0]() mutable { return ++turns > 5; }));
+    a->mesh->close_idle();
+  }
+  ASSERT_TRUE(run_until([&] { return a->mesh->link_count() + b->mesh->link_count() == 0; }));
+  EXPECT_TRUE(a->losses.empty() && b->losses.empty());
+  link_up();
+}
+
+TEST_F(MeshTest, DropsFleetingMessagesAndThenBreaksTheLinkWhenThePeerStopsReading) {
+  link_up();
+  b_is_paused = true;
+  const Bytes message(100'000);
+  std::size_t bytes_taken = 0;
+  while (a->send(1, message, Delivery::kFleeting)) ASSERT_LT(bytes_taken += message.size(), 64 << 20);
+  while (a->send(1, message)) ASSERT_LT(bytes_taken += message.size(), 128 << 20);
+  EXPECT_TRUE(run_until([&] { return !a->losses.empty(); }));
+}
+
+TEST_F(MeshTest, CutsOffARevokedNodeAndRefusesItsCalls) {
+  link_up();
+  listing.nodes[0].standing = cluster::Standing::kRevoked;
+  b->mesh->set_cluster(file_of(listing));
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  a->send(1, {1});
+  ASSERT_TRUE(run_until([&] { return a->losses.size() == 2; }));
+  EXPECT_EQ(a->losses.back(), "it does not accept this key");
+  EXPECT_TRUE(b->heard.empty());
+}
+
+TEST_F(MeshTest, SendsNothingToAStrangerAtANodesAddress) {
+  b.reset();
+  b.emplace(9, listing.nodes[1].endpoint.port).start(listing);
+  a->send(1, {1});
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_TRUE(b->heard.empty());
+}
+
+TEST_F(MeshTest, PassesANewerClusterFileToTheOlderEndAlone) {
+  ++listing.version;
+  b->mesh->set_cluster(file_of(listing));
+  link_up();
+  ASSERT_TRUE(run_until([&] { return !a->files.empty(); }));
+  EXPECT_EQ(a->files.front(), *b->mesh->cluster_file().bytes);
+  EXPECT_TRUE(b->files.empty());
+}
+
+}  // namespace
+}  // namespace harborline::link

@@ -1,0 +1,45 @@
+rule_files: [../../packaging/prometheus/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a failover and a restart alert nobody
+    interval: 15s
+    input_series:
+      - {series: 'up{job="harborline", instance="a"}', values: 1 0 0 1x40}
+      - {series: 'harborline_regions{instance="a"}', values: 2x43}
+      - {series: 'harborline_regions_led{instance="a"}', values: 2 1 2x41}
+      - {series: 'harborline_regions_degraded{instance="a"}', values: 0 1 0x41}
+      - {series: 'harborline_replicas_recovering{instance="a"}', values: 0 0 0 3 0x39}
+      - {series: 'harborline_takeovers_total{instance="a"}', values: 2 2 4x41}
+      - {series: 'harborline_reports_total{instance="a"}', values: 0+5000x43}
+      - {series: 'harborline_stale_answers_total{instance="a"}', values: 0 0 30x41}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
+
+  - name: each lasting fault raises its alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="harborline", instance="b"}', values: 0x60}
+      - {series: 'harborline_regions{instance="a"}', values: 2x60}
+      - {series: 'harborline_regions_led{instance="a"}', values: 1x60}
+      - {series: 'harborline_regions_degraded{instance="a"}', values: 1x60}
+      - {series: 'harborline_replicas_recovering{instance="a"}', values: 1x60}
+      - {series: 'harborline_takeovers_total{instance="a"}', values: 0+1x60}
+      - {series: 'harborline_reports_total{instance="a"}', values: 0+5000x60}
+      - {series: 'harborline_stale_answers_total{instance="a"}', values: 0+100x60}
+      - {series: 'harborline_refusals_total{instance="a", cause="overloaded"}', values: 0+100x60}
+      - {series: 'harborline_refusals_total{instance="a", cause="revoked"}', values: 0+150x60}
+      - {series: 'harborline_receive_drops_total{instance="a"}', values: 0x60}
+      - {series: 'harborline_links_refused_total{instance="a"}', values: 0x60}
+      - {series: 'harborline_flags_total{instance="a"}', values: 0+1x60}
+      - {series: 'harborline_dossiers_held{instance="a"}', values: 300x60}
+      - {series: 'harborline_disk_failed{instance="a"}', values: 1x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="a", le="0.06"}', values: 0+50x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="a", le="0.1"}', values: 0+100x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x60}
+      - {series: 'harborline_clock_offset_seconds{instance="a"}', values: -2x60}
+      - {series: 'harborline_cluster_version{instance="a"}', values: 3x60}
+      - {series: 'harborline_cluster_version{instance="c"}', values: 4x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: "{}", value: 13}]

@@ -1,0 +1,1 @@
+harborline_test(node hl_node)
