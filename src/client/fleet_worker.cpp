@@ -1,7 +1,5 @@
 #include "client/fleet_worker.h"
 
-#include <sys/prctl.h>
-
 #include <utility>
 
 #include "base/error.h"
@@ -11,8 +9,9 @@ namespace {
 
 // How often an idle thread looks for new reports. Longer wakes it less, and needs them further ahead.
 constexpr Duration kLongestSleep = 1ms;
-// A report may leave this late, to share a wake-up with others. The wait counts in its latency.
-constexpr Duration kTimerSlack = 200us;
+// A thread wakes no more often than this. Waking costs more than a report does, and the wait counts in the
+// latency of what it delays, in both directions.
+constexpr Duration kShortestTurn = 400us;
 // Sending and receiving take turns, so that a backlog of one doesn't starve the other.
 constexpr int kReportsPerTurn = 64;
 constexpr int kBatchesPerTurn = 8;
@@ -54,10 +53,9 @@ FleetCounters FleetWorker::counters() const {
 }
 
 void FleetWorker::run(const std::stop_token& stop) {
-  prctl(PR_SET_TIMERSLACK, std::chrono::nanoseconds{kTimerSlack}.count());
   while (!stop.stop_requested()) {
     exchange();
-    now_ = read_clocks().mono;
+    const Instant began = now_ = read_clocks().mono;
     if (socket_ == nullptr) {
       std::this_thread::sleep_for(kLongestSleep);
       continue;
@@ -66,8 +64,13 @@ void FleetWorker::run(const std::stop_token& stop) {
     ring_alarms();
     send_due_reports();
     socket_->flush();
-    if (!enrolments_.empty()) enrol_next();
-    socket_->await_input(next_event() - read_clocks().mono);
+    if (!enrolments_.empty()) {
+      enrol_next();
+      continue;
+    }
+    std::this_thread::sleep_until(began + kShortestTurn);
+    if (const Duration idle = next_event() - read_clocks().mono; idle > Duration{})
+      socket_->await_input(idle);
   }
 }
 
@@ -189,7 +192,7 @@ void FleetWorker::enrol_next() {
 }
 
 Instant FleetWorker::next_event() const {
-  Instant next = enrolments_.empty() ? now_ + kLongestSleep : now_;
+  Instant next = now_ + kLongestSleep;
   if (!submissions_.empty()) next = std::min(next, submissions_.front().due);
   if (!alarms_.empty()) next = std::min(next, alarms_.top().first);
   if (!in_flight_.empty()) next = std::min(next, in_flight_.front().lands);
