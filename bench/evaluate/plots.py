@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from matplotlib.figure import Figure  
+from matplotlib.figure import Figure
 
 from results import (SOURCES, Estimate, Studies, ablation, flags_per_hour, median_s, read_studies, seconds,
                      share)

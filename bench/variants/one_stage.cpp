@@ -30,7 +30,8 @@ void OneStage::hear(const trust::Examination& examination, const trust::Look& lo
   const bool disagrees = weighed.verdict == trust::Verdict::kDisagrees;
   trust::Pair* known = find_pair(look, pairs);
   if (known == nullptr && stage_ == Stage::kSums && !disagrees) return;
-  trust::Pair& pair = known != nullptr ? *known : pairs.emplace_back();
+  trust::Pair& pair =
+      known != nullptr ? *known : pairs.emplace_back(trust::Pair{.leniency = kForgivenNatsPerS});
   pair.track = look.track;
   pair.slot = look.slot;
   pair.object = look.object;
@@ -39,14 +40,15 @@ void OneStage::hear(const trust::Examination& examination, const trust::Look& lo
   if (weighed.verdict == trust::Verdict::kUnwitnessed) return;
   const float step_s = trust::step_of(examination);
   if (disagrees) {
-    const float before = trust::run_surprise(pair.run_s, weighed.limit_s);
-    pair.run_s += step_s;
+    const float before = trust::run_surprise(pair.run_s, weighed);
+    pair.run_s += step_s * look.clarity;
+    pair.leniency = weighed.leniency;
     pair.kind = weighed.kind;
-    pair.against += (trust::run_surprise(pair.run_s, weighed.limit_s) - before) * look.clarity *
+    pair.against += (trust::run_surprise(pair.run_s, weighed) - before) * look.clarity *
                     (stage_ == Stage::kSums ? 1 : weighed.reference);
   } else {
     pair.run_s = 0;
-    pair.credit += kForgivenNatsPerS * step_s;
+    pair.credit += pair.leniency * step_s;
   }
   if (stage_ == Stage::kSums) {
     pair.against = std::max(0.0F, pair.against - std::exchange(pair.credit, 0.0F));

@@ -16,19 +16,19 @@ constexpr float kLeastEvidence = 200;
 
 }  // namespace
 
-void Pooled::Beta::decay(float elapsed_s) {
+void Beta::decay(float elapsed_s) {
   gained_alpha *= 1 - elapsed_s / kDecayS;
   gained_beta *= 1 - elapsed_s / kDecayS;
 }
 
-void Pooled::Beta::observe(float value, float confidence, float negativity_bias) {
+void Beta::observe(float value, float confidence, float negativity_bias) {
   const float bias = value < kNegativeBelow ? negativity_bias : 1;
   gained_alpha += confidence * value * bias / (bias + 1);
   gained_beta += confidence * (1 - value) * bias * bias / (bias + 1);
 }
 
 // MATE updates a track once a frame from every vehicle. Here each voter's look brings its share of that.
-const Pooled::Beta& Pooled::update_track(const trust::Look& look, float own_weight, float step_s) {
+const Beta& Pooled::update_track(const trust::Look& look, float own_weight, float step_s) {
   if (tracks_.size() <= look.slot) tracks_.resize(look.slot + 1);
   auto& [id, track] = tracks_[look.slot];
   if (std::exchange(id, look.track) != look.track) track = {};
