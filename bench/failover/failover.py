@@ -61,7 +61,8 @@ class Cluster:
 def strike(cluster: Cluster, fault: str, began: float) -> float:
     """Makes one fault and mends it. Returns when its measurement starts, in seconds since `began`."""
     status = cluster.status()
-    nodes = [node["node"] for node in status["nodes"]] if fault == "power" else [status["regions"][0]["leader"]]
+    every_node = [node["node"] for node in status["nodes"]]
+    nodes = every_node if fault == "power" else [status["regions"][0]["leader"]]
     pids = [cluster.pid(node) for node in nodes]
     struck = time.monotonic()
     for pid in pids:
@@ -80,10 +81,11 @@ def read_deliveries(log: Path) -> list[list[Delivery]]:
         records = [json.loads(line) for line in lines if '"delivery"' in line[:24]]
     first = min(record["t"] for record in records)
     vehicles = defaultdict(list)
-    for record in sorted(records, key=lambda record: record["t"]):
+    for record in records:
         good = record["latency_ms"] is not None and not record["stale"] and not record["degraded"]
         sent_s = record["t"] - first
-        vehicles[record["vehicle"]].append(Delivery(sent_s, sent_s + record["latency_ms"] / 1e3 if good else None))
+        fresh_s = sent_s + record["latency_ms"] / 1e3 if good else None
+        vehicles[record["vehicle"]].append(Delivery(sent_s, fresh_s))
     return list(vehicles.values())
 
 
@@ -111,8 +113,8 @@ def summarise(windows: list[dict[str, float]], figure: str) -> dict[str, Any]:
 
 def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, Any]:
     epochs, (cpu_s, written) = cluster.epochs(), cluster.used()
-    line = [options.program, "drive", "--dir", str(cluster.folder), "--reports", options.reports, "--out", str(log),
-            "--radio-loss", options.radio_loss]
+    line = [options.program, "drive", "--dir", str(cluster.folder), "--reports", options.reports,
+            "--out", str(log), "--radio-loss", options.radio_loss]
     with subprocess.Popen(line, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as drive:
         assert drive.stderr
         next(line for line in drive.stderr if "playing" in line)
@@ -139,17 +141,17 @@ def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, 
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("fault", choices=[*SIGNALS, "none"])
     parser.add_argument("--city", required=True)
-    parser.add_argument("--reports", required=True, help=f"{WARM_UP_S} s long, and {PERIOD_S} s more for each fault")
+    parser.add_argument("--reports", required=True, help=f"at least {WARM_UP_S} s, plus {PERIOD_S} s a fault")
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--nodes", default="3")
     parser.add_argument("--radio-loss", default="0")
     parser.add_argument("--cores", help="confine the nodes to these, such as 0,1")
     parser.add_argument("--spinners", type=int, default=0, help="busy processes that share those cores")
     parser.add_argument("--program", default="build/harborline")
-    parser.add_argument("--base-port", default="16000")
+    parser.add_argument("--base-port", dest="port", default="16000")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and the log, which stay")
     options = parser.parse_args()
     pinned = ["taskset", "--cpu-list", options.cores] if options.cores else []
@@ -158,7 +160,7 @@ def main() -> None:
         cluster = Cluster([*pinned, options.program], folder / "cluster")
         spinners = [subprocess.Popen([*pinned, "sha256sum", "/dev/zero"]) for _ in range(options.spinners)]
         try:
-            cluster.run("up", "--city", options.city, "--nodes", options.nodes, "--base-port", options.base_port)
+            cluster.run("up", "--city", options.city, "--nodes", options.nodes, "--base-port", options.port)
             print(json.dumps(play(cluster, options, folder / "log.jsonl")))
         finally:
             for spinner in spinners:

@@ -36,8 +36,7 @@ void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration qui
   }
   auto* following = std::get_if<Following>(&role_);
   if (!stalled) {
-    follow(leader, epoch) = {.heard_at = context_.now,
-                             .wake_at = context_.now + (kHeartbeat > 0ms ? 2 * kHeartbeat : quiet_for)};
+    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + quiet_for};
     return;
   }
   if (!following || !leader_ || epoch > leader_epoch_) following = &follow(leader, epoch);
@@ -63,7 +62,6 @@ void Replica::on_append(NodeId from, const Append& append, Changes changes) {
 }
 
 void Replica::suspect_leader() {
-  if (kHeartbeat > 0ms) return;
   if (auto* following = std::get_if<Following>(&role_)) start_doubting(*following, false);
 }
 
@@ -135,9 +133,13 @@ void Replica::consider_standing(Following& following) {
       stand_at = std::max(stand_at, agreed_at + kPatience);
     }
   }
-  if (context_.now >= stand_at)
-    return stand(highest, leader_ ? name(*leader_) + " is silent or stalled" : "nobody leads");
-  following.wake_at = std::min(following.wake_at, stand_at);
+  if (context_.now < stand_at) {
+    following.wake_at = std::min(following.wake_at, stand_at);
+  } else if (leader_) {
+    stand(highest, name(*leader_) + (following.tested_disk ? " has stopped committing" : " is silent"));
+  } else {
+    stand(highest, "nobody leads");
+  }
 }
 
 }  // namespace harborline::replica

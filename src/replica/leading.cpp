@@ -44,10 +44,6 @@ void Replica::start_commit(Leading& leading, bool proposed) {
 
 void Replica::progress(Leading& leading) {
   if (leading.handing && context_.now >= leading.handing->until) abandon_handover(leading);
-  if (kHeartbeat > 0ms && context_.now >= leading.heartbeat_at) {
-    leading.heartbeat_at = context_.now + kHeartbeat;
-    for (const Peer& peer : leading.peers) send(peer.node, Alive{promise_, is_stalled(leading)});
-  }
   if (!is_synced()) return;
   for (Peer& peer : leading.peers) replicate(leading, peer);
 
@@ -100,7 +96,6 @@ bool Replica::is_stalled(const Leading& leading) const {
 
 Instant Replica::deadline(const Leading& leading) const {
   Instant earliest = leading.handing ? leading.handing->until : Instant::max();
-  if (kHeartbeat > 0ms) earliest = std::min(earliest, leading.heartbeat_at);
   if (!is_synced()) return earliest;
   for (const Peer& peer : leading.peers) {
     if (peer.asked_at) earliest = std::min(earliest, peer.remind_at);

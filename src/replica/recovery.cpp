@@ -79,7 +79,8 @@ void Replica::advance_recovery(Recovering& recovering) {
   if (version_at(recovering, *newest) > version()) {
     if (std::exchange(recovering.fetching, true)) return;
     send(*newest, Inquiry{recovering.nonce, true, version()});
-    recovering.wake_at = context_.now + kLongestRetry;
+    recovering.fetch_patience = std::clamp(2 * recovering.fetch_patience, kLongestRetry, kLongestFetch);
+    recovering.wake_at = context_.now + recovering.fetch_patience;
     return;
   }
   if (const Epoch promise = highest_promise(recovering); promise > promise_) {

@@ -27,8 +27,10 @@ void Registers::act(Slot& slot, const auto& action) {
   const auto before = slot.replica.outline();
   action(slot.replica);
   if (slot.replica.outline() != before) mark_changed(slot);
-  slot.deadline = slot.replica.deadline();
-  next_deadline_ = std::min(next_deadline_, slot.deadline);
+  const Instant deadline = slot.replica.deadline();
+  if (deadline == slot.deadline) return;
+  deadlines_.erase({std::exchange(slot.deadline, deadline), slot.region});
+  deadlines_.insert({deadline, slot.region});
 }
 
 void Registers::act(RegionId region, Instant now, const auto& action) {
@@ -113,16 +115,14 @@ std::string Registers::vouch(RegionId region, const std::string& by, const std::
 }
 
 void Registers::tick(Instant now) {
-  if (now < next_deadline_) return;
-  context_->now = now;
-  next_deadline_ = Instant::max();
-  for (const auto& [region, slot] : slots_) {
-    if (slot->deadline <= now) act(*slot, [](Replica& replica) { replica.tick(); });
-    next_deadline_ = std::min(next_deadline_, slot->deadline);
-  }
+  // A tick may leave its replica due at once in a new role, but never in the same one.
+  while (next_deadline() <= now)
+    act(deadlines_.begin()->second, now, [](Replica& replica) { replica.tick(); });
 }
 
-Instant Registers::next_deadline() const { return next_deadline_; }
+Instant Registers::next_deadline() const {
+  return deadlines_.empty() ? Instant::max() : deadlines_.begin()->first;
+}
 
 std::vector<RegionId> Registers::take_changed() {
   for (const RegionId region : changed_) slots_.at(region)->changed = false;

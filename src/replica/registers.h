@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <memory>
 #include <string>
@@ -85,7 +87,8 @@ class Registers {
   std::unique_ptr<Context> context_;
   std::map<RegionId, std::unique_ptr<Slot>> slots_;
   std::vector<RegionId> changed_;
-  Instant next_deadline_ = Instant::max();  // No replica is due before it.
+  // Exact, since most deadlines are put off before they come, and waking for one costs more than moving it.
+  absl::btree_set<std::pair<Instant, RegionId>> deadlines_;
 };
 
 }  // namespace harborline::replica

@@ -178,7 +178,7 @@ std::optional<Version> Replica::version() const {
 
 // A replica that is not behind is told the version alone.
 Replica::Offer Replica::offer_since(std::optional<Version> base) const {
-  if (base && (!kWholeState || *base >= copy_.version())) {
+  if (base) {
     base = std::min(*base, copy_.version());
     if (auto keys = copy_.keys_since(*base)) return {{base, copy_.version(), membership_}, std::move(*keys)};
   }

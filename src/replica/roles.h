@@ -21,6 +21,7 @@ struct Recovering {
   std::map<NodeId, Answer> answers;  // From seated nodes alone.
   std::optional<Instant> served_at;  // When an answer last told of a working majority.
   bool fetching = false;
+  Duration fetch_patience{};  // Doubles, so that a slow link isn't filled with copies of a large state.
   Duration interval{};
   Instant wake_at;
   std::optional<Vouching> vouching;
@@ -68,7 +69,6 @@ struct Leading {
   std::optional<Commit> pending;
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   std::optional<Handing> handing;
-  Instant heartbeat_at;
   Instant plan_at;
   std::size_t invitations = 0;  // Since the last move, so that each candidate gets its turn.
   std::optional<NodeId> accepted;

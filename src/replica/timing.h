@@ -19,13 +19,12 @@ inline constexpr int kMostProbes = 10;
 inline constexpr Duration kWarmUp = 300ms;
 // How long a slow answer is remembered. Longer spares more takeovers, and slows more of the needed ones.
 inline constexpr Duration kDelayMemory = 3s;
-// Experiments, for the journal. With a heartbeat, clients' complaints are ignored.
-inline constexpr Duration kHeartbeat = 0ms;
-inline constexpr bool kWholeState = false;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
 // The longest wait between a stuck recovery's questions, and after a failed candidacy.
 inline constexpr Duration kLongestRetry = 400ms;
+// The longest wait for a whole state before it is asked for again.
+inline constexpr Duration kLongestFetch = 5s;
 // How long a follower leaves a takeover to a better placed one. Shorter risks a duel.
 inline constexpr Duration kPatience = 100ms;
 // A write or commit that takes this long is stalled: at 250 ms from the last commit, scenes lose their trust.
