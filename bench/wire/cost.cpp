@@ -1,6 +1,7 @@
 // The CPU time of each step on a report's way through the wire, for 40 objects up and a scene down.
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "client/sealer.h"
 #include "tests/wire/samples.h"
 #include "wire/report_codec.h"
@@ -57,7 +58,10 @@ void measure(std::size_t objects) {
       wire::write_report(report, message);
       vehicle.seal(node, RegionId{}, message, up);
     });
-    open.time([&] { std::get<const wire::Request*>(gateway.open(up, {}, Instant{frame * 100ms})); });
+    open.time([&] {
+      invariant(std::holds_alternative<const wire::Request*>(gateway.open(up, {}, Instant{frame * 100ms})),
+                "the report is accepted");
+    });
     quantise.time([&] { encoder.push(scene); });
     delta.time([&] { encoded = encoder.encode(head.acknowledged); });
     seal.time([&] { gateway.seal(vehicle.vehicle(), {.scene = encoded}, down); });
@@ -78,7 +82,10 @@ void measure(std::size_t objects) {
 }  // namespace
 }  // namespace harborline
 
-int main() {
+int main() try {
   std::puts("Microseconds.\n\n| objects | node: open | quantise | delta | seal | vehicle: send | receive |");
   for (const std::size_t objects : {40, 150, 500}) harborline::measure(objects);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
 }

@@ -2,8 +2,6 @@
 
 #include <sodium.h>
 
-#include "base/error.h"
-
 namespace harborline::wire {
 namespace {
 
@@ -77,16 +75,17 @@ std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, Open
 
 void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
                   const Random& random, Bytes& out) {
-  Piece piece;
-  for (; piece.index < piece.count; ++piece.index) {
+  const std::size_t first = out.size();
+  write_header(header, out);
+  const std::size_t header_size = out.size() - first;
+  out.resize(first);
+  const std::size_t room = kMaxDatagramBytes - header_size - kSealBytes;
+  const std::size_t count = std::max<std::size_t>(1, (message.size() + room - 1) / room);
+  if (count > UINT8_MAX) return;
+
+  for (Piece piece{.count = static_cast<std::uint8_t>(count)}; piece.index < piece.count; ++piece.index) {
     const std::size_t start = out.size();
     write_header(header, out);
-    const std::size_t header_size = out.size() - start;
-    const std::size_t room = kMaxDatagramBytes - header_size - kSealBytes;
-    if (piece.index == 0) {
-      invariant(message.size() <= UINT8_MAX * room, "a message fits in 255 datagrams");
-      piece.count = std::max<std::size_t>(1, (message.size() + room - 1) / room);
-    }
     piece.counter = counter++;
     const ByteView bytes =
         message.subspan(piece.index * room).first(std::min(room, message.size() - piece.index * room));

@@ -87,7 +87,7 @@ using OpenBuffer = std::array<std::uint8_t, kMaxDatagramBytes>;
 std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer);
 
 // Appends the message's datagrams back to back, all but the last kMaxDatagramBytes long, and advances
-// `counter` past them.
+// `counter` past them. Appends nothing if that would take over 255, which the largest scene doesn't.
 void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
                   const Random& random, Bytes& out);
 

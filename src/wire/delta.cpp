@@ -84,9 +84,9 @@ void apply_prediction(const Frame& base, const Frame& frame, Stretch stretch, st
       out[row] = in[row] + kSign * (old[row] + moved);
     }
   } else if (column == kHeading) {
-    using Wrapped = std::conditional_t<(kSign < 0), std::int8_t, std::uint8_t>;
+    constexpr int kHalfTurn = kSign < 0 ? 128 : 0;  // A difference is signed, and a heading is not.
     for (std::size_t row = 0; row < stretch.count; ++row)
-      out[row] = static_cast<std::uint16_t>(static_cast<Wrapped>(in[row] + kSign * old[row]));
+      out[row] = ((in[row] + kSign * old[row] + kHalfTurn) & 0xFF) - kHalfTurn;
   } else {
     for (std::size_t row = 0; row < stretch.count; ++row) out[row] = in[row] + kSign * old[row];
   }

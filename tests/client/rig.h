@@ -25,7 +25,7 @@ class Rig final : Driver {
   // Nodes 0, 1 and 2 serve the region, in that order, and node 3 is the vehicle's seed.
   explicit Rig(std::size_t objects = 20)
       : street_(objects, 1), core(samples::credentials("v1", {samples::contact(3)}), *this) {
-    for (std::uint8_t node = 0; node < nodes.size(); ++node) restart(node);
+    for (std::size_t node = 0; node < nodes.size(); ++node) restart(node);
     route_to({0, 1, 2});
   }
 

@@ -116,6 +116,11 @@ TEST_F(GatewayTest, ALongAnswerIsSplitIntoFullDatagramsAndJoinedInAnyOrder) {
       std::ranges::equal(vehicle_.open(pieces[2]).value_or(client::Sealer::Opened{}).answer.scene, scene));
 }
 
+TEST_F(GatewayTest, AnAnswerOfOver255DatagramsIsNotSent) {
+  get_ticket();
+  EXPECT_TRUE(answer({.sequence = sequence_, .scene = Bytes(256 * kMaxDatagramBytes)}).empty());
+}
+
 TEST_F(GatewayTest, NoChangedByteIsAccepted) {
   for (int ticketed = 0; ticketed < 2; ++ticketed) {
     const Bytes genuine = request(vehicle_).at(0);
