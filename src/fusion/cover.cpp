@@ -10,13 +10,13 @@ namespace {
 
 // Shadows are widened by this on each side, for the error in the places of the vehicle and the object that
 // casts them. More blames fewer honest misses, and leaves more lies unwitnessed.
-constexpr float kShadowMarginM = 0.25F;
-constexpr float kHeightMarginM = 0.1F;
+constexpr float kShadowMarginM = 0.15F;
+constexpr float kHeightMarginM = 0.05F;
 // The same for buildings, whose places are exact but not corrected for the fleet's common error.
 constexpr float kWallMarginM = 0.45F;
 // The least share of an object's width that must show, for each kind of sight.
 constexpr float kOpenShare = 0.95F;
-constexpr float kMostlyShare = 0.7F;
+constexpr float kMostlyShare = 0.68F;
 constexpr float kPartialShare = 0.35F;
 // A long object may reach into view from a centre this far beyond the range.
 constexpr float kOverhangM = 5;
@@ -54,26 +54,25 @@ HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m
     const Vec2 crosswise = Vec2{along, across} * (half_width / range);
     const Vec2 a = lengthwise + crosswise;
     const Vec2 b = lengthwise - crosswise;
-    const auto tangent = [&](Vec2 corner) { return corner.x / std::max(range + corner.y, 0.05F); };
-    const float first = tangent(a);
-    const float second = tangent(b);
-    const float third = tangent(a * -1);
-    const float fourth = tangent(b * -1);
+    const auto aside = [&](Vec2 corner) { return turns_of(corner.x, range + corner.y); };
+    const float first = aside(a);
+    const float second = aside(b);
+    const float third = aside(a * -1);
+    const float fourth = aside(b * -1);
     const float bearing = turns_of(centre.x, centre.y);
     const float height = boxes.height[lane] - sensor_height_m;
     boxes.near_m[lane] = near;
     boxes.range_m[lane] = range;
     boxes.half_span_m[lane] = std::max(std::abs(a.x), std::abs(b.x));
-    boxes.first_bin[lane] =
-        bin_of(bearing + turns_of(std::min(std::min(first, second), std::min(third, fourth)), 1));
-    boxes.last_bin[lane] =
-        bin_of(bearing + turns_of(std::max(std::max(first, second), std::max(third, fourth)), 1));
+    boxes.first_bin[lane] = bin_of(bearing + std::min(std::min(first, second), std::min(third, fourth)));
+    boxes.last_bin[lane] = bin_of(bearing + std::max(std::max(first, second), std::max(third, fourth)));
     boxes.margin_bins[lane] =
         static_cast<std::int32_t>(kShadowMarginM * kTurnsPerRadian * Cover::kBins / near + 0.5F);
     // A box hides most at its near edge if it stands above the sensor, and at its far edge if below.
     boxes.shadow_slope[lane] =
         slope_of(height + kHeightMarginM, height + kHeightMarginM > 0 ? near : 2 * range - near);
     boxes.top_slope[lane] = slope_of(height - kHeightMarginM, range);
+    boxes.low_slope[lane] = slope_of(height - boxes.height[lane] * kMostlyShare, range);
     boxes.middle_slope[lane] = slope_of(height - boxes.height[lane] / 2, range);
   }
 }
@@ -91,12 +90,18 @@ HARBORLINE_VECTORISED void draw(std::int16_t* horizon, int first_bin, int last_b
 
 struct Exposure {
   std::int16_t free = 0;
+  std::int16_t low = 0;
   std::int16_t middle = 0;
   std::int16_t top = 0;
 };
 
-HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, int first_bin, int last_bin,
-                                      std::int16_t middle_slope, std::int16_t top_slope) {
+HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, const Cover::Outlines& boxes,
+                                      std::size_t lane) {
+  const int first_bin = boxes.first_bin[lane];
+  const int last_bin = boxes.last_bin[lane];
+  const auto low_slope = static_cast<std::int16_t>(boxes.low_slope[lane]);
+  const auto middle_slope = static_cast<std::int16_t>(boxes.middle_slope[lane]);
+  const auto top_slope = static_cast<std::int16_t>(boxes.top_slope[lane]);
   Exposure shown;
   for (int start = first_bin / kChunk * kChunk; start <= last_bin; start += kChunk) {
     const std::int16_t* bins = horizon + start % Cover::kBins;
@@ -105,6 +110,7 @@ HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, int first_bin
     for (std::int16_t bin = 0; bin < kChunk; ++bin) {
       const bool inside = (bin >= first) & (bin <= last);
       shown.free += inside & (bins[bin] == kNoShadow);
+      shown.low += inside & (bins[bin] < low_slope);
       shown.middle += inside & (bins[bin] < middle_slope);
       shown.top += inside & (bins[bin] < top_slope);
     }
@@ -166,9 +172,7 @@ void Cover::sort_by_depth() {
 }
 
 Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& forecast) {
-  const Exposure shown = expose(horizon_.data(), boxes.first_bin[lane], boxes.last_bin[lane],
-                                static_cast<std::int16_t>(boxes.middle_slope[lane]),
-                                static_cast<std::int16_t>(boxes.top_slope[lane]));
+  const Exposure shown = expose(horizon_.data(), boxes, lane);
   const auto width = static_cast<float>(boxes.last_bin[lane] - boxes.first_bin[lane] + 1);
   if (shown.top < kPartialShare * width) return Sight::kBlocked;
   if (!std::exchange(walls_gathered_, true)) walls_.gather(city_, forecast.standpoint, kBandEdgesM.back());
@@ -177,7 +181,8 @@ Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& f
   if (cut > 0) return cut == 1 ? Sight::kPartial : Sight::kBlocked;
   if (shown.free >= kOpenShare * width) return Sight::kOpen;
   if (shown.free >= kMostlyShare * width) return Sight::kMostly;
-  if (shown.middle >= kMostlyShare * width) return Sight::kOver;
+  if (shown.low >= kMostlyShare * width) return Sight::kOver;
+  if (shown.middle >= kMostlyShare * width) return Sight::kHalf;
   return shown.top >= kMostlyShare * width ? Sight::kPeeking : Sight::kPartial;
 }
 

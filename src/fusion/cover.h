@@ -11,7 +11,8 @@ namespace harborline::fusion {
 enum class Sight : std::uint8_t {
   kOpen,     // Nothing comes near the line of sight.
   kMostly,   // Most of its width is free of shadows.
-  kOver,     // Its upper half shows over lower objects.
+  kOver,     // Most of its height shows over lower objects.
+  kHalf,     // Its upper half does.
   kPeeking,  // Its top does.
   kPartial,  // Some of it shows.
   kBlocked,
@@ -43,7 +44,7 @@ class Cover {
     Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height;
     Lanes<float> near_m, range_m, half_span_m;
     Lanes<std::int32_t> first_bin, last_bin, margin_bins;
-    Lanes<std::int32_t> shadow_slope, middle_slope, top_slope;
+    Lanes<std::int32_t> shadow_slope, low_slope, middle_slope, top_slope;
   };
 
  private:

@@ -11,7 +11,7 @@ constexpr float kSeenPastTurns = 8.0F / 360;
 // A list this long may hold only the nearest objects, though its range doesn't say so.
 constexpr std::size_t kMayBeCutShort = 24;
 // Sensors stand this far above the roof.
-constexpr float kMastM = 0.1F;
+constexpr float kMastM = 0.15F;
 
 // The second greatest of some values, so that one stray sighting decides nothing.
 struct RunnerUp {

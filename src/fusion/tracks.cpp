@@ -73,10 +73,11 @@ void Tracks::observe(const Vote& vote, Instant measured) {
       track.size = size_or_typical(track.tally.size(), track.kind);
     }
   }
-  if (!claim.has_heading) return;
+  // The way that a standing pedestrian faces is mostly noise, and following it would only cost scenes bytes.
+  if (!claim.has_heading || (track.has_heading && track.kind == ObjectClass::kPedestrian)) return;
   // Detectors flip boxes end for end, so only the axis is followed: doubling folds a half turn away.
   const int off_axis = static_cast<std::int8_t>((claim.heading - track.heading) * 2) / 2;
-  track.heading = track.has_heading ? static_cast<Heading>(track.heading + off_axis / 2) : claim.heading;
+  track.heading = track.has_heading ? static_cast<Heading>(track.heading + off_axis / 3) : claim.heading;
   track.has_heading = true;
 }
 

@@ -14,16 +14,21 @@ using fusion::Track;
 
 // A sighting starts to count as moved this many sigmas from its reference, and counts in full kFullyWrong
 // times as far. Fewer catches smaller shifts, and blames more honest drift.
-constexpr float kMovedSigmas = 4.1F;
+constexpr float kMovedSigmas = 3.6F;
 constexpr float kFullyWrong = 1.5F;
+// Both distances are this many times greater unless the error came in a step, of this share of the first.
+constexpr float kDriftAllowance = 1.45F;
+constexpr float kJumpShare = 0.9F;
 // The sigma that a sighting claims for itself, once clamped, excuses this many of itself.
 constexpr float kClaimedSigmas = 1.6F;
 // A sighting within this share of the moved distance fits well.
-constexpr float kCloseShare = 0.65F;
+constexpr float kCloseShare = 0.75F;
 // A lone sighting this near an unreported object may be that object, moved.
 constexpr float kFarthestMoveM = 8;
+// Offsets teach the region its sigma up to this many times the moved distance, so that no liar teaches much.
+constexpr float kTailClip = 1.15F;
 // Within this many times the moved distance, it is taken to be, with no further proof.
-constexpr float kSurelySame = 1.35F;
+constexpr float kSurelySame = 1.55F;
 
 // A lone sighting this near an unreported object may be that object, badly placed.
 constexpr float kCrowdM = 4;
@@ -85,7 +90,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   looks_.clear();
   lone_.clear();
   slots.clear();
-  unseen_ = 0;
+  miss_runs_.clear();
   Fit fit;
   look_again(matched);
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
@@ -93,7 +98,8 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
     if (slots.back() != fusion::kNoSlot) look_at_sighting(matched, index, view.claims[index], fit);
   }
   for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(matched, glimpse, view, slots);
-  fit.astray += std::min(static_cast<int>(lone_.size()), unseen_);
+  fit.astray += static_cast<int>(std::min(lone_.size(), miss_runs_.size()));
+  std::swap(miss_runs_, matched.miss_runs);
   for (const std::size_t index : lone_) join_moved(matched, view, looks_[index]);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
@@ -150,6 +156,21 @@ float Comparison::moved_distance_m(const Matched& matched, std::size_t claim, Fa
                   kClaimedSigmas * std::min(sigma_m, matched.profile.max_sigma_m));
 }
 
+void Comparison::blame_move(const Matched& matched, const Claim& claim, float moved_m, float likeness,
+                            Look& look) const {
+  const float offset_m = norm(claim.position - look.position);
+  if (offset_m <= moved_m) return;
+  look.finding = Finding::kMoved;
+  look.clarity = likeness * blame(offset_m, kDriftAllowance * moved_m);
+  look.clarity_after_jump = likeness * blame(offset_m, moved_m);
+  const auto last = std::ranges::find(matched.voter.votes, look.track, &fusion::Vote::object);
+  if (last == matched.voter.votes.end() || !affirms(last->claim.stance)) return;
+  const float since_s = matched.forecast.since_epoch_s - tracks_.since_epoch_s(matched.voter.measured);
+  const Vec2 expected = last->claim.position + tracks_.velocity(look.slot) * since_s;
+  look.jumped =
+      norm(claim.position - expected) > kJumpShare * moved_m && norm(look.position - expected) < moved_m;
+}
+
 void Comparison::check_details(const Matched& matched, const fusion::Tally& others, Claim& claim, Look& look,
                                Fit& fit) {
   const Family family = fusion::family_of(look.object);
@@ -166,8 +187,7 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
       is_small(called) && is_small(family) && called != family ? 0 : size_error(claim, others);
   const float resized_at = kResizedSigmas * conditions_.size_sigma(family);
   if (squared_m > square(moved_m)) {
-    look.finding = Finding::kMoved;
-    look.clarity = blame(std::sqrt(squared_m), moved_m);
+    blame_move(matched, claim, moved_m, 1, look);
   } else if (detected && reclassified(claim.kind, look.object, others)) {
     look.finding = Finding::kReclassified;
     look.clarity = conditions_.reclassify_clarity(family);
@@ -177,7 +197,7 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   }
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.sampled && detected) {
-    conditions_.note_offset(family, std::min(squared_m, square(moved_m)) / square(growth));
+    conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
     conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));
     if (wrong_size > 0) conditions_.note_size(family, std::min(wrong_size, resized_at));
   }
@@ -193,9 +213,16 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   if (connected && matched.sampled && glimpse.sight == fusion::Sight::kOpen)
     conditions_.note_connected(missed);
   if (connected && !conditions_.connected_are_listed()) return;
-  if (matched.sampled && others.seen >= 2) conditions_.note_look(family, glimpse, missed);
+  if (others.seen >= 2) {
+    int misses = 0;
+    if (missed) {
+      const auto run = std::ranges::find(matched.miss_runs, track.id, &MissRuns::value_type::first);
+      misses = miss_runs_.emplace_back(track.id, run == matched.miss_runs.end() ? 1 : run->second + 1).second;
+    }
+    if (matched.sampled) conditions_.note_look(family, glimpse, misses);
+  }
   if (!missed) return;
-  unseen_ += others.seen >= 2;
+
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
   const Vec2 position = matched.forecast.standpoint + matched.forecast.offset(glimpse.slot);
@@ -273,12 +300,13 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   }
   lone = {.track = track.id,
           .slot = nearest,
-          .finding = apart_m > moved_m ? Finding::kMoved : Finding::kSaw,
+          .finding = Finding::kSaw,
           .object = track.kind,
           .claim = lone.claim,
-          .clarity = likeness * blame(apart_m, moved_m),
+
           .position = place,
           .others = voters_.others(matched.voter, nearest).ballot};
+  blame_move(matched, claim, moved_m, likeness, lone);
 }
 
 }  // namespace harborline::trust

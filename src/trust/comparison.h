@@ -6,11 +6,15 @@
 
 namespace harborline::trust {
 
+// For each well-seen track in sight that a vehicle's last report missed, how many reports in a row have.
+using MissRuns = std::vector<std::pair<ObjectId, int>>;
+
 // A report that has been aligned and matched, and whose sender's votes are out of the tallies.
 struct Matched {
   const Report& report;
   const SensorProfile& profile;
   const fusion::Voter& voter;
+  MissRuns& miss_runs;
   const fusion::Associator& matches;
   const fusion::Forecast& forecast;
   std::span<const fusion::Glimpse> glimpses;
@@ -41,6 +45,8 @@ class Comparison {
   void look_at_sighting(const Matched& matched, std::size_t index, fusion::Claim& claim, Fit& fit);
   float moved_distance_m(const Matched& matched, std::size_t claim, fusion::Family family,
                          float growth) const;
+  void blame_move(const Matched& matched, const fusion::Claim& claim, float moved_m, float likeness,
+                  Look& look) const;
   void check_details(const Matched& matched, const fusion::Tally& others, fusion::Claim& claim, Look& look,
                      Fit& fit);
   void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
@@ -54,8 +60,8 @@ class Comparison {
   fusion::Voters& voters_;
   Conditions& conditions_;
   std::vector<Look> looks_;
+  MissRuns miss_runs_;
   std::vector<std::uint16_t> lone_;  // Indexes of the looks at sightings that no witness shares.
-  int unseen_ = 0;                   // Well-seen objects in sight that the report lacks.
 };
 
 }  // namespace harborline::trust

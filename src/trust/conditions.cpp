@@ -11,15 +11,27 @@ using fusion::Sight;
 // In samples. More is steadier, and slower to notice fog.
 constexpr float kMemory = 3000;
 
-// What a region believes of each kind of sight before it has samples. Only an open or mostly open view has
-// the model's rate: the others must earn their worth.
+// What a region believes of each kind of sight before it has samples. Only an open or mostly open view is
+// taken on trust: the others must earn their worth.
 struct SightPrior {
-  float least_miss_rate;
-  float samples;
-  float tolerated;  // Misses count in full until they are this many times as common as the model says.
+  float miss_rate;  // If above the model's.
+  float miss_samples;
+  float blind_rate;
+  float blind_samples;
+  float least_flicker;  // The miss rate that judgement allows for, however low the measured one.
+  float
+      tolerated_blindness;  // Misses count in full until blind ones are this share of the model's miss rate.
 };
-constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{
-    {{0, 200, 2}, {0, 80, 1.8F}, {0.5F, 3, 1.5F}, {0.5F, 10, 0.75F}, {0.5F, 6, 0}}};
+constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 500, 0, 0.5F},
+                                                                    {0, 80, 0, 200, 0, 0.5F},
+                                                                    {0.3F, 2, 0.5F, 1, 0.03F, 0.4F},
+                                                                    {0.3F, 3, 0.5F, 1, 0.04F, 0.2F},
+                                                                    {0.5F, 4, 0.5F, 3, 0.05F, 0.05F},
+                                                                    {0.5F, 6, 1, 1, 1, 0}}};
+// A miss is blind from this far into its run, in reports.
+constexpr int kBlindAfterMisses = 7;
+// Misses count in full until they are this many times the model's miss rate.
+constexpr float kToleratedMisses = 3.5F;
 
 // A miss is a vote where honest sensors miss less often than the first, and makes a witness below the second.
 constexpr float kVoteBelowMissRate = 0.4F;
@@ -54,8 +66,10 @@ float tail_sigma(const Rate& powers, float normal_moment, float expected) {
 
 Conditions::Conditions(const SensorModel& model) : model_(&model) { refresh(); }
 
-void Conditions::note_look(Family family, const fusion::Glimpse& glimpse, bool missed) {
-  misses_[cell(family, glimpse)].add(missed, kMemory);
+void Conditions::note_look(Family family, const fusion::Glimpse& glimpse, int misses) {
+  misses_[cell(family, glimpse)].add(misses > 0, kMemory);
+  if (glimpse.band + 1U < fusion::kBandCount || !is_small(family))
+    blind_[raw(family)][raw(glimpse.sight)].add(misses >= kBlindAfterMisses, kMemory);
 }
 
 void Conditions::note_connected(bool missed) { connected_.add(missed, kMemory); }
@@ -76,15 +90,18 @@ void Conditions::refresh() {
   for (std::size_t index = 0; index < kCells; ++index) {
     const std::size_t sight = index % fusion::kSightCount;
     const std::size_t band = index / fusion::kSightCount % fusion::kBandCount;
-    const float expected = model_->families[index / fusion::kSightCount / fusion::kBandCount].miss_rate[band];
+    const std::size_t family = index / fusion::kSightCount / fusion::kBandCount;
+    const float expected = model_->families[family].miss_rate[band];
     const SightPrior& prior = kSightPriors[sight];
-    const float measured = misses_[index].mean(std::max(prior.least_miss_rate, expected), prior.samples);
-    const float rate = std::clamp(measured, expected, 1.0F);
+    const float rate = std::clamp(
+        misses_[index].mean(std::max(prior.miss_rate, expected), prior.miss_samples), expected, 1.0F);
+    const float blind = blind_[family][sight].mean(prior.blind_rate, prior.blind_samples);
     const bool partial = sight == raw(Sight::kPartial);
     const bool votes = rate < kVoteBelowMissRate;
     worth_[index] = {
-        .miss_rate = rate,
-        .clarity = clarity_at(measured, prior.tolerated * expected),
+        .miss_rate = std::max(rate, prior.least_flicker),
+        .clarity = std::min(clarity_at(rate, kToleratedMisses * expected),
+                            clarity_at(blind, prior.tolerated_blindness * expected)),
         .surprise = fusion::quantise<std::uint8_t>(votes ? -ln(rate) : 0, fusion::kStrengthPerNat),
         .clear = rate < kWitnessBelowMissRate && !partial};
   }

@@ -35,7 +35,8 @@ class Conditions {
   explicit Conditions(const SensorModel& model);
 
   // Each of these records one look by a witness at an object that two others see.
-  void note_look(fusion::Family family, const fusion::Glimpse& glimpse, bool missed);
+  // `misses` counts the reports in a row that have missed it, this one included.
+  void note_look(fusion::Family family, const fusion::Glimpse& glimpse, int misses);
   void note_connected(bool missed);
   void note_offset(fusion::Family family, float squared_m);
   void note_size(fusion::Family family, float error);
@@ -55,7 +56,7 @@ class Conditions {
   float reclassify_clarity(fusion::Family family) const;
   float ghost_return_nats() const;
 
-  void fields(auto& io) { io(misses_, connected_, offsets_, sizes_, labels_, ghost_returns_); }
+  void fields(auto& io) { io(misses_, blind_, connected_, offsets_, sizes_, labels_, ghost_returns_); }
 
  private:
   template <class T>
@@ -68,6 +69,9 @@ class Conditions {
 
   const SensorModel* model_;
   std::array<Rate, kCells> misses_{};
+  // The share of looks that lie deep in a run of misses, at any range. It shows a kind of sight that is
+  // sometimes no sight at all.
+  ByFamily<std::array<Rate, fusion::kSightCount>> blind_{};
   Rate connected_;
   ByFamily<Rate> offsets_{};
   ByFamily<Rate> sizes_{};

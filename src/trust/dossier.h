@@ -25,6 +25,7 @@ struct Pair {
   FlagKind kind{};  // Of the latest disagreement.
   ObjectClass object{};
   std::uint8_t returns = 0;  // How often a phantom has come back to this place.
+  bool jumped = false;       // The object was moved in a single step.
   bool lingered = false;     // The phantom has had a run too long to be a flash.
   Vec2 position;             // At the vehicle's last judged report.
   fusion::PackedVec2 velocity;
@@ -32,6 +33,7 @@ struct Pair {
   float credit = 0;    // What agreement has added to the Beta's alpha.
   float leniency = 0;  // The nats that a second of agreement takes off.
   float run_s = 0;     // The length of the current run of disagreement.
+  float adrift_s = 0;  // How long its place has only been reckoned, with no track to follow.
   float quiet_s = 0;   // Of reports since the vehicle last disagreed or claimed the phantom.
   // The object's track. It means nothing in another region, so it is never stored.
   ObjectId track{};
@@ -39,7 +41,8 @@ struct Pair {
 
   float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
   void fields(auto& io) {
-    io(tier, kind, object, returns, lingered, position, velocity, against, credit, leniency, run_s, quiet_s);
+    io(tier, kind, object, returns, jumped, lingered, position, velocity, against, credit, leniency, run_s,
+       adrift_s, quiet_s);
   }
 };
 

@@ -30,6 +30,7 @@ struct Case {
   Instant measured;
   std::uint32_t reports = 0;
   Load load;
+  MissRuns miss_runs;
   Clips clips;
 };
 
@@ -175,6 +176,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const Duration elapsed = fresh ? report.measured - dossier.judged : arrival.measured - file.measured;
   const float elapsed_s = std::clamp(static_cast<float>(seconds(elapsed)), 0.0F, kLongestAbsenceS);
   if (fresh) forget_tracks(dossier);
+  // A report resent across a takeover or handoff has already been judged. Its next one won't be excused so.
+  const bool resent = fresh && report.measured == dossier.judged;
   file.measured = arrival.measured;
   dossier.judged = report.measured;
 
@@ -185,19 +188,22 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const fusion::Reach reach =
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(
-      {report, arrival.sender.profile, voter, state.matches, state.forecast,
+      {report, arrival.sender.profile, voter, file.miss_runs, state.matches, state.forecast,
        state.cover.survey(reach, state.matches, state.tracks, state.forecast, sampled), sampled, now},
       *state.view, state.slots);
 
   const Stamp before = dossier.stamp();
-  update_bearings(fit, std::min(elapsed_s, kRoundS), dossier);
+  if (!resent) update_bearings(fit, std::min(elapsed_s, kRoundS), dossier);
   Judgement judgement;
   if (dossier.bearings.lost()) {
-    for (Pair& pair : dossier.pairs) pair.position += pair.velocity.value() * elapsed_s;
+    for (Pair& pair : dossier.pairs) {
+      if (pair.kind != FlagKind::kPhantom) pair.position += pair.velocity.value() * elapsed_s;
+    }
     dossier.bearings.alignment = {};
   } else {
     judgement.stamp = committed;
-    if (dossier.flags < kMaxFlags) judgement.flags = state.examine(voter, elapsed_s, dossier, file, now);
+    if (dossier.flags < kMaxFlags && !resent)
+      judgement.flags = state.examine(voter, elapsed_s, dossier, file, now);
   }
   if (dossier.stamp() != before) ++dossier.version;
 

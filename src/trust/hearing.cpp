@@ -29,9 +29,12 @@ constexpr float kLaterReturnShare = 1.3F;
 // A pair is found again by an object this near its place. More survives a handoff of a swerving object, and
 // joins unrelated ghosts.
 constexpr float kSamePlaceM = 2;
-constexpr float kSamePlaceAfterHandoffM = 3.5F;
+// With no track to follow, the object may have turned or braked at this rate.
+constexpr float kManoeuvreMps2 = 4;
+constexpr float kFarthestAdriftM = 25;
 // How long a pair waits for its next disagreement, while its track lasts and once it has none.
 constexpr float kPatienceS = 30;
+constexpr float kSecondTierPatienceS = 6;
 constexpr float kTracklessPatienceS = 2.5F;
 
 // The slow sum takes what pairs gather beyond promotion, and what a dropped pair holds beyond kEverydayNats.
@@ -51,6 +54,13 @@ float health_of(const Agreement& agreement) {
       (agreement.agreeing + 1) / (agreement.agreeing + 1 + std::max(agreement.disagreeing - 1, 0.0F));
   const float level = std::clamp((share - kSickShare) / (kHealthyShare - kSickShare), 0.0F, 1.0F);
   return kLeastHealth + (1 - kLeastHealth) * level;
+}
+
+float search_radius_m(const Pair& pair) {
+  const float drift_m = pair.adrift_s * (1 + kManoeuvreMps2 / 2 * pair.adrift_s);
+  return kSamePlaceM + (fusion::is_small(fusion::family_of(pair.object))
+                            ? pair.adrift_s
+                            : std::min(drift_m, kFarthestAdriftM));
 }
 
 float net(const Pair& pair) { return pair.against - pair.credit; }
@@ -84,6 +94,7 @@ class Hearing {
   void bind(Pair& pair, const Look& look) const {
     pair.track = look.track;
     pair.slot = look.slot;
+    pair.adrift_s = 0;
     pair.position = look.position;
     pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(look.slot));
   }
@@ -97,22 +108,19 @@ class Hearing {
       pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(pair.slot));
     } else {
       pair.position += pair.velocity.value() * examination_.elapsed_s;
+      pair.adrift_s += examination_.elapsed_s;
     }
     if (pair.slot == fusion::kNoSlot) adopt_track(pair);
   }
 
-  // The pair came from another region or leader.
+  // The pair came from another region or leader. It takes only an object that is surely the same, since
+  // agreeing about another would forgive it. A disagreement finds it from farther off.
   void adopt_track(Pair& pair) const {
-    const Look* nearest = nullptr;
-    float least = fusion::square(kSamePlaceAfterHandoffM);
-    for (const Look& look : examination_.looks) {
-      const float squared_m = norm_squared(look.position - pair.position);
-      if (squared_m < least && look.others.seen > 0 && fusion::confusable(look.object, pair.object)) {
-        least = squared_m;
-        nearest = &look;
-      }
-    }
-    if (nearest != nullptr) bind(pair, *nearest);
+    const auto same = std::ranges::find_if(examination_.looks, [&](const Look& look) {
+      return look.others.seen > 0 && look.object == pair.object &&
+             norm_squared(look.position - pair.position) < fusion::square(kSamePlaceM);
+    });
+    if (same != examination_.looks.end() && pair.adrift_s < kReturnAfterS) bind(pair, *same);
   }
 
   bool in_hand(const Pair& pair) const {
@@ -124,10 +132,11 @@ class Hearing {
   // A new track at an old place is the old pair, so a liar gains nothing by making tracks churn.
   Pair* pair_at(const Look& look) {
     Pair* nearest = nullptr;
-    float least = fusion::square(kSamePlaceAfterHandoffM);
+    float least = fusion::square(kSamePlaceM + kFarthestAdriftM);
     for (Pair& pair : dossier_.pairs) {
       const float squared_m = squared_distance_m(pair, look.position);
-      if (squared_m < least && (pair.slot == fusion::kNoSlot || squared_m < fusion::square(kSamePlaceM)) &&
+      if (squared_m < least && squared_m < fusion::square(search_radius_m(pair)) &&
+          (pair.adrift_s == 0 || look.object == pair.object) &&
           fusion::confusable(look.object, pair.object) && !in_hand(pair)) {
         least = squared_m;
         nearest = &pair;
@@ -140,7 +149,7 @@ class Hearing {
     const auto known = std::ranges::find(dossier_.pairs, look.track, &Pair::track);
     Pair* pair = known == dossier_.pairs.end() ? nullptr : &*known;
     const Verdict verdict = verdict_of(look);
-    if (verdict == Verdict::kDisagrees && look.clarity > 0) {
+    if (verdict == Verdict::kDisagrees && look.clarity + look.clarity_after_jump > 0) {
       if (pair == nullptr) pair = pair_at(look);
       accuse(pair != nullptr ? *pair : open_pair(), look);
     } else if (pair != nullptr && verdict == Verdict::kAgrees) {
@@ -206,12 +215,14 @@ class Hearing {
 
   void accuse(Pair& pair, const Look& look) {
     const Weighed weighed = weigh(look, examination_.model);
-    float nats = return_nats(pair, look, weighed) * look.clarity;
-    const float run_s = pair.run_s + (pair.run_s > 0 ? step_s_ : kFirstLookS) * look.clarity;
-    nats += (run_surprise(run_s, weighed) - run_surprise(pair.run_s, weighed)) * look.clarity;
+    pair.jumped |= look.jumped;
+    const float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
+    float nats = return_nats(pair, look, weighed) * clarity;
+    const float run_s = pair.run_s + (pair.run_s > 0 ? step_s_ : kFirstLookS) * clarity;
+    nats += (run_surprise(run_s, weighed) - run_surprise(pair.run_s, weighed)) * clarity;
     // An error that honest drift could give is itself a sign of honesty.
     if (look.finding == Finding::kMoved || look.finding == Finding::kResized)
-      nats -= (1 - look.clarity) * weighed.leniency * step_s_;
+      nats -= (1 - clarity) * weighed.leniency * step_s_;
     bind(pair, look);
     pair.kind = weighed.kind;
     pair.object = look.object;
@@ -276,7 +287,11 @@ class Hearing {
   // True if the pair is over.
   bool settle(Pair& pair) {
     const bool lasting = tracked(pair) && pair.kind != FlagKind::kPhantom;
-    if (pair.quiet_s > (lasting ? kPatienceS : kTracklessPatienceS)) drop(pair);
+    if (pair.quiet_s > (lasting ? kPatienceS
+                        : pair.tier == Tier::kSecond && pair.kind != FlagKind::kPhantom
+                            ? kSecondTierPatienceS
+                            : kTracklessPatienceS))
+      drop(pair);
     return pair.against <= 0;
   }
 

@@ -12,6 +12,7 @@ constexpr float kClearMajority = 0.6F;
 constexpr float kRunScaleS = 0.7F;
 // An object that this share of its witnesses see is an easy one, and missing it counts in full.
 constexpr float kEasyShare = 0.75F;
+constexpr int kEasyObjectPrior = 20;
 // A phantom counts in full when its witnesses' misses of a real object would be this surprising, in nats,
 // after the allowance for each other vehicle that reports it.
 constexpr float kFullRefutationNats = 5.5F;
@@ -58,6 +59,11 @@ float share(std::int32_t part, std::int32_t rest) {
 
 float firmness_of_sighting(const fusion::Ballot& others) {
   return std::min(share(others.seen_weight, others.missed_weight) / kEasyShare, 1.0F);
+}
+
+// A dark or odd object flickers for everyone. The prior keeps one witness's lapse from saying so.
+float missed_by_others(const fusion::Ballot& others) {
+  return share(others.missed, others.seen + kEasyObjectPrior);
 }
 
 float firmness_of_refutation(const fusion::Ballot& others) {
@@ -107,7 +113,7 @@ Weighed weigh(const Look& look, const SensorModel& model) {
   const float reference = firmness_of_sighting(look.others);
   if (look.finding == Finding::kMissed) {
     return allow_flicker({verdict, FlagKind::kHidden, family.miss_limit_s[look.band], 0, 0, reference},
-                         look.miss_rate);
+                         std::max(look.miss_rate, missed_by_others(look.others)));
   }
   const float limit_s = look.finding == Finding::kMoved ? model.moved_limit_s : model.mislabel_limit_s;
   return {verdict,
