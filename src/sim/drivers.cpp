@@ -13,7 +13,7 @@ constexpr float kClaimFromM = 10;  // Beyond the braking distance.
 constexpr float kAmberS = 4;
 constexpr float kShortestGreenS = 6;  // However long the junction took to clear.
 constexpr float kTurnShare = 0.2F;    // Of drivers in a lane that forks.
-constexpr float kForkClearedM = 8;    // A vehicle on another branch is in the way until its rear is this far.
+constexpr float kForkClearedM = 7;    // A vehicle on another branch is in the way until its rear is this far.
 constexpr float kLaneChangesPerS = 0.03F;
 constexpr float kLaneChangeMps = 1.1F;
 constexpr float kLaneChangeFromMps = 6;
@@ -61,7 +61,7 @@ void Drivers::populate(int count, bool connected, bool in_hot_spot, float truck_
   std::vector<LaneId> tickets;  // One for each 10 m of lane.
   for (LaneId id = 0; id < std::ssize(queues_); ++id) {
     const Lane& lane = graph_.lanes[id];
-    if (lane.is_link || lane.in_hot_spot != in_hot_spot) continue;
+    if (lane.is_link() || lane.in_hot_spot != in_hot_spot) continue;
     tickets.insert(tickets.end(), static_cast<std::size_t>(lane.path.length_m() / 10) + 1, id);
   }
   for (int placed = 0; placed < count; ++placed) {
@@ -136,7 +136,7 @@ void Drivers::drive(LaneId lane_id, std::size_t index) {
   const float speed = driver.speed_mps;
   const float to_end_m = lane.path.length_m() - driver.along_m - driver.body.size.length / 2;
   const bool near_end =
-      !lane.is_link && to_end_m < speed * speed / (2 * kComfortableBrakingMps2) + kClaimFromM;
+      !lane.is_link() && to_end_m < speed * speed / (2 * kComfortableBrakingMps2) + kClaimFromM;
   if (near_end && driver.claimed == kNoLane && (!ahead || ahead->claimed != kNoLane))
     try_claim(lane_id, driver);
 
@@ -209,7 +209,14 @@ Drivers::Obstacle Drivers::obstacle_beyond(LaneId lane_id, const Driver& driver)
       nearest = {starts_in_m + rear_m, last.speed_mps};
   };
   for (const LaneId exit : lane.exits) {
-    look_into(exit, to_end_m, lane.is_link || exit == driver.claimed ? kFarM : kForkClearedM);
+    look_into(exit, to_end_m, lane.is_link() || exit == driver.claimed ? kFarM : kForkClearedM);
+  }
+  if (lane.is_link()) {
+    for (const LaneId branch : graph_.lanes[lane.source].exits) {
+      const std::vector<Driver>& others = queues_[branch].drivers;
+      if (others.empty() || others.back().along_m <= driver.along_m) continue;
+      look_into(branch, to_end_m - lane.path.length_m(), kForkClearedM);
+    }
   }
   if (driver.claimed != kNoLane) {
     const Lane& link = graph_.lanes[driver.claimed];
@@ -223,10 +230,10 @@ void Drivers::pass_on(LaneId lane_id) {
   Queue& queue = queues_[lane_id];
   if (queue.drivers.empty() || queue.drivers.front().along_m < lane.path.length_m()) return;
   Driver driver = queue.drivers.front();
-  const LaneId next = lane.is_link ? lane.exits.front() : std::exchange(driver.claimed, kNoLane);
+  const LaneId next = lane.is_link() ? lane.exits.front() : std::exchange(driver.claimed, kNoLane);
   if (next == kNoLane) return;
   queue.drivers.erase(queue.drivers.begin());
-  if (!lane.is_link) queue.reserved_m -= room_for(driver.body);
+  if (!lane.is_link()) queue.reserved_m -= room_for(driver.body);
   if (lane.signal) --crossings_[*lane.signal].claims;
   driver.along_m -= lane.path.length_m();
   choose_exit(next, driver);

@@ -141,7 +141,7 @@ class Builder {
         Lane{.path = Path(before.at(before.length_m()), graph_.lanes[to].path.at(0)),
              .speed_limit_mps = std::min(speed_mps, plan_.grid.speed_limit_mps),
              .exits = {to},
-             .is_link = true,
+             .source = from,
              .in_hot_spot = graph_.lanes[to].in_hot_spot,
              .signal = signal,
              .phase = phase});

@@ -33,13 +33,16 @@ struct Lane {
   Path path;
   float speed_limit_mps = 0;
   std::vector<LaneId> exits;
+  LaneId source = kNoLane;         // A link's road lane.
   std::vector<LaneId> neighbours;  // The road lanes that a driver may change to.
-  bool is_link = false;
+
   bool is_turn = false;       // A link from one street to another.
   bool is_left_turn = false;  // The turn lane, or the taper into it.
   bool in_hot_spot = false;
   std::optional<int> signal;  // A link with one opens in `phase`.
   int phase = 0;
+
+  bool is_link() const { return source != kNoLane; }
 };
 
 struct LaneGraph {

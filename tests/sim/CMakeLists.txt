@@ -1,0 +1,1 @@
+harborline_test(sim hl_sim)

@@ -1,0 +1,78 @@
+#include "sim/floating_cars.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "tests/sim/playback.h"
+
+namespace harborline::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr LatLon kBologna{44.5, 11.33};
+
+std::vector<std::vector<Body>> read_trace(std::string_view steps) {
+  const TraceSpec spec{
+      .floating_cars = write_file("fcd.xml", "<fcd-export>\r\n" + std::string(steps) + "</fcd-export>\r\n"),
+      .vehicle_types = {write_file("types.xml", R"(<routes>
+                           <vTypeDistribution id="all"><vType id="rogue" vClass="bus" length="5"/></vTypeDistribution>
+                           <vType id="bus" vClass="bus" length="12"/></routes>)")},
+      .connected_share = 1};
+  const auto traffic = floating_cars(spec, Plane(kBologna), 1);
+  std::vector<std::vector<Body>> all;
+  for (std::vector<Body> bodies; traffic->advance(bodies);) all.push_back(bodies);
+  return all;
+}
+
+std::string refusal_of(std::string_view steps) {
+  try {
+    read_trace(steps);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "accepted";
+}
+
+TEST(FloatingCars, TakesCentresTrueHeadingsAndClassesAndLeavesOutPassengers) {
+  const auto steps = read_trace(R"(<timestep time="5.90"/>
+      <timestep time="6.00">
+        <vehicle id="1" x="11.33" y="44.5" angle="90" type="bus" speed="10"/>
+        <vehicle id="2" x="11.331" y="44.5" angle="0" type="rogue" speed="0"/>
+        <person id="1" x="11.33" y="44.5001" angle="0" speed="1" vehicle=""/>
+        <person id="rider" x="11.33" y="44.5" angle="90" speed="10" vehicle="1"/>
+      </timestep>
+      <timestep time="6.10">
+        <vehicle id="2" x="11.331" y="44.5" angle="0" type="rogue" speed="0"/>
+      </timestep>
+)");
+  ASSERT_EQ(steps.size(), 3);
+  ASSERT_EQ(steps[1].size(), 3);
+  const Body& bus = steps[1][0];
+  EXPECT_EQ(bus.kind, ObjectClass::kBus);
+  EXPECT_NEAR(bus.position.x, -6, 0.01);
+  EXPECT_NEAR(bus.heading_deg, 91.63, 0.01);
+  EXPECT_NEAR(bus.velocity.x, 10, 0.01);
+  EXPECT_EQ(steps[1][1].kind, ObjectClass::kCar);
+  EXPECT_EQ(steps[1][2].kind, ObjectClass::kPedestrian);
+  EXPECT_FALSE(steps[1][2].connected);
+  EXPECT_NE(steps[1][2].id, bus.id);
+  EXPECT_EQ(steps[2].at(0).id, steps[1][1].id);
+}
+
+TEST(FloatingCars, RefusalsNameTheLineAndTheCure) {
+  const auto step = [](std::string_view vehicle) {
+    return fmt::format("<timestep time=\"0\">\n<vehicle id=\"1\" angle=\"0\" speed=\"0\" {}/>\n</timestep>\n",
+                       vehicle);
+  };
+  EXPECT_THAT(refusal_of(step(R"(x="512.3" y="88")")), HasSubstr("fcd.xml:2: x and y are not longitude"));
+  EXPECT_THAT(refusal_of(step(R"(x="11.33" y="44.5" type="tank")")), HasSubstr("\"tank\" is in none of"));
+  EXPECT_THAT(refusal_of(step(R"(x="nan" y="44.5")")), HasSubstr("no number for \"x\""));
+  EXPECT_THAT(refusal_of("<timestep time=\"0\"/>\n<timestep time=\"1\"/>\n"),
+              HasSubstr("fcd.xml:3: steps must be"));
+  EXPECT_THAT(refusal_of("<timestep time=\"0\">\n"), HasSubstr("the file ends inside this step"));
+  EXPECT_THAT(refusal_of(""), HasSubstr("has no <timestep>"));
+}
+
+}  // namespace
+}  // namespace harborline::sim
