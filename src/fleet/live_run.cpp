@@ -131,8 +131,7 @@ class Run {
 
   void set_start() {
     const Now now = read_clocks();
-    const WallTime start =
-        options_.start.value_or(std::chrono::ceil<std::chrono::seconds>(now.wall + kCountdown));
+    const WallTime start = options_.start.value_or(now.wall + kCountdown);
     if (start < now.wall + kTruthStep) {
       throw Error("the fleet was ready {:.1f} s too late for its start",
                   seconds(now.wall + kTruthStep - start));

@@ -10,8 +10,6 @@ struct Caller {
   ReturnPath path;
   Instant arrived;  // At the first node.
   std::uint8_t hops = 0;
-
-  Caller relayed() const { return {path, arrived, static_cast<std::uint8_t>(hops + 1)}; }
 };
 
 // A lane's dealings with vehicles: what it lets in, and how answers get back.

@@ -13,8 +13,8 @@ std::vector<RegionId> expected_regions(const Context& context) {
   return regions;
 }
 
-// A lane's regions commit together, and share a sync. Different nodes take turns.
-Duration round_phase_of(NodeId node) { return region::kRound / 10 * (raw(node) % 10); }
+// A whole number of frame gaps, so that a round adds no wake-up of its own.
+Duration round_phase_of(NodeId node) { return region::kFrameGap * raw(node) % region::kRound; }
 
 }  // namespace
 
@@ -94,10 +94,6 @@ Instant Host::work(Now now) {
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
-  for (const Relays::Kept& kept : std::exchange(misdirected_, {})) {
-    dispatch(kept.request, kept.region, kept.caller, now);
-    next = now.mono;
-  }
   follow_registers(now);
   return std::min({next, router_.probe(now.mono), registers_.next_deadline()});
 }
@@ -118,15 +114,13 @@ void Host::follow_register(RegionId region, Now now) {
   const std::optional<Epoch> epoch = registers_.leading(region);
   if (Leadership* leadership = leadership_of(region)) {
     if (epoch == leadership->epoch()) return leadership->follow_register(now);
-    for (const auto& [request, caller] : leadership->unserved())
-      relays_.keep({request, region, caller}, now.mono);
     leaderships_.erase(region);
   }
   if (epoch) {
     try {
-      auto leadership = std::make_unique<Leadership>(
-          Leadership::Services{context_, registers_, router_, door_, feed_, misdirected_}, region, *epoch,
-          round_phase_, now);
+      auto leadership =
+          std::make_unique<Leadership>(Leadership::Services{context_, registers_, router_, door_, feed_},
+                                       region, *epoch, round_phase_, now);
       leadership->publish_stored_flags(std::nullopt);
       leaderships_[region] = std::move(leadership);
     } catch (const Error& error) {

@@ -70,7 +70,6 @@ class Host : private replica::Environment {
   Door door_;
   Feed feed_;
   Relays relays_;
-  std::vector<Relays::Kept> misdirected_;
   FleetClock clock_;
   Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;

@@ -45,11 +45,17 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
 void Host::dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   if (caller.hops > kMostRelays || now.mono - caller.arrived > kDeadline)
     return refuse(region, Refusal::kUnserved);
-  if (Leadership* leadership = leadership_of(region)) return leadership->take(request, caller, now);
+  if (Leadership* leadership = leadership_of(region)) {
+    if (const auto elsewhere = leadership->serve(request, caller, now)) {
+      dispatch(request, *elsewhere, {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)},
+               now);
+    }
+    return;
+  }
 
   ++context_.counters.relayed;
-  const PeerMessage relayed =
-      RelayedRequest{caller.path, caller.relayed().hops, now.mono - caller.arrived, request};
+  const PeerMessage relayed = RelayedRequest{caller.path, static_cast<std::uint8_t>(caller.hops + 1),
+                                             now.mono - caller.arrived, request};
   const auto replica = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
   if (!replica) return router_.send(region, relayed, Delivery::kFleeting, now.mono);
 
@@ -111,7 +117,8 @@ void Host::take_mail(NodeId from, RegionId region, Mail mail, Now now) {
   if (from_leader) router_.heard(mail.from, mail.epoch, from);
   if (Leadership* leadership = leadership_of(region)) {
     // An operator's inquiry comes from no region, and starts as the receiver's own.
-    return leadership->take(mail.from == kNoRegion ? region : mail.from, std::move(mail.message), now);
+    return leadership->region().receive(mail.from == kNoRegion ? region : mail.from, std::move(mail.message),
+                                        now);
   }
   const Route route = router_.route(region);
   if (mail.forwarded || !route.leader || route.leader == context_.self) return;

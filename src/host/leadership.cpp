@@ -1,7 +1,5 @@
 #include "host/leadership.h"
 
-#include "region/rhythm.h"
-
 namespace harborline::host {
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
@@ -13,46 +11,22 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       region_({*city_, model_, id, epoch, round_phase}, services.registers.state(id),
               services.registers.last_commit_sent(id), *this, services.context.counters.regions, now) {}
 
-void Leadership::take(const wire::Request& request, const Caller& caller, Now now) {
-  if (!region::kGather) return serve(request, caller, now);
-  backlog_.add(request, caller);
-  if (backlog_.full()) drain(now);
-}
-
-void Leadership::take(RegionId from, region::Message message, Now now) {
-  auto* batch = std::get_if<region::ViewBatch>(&message);
-  if (batch == nullptr || !region::kGather) return region_.receive(from, std::move(message), now);
-  backlog_.add({from, std::move(*batch)});
-  if (backlog_.full()) drain(now);
-}
-
-void Leadership::drain(Now now) {
-  for (auto& [from, batch] : backlog_.views()) region_.receive(from, std::move(batch), now);
-  for (const auto& [request, caller] : backlog_.reports()) serve(request, caller, now);
-  backlog_.clear();
-}
-
-void Leadership::serve(const wire::Request& request, const Caller& caller, Now now) {
+std::optional<RegionId> Leadership::serve(const wire::Request& request, const Caller& caller, Now now) {
   const region::Ticket ticket{++tickets_issued_};
   const region::Reception reception =
       region_.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, now);
-  if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) {
-    services_.misdirected.push_back({request, elsewhere->region, caller.relayed()});
-  } else if (const auto* accepted = std::get_if<region::Accepted>(&reception)) {
+  if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
+  if (const auto* accepted = std::get_if<region::Accepted>(&reception)) {
     pending_[ticket] = {request.sender.vehicle, caller.path,    request.sequence,
                         request.route_digest,   accepted->next, request.acknowledged};
   } else {
     services_.door.answer(request.sender.vehicle, caller.path,
                           {.sequence = request.sequence, .refusal = std::get<Refusal>(reception)});
   }
+  return std::nullopt;
 }
 
 void Leadership::answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) {
-  if (!region::kHoldFrames) return answer_now(scene, waiters, now);
-  held_frames_.emplace_back(scene, std::vector(waiters.begin(), waiters.end()));
-}
-
-void Leadership::answer_now(const Scene& scene, std::span<const region::Waiter> waiters, Now now) {
   wire::SceneEncoder& encoder =
       encoders_.try_emplace(scene.segment, city_->segment(scene.segment).name, city_->plane()).first->second;
   encoder.push(scene);
@@ -89,25 +63,19 @@ void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
   region_.committed(now);
-  for (const auto& [scene, waiters] : std::exchange(proposed_frames_, {})) answer_now(scene, waiters, now);
 }
 
 Instant Leadership::work(Now now) {
   replica::Registers& registers = services_.registers;
-  if (!backlog_.empty() && now.mono >= next_drain_) {
-    drain(now);
-    next_drain_ = region::next_frame_beat(now, id_);
-  }
-  const Instant next = std::min(region_.work(now), backlog_.empty() ? Instant::max() : next_drain_);
+  const Instant next = region_.work(now);
   if (commit_pending_) return next;
-  if (held_frames_.empty() && now.mono < region_.commit_due()) return std::min(next, region_.commit_due());
+  if (now.mono < region_.commit_due()) return std::min(next, region_.commit_due());
   if (!registers.can_propose(id_)) return next;
   if (region_.needs_new_epoch()) {
     registers.renew_epoch(id_, now.mono);
     return next;
   }
   commit_pending_ = true;
-  proposed_frames_ = std::exchange(held_frames_, {});
   registers.propose(id_, region_.prepare_commit(now), now.mono);
   follow_register(now);  // A lone replica's heartbeat is committed at once.
   return next;

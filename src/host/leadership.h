@@ -2,9 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "host/backlog.h"
+#include "host/door.h"
 #include "host/feed.h"
-#include "host/relays.h"
 #include "region/region.h"
 
 namespace harborline::host {
@@ -19,16 +18,13 @@ class Leadership : private region::Outlet {
     Router& router;
     Door& door;
     Feed& feed;
-    std::vector<Relays::Kept>& misdirected;  // Takes the reports that turn out to be for another region.
   };
 
   // Throws Error if the region's state can't be read.
   Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now);
 
-  void take(const wire::Request& request, const Caller& caller, Now now);
-  void take(RegionId from, region::Message message, Now now);
-  // Taken, and not yet fused.
-  std::span<const Backlog::Report> unserved() const { return backlog_.reports(); }
+  // Returns the region that the request is for, if it is not this one.
+  std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now);
   // Acts on a commit that has completed.
   void follow_register(Now now);
   Instant work(Now now);
@@ -47,10 +43,6 @@ class Leadership : private region::Outlet {
     std::optional<wire::Acknowledged> acknowledged;
   };
 
-  void drain(Now now);
-  void serve(const wire::Request& request, const Caller& caller, Now now);
-  void answer_now(const Scene& scene, std::span<const region::Waiter> waiters, Now now);
-
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
   void send(RegionId to, region::Message message, Now now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
@@ -63,9 +55,6 @@ class Leadership : private region::Outlet {
   std::shared_ptr<const City> city_;
   trust::SensorModel model_;
   region::Region region_;
-  Backlog backlog_;
-  Instant next_drain_;
-  std::vector<std::pair<Scene, std::vector<region::Waiter>>> held_frames_, proposed_frames_;
   bool commit_pending_ = false;
   std::map<SegmentId, wire::SceneEncoder> encoders_;
   absl::flat_hash_map<region::Ticket, Pending> pending_;

@@ -5,8 +5,8 @@
 
 namespace harborline::region {
 
-Framer::Framer(RegionId region, std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
-    : region_(region), epoch_(epoch), counters_(counters) {
+Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
+    : epoch_(epoch), counters_(counters) {
   for (const SegmentId segment : segments) reels_.push_back({.segment = segment});
 }
 
@@ -32,9 +32,9 @@ Instant Framer::cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet,
 }
 
 void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
+  reel.next_cut = next_beat(now.mono, kFrameGap);
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
-  const bool publishing = outlet.watched() && reel.next_publication < next_frame_beat(now, region_);
-  reel.next_cut = next_frame_beat(now, region_);
+  const bool publishing = outlet.watched() && reel.next_publication < reel.next_cut;
   if (publishing) reel.next_publication = now.mono + kFeedGap;
   if (reel.counter + 1 == kCounterLimit) {
     reel.waiters.clear();

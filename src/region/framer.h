@@ -18,7 +18,7 @@ struct FrameMarks {
 // Decides when each segment's next frame is cut, numbers it, and answers the reports that waited for it.
 class Framer {
  public:
-  Framer(RegionId region, std::span<const SegmentId> segments, Epoch epoch, Counters& counters);
+  Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters);
 
   void await(SegmentId segment, Waiter waiter);
   // Cuts the frames that are due, and returns when the next will be.
@@ -42,7 +42,6 @@ class Framer {
   void cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
   void count_answers(const Reel& reel, SceneRecord& frame, Instant now);
 
-  RegionId region_;
   Epoch epoch_;
   Counters& counters_;
   std::vector<Reel> reels_;

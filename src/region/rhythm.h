@@ -1,9 +1,7 @@
 // A region's timing.
 #pragma once
 
-#include "base/ids.h"
 #include "base/time.h"
-#include "region/trial.h"
 
 namespace harborline::region {
 
@@ -20,7 +18,7 @@ inline constexpr Duration kForeignLease = 295ms;
 
 // Between a busy segment's frames. It is most of a report's latency. Longer shares a frame among more
 // reports.
-inline const Duration kFrameGap{trial("TRIAL_GAP_US", 16000)};
+inline constexpr Duration kFrameGap = 10ms;
 // Between batches of views to a neighbour. Longer sends fewer messages, and ages what is seen over a
 // boundary.
 inline constexpr Duration kViewGap = 20ms;
@@ -38,14 +36,6 @@ inline constexpr Duration kParkAfter = 10s;
 // The first instant after `time` on a grid. Regions that share a grid share their wake-ups, writes and syncs.
 constexpr Instant next_beat(Instant time, Duration period, Duration phase = {}) {
   return time + period - (time.time_since_epoch() + phase) % period;
-}
-
-// When a region that cuts a frame now may cut its next. Regions take turns, so that no frame waits for all
-// the others.
-inline Instant next_frame_beat(Now now, RegionId region) {
-  if (kInStepMs > 0) return now.mono + kRound - (now.wall.time_since_epoch() - kInStepMs * 1ms) % kRound;
-  constexpr int kTurns = 4;
-  return next_beat(now.mono, kFrameGap, kFrameGap / kTurns * (raw(region) % kTurns));
 }
 
 }  // namespace harborline::region

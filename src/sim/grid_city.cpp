@@ -53,11 +53,6 @@ void group_round_hot_spot(const StreetPlan& plan, std::span<Segment> segments, s
     regions_left -= regions;
     segments_left -= size;
   }
-  if (const char* text = std::getenv("TRIAL_MERGE")) {
-    const int merged = std::atoi(text);
-    for (Segment& segment : segments) segment.region = static_cast<RegionId>(raw(segment.region) / merged);
-    region_count = (region_count + merged - 1) / merged;
-  }
 }
 
 // One side of a street between two places along it.

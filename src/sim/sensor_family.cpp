@@ -110,7 +110,6 @@ Rig Rigs::of(BodyId vehicle) const {
   rig.mounting_error_deg = random.noise() * rig.family->heading_sigma_deg / 2;
   rig.clock_offset = from_seconds(random.noise() * rig.family->clock_sigma_s);
   rig.phase = Duration{random.below(kTruthStep.count())};
-  if (std::getenv("TRIAL_IN_STEP_MS") != nullptr) rig.phase /= 50;
   if (random.chance(spec_.grouped_share)) rig.fleet = 1 + static_cast<int>(random.below(kFleets));
   return rig;
 }
