@@ -154,7 +154,7 @@ void Machine::on_datagram(int from, Bytes datagram) {
        });
 }
 
-void Machine::on_message(int from, RegionId region, Bytes message) {
+void Machine::on_message(int from, RegionId region, Bytes&& message) {
   if (!running_) return;
   give(lane_of(region), [from, region, message = std::move(message)](host::Host& host, Now now) {
     host.on_message(static_cast<NodeId>(from), region, message, now);

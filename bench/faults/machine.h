@@ -56,7 +56,7 @@ class Machine final : public Station {
   using Input = std::function<void(host::Host&, Now)>;
 
   void on_datagram(int from, Bytes datagram) override;
-  void on_message(int from, RegionId region, Bytes message) override;
+  void on_message(int from, RegionId region, Bytes&& message) override;
   void on_link_lost(int peer) override;
 
   Lane& lane_of(RegionId region) const { return *lanes_[raw(region) % lanes_.size()]; }

@@ -13,7 +13,7 @@ class Station {
   virtual ~Station() = default;
 
   virtual void on_datagram(int from, Bytes datagram) = 0;
-  virtual void on_message(int /*from*/, RegionId /*region*/, Bytes /*message*/) {}
+  virtual void on_message(int /*from*/, RegionId /*region*/, Bytes&& /*message*/) {}
   virtual void on_link_lost(int /*peer*/) {}
 };
 

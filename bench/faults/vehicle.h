@@ -35,6 +35,7 @@ class Vehicle final : public Station, client::Driver {
   void send(const Endpoint& to, ByteView datagram) override;
   std::uint64_t random() override { return ties_.world.random(); }
   void deliver(const client::Delivered& scene) override;
+  void refused(Refusal cause) override { ties_.world.trace("v{} is refused: {}", raw(id_), name_of(cause)); }
 
   // Runs the action after `wait`, or after a pause that has begun by then.
   void when_awake(Duration wait, std::function<void()> action);
