@@ -3,3 +3,13 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(fault-simulator ${sources})
 target_include_directories(fault-simulator PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(fault-simulator PRIVATE hl_host hl_client CLI11::CLI11)
+
+# A seed takes fifteen times as long under the sanitizers.
+foreach(first 0 200 400 600 800 1000)
+  add_test(NAME Faults.PromisesHoldInSeedsFrom${first}
+           COMMAND fault-simulator --seed ${first} --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,200>)
+endforeach()
+add_test(NAME Faults.StateAndMemoryStayFlatAsVehiclesComeAndGo COMMAND fault-simulator --soak 16)
+add_test(NAME Faults.ASeedReplaysExactly
+         COMMAND ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:fault-simulator>
+                 -P ${CMAKE_CURRENT_SOURCE_DIR}/repeatable.cmake)

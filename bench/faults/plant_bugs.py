@@ -1,0 +1,66 @@
+#!/usr/bin/python3
+"""Plants each bug of planted-bugs.toml in a scratch copy, and prints how the fault simulator finds it."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+
+
+def planted(source: str, right: str, wrong: str) -> str:
+    """Line breaks may differ, so that reformatting the service doesn't outdate a bug."""
+    changed, count = re.subn(r"\s*".join(map(re.escape, right.split())), lambda _: wrong, source)
+    if count != 1:
+        sys.exit(f"planted-bugs.toml: {right!r} is in its file {count} times, not once")
+    return changed
+
+
+def first_failure(copy: Path, seeds: int, jobs: int) -> str | None:
+    build = ["cmake", "--build", str(copy / "build"), "--target", "fault-simulator", "--parallel", str(jobs)]
+    built = subprocess.run(build, capture_output=True, text=True)
+    if built.returncode != 0:
+        sys.exit(built.stdout + built.stderr)
+    options = [f"--seeds={seeds}", f"--jobs={jobs}", "--most-failures=1"]
+    run = subprocess.run([copy / "build/fault-simulator", *options], capture_output=True, text=True)
+    failures = re.findall(r"^seed (\d+) fails.*?: (.*)", run.stdout, re.MULTILINE)
+    return min(((int(seed), f"seed {seed}: {why}") for seed, why in failures), default=(0, None))[1]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, default=20_000, help="give up on a bug after this many")
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--only", default="", help="only the bugs with this in their names")
+    arguments = parser.parse_args()
+    listed = tomllib.loads((HERE / "planted-bugs.toml").read_text())
+    bugs = {name: bug for name, bug in listed.items() if arguments.only in name}
+    sources = {
+        name: planted((ROOT / bug["file"]).read_text(), bug["right"], bug["wrong"])
+        for name, bug in bugs.items()
+    }
+
+    missed = 0
+    with tempfile.TemporaryDirectory() as scratch:
+        copy = Path(scratch) / "harborline"
+        shutil.copytree(ROOT, copy, ignore=lambda at, _: [".git", "build"] if Path(at) == ROOT else [])
+        subprocess.run(["cmake", "-B", "build", "-GNinja"], cwd=copy, check=True, capture_output=True)
+        for name, source in sources.items():
+            path = copy / bugs[name]["file"]
+            original = path.read_text()
+            path.write_text(source)
+            failure = first_failure(copy, arguments.seeds, arguments.jobs)
+            path.write_text(original)
+            print(f"{name}\n    {failure or 'NOT FOUND'}", flush=True)
+            missed += failure is None
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
