@@ -5,6 +5,10 @@
 
 namespace harborline::region {
 
+bool Held::overtook(WallTime measured) const {
+  return measured < dossier.judged && dossier.judged - measured <= kOldestReport;
+}
+
 Held* Holdings::find(VehicleId vehicle) {
   const auto found = held_.find(vehicle);
   return found == held_.end() ? nullptr : &found->second;

@@ -15,6 +15,10 @@ struct Held {
   // The dossier leaves with the next commit, and is judged here until then. So a handoff costs no extra
   // commit, and leaves the vehicle unjudged only while that one is being synced.
   std::optional<RegionId> leaving_for;
+
+  // Whether a newer report has been judged, perhaps by another leader or holder. A far newer one doesn't
+  // count, or one wrong date would shut the vehicle out.
+  bool overtook(WallTime measured) const;
 };
 
 // The dossiers that a region holds.

@@ -27,7 +27,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const auto left = std::exchange(visitor.segment, next == setup_.id ? serving : std::nullopt);
   if (next != setup_.id && !(left && city.scene_area(*left).contains(position))) return Elsewhere{next};
   const SegmentId segment = next == setup_.id ? *serving : *left;
-  const auto likely_holder = visitor.holder;
+  // Good for one report. The holder renews it with each stamp, so a wrong one can't mislead for ever.
+  const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
   Held* held = holdings_.find(sender.vehicle);
   if (const auto refusal = fuse(sender, report, position, held, now)) {
@@ -57,6 +58,7 @@ void Region::count_refusal(Refusal cause) {
 
 std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
                                     Now now) {
+  if (held != nullptr && held->overtook(report.measured)) return Refusal::kLate;
   const auto weight = held != nullptr && trusted(now.mono) ? stamps_.usable(sender.vehicle) : std::nullopt;
   if (const auto refusal =
           admission_.visitor(sender.vehicle).admit(report.measured, weight.has_value(), now)) {
