@@ -47,8 +47,8 @@ void run_import(Arguments& arguments) {
 void run_show(const Arguments& arguments) {
   const City city = read_city(arguments.input);
   fmt::print("{}\n{:<8}{:>8}  segment\n", summary_of(city), "region", "metres");
-  for (std::uint16_t region = 0; region < city.region_count(); ++region) {
-    for (const SegmentId id : city.segments_of(RegionId{region})) {
+  for (std::size_t region = 0; region < city.region_count(); ++region) {
+    for (const SegmentId id : city.segments_of(static_cast<RegionId>(region))) {
       fmt::print("r{:<7}{:>8.0f}  {}\n", region, length_of(city.segment(id).line), city.segment(id).name);
     }
   }

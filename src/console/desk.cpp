@@ -1,10 +1,10 @@
 #include "console/desk.h"
 
-#include <charconv>
 #include <thread>
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/whole_number.h"
 
 namespace harborline::console {
 namespace {
@@ -22,13 +22,6 @@ bool persist(Duration patience, auto&& attempt) {
     std::this_thread::sleep_for(kPause);
   }
   return true;
-}
-
-template <class Number>
-std::optional<Number> whole_number(std::string_view text, int base) {
-  Number number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
-  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace
@@ -52,7 +45,7 @@ VehicleId Desk::vehicle_named(std::string_view name) {
 
 std::optional<FlagId> Desk::flag_named(std::string_view id) {
   const std::size_t dash = id.rfind('-');
-  const auto serial = whole_number<std::uint32_t>(id.substr(dash + 1), 10);
+  const auto serial = whole_number<std::uint32_t>(id.substr(dash + 1));
   if (dash == std::string_view::npos || !serial) return std::nullopt;
   return FlagId{vehicle_named(id.substr(0, dash)), *serial};
 }
@@ -77,7 +70,8 @@ Desk::Answered Desk::ask_for_flags() {
 Ledger Desk::ledger() {
   Answered answered;
   std::vector<RegionId> silent;
-  for (std::uint16_t region = 0; region < city().region_count(); ++region) silent.push_back(RegionId{region});
+  for (std::size_t region = 0; region < city().region_count(); ++region)
+    silent.push_back(static_cast<RegionId>(region));
   persist(patience_, [&] {
     Answered latest = ask_for_flags();
     for (const auto& [region, flags] : latest) answered.erase(region);

@@ -1,18 +1,10 @@
 #include "records/log_reader.h"
 
-#include <charconv>
-
+#include "base/whole_number.h"
 #include "records/json_fields.h"
 
 namespace harborline::records {
 namespace {
-
-template <class Number>
-std::optional<Number> number_in(std::string_view text, int base = 10) {
-  Number number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
-  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
-}
 
 template <class Enum>
 Enum one_of(const Field& field, std::string_view choices) {
@@ -59,7 +51,7 @@ class RecordParser {
     const std::string name = id.name();
     const Vec2 position = place(lat, lon);
     const float north_deg = city_.plane().north_heading_deg(position);
-    const auto number = number_in<std::uint32_t>(name, 16);
+    const auto number = whole_number<std::uint32_t>(name, 16);
     return {.id = ObjectId{number ? *number : static_cast<std::uint32_t>(std::hash<std::string>{}(name))},
             .kind = kind.object_class(),
             .status = one_of<Status>(status, "verified, unverified or refuted"),
@@ -101,7 +93,7 @@ class RecordParser {
         pick(element, {"id", "t", "vehicle", "kind", "class", "lat", "lon", "witnessed_by"});
     const std::string name = id.name();
     FlagRecord result{.vehicle = names_.add(vehicle.name()),
-                      .serial = number_in<std::uint32_t>(name.substr(name.rfind('-') + 1)).value_or(0),
+                      .serial = whole_number<std::uint32_t>(name.substr(name.rfind('-') + 1)).value_or(0),
                       .time = t.time(),
                       .kind = one_of<FlagKind>(kind, "a kind of flag"),
                       .object = object_class.object_class(),
@@ -117,7 +109,7 @@ class RecordParser {
         pick(element, {"t", "region", "pairs", "sums", "second_tier", "refused", "reports", "dossiers",
                        "slowest_answer_ms"});
     const auto number =
-        region.text().starts_with('r') ? number_in<std::uint16_t>(region.text().substr(1)) : std::nullopt;
+        region.text().starts_with('r') ? whole_number<std::uint16_t>(region.text().substr(1)) : std::nullopt;
     if (!number) region.refuse("a region's name, such as r7");
     return {.region = RegionId{*number},
             .time = t.time(),

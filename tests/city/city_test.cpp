@@ -141,10 +141,11 @@ TEST(City, EachSegmentOfFiveHundredMetresIsARegion) {
 TEST(City, ShortSegmentsFormCompactRegionsOfAboutFiveHundredMetres) {
   const City city = street_grid(14, 14, 50);
   EXPECT_NEAR(static_cast<double>(city.region_count()), 420 * 50 / 500.0, 5);
-  for (std::uint16_t region = 0; region < city.region_count(); ++region) {
+  for (std::size_t region = 0; region < city.region_count(); ++region) {
     Bounds box;
-    for (const SegmentId id : city.segments_of(RegionId{region})) box.add(middle_of(city.segment(id).line));
-    EXPECT_LE(city.segments_of(RegionId{region}).size(), 15);
+    for (const SegmentId id : city.segments_of(static_cast<RegionId>(region)))
+      box.add(middle_of(city.segment(id).line));
+    EXPECT_LE(city.segments_of(static_cast<RegionId>(region)).size(), 15);
     EXPECT_LT(norm(box.extent()), 400);
   }
 }

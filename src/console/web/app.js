@@ -1,22 +1,30 @@
 // Keeps the state fresh, and ties the map, the header and the panel together.
-import { get, repeat } from "./api.js";
-import { CityMap } from "./city_map.js";
-import { nodesView, regionView, regionsView } from "./cluster_views.js";
-import { button, capitalised, choices, count, html, when } from "./dom.js";
-import { evidenceView } from "./evidence_view.js";
-import { figures } from "./figures.js";
-import { flagsView, vehicleView } from "./flag_views.js";
-import { legend } from "./legend.js";
-import { MEASURES } from "./measures.js";
-import { SceneLayer } from "./scene_layer.js";
-import { STATUS_TONES } from "./symbols.js";
+import {get, repeat} from "./api.js";
+import {CityMap} from "./city_map.js";
+import {nodesView, regionView, regionsView} from "./cluster_views.js";
+import {button, capitalised, choices, count, html, when} from "./dom.js";
+import {evidenceView} from "./evidence_view.js";
+import {figures} from "./figures.js";
+import {flagsView, vehicleView} from "./flag_views.js";
+import {legend} from "./legend.js";
+import {MEASURES} from "./measures.js";
+import {SceneLayer} from "./scene_layer.js";
+import {STATUS_TONES} from "./symbols.js";
 
 const OVERVIEW_GAP_MS = 1000;
 const SCENE_GAP_MS = 200;
-const TABS = { Flags: flagsView, Regions: regionsView, Nodes: nodesView };
+const TABS = {
+  Flags: flagsView,
+  Regions: regionsView,
+  Nodes: nodesView
+};
 
 const byId = (id) => document.getElementById(id);
-const state = { overview: null, ledger: null, measure: "Health" };
+const state = {
+  overview: null,
+  ledger: null,
+  measure: "Health"
+};
 let view = null;
 
 function open(tab, next) {
@@ -69,24 +77,25 @@ async function refresh() {
 
 function sceneNote(answers) {
   if (!map.showsScenes) return ["Zoom in for the live scene"];
-  const marks = ["stale", "degraded", "truncated"].filter((mark) => answers.some(({ scene }) => scene[mark]));
+  const marks = ["stale", "degraded", "truncated"].filter((mark) => answers.some(({scene}) => scene[mark]));
   const parts = [
-    ...Object.entries(scenes.tally()).map(([status, total]) => html("span", { class: STATUS_TONES[status] }, `${count(total)} ${status}`)),
-    ...marks.map((mark) => html("b", { class: "warning" }, `${capitalised(mark)} scenes`)),
+    ...Object.entries(scenes.tally()).map(([status,
+      total]) => html("span", {class: STATUS_TONES[status]}, `${count(total)} ${status}`)),
+    ...marks.map((mark) => html("b", {class: "warning"}, `${capitalised(mark)} scenes`)),
   ];
   return ["Live", ...parts.flatMap((part) => [" · ", part])];
 }
 
 async function refreshScenes() {
   const regions = document.hidden ? [] : map.regionsInView();
-  const answers = regions.length > 0 ? await get("scenes", { regions }) : [];
+  const answers = regions.length > 0 ? await get("scenes", {regions}) : [];
   scenes.show(answers);
   byId("scene-note").replaceChildren(...sceneNote(answers));
 }
 
 const showLegend = () => byId("legend").replaceChildren(...legend(state.measure, map.showsScenes));
 
-byId("tabs").append(...Object.keys(TABS).map((name) => button(name, () => go.tab(name), { role: "tab" })));
+byId("tabs").append(...Object.keys(TABS).map((name) => button(name, () => go.tab(name), {role: "tab"})));
 byId("measures").append(...choices(Object.keys(MEASURES), state.measure, (measure) => {
   state.measure = measure;
   map.paint(undefined, measure);
@@ -94,7 +103,7 @@ byId("measures").append(...choices(Object.keys(MEASURES), state.measure, (measur
 }));
 byId("whole-city").addEventListener("click", () => map.showWholeCity());
 map.leaflet.on("zoomend", showLegend);
-map.leaflet.on("click", ({ containerPoint }) => {
+map.leaflet.on("click", ({containerPoint}) => {
   const vehicle = scenes.vehicleAt(containerPoint);
   if (vehicle) go.vehicle(vehicle);
 });

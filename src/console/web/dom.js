@@ -22,21 +22,25 @@ export function svg(tag, attributes = {}, ...children) {
 }
 
 /** @param {string} label @param {() => void} onclick @param {object} attributes */
-export const button = (label, onclick, attributes = {}) => html("button", { type: "button", onclick, ...attributes }, label);
+export const button = (label, onclick, attributes = {}) =>
+  html("button", {type: "button", onclick, ...attributes}, label);
 
 /** @param {string} label @param {string} tone */
-export const pill = (label, tone) => html("span", { class: `pill ${tone}` }, label);
+export const pill = (label, tone) => html("span", {class: `pill ${tone}`}, label);
 
 /** @param {[string, Child][]} rows */
-export const facts = (rows) =>
-  html("dl", { class: "facts" }, ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
+export const facts = (rows) => html(
+  "dl", {class: "facts"}, ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
 
-/** Buttons of which one is pressed. @param {string[]} labels @param {string} first @param {(label: string) => void} onChoice */
+/**
+ * Buttons of which one is pressed. @param {string[]} labels @param {string} first @param {(label: string) =>
+ * void} onChoice
+ */
 export function choices(labels, first, onChoice) {
   const buttons = labels.map((label) => button(label, () => {
     for (const other of buttons) other.setAttribute("aria-pressed", other.textContent === label);
     onChoice(label);
-  }, { "aria-pressed": label === first }));
+  }, {"aria-pressed": label === first}));
   return buttons;
 }
 
@@ -54,14 +58,18 @@ const colours = new Map();
 
 /** One of the style sheet's colours. @param {string} tone @returns {string} */
 export function colour(tone) {
-  if (!colours.has(tone)) colours.set(tone, getComputedStyle(document.documentElement).getPropertyValue(`--${tone}`).trim());
+  if (!colours.has(tone))
+    colours.set(tone, getComputedStyle(document.documentElement).getPropertyValue(`--${tone}`).trim());
   return colours.get(tone);
 }
 
-/** Clears a canvas, and returns a context that draws sharply in CSS pixels. @param {HTMLCanvasElement} canvas */
+/**
+ * Clears a canvas, and returns a context that draws sharply in CSS pixels. @param {HTMLCanvasElement} canvas
+ */
 export function freshContext(canvas, width = canvas.clientWidth, height = canvas.clientHeight) {
   const [columns, rows] = [width, height].map((size) => Math.round(size * devicePixelRatio));
-  if (canvas.width !== columns || canvas.height !== rows) Object.assign(canvas, { width: columns, height: rows });
+  if (canvas.width !== columns || canvas.height !== rows)
+    Object.assign(canvas, {width: columns, height: rows});
   const context = canvas.getContext("2d");
   context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
   context.clearRect(0, 0, width, height);
@@ -78,5 +86,7 @@ export const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
 export function when(unixSeconds) {
   const date = new Date(unixSeconds * 1000);
   const time = date.toLocaleTimeString("en-GB");
-  return date.toDateString() === new Date().toDateString() ? time : `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${time}`;
+  return date.toDateString() === new Date().toDateString()
+    ? time
+    : `${date.toLocaleDateString("en-GB", {dateStyle: "medium"})} ${time}`;
 }

@@ -1,8 +1,11 @@
-import { capitalised, freshContext, html } from "./dom.js";
-import { MEASURES } from "./measures.js";
-import { STATUS_TONES, drawObject, drawVehicle } from "./symbols.js";
+import {capitalised, freshContext, html} from "./dom.js";
+import {MEASURES} from "./measures.js";
+import {STATUS_TONES, drawObject, drawVehicle} from "./symbols.js";
 
-const MIDDLE = { x: 13, y: 10 };
+const MIDDLE = {
+  x: 13,
+  y: 10
+};
 
 function sample(label, draw) {
   const canvas = html("canvas");
@@ -14,12 +17,15 @@ const group = (title, items) => html("div", {}, html("h3", {}, title), html("ul"
 
 /** @param {string} measure @param {boolean} showsScenes @returns {HTMLElement[]} */
 export function legend(measure, showsScenes) {
-  const roads = group(measure, MEASURES[measure].map((band) => html("li", {}, html("i", { class: band.tone }), band.label)));
+  const roads = group(
+    measure, MEASURES[measure].map((band) => html("li", {}, html("i", {class: band.tone}), band.label)));
   if (!showsScenes) return [roads];
-  const objects = Object.keys(STATUS_TONES).map((status) =>
-    sample(capitalised(status), (context) => drawObject(context, MIDDLE, { status, length: 4.5, width: 2, heading: 90 }, 4)));
-  const vehicles = [["Trusted", 1], ["No weight yet", null], ["Down-weighted", 0]].map(([label, trust]) =>
-    sample(label, (context) => drawVehicle(context, MIDDLE, { trust }, 8)));
-  const flag = html("li", {}, html("span", { class: "pin" }), "Flag raised here");
+  const objects =
+    Object.keys(STATUS_TONES)
+      .map((status) => sample(capitalised(status),
+             (context) => drawObject(context, MIDDLE, {status, length: 4.5, width: 2, heading: 90}, 4)));
+  const vehicles = [["Trusted", 1], ["No weight yet", null], ["Down-weighted", 0]].map(
+    ([label, trust]) => sample(label, (context) => drawVehicle(context, MIDDLE, {trust}, 8)));
+  const flag = html("li", {}, html("span", {class: "pin"}), "Flag raised here");
   return [roads, group("Objects", [...objects, flag]), group("Reporting vehicles", vehicles)];
 }

@@ -2,9 +2,13 @@
 
 /** @typedef {{label: string, tone: string, holds: (region: object) => boolean}} Band */
 
-const state = (health, label, tone) => ({ label, tone, holds: (region) => region.health === health });
-const under = (field, limit, label, tone) => ({ label, tone, holds: (region) => region[field] < limit });
-const NO_TRAFFIC = { label: "No traffic", tone: "idle", holds: (region) => region.reports === 0 };
+const state = (health, label, tone) => ({label, tone, holds: (region) => region.health === health});
+const under = (field, limit, label, tone) => ({label, tone, holds: (region) => region[field] < limit});
+const NO_TRAFFIC = {
+  label: "No traffic",
+  tone: "idle",
+  holds: (region) => region.reports === 0
+};
 
 /** @type {Record<string, Band[]>} */
 export const MEASURES = {

@@ -1,6 +1,6 @@
 // The live scenes, on one canvas over the map. Between answers, objects move on at their own velocity.
-import { freshContext, html } from "./dom.js";
-import { drawLabel, drawObject, drawVehicle, isDownWeighted, offsetOf } from "./symbols.js";
+import {freshContext, html} from "./dom.js";
+import {drawLabel, drawObject, drawVehicle, isDownWeighted, offsetOf} from "./symbols.js";
 
 // Past this, an object stands still, since a guess would look like knowledge.
 const LONGEST_GUESS_S = 0.4;
@@ -8,15 +8,18 @@ const LONGEST_GUESS_S = 0.4;
 const OWN_OBJECT_M = 3;
 const CLICK_RADIUS_PX = 14;
 // A label that would come this near another is left out.
-const LABEL_PX = { x: 70, y: 14 };
+const LABEL_PX = {
+  x: 70,
+  y: 14
+};
 
 export class SceneLayer {
   #map;
-  #canvas = html("canvas", { class: "scene-canvas" });
+  #canvas = html("canvas", {class: "scene-canvas"});
   #objects = [];
   #vehicles = [];
   #received = 0;
-  #project = () => ({ x: NaN, y: NaN });
+  #project = () => ({x: NaN, y: NaN});
 
   /** @param {L.Map} map */
   constructor(map) {
@@ -34,10 +37,12 @@ export class SceneLayer {
   /** @param {{age: number, scene: object}[]} answers */
   show(answers) {
     this.#received = performance.now();
-    this.#objects = answers.flatMap(({ age, scene }) => scene.objects.map((object) => ({ ...object, waited: age })));
-    this.#vehicles = answers.flatMap(({ age, scene }) => scene.vehicles.map((vehicle) => {
-      const own = scene.objects.find((object) => object.class !== "pedestrian" && Math.hypot(...offsetOf(object, vehicle)) < OWN_OBJECT_M);
-      return { v_east: 0, v_north: 0, ...vehicle, ...own, waited: age };
+    this.#objects =
+      answers.flatMap(({age, scene}) => scene.objects.map((object) => ({...object, waited: age})));
+    this.#vehicles = answers.flatMap(({age, scene}) => scene.vehicles.map((vehicle) => {
+      const own = scene.objects.find(
+        (object) => object.class !== "pedestrian" && Math.hypot(...offsetOf(object, vehicle)) < OWN_OBJECT_M);
+      return {v_east: 0, v_north: 0, ...vehicle, ...own, waited: age};
     }));
     if (answers.length === 0) freshContext(this.#canvas);
   }
@@ -45,34 +50,41 @@ export class SceneLayer {
   /** What is in view, by status. */
   tally() {
     const view = this.#map.getBounds();
-    const totals = { verified: 0, unverified: 0, refuted: 0 };
-    for (const object of this.#objects) totals[object.status] += view.contains([object.lat, object.lon]) ? 1 : 0;
+    const totals = {verified: 0, unverified: 0, refuted: 0};
+    for (const object of this.#objects)
+      totals[object.status] += view.contains([object.lat, object.lon]) ? 1 : 0;
     return totals;
   }
 
   /** @param {L.Point} pixel @returns {string | undefined} */
   vehicleAt(pixel) {
     const distance = (vehicle) => pixel.distanceTo(this.#project(vehicle));
-    return this.#vehicles.filter((vehicle) => distance(vehicle) < CLICK_RADIUS_PX).sort((a, b) => distance(a) - distance(b))[0]?.vehicle;
+    return this.#vehicles.filter((vehicle) => distance(vehicle) < CLICK_RADIUS_PX)
+      .sort((a, b) => distance(a) - distance(b))[0]
+      ?.vehicle;
   }
 
   #draw() {
     if (this.#objects.length + this.#vehicles.length === 0 || this.#canvas.hidden) return;
     const size = this.#map.getSize();
     const centre = this.#map.getCenter();
-    const origin = { lat: centre.lat, lon: centre.lng };
-    const north = { lat: origin.lat + 0.01, lon: origin.lon };
+    const origin = {lat: centre.lat, lon: centre.lng};
+    const north = {lat: origin.lat + 0.01, lon: origin.lon};
     const scale = (this.#map.project(centre).y - this.#map.project(north).y) / offsetOf(north, origin)[1];
     const since = (performance.now() - this.#received) / 1000;
     this.#project = (item) => {
       const [east, up] = offsetOf(item, origin);
       const ahead = Math.min(since + item.waited, LONGEST_GUESS_S);
-      return { x: size.x / 2 + (east + item.v_east * ahead) * scale, y: size.y / 2 - (up + item.v_north * ahead) * scale };
+      return {
+        x: size.x / 2 + (east + item.v_east * ahead) * scale,
+        y: size.y / 2 - (up + item.v_north * ahead) * scale
+      };
     };
     const margin = 20 * scale;
     const eachInView = (items, draw) => items.forEach((item) => {
       const at = this.#project(item);
-      if (at.x > -margin && at.y > -margin && at.x < size.x + margin && at.y < size.y + margin) draw(at, item);
+      if (at.x > -margin && at.y > -margin && at.x < size.x + margin && at.y < size.y + margin)
+        draw(at, item);
     });
 
     const context = freshContext(this.#canvas, size.x, size.y);
@@ -81,9 +93,12 @@ export class SceneLayer {
     eachInView(this.#vehicles, (at, vehicle) => drawVehicle(context, at, vehicle, ring));
     const labelled = [];
     eachInView(this.#vehicles.filter(isDownWeighted), (at, vehicle) => {
-      if (labelled.some((other) => Math.abs(other.x - at.x) < LABEL_PX.x && Math.abs(other.y - at.y) < LABEL_PX.y)) return;
+      if (labelled.some(
+            (other) => Math.abs(other.x - at.x) < LABEL_PX.x && Math.abs(other.y - at.y) < LABEL_PX.y))
+        return;
       labelled.push(at);
-      drawLabel(context, { x: at.x, y: at.y - ring - 6 }, `${vehicle.vehicle} · ${vehicle.trust.toFixed(2)}`, "suspect");
+      drawLabel(context, {x: at.x, y: at.y - ring - 6}, `${vehicle.vehicle} · ${vehicle.trust.toFixed(2)}`,
+        "suspect");
     });
   }
 }

@@ -1,5 +1,5 @@
 // How things look on a canvas. Statuses differ in form as well as in colour.
-import { colour } from "./dom.js";
+import {colour} from "./dom.js";
 
 /** @typedef {{x: number, y: number}} Pixel */
 
@@ -13,9 +13,16 @@ export function offsetOf(place, origin) {
   return [east * METRES_PER_DEGREE, (place.lat - origin.lat) * METRES_PER_DEGREE];
 }
 
-export const STATUS_TONES = { verified: "good", unverified: "caution", refuted: "bad" };
+export const STATUS_TONES = {
+  verified: "good",
+  unverified: "caution",
+  refuted: "bad"
+};
 
-/** Verified is solid, unverified hollow, and refuted struck out. @param {CanvasRenderingContext2D} context @param {Pixel} at */
+/**
+ * Verified is solid, unverified hollow, and refuted struck out. @param {CanvasRenderingContext2D}
+ * context @param {Pixel} at
+ */
 export function drawObject(context, at, object, pixelsPerMetre) {
   const length = Math.max(object.length * pixelsPerMetre, 5);
   const width = Math.max(object.width * pixelsPerMetre, object.class === "pedestrian" ? 5 : 3);
@@ -44,7 +51,7 @@ export function drawObject(context, at, object, pixelsPerMetre) {
 }
 
 /** @param {CanvasRenderingContext2D} context @param {Pixel} at @param {number} radius */
-export function drawDisc(context, at, radius, { fill, stroke, dash = [] }) {
+export function drawDisc(context, at, radius, {fill, stroke, dash = []}) {
   context.beginPath();
   context.arc(at.x, at.y, radius, 0, 2 * Math.PI);
   if (fill) {
@@ -52,7 +59,7 @@ export function drawDisc(context, at, radius, { fill, stroke, dash = [] }) {
     context.fill();
   }
   if (stroke) {
-    Object.assign(context, { strokeStyle: colour(stroke), lineWidth: radius > 5 ? 2 : 1 });
+    Object.assign(context, {strokeStyle: colour(stroke), lineWidth: radius > 5 ? 2 : 1});
     context.setLineDash(dash);
     context.stroke();
     context.setLineDash([]);
@@ -61,8 +68,9 @@ export function drawDisc(context, at, radius, { fill, stroke, dash = [] }) {
 
 /** @param {CanvasRenderingContext2D} context @param {Pixel} at @param {string} text @param {string} tone */
 export function drawLabel(context, at, text, tone) {
-  Object.assign(context, { font: `600 11px ${getComputedStyle(document.body).fontFamily}`, textAlign: "center", lineJoin: "round" });
-  Object.assign(context, { lineWidth: 4, strokeStyle: colour("ground"), fillStyle: colour(tone) });
+  Object.assign(context,
+    {font: `600 11px ${getComputedStyle(document.body).fontFamily}`, textAlign: "center", lineJoin: "round"});
+  Object.assign(context, {lineWidth: 4, strokeStyle: colour("ground"), fillStyle: colour(tone)});
   context.strokeText(text, at.x, at.y);
   context.fillText(text, at.x, at.y);
 }
@@ -73,9 +81,10 @@ export const isDownWeighted = (vehicle) => vehicle.trust !== null && vehicle.tru
 /** A reporting vehicle, over its own object. @param {CanvasRenderingContext2D} context @param {Pixel} at */
 export function drawVehicle(context, at, vehicle, ringRadius) {
   if (isDownWeighted(vehicle)) {
-    drawDisc(context, at, ringRadius, { stroke: "suspect" });
-    drawDisc(context, at, 3, { fill: "suspect" });
+    drawDisc(context, at, ringRadius, {stroke: "suspect"});
+    drawDisc(context, at, 3, {fill: "suspect"});
   } else {
-    drawDisc(context, at, 2.5, vehicle.trust === null ? { fill: "ground", stroke: "muted" } : { fill: "text", stroke: "ground" });
+    drawDisc(context, at, 2.5,
+      vehicle.trust === null ? {fill: "ground", stroke: "muted"} : {fill: "text", stroke: "ground"});
   }
 }
