@@ -21,6 +21,9 @@ bool is_on_the_plane(std::span<const Vec2> points) {
 void check_shapes(const CityPlan& plan) {
   if (std::ranges::all_of(plan.segments, &Segment::retired)) throw Error("the city has no roads");
   for (const Segment& segment : plan.segments) {
+    if (segment.name.size() > kMaxSegmentNameBytes) {
+      throw Error("segment '{:.40}...' has a name of over {} bytes", segment.name, kMaxSegmentNameBytes);
+    }
     if (segment.line.size() == 1) throw Error("segment '{}' has only one point", segment.name);
     if (!is_on_the_plane(segment.line)) {
       throw Error("segment '{}' is over {} km from the city's centre", segment.name, kPlaneReachM / 1000);

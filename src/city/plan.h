@@ -12,6 +12,9 @@ namespace harborline {
 // A place farther than this from every road belongs to no segment.
 inline constexpr float kOffMapM = 1000;
 
+// Every whole scene carries its segment's name.
+inline constexpr std::size_t kMaxSegmentNameBytes = 200;
+
 struct Segment {
   std::string name;
   std::vector<Vec2> line;

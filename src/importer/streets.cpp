@@ -176,6 +176,10 @@ std::vector<Segment> segments_from(std::vector<Street> streets, float longest_m)
   sort_by_id(streets);
   drop_opposite_directions(streets);
   std::vector<Segment> segments = Chains(cut_long_ones(streets, longest_m), longest_m).segments();
+  for (Segment& segment : segments) {
+    // Leaves room for the number of a repeated name, and cuts between characters.
+    if (segment.name.size() + 10 > kMaxSegmentNameBytes) segment.name = fmt::format("{:.40}", segment.name);
+  }
   std::ranges::stable_sort(segments, {}, &Segment::name);
   number_repeated_names(segments);
   return segments;

@@ -166,6 +166,10 @@ TEST(City, ARegionKeepsAVehicleUntilAnotherIsClearlyNearer) {
 
 TEST(City, OneWithNoRoadsIsRefused) { EXPECT_THROW(City(kOrigin, {}), Error); }
 
+TEST(City, ANameTooLongForAScenesHeaderIsRefused) {
+  EXPECT_THROW(City(kOrigin, {{std::string(kMaxSegmentNameBytes + 1, 'a'), {{0, 0}, {9, 0}}}}), Error);
+}
+
 TEST(Remap, SurvivorsKeepTheirIdsAndRegionsAndNewRoadsJoinTheNearest) {
   const Segment west{"west", {{-500, 0}, {0, 0}}};
   const Segment east{"east", {{0, 0}, {500, 0}}};

@@ -42,6 +42,11 @@ TEST(Streets, ATwoWayStreetIsOneSegmentAndAStubIsNone) {
   EXPECT_THAT(described(segments), ElementsAre("7 99"));
 }
 
+TEST(Streets, AVeryLongIdIsShortened) {
+  EXPECT_EQ(segments_from({street(std::string(300, 'a'), {0, 0}, {99, 0})}, 300).at(0).name,
+            std::string(40, 'a'));
+}
+
 TEST(Streets, ARingOfScrapsBecomesOneSegment) {
   const auto segments = segments_from({street("a", {0, 0}, {15, 0}), street("b", {15, 0}, {15, 15}),
                                        street("c", {15, 15}, {0, 15}), street("d", {0, 15}, {0, 0})},
