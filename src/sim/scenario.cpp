@@ -159,7 +159,9 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
 
 void read_file(const Path& file, int bases_left, Scenario& scenario) {
   InputFile input(file);
-  read_document(parse(input.read_all(kMaxFileBytes), input.name()), file.parent_path(), bases_left, scenario);
+  const toml::table document = parse(input.read_all(kMaxFileBytes), input.name());
+  if (document.empty()) throw Error("{}: the scenario is empty", input.name());
+  read_document(document, file.parent_path(), bases_left, scenario);
 }
 
 // What no one table can tell, since each may come from another file.

@@ -52,6 +52,7 @@ TEST(Scenario, RefusalsNameTheFileLineAndCause) {
   EXPECT_THAT(refusal_of("[traffic]\nconnected = 2.5\n"), HasSubstr("bad.toml:2: connected must be a whole"));
   EXPECT_THAT(refusal_of("duration_s = nan\n"), HasSubstr("bad.toml:1: duration_s must be a number"));
   EXPECT_THAT(refusal_of("[[liars]]\nlie = 'fib'\n"), HasSubstr("bad.toml:2: lie must be one of hidden,"));
+  EXPECT_THAT(refusal_of(""), HasSubstr("bad.toml: the scenario is empty"));
   EXPECT_THAT(refusal_of("seed = 1\nSEED = 2\n"), HasSubstr("seed is given twice"));
   EXPECT_THAT(refusal_of("seed = 1\n[city\n"), HasSubstr("bad.toml:2:"));
   EXPECT_THAT(refusal_of("base = 'bad.toml'\n"), HasSubstr("leads back to this file"));

@@ -1,0 +1,98 @@
+// Plays every script in scenarios/liars through the service's own code, on a short busy street. This guards
+// against losing a kind of liar altogether. The evaluation measures how fast and how surely each is caught.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "check/checker.h"
+#include "check/verdict.h"
+#include "replay/replay.h"
+#include "sim/world.h"
+
+namespace harborline {
+namespace {
+
+// These are not reliably caught within so short a run. The object that they lie about must stay verified.
+constexpr std::array<std::string_view, 6> kTooFaint{"hidden-a-quarter", "hidden-once-a-second",
+                                                    "on-off-slowly",    "reclassified-truck",
+                                                    "resized-car",      "slow-drift"};
+
+std::filesystem::path scripts_folder() { return HARBORLINE_SOURCE_DIR "/scenarios/liars"; }
+
+std::set<std::string> script_names() {
+  std::set<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(scripts_folder()))
+    names.insert(entry.path().stem());
+  return names;
+}
+
+sim::Scenario shortened(const std::string& script) {
+  const sim::Scenario full = sim::load_scenario(scripts_folder() / (script + ".toml"));
+  sim::Scenario scenario{
+      .duration_s = 18,
+      .grid = {.spacing_m = 520, .segment_m = 130, .lanes = 3},
+      .traffic = {.connected = 70, .unconnected = 25, .truck_share = 0.25F, .parked_per_km = 40},
+      .radio = full.radio,
+      .liars = full.liars};
+  sim::LiarSpec& liar = scenario.liars.at(0);
+  scenario.traffic.weavers = liar.cast == sim::Cast::kWeavers ? 1 : 0;
+  liar.count = liar.cast == sim::Cast::kWeavers ? 1 : liar.accomplices + liar.clones > 0 ? 2 : 6;
+  if (liar.cue != sim::Cue::kAny && liar.accomplices == 0) {  // Few liars meet their cue.
+    liar.count = 18;
+    scenario.duration_s = 40;
+  }
+  liar.start_s = 2;
+  liar.spread_s = 0;
+  liar.silence_s = std::min(liar.silence_s, 4.0F);
+  return scenario;
+}
+
+check::Summary replayed(const sim::Scenario& scenario) {
+  sim::World world(scenario);
+  const trust::SensorModel model;
+  replay::Replay service(world.city(), model);
+  check::Checker checker(world.city());
+  const auto pass_on_records = [&] {
+    for (Record& record : service.take_records()) checker.add(std::move(record));
+  };
+  for (sim::Step step; world.advance(step); pass_on_records()) {
+    checker.add(step.truth);
+    for (RecordedReport& report : step.reports) {
+      checker.add(report);
+      service.feed(std::move(report));
+    }
+  }
+  service.finish();
+  pass_on_records();
+  return checker.finish();
+}
+
+class ScriptedLiar : public testing::TestWithParam<std::string> {};
+
+TEST_P(ScriptedLiar, IsCaughtOrHarmlessAndHonestVehiclesAreNotBlamed) {
+  const sim::Scenario scenario = shortened(GetParam());
+  const check::Summary summary = replayed(scenario);
+  SCOPED_TRACE(check::verdict_text(summary));
+  const check::Score score = check::score_of(summary);
+  const check::Breaches breaches = check::breaches_in(summary);
+  for (const int promise : {1, 2, 3}) EXPECT_EQ(breaches.of_promise(promise), 0) << promise;
+  EXPECT_LE(score.falsely_flagged.hits, 1);
+
+  ASSERT_TRUE(score.by_script.contains(GetParam()));
+  const check::Catches& catches = score.by_script.at(GetParam());
+  ASSERT_FALSE(catches.times_s.empty());
+  if (std::ranges::count(kTooFaint, GetParam()) == 0) {
+    EXPECT_GE(catches.within(scenario.duration_s).value(), 0.5);
+  } else {
+    EXPECT_GE(catches.verified.value(), 0.8);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, ScriptedLiar, testing::ValuesIn(script_names()), [](const auto& test) {
+  std::string name = test.param;
+  std::ranges::replace(name, '-', '_');
+  return name;
+});
+
+}  // namespace
+}  // namespace harborline
