@@ -93,6 +93,10 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
         "{} is absent or its disk is unfit, and no spare has taken its place: mend it, or add a node",
         name(lost->node));
   }
+  // The leaving member no longer votes, so the region can't spare another node until its successor does.
+  if (membership_.replacement && membership_.replacement->leaving) {
+    status.waiting_on.push_back(*membership_.replacement->leaving);
+  }
 }
 
 std::string Replica::names(const std::vector<NodeId>& nodes) const {

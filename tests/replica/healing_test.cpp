@@ -125,6 +125,15 @@ TEST(Healing, ABlankSpareLearnsOfASeatThatTheClusterFileDoesNotGiveIt) {
   }
 }
 
+TEST(Healing, TheStatusNeverShowsARegionWholeInTheMiddleOfAReplacement) {
+  Rig rig(4);
+  rig.fail_disk(2);
+  const auto looks_whole = [&] { return rig.status(0).waiting_on.empty(); };
+  rig.run_until([&] { return !looks_whole(); }, 10ms);
+  EXPECT_LT(rig.run_until(looks_whole, 5s), 5s);
+  EXPECT_TRUE(has_caught_up(rig, 3));
+}
+
 TEST(Healing, APowerCutAtAnyStepOfAReplacementHeals) {
   for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
     for (const bool loses_disk : {false, true}) {
