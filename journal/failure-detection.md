@@ -1,0 +1,55 @@
+# Fast heartbeats, or detection prompted by clients
+
+## The problem
+
+A report has 150 ms. If its region's leader is paused or loses power, no link breaks, and the followers must notice and
+take over within about 100 ms. Anything that fast also mistakes a leader that is waiting for a processor for a dead one.
+
+## Options
+
+All four are d34d525 with one constant changed. Every figure is from `bench/failover/failover.py`, on a shared 32-core AMD
+EPYC virtual machine whose load average was 30 to 55.
+
+- **Prompted:** a follower probes when a client resends to it, and gives up after 4 probes 10 ms apart, or up to 10 if the
+  leader is new or was lately slow.
+- **Heartbeats:** the leader sends one every 10 ms. Two missed ones start the same probes, and clients are ignored.
+- **Fixed:** prompted, always 4 probes.
+- **Hasty:** prompted, from 2 probes.
+
+| | prompted | heartbeats | fixed | hasty |
+| --- | --- | --- | --- | --- |
+| gap on SIGSTOP at the hot intersection: median, worst of 6 | 200, 224 ms | 175, 182 ms | 208, 242 ms | 171, 192 ms |
+| reports that missed 150 ms in those | 0 | 0 | 0 | 0 |
+| CPU of 120 nearly idle regions on 12 nodes, in 30 s (2 runs) | 13.7, 11.3 s | 50.2, 39.2 s | | |
+| needless epochs in those | 4, 0 | 16, 0 | | |
+| needless epochs, busy: 4 regions in 41 s (5 runs) | 0 | 0 | 0 | 0 |
+| needless epochs, saturated: 120 regions in 30 s (2 runs) | 474, 251 | 242, 158 | 399, 446 | 500, 319 |
+| reports missed in those, of 156,017 | 15,795, 13 | 1,615, 3,288 | 1,723, 1,252 | 532, 3,533 |
+| epochs for 6 power cuts at the hot intersection (6 is ideal) | 6 | | 12 | |
+
+"Busy" ran the four side by side on two cores, with 8 or 32 spinning processes. "Saturated" put 12 nodes and 600 vehicles
+on two cores with 2 spinners, one run after another, so other users of the machine and its disk moved those figures more
+than the design did. About half of their epochs are handovers back to the preferred node.
+
+## The choice
+
+Prompted. Heartbeats end a pause 25 ms sooner, which saved no report, and cost about one core for the pilot, half of its
+whole budget, whether or not anything is wrong. Hasty buys the same 25 ms for nothing on loopback, but 20 ms is too
+close to a frame's work plus a real network's round trip. That part is a judgement: these runs don't show it failing.
+
+## Wrong guesses
+
+- **Spinning neighbours cause needless takeovers.** They caused none. The scheduler wakes a mostly idle process promptly.
+  Takeovers come when the nodes' own work fills the cores, or the disk stalls.
+- **Heartbeats would cause more of them.** Saturated, they caused fewer in both runs. Two noisy runs don't settle it. It
+  may be that constant probing keeps the measure of a slow leader fresh.
+- **Four probes are always enough** (7282c0a). After each power cut the hot intersection went through three epochs. The
+  first leader was deaf for 50 ms with the reports that had waited, and was deposed. So was the second. The load that
+  makes one leader slow moves with the leadership, so a fixed limit can oscillate for ever. `Tolerance` is the cure.
+- **Deadlines that had been put off were waking idle lanes for nothing.** They were, but making them exact (3df873e)
+  changed nothing measurable: 12.1 s against 11.3 s in the idle run.
+
+## What is left
+
+A saturated machine still spends two to four epochs a region in 30 s, and each costs a cold start. At that rate, day
+and night, a region's 2^25 epochs would last eight years.
