@@ -41,6 +41,8 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   pending.record = {sealer_.vehicle(), report.measured};
   wire::write_report(report, pending.report);
 
+  // A fallback's answers may settle every report before any timer finds that the ticket is dead.
+  if (itinerary_.first_in_doubt()) sealer_.drop_ticket(itinerary_.first().node);
   send(pending, itinerary_.first(), now);
   if (itinerary_.first_in_doubt() && itinerary_.steering().contacts.size() > 1)
     send(pending, itinerary_.next_fallback(), now);

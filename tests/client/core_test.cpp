@@ -86,6 +86,15 @@ TEST_F(ClientCore, ARestartedLeaderCostsOneResend) {
   EXPECT_EQ(rig_.nodes[0].requests.size(), 3);
 }
 
+TEST_F(ClientCore, ReturnsToALeaderThatRestartedWhileInDoubt) {
+  rig_.nodes[0].degraded = true;
+  rig_.drive();
+  rig_.nodes[0].degraded = false;
+  rig_.restart(0);
+  rig_.drive(5);
+  EXPECT_THAT(requests(), ElementsAre(6, 2, 0, 0));
+}
+
 TEST_F(ClientCore, FindsARegionThatHasMovedThroughASeed) {
   rig_.nodes[0].alive = rig_.nodes[1].alive = rig_.nodes[2].alive = false;
   rig_.route_to({3});
