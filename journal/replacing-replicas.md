@@ -14,7 +14,7 @@ Each rule has a switch in `spec/register.pml` that removes it. `TRAILS=DIR spec/
 | --- | --- |
 | A newcomer waits for word that its roster is *committed* (`NO_ADMISSION`) | It recovers from a roster that only the leader has, and wins an epoch with it. The other survivor restarts, the leader loses its disk, and they recover from the old members and give that epoch out again. It takes two restarts, so a search with one finds nothing. |
 | A node that returns gets a new seat (`NO_NEW_SEAT`) | A candidacy from its first membership succeeds in its second. |
-| A node that leaves keeps the new roster (`NO_TOMBSTONE`) | After two replacements, one old disk and one member that never heard of them revive the first roster. |
+| A node that leaves keeps the new roster (`NO_TOMBSTONE`) | After two replacements, one blank disk and one member that never heard of them revive the first roster. |
 
 Two rules are for liveness, which the model doesn't check:
 
