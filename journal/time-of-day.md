@@ -15,3 +15,7 @@ The third is in `host/fleet_clock`. With right clocks the correction is exactly 
 outnumbering the honest ones on a whole lane, and it only ever affects freshness. Fusion itself runs on monotonic time,
 so a jump does not disturb tracks. A lone vehicle and a node that disagree by over 500 ms can't be reconciled, and its
 reports are refused as late.
+
+The first version took a report's age from when it was measured, and corrected above 150 ms. A load generator that fell
+behind then looked like a wrong clock: scenes' times stepped backwards, and the checker saw frame numbers falling in
+time order. The age now runs from when the client sealed the datagram, and the bound is 400 ms.

@@ -13,7 +13,7 @@ constexpr std::size_t kQuorum = 3;
 constexpr std::size_t kMostVotes = 256;
 // The median report's age on arrival, with a right clock. Outside this, it is set to the typical age.
 constexpr Duration kLeastAge = -20ms;
-constexpr Duration kMostAge = 150ms;
+constexpr Duration kMostAge = 400ms;  // A slow radio network must not pass for a wrong clock.
 constexpr Duration kTypicalAge = 20ms;
 // The two clocks are read one after the other, so their difference wavers by less than this.
 constexpr Duration kJump = 20ms;
