@@ -1,6 +1,3 @@
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include "base/file.h"
 #include "check/verdict.h"
 #include "cli/client_options.h"
@@ -12,24 +9,12 @@
 namespace harborline::cli {
 namespace {
 
-constexpr int kMaxShards = 10'000;
-
 struct Arguments {
   ScenarioOptions scenario;
   fleet::Options run;
   std::filesystem::path summary;
   std::filesystem::path effort;
 };
-
-sim::Shard parse_shard(const std::string& text) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('/', 1));
-  sim::Shard shard;
-  if (!absl::SimpleAtoi(parts.first, &shard.index) || !absl::SimpleAtoi(parts.second, &shard.count) ||
-      shard.index < 0 || shard.index >= shard.count || shard.count > kMaxShards) {
-    throw Error("--shard is I/N, with I from 0 to N - 1 and N at most {}", kMaxShards);
-  }
-  return shard;
-}
 
 int run(const Arguments& arguments) {
   const bool whole = arguments.run.world.shard.count == 1;
@@ -54,9 +39,7 @@ Action declare(CLI::App& app) {
   fleet::Options& options = arguments->run;
   add_directory(app, options.directory);
   arguments->scenario.declare(app);
-  app.add_option_function<std::string>(
-      "--shard", [&options](const std::string& text) { options.world.shard = parse_shard(text); },
-      "I/N: drive part I of N, counting from 0");
+  add_shard(app, options.world.shard);
   app.add_option_function<double>(
          "--start", [&options](double unix_s) { options.start = from_unix_seconds(unix_s); },
          "When the first report leaves, in Unix seconds (default: once ready)")

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <CLI/App.hpp>
 
-#include "sim/scenario.h"
+#include "base/error.h"
+#include "sim/world.h"
 
 namespace harborline::cli {
 
@@ -28,5 +32,18 @@ struct ScenarioOptions {
   std::string duration_s;
   std::vector<std::string> overrides;
 };
+
+inline void add_shard(CLI::App& app, sim::Shard& shard) {
+  const auto parse = [&shard](const std::string& text) {
+    constexpr int kMaxShards = 10'000;
+    const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('/', 1));
+    if (!absl::SimpleAtoi(parts.first, &shard.index) || !absl::SimpleAtoi(parts.second, &shard.count) ||
+        shard.index < 0 || shard.index >= shard.count || shard.count > kMaxShards) {
+      throw Error("--shard is I/N, with I from 0 to N - 1 and N at most {}", kMaxShards);
+    }
+  };
+  app.add_option_function<std::string>("--shard", parse,
+                                       "I/N: part I of the vehicles in N parts, counting from 0");
+}
 
 }  // namespace harborline::cli

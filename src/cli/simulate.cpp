@@ -11,7 +11,7 @@ struct Options {
   ScenarioOptions scenario;
   sim::RecordingFiles files;
   bool light = false;
-  int threads = 2;
+  sim::WorldOptions world{.threads = 2};
 };
 
 Action declare(CLI::App& app) {
@@ -23,12 +23,13 @@ Action declare(CLI::App& app) {
   outputs->add_option("--truth", options->files.truth, "Where to write the ground truth");
   outputs->require_option(1, 0);
   app.add_flag("--light", options->light, "Leave the true objects out of the ground truth");
-  app.add_option("--threads", options->threads, "Threads that make the reports")
+  app.add_option("--threads", options->world.threads, "Threads that make the reports")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  add_shard(app, options->world.shard);
   return [options] {
-    const bool true_objects = !options->light && !options->files.truth.empty();
-    sim::World world(options->scenario.load(), {.true_objects = true_objects, .threads = options->threads});
+    options->world.true_objects = !options->light && !options->files.truth.empty();
+    sim::World world(options->scenario.load(), options->world);
     fmt::print(stderr, "{}\n", sim::record(world, options->files));
     return 0;
   };

@@ -69,7 +69,8 @@ struct StreetPlan {
   float junction_along_m(std::size_t nth) const { return grid.spacing_m * (static_cast<float>(nth) + 0.5F); }
   // From a street's place to the centre of the nearest junction.
   float distance_to_junction_m(float along_m) const {
-    return std::abs(std::fmod(along_m, grid.spacing_m) - grid.spacing_m / 2);
+    const auto nth = static_cast<float>(static_cast<int>(along_m / grid.spacing_m));
+    return std::abs(along_m - grid.spacing_m * (nth + 0.5F));
   }
 
   // Where a street is cut into segments, from one end to the other.
