@@ -16,12 +16,13 @@ constexpr std::uint32_t kFormat = 1;
 constexpr const char* kFileName = "replicas.db";
 constexpr const char* kLogName = "replicas.db-wal";
 
+// Locking comes first, or the log gets a shared-memory file.
 // Bigger pages save CPU on big values, and write more for small ones. The cache holds what each round
 // rewrites. The log is folded back at 8 MiB. More means fewer syncs, and a slower start.
 constexpr const char* kSetUp = R"(
+  PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA page_size = 8192;
   PRAGMA cache_size = -4096;
-  PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   PRAGMA secure_delete = OFF;
