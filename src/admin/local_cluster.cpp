@@ -23,12 +23,14 @@ class Starter {
  public:
   Starter(const cluster::Directory& directory, const cluster::Cluster& cluster, std::size_t threads)
       : directory_(directory) {
-    for (const cluster::Node& node : cluster.nodes) {
-      if (!node.is_revoked() && node::is_local(node)) starts_[node.name];
-    }
-    if (starts_.empty())
+    std::vector<cluster::Node> local = cluster.nodes;
+    std::erase_if(local,
+                  [](const cluster::Node& node) { return node.is_revoked() || !node::is_local(node); });
+    if (local.empty())
       throw Error("this cluster's nodes are on other machines: run `harborline node` on each");
-    threads_ = threads > 0 ? threads : std::max<std::size_t>(1, node::available_cores() / starts_.size());
+    const std::size_t cores = node::available_cores() / local.size();
+    for (const cluster::Node& node : local)
+      starts_[node.name].threads = threads > 0 ? threads : node::default_lanes(cluster, node.id, cores);
   }
 
   void start_missing() {
@@ -37,10 +39,11 @@ class Starter {
       if (start.child) {
         const auto cause = cause_of_exit(*start.child, folder);
         if (!cause) continue;
-        start = {.count = start.count, .failure = *cause};
+        start.child.reset();
+        start.failure = *cause;
       }
       if (node::running_process(folder) || start.count == kMaxStarts) continue;
-      start.child = spawn_node(directory_, name, threads_);
+      start.child = spawn_node(directory_, name, start.threads);
       ++start.count;
     }
   }
@@ -63,6 +66,7 @@ class Starter {
 
  private:
   struct Start {
+    std::size_t threads = 1;
     std::optional<pid_t> child;
     int count = 0;
     std::string failure;
@@ -73,17 +77,16 @@ class Starter {
   }
 
   const cluster::Directory& directory_;
-  std::size_t threads_ = 1;
   std::map<std::string, Start> starts_;
 };
 
-std::size_t replicas_recovering(const Survey& survey) {
+std::size_t replicas_catching_up(const Survey& survey) {
+  const auto is_behind = [](const replica::ReplicaStatus& replica) {
+    return replica.role == replica::Role::kRecovering || !replica.trouble.empty();
+  };
   std::size_t count = 0;
-  for (const NodeView& view : survey.nodes) {
-    if (view.status)
-      count += std::ranges::count(view.status->replicas, replica::Role::kRecovering,
-                                  &replica::ReplicaStatus::role);
-  }
+  for (const NodeView& view : survey.nodes)
+    count += view.status ? std::ranges::count_if(view.status->replicas, is_behind) : 0;
   return count;
 }
 
@@ -106,7 +109,7 @@ Survey bring_up(const cluster::Directory& directory, const StartOptions& options
     const bool any_coming = std::ranges::any_of(latest.nodes, [&](const NodeView& view) {
       return !view.status && starter.is_coming(view.node.name);
     });
-    const std::pair reached{latest.regions_served(), replicas_recovering(latest)};
+    const std::pair reached{latest.regions_served(), replicas_catching_up(latest)};
     if (std::exchange(progress, reached) != reached || any_coming) last_change = now;
     if (any_coming) return false;
     if (!starter.failures().empty()) return true;

@@ -28,7 +28,7 @@ inline CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration
 
 inline void add_threads(CLI::App& app, std::size_t& threads) {
   app.add_option("--threads", threads,
-                 "The most threads that serve regions, in a node (default: by the cores)")
+                 "Threads that serve regions, in a node (default: by its regions and cores)")
       ->check(CLI::Range(std::size_t{1}, node::kMaxLanes));
 }
 

@@ -4,6 +4,8 @@
 
 #include <asio/use_future.hpp>
 
+#include "region/rhythm.h"
+
 namespace harborline::node {
 namespace {
 
@@ -12,9 +14,11 @@ namespace {
 constexpr std::size_t kMaxBatchesOfDatagrams = 2;
 constexpr std::size_t kMaxHandlers = 64;
 constexpr int kMaxRoundsOfOwnMail = 4;
-// A busy lane sleeps this long and takes what has gathered, rather than waking for each packet. More saves
-// CPU, and delays each step of a commit or a takeover.
-constexpr Duration kNap = 2ms;
+// A busy lane sleeps until the next of these beats and takes what has gathered, since waking costs as much as
+// a report does. Longer saves CPU, and delays quiet segments' answers and each step of a commit.
+constexpr Duration kNap = region::kFrameGap / 2;
+// A takeover is a chain of steps that each wait for the last, so after a sign of one the lane takes no naps.
+constexpr Duration kVigil = 100ms;
 
 }  // namespace
 
@@ -56,8 +60,8 @@ void Lane::run(const std::stop_token& stop) {
     const Instant ended = read_clocks().mono;
     counters_.turn_time.add(ended - began);
     if (intake.more_waiting || due <= ended) continue;
-    if (busy && intake.count > 0) {
-      std::this_thread::sleep_for(std::min(kNap, due - ended));
+    if (busy && intake.count > 0 && ended >= awake_until_) {
+      std::this_thread::sleep_until(std::min(region::next_beat(began, kNap), due));
     } else {
       wait_for_input(due);
       busy = read_clocks().mono - ended < kNap / 2;
@@ -173,7 +177,10 @@ void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery de
   if (delivery == host::Delivery::kOrdered) shared_.sessions.abort(session);
 }
 
-void Lane::write(replica::DiskWrite write) { writes_.push_back(std::move(write)); }
+void Lane::write(replica::DiskWrite write) {
+  if (!write.changes) awake_until_ = read_clocks().mono + kVigil;  // A promise, or a step of a recovery.
+  writes_.push_back(std::move(write));
+}
 
 std::uint64_t Lane::random() { return wire::random_number(); }
 

@@ -82,6 +82,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   asio::io_context io_{1};
   asio::steady_timer alarm_{io_};
   std::optional<Instant> alarm_due_;
+  Instant awake_until_;
   VehicleSocket socket_;
   link::Mesh mesh_;
   Mailbox<MessageLabel> mailbox_;

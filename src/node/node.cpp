@@ -14,6 +14,10 @@
 namespace harborline::node {
 namespace {
 
+// Each lane costs wake-ups, links and syncs, so a node takes no more than its regions are likely to need.
+// Even a few regions may be busy enough for two.
+constexpr std::size_t kRegionsPerLane = 8;
+constexpr std::size_t kLeastLanesWanted = 2;
 // A link that is unused for one to two of these is closed. Less costs handshakes, and more costs memory.
 constexpr Duration kIdleLinkInterval = 60s;
 constexpr Duration kResolveInterval = 5s;
@@ -52,7 +56,8 @@ class Node {
         self_(listing_of(*file_.cluster, key_)),
         disk_(std::in_place, folder_.data_path(), self_.key),
         sessions_(io_, file_, session_handlers()) {
-    listen(lane_count(options));
+    listen(options.threads > 0 ? options.threads
+                               : default_lanes(*file_.cluster, self_.id, available_cores()));
     disk_->start(disk_handlers());
     for (const auto& lane : lanes_) lane->start();
     monitor_.emplace(options.metrics_address, self_.metrics_port, [this] { return snapshot(); });
@@ -78,13 +83,6 @@ class Node {
   }
 
  private:
-  std::uint16_t lane_count(const Options& options) const {
-    const std::size_t led = std::ranges::count_if(
-        file_.cluster->placement, [this](const auto& preferred) { return preferred.front() == self_.id; });
-    const std::size_t most = options.threads > 0 ? options.threads : available_cores();
-    return std::clamp<std::size_t>(std::min(led, most), 1, kMaxLanes);
-  }
-
   void listen(std::uint16_t lane_count) try {
     const asio::ip::address address = listening_address(self_);
     // First, since it can't share its port with a stranger, as the lanes' UDP sockets could.
@@ -271,6 +269,13 @@ class BackgroundLog {
 std::size_t available_cores() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::size_t cores) {
+  const std::size_t led = std::ranges::count_if(
+      cluster.placement, [node](const auto& preferred) { return preferred.front() == node; });
+  const std::size_t wanted = std::max(kLeastLanesWanted, (led + kRegionsPerLane - 1) / kRegionsPerLane);
+  return std::clamp<std::size_t>(std::min({wanted, led, cores}), 1, kMaxLanes);
 }
 
 bool is_local(const cluster::Node& node) {

@@ -4,16 +4,16 @@
 
 namespace harborline::node {
 
-// A lane for each region that a node leads is the most that can help, and each lane costs wake-ups and links.
 inline constexpr std::size_t kMaxLanes = 64;
 
 struct Options {
   std::string name;         // Empty if the directory has only one node's folder.
-  std::size_t threads = 0;  // The most lanes to run. 0 is one for each core that the process may use.
+  std::size_t threads = 0;  // Lanes. 0 is default_lanes, for all the cores that the process may use.
   std::string metrics_address = "127.0.0.1";
 };
 
 std::size_t available_cores();
+std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::size_t cores);
 
 // Whether the node is one of a cluster on one machine, and so listens on loopback alone.
 bool is_local(const cluster::Node& node);
