@@ -100,7 +100,7 @@ def drive_honestly(cluster, seconds=2):
 
 
 def flagged_in(log):
-    """The vehicles that are down-weighted in every scene that gives them a trust. The rest must be in none."""
+    """The vehicles that are down-weighted whenever they have a trust. The rest must never be."""
     verdicts = {
         (entry["vehicle"], entry["trust"] < 0.5)
         for scene in log["scene"]

@@ -12,7 +12,8 @@ def answered(log):
 
 def test_a_spreadsheets_vehicles_each_get_a_private_file(trio, tmp_path):
     sheet = tmp_path / "fleet.csv"
-    sheet.write_bytes('\ufeffName;Group;Depot;Min range (m)\r\nbus-1;Transit;East;62,5\r\n"../tram;2";;West;\r\n'.encode())
+    rows = ["Name;Group;Depot;Min range (m)", "bus-1;Transit;East;62,5", '"../tram;2";;West;']
+    sheet.write_text("\r\n".join(rows), encoding="utf-8-sig")
     result = trio.run("enrol", "--csv", sheet, "--out", tmp_path / "keys", "--json")
     vehicles = json.loads(result.stdout)["vehicles"]
     assert [(v["vehicle"], v["group"], v["min_range_m"]) for v in vehicles] == [

@@ -10,6 +10,10 @@ def holders(cluster):
     return {node for entry in cluster.status()["segments"] for node in entry["replicas"]}
 
 
+def frames(log, segment):
+    return [scene["frame"] for scene in log["scene"] if scene["segment"] == segment]
+
+
 def test_every_node_can_be_changed_under_load_and_the_flags_stay(trio):
     convoy.catch_liars(trio)
     drive = convoy.drive_honestly(trio, seconds=25)
@@ -67,7 +71,7 @@ def test_changes_that_would_stop_a_region_are_refused(trio):
 
 def test_a_new_map_is_served_with_rising_frames_and_the_same_flags(trio, city):
     convoy.catch_liars(trio)
-    frames = [scene["frame"] for scene in convoy.drive_honestly(trio).finish()["scene"] if scene["segment"] == "road-1"]
+    before = convoy.drive_honestly(trio).finish()
 
     streets = json.loads(city.read_text())
     streets["features"][5]["properties"]["id"] = "new-road"
@@ -75,10 +79,11 @@ def test_a_new_map_is_served_with_rising_frames_and_the_same_flags(trio, city):
     trio.run("publish", "--city", city)
     trio.settle()
 
-    assert {entry["segment"] for entry in trio.status()["segments"]} == {f"road-{i}" for i in range(5)} | {"new-road"}
-    log = convoy.drive_honestly(trio).finish()
-    assert convoy.flagged_in(log) == {"hider", "inventor"}
-    assert min(scene["frame"] for scene in log["scene"] if scene["segment"] == "road-1") > max(frames)
+    segments = {entry["segment"] for entry in trio.status()["segments"]}
+    assert segments == {f"road-{index}" for index in range(5)} | {"new-road"}
+    after = convoy.drive_honestly(trio).finish()
+    assert convoy.flagged_in(after) == {"hider", "inventor"}
+    assert min(frames(after, "road-1")) > max(frames(before, "road-1"))
 
 
 def test_a_directory_restored_from_backup_builds_on_the_newest_cluster_file(trio):

@@ -12,6 +12,10 @@ import pytest
 from rig import BASE_PORT, PROGRAM, Cluster, eventually, harborline
 
 
+def start_node(*options):
+    return subprocess.Popen([PROGRAM, "node", *options], stderr=subprocess.DEVNULL)
+
+
 def states(cluster):
     return {node["node"]: node["state"] for node in cluster.status()["nodes"]}
 
@@ -48,7 +52,7 @@ def test_a_reused_pid_is_neither_taken_for_the_node_nor_stopped(trio):
 
 def test_a_zombie_is_restarted(trio):
     trio.run("down")
-    with subprocess.Popen([PROGRAM, "node", "--dir", trio.dir, "--name", "n0"], stderr=subprocess.DEVNULL) as node:
+    with start_node("--dir", trio.dir, "--name", "n0") as node:
         eventually((trio.folder("n0") / "pid").exists)
         os.kill(node.pid, signal.SIGKILL)  # Nothing reaps it until this block ends.
         trio.run("up")
@@ -116,7 +120,8 @@ def test_keys_are_readable_by_their_owner_alone(trio):
 def test_a_machine_needs_only_the_cluster_file_and_its_own_folder(tmp_path, city):
     names = ["quay", "bridge", "market"]
     listing = tmp_path / "nodes.txt"
-    listing.write_text("".join(f"{name} localhost:{BASE_PORT + i} {BASE_PORT + 3 + i}\n" for i, name in enumerate(names)))
+    ports = enumerate(names, BASE_PORT)
+    listing.write_text("".join(f"{name} localhost:{port} {port + 3}\n" for port, name in ports))
     office = tmp_path / "office"
     harborline("init", "--dir", office, "--city", city, "--nodes-file", listing)
     processes = []
@@ -126,14 +131,14 @@ def test_a_machine_needs_only_the_cluster_file_and_its_own_folder(tmp_path, city
             (machine / "nodes").mkdir(parents=True)
             (machine / "cluster").write_bytes((office / "cluster").read_bytes())
             (office / "nodes" / name).rename(machine / "nodes" / name)
-            processes.append(subprocess.Popen([PROGRAM, "node", "--dir", machine], stderr=subprocess.DEVNULL))
+            processes.append(start_node("--dir", machine))
         harborline("status", "--dir", office, "--wait", 30)
 
         # One node misses a new cluster file. Its peers alone pass it on, and it keeps it.
         processes[0].terminate()
         assert processes[0].wait() == 0
         assert json.loads(harborline("publish", "--dir", office, "--json").stdout)["not_reached"] == ["quay"]
-        processes[0] = subprocess.Popen(processes[0].args, stderr=subprocess.DEVNULL)
+        processes[0] = start_node("--dir", tmp_path / "quay")
         kept = tmp_path / "quay" / "nodes" / "quay" / "cluster"
         eventually(kept.exists)
         assert kept.read_bytes() == (office / "cluster").read_bytes()

@@ -1,5 +1,8 @@
 #include "node/store.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <fstream>
 #include <future>
 
@@ -105,6 +108,14 @@ TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
     if (entry.is_directory()) kept += contents_of(entry.path()).size();
   }
   EXPECT_EQ(kept, 1);
+}
+
+TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
+  commit({write_of(0, {1}, {})});
+  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 2));
+  tamper(fmt::format("UPDATE label SET format = 2, checksum = {}", checksum).c_str());
+  EXPECT_THROW(DiskThread(folder, kOwner), Error);
+  EXPECT_THROW(contents_of(folder), LaterFormat);
 }
 
 TEST_F(StoreTest, TellsEachLaneOfItsOwnWritesOnceTheyAreStored) {

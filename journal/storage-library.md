@@ -1,0 +1,38 @@
+# Replicas are stored in SQLite
+
+Every replica rewrites a value of 10 to 150 KB ten times a second, and syncs it before it answers. A node of the pilot on
+eight machines has 45 replicas, and one on 120 has three. The whole CPU budget is 50 us a report, so the store's share
+matters. It must also notice damage, and survive being copied while open.
+
+The benchmark is `bench/storage` in 6ac5cca: paced writes, one sync for each group, six seconds a case, on a shared
+32-core AMD EPYC virtual machine with ext4. "Ring" is one `write` and one `fdatasync` with no way to recover, as a floor.
+Each cell is CPU for a value, median sync time, and bytes written for each byte stored.
+
+| | 20 KB, 1 a sync | 20 KB, 5 a sync | 20 KB, 15 a sync | 150 KB, 1 a sync | memory |
+| --- | --- | --- | --- | --- | --- |
+| ring | 166 us, 0.3 ms, 1.4 | 52 us, 0.5 ms, 1.1 | 32 us, 0.9 ms, 1.0 | 360 us, 0.7 ms, 1.4 | 11 MB |
+| SQLite WAL, 4 KiB pages | 268 us, 0.4 ms, 1.8 | 108 us, 0.8 ms, 1.3 | 78 us, 1.6 ms, 1.2 | 777 us, 1.1 ms, 1.2 | 13 MB |
+| SQLite WAL, 16 KiB pages | 265 us, 0.4 ms, 3.7 | 109 us, 0.9 ms, 1.7 | 54 us, 1.3 ms, 1.4 | 689 us, 1.1 ms, 1.4 | 13 MB |
+| LMDB | 263 us, 0.5 ms, 3.3 | 109 us, 1.0 ms, 2.7 | 43 us, 1.2 ms, 2.6 | 579 us, 1.1 ms, 1.6 | 12 MB |
+| RocksDB | 352 us, 0.6 ms, 1.3 | 165 us, 1.3 ms, 1.2 | 94 us, 1.8 ms, 1.1 | 1,238 us, 1.7 ms, 1.1 | 28 MB |
+
+The library matters less than the number of syncs, each of which costs 150 to 200 us whatever it holds. So one thread
+commits whatever all lanes have gathered. I planned to space syncs 10 ms apart as well, and dropped that: a node's regions
+commit on one beat, and it made only about 70 syncs a second as it was.
+
+LMDB is the cheapest in big groups, but writes about twice the bytes, syncs twice for a commit, and follows pointers in a
+mapped file unchecked. RocksDB writes least, and costs the most CPU, 15 MB more memory and six more shared libraries.
+SQLite is near the best on every count, and reports damage as an error.
+
+Real values were nearer 30 KB. At six a sync, pages of 4, 8, 16 and 32 KiB cost 137, 115, 109 and 100 us. Alone, they wrote
+1.5, 1.8, 2.4 and 1.6 times the value. The store uses 8 KiB.
+
+## One checksum for a replica
+
+SQLite checks its log but not its pages. A checksum on each row would miss a lost row, and a copy of a running store, whose
+two files come from different moments. So a replica's header carries one XXH3 checksum over itself and the sum of its
+entries' hashes, which a write updates without reading anything. A store that fails it is set aside whole, and the node
+recovers as blank. Salvaging the sound regions would save one transfer, from a disk that has just been caught out.
+
+A failed sync leaves the kernel's cache in doubt, so the store is never used again in place. Once a probe file syncs, the
+node starts afresh inside the same process and doubts its disk, as after any start.
