@@ -5,7 +5,7 @@ import json
 import convoy
 import pytest
 from convoy import START
-from rig import Cluster, harborline, read_log
+from rig import Cluster, read_log
 
 
 @pytest.fixture(scope="module")
@@ -32,21 +32,25 @@ def of_type(records, kind):
 
 
 def test_a_second_run_keeps_the_liars_records_and_logs_only_its_own_flags(cluster, tmp_path):
-    first = cluster.drive(convoy.write_reports(tmp_path / "first.jsonl", (2, 7)), tmp_path / "first.log").finish()
+    def play(span):
+        return cluster.drive(convoy.write_reports(tmp_path / "reports", span), tmp_path / "log").finish()
+
+    first = play((2, 7))
     assert sorted(flag["id"] for flag in first["flag"]) == ["hider-1", "inventor-1"]
     assert first["load"]
 
-    second = cluster.drive(convoy.write_reports(tmp_path / "next.jsonl", (9, 11)), tmp_path / "next.log").finish()
+    second = play((9, 11))
     assert second["flag"] == []
-    entries = [entry for scene in second["scene"] for entry in scene["vehicles"] if entry["vehicle"] == "hider"]
-    assert {entry["flags"] for entry in entries} - {None} == {1}
+    entries = [entry for scene in second["scene"] for entry in scene["vehicles"]]
+    assert {entry["flags"] for entry in entries if entry["vehicle"] == "hider"} - {None} == {1}
 
 
 def test_every_report_gets_a_delivery_on_the_recordings_time_line(cluster):
-    lines = [line("near", tick / 10) for tick in range(10)] + [line("newcomer", 2.5), line("lost", 2.6, east=90000)]
-    records, said = piped(cluster, lines)
+    lines = [line("near", tick / 10) for tick in range(10)]
+    records, said = piped(cluster, [*lines, line("newcomer", 2.5), line("lost", 2.6, east=90000)])
     deliveries = of_type(records, "delivery")
-    assert sorted(round(delivery["t"] - START, 3) for delivery in deliveries) == [t / 10 for t in (*range(10), 25, 26)]
+    times = sorted(round(delivery["t"] - START, 3) for delivery in deliveries)
+    assert times == [tick / 10 for tick in (*range(10), 25, 26)]
     segments = {(delivery["vehicle"], delivery.get("segment")) for delivery in deliveries}
     assert {("near", "road-4"), ("newcomer", "road-4"), ("lost", None)} <= segments
     assert all(-1 < record["t"] - START < 10 for record in records)
@@ -54,21 +58,23 @@ def test_every_report_gets_a_delivery_on_the_recordings_time_line(cluster):
 
 
 def test_a_report_of_255_objects_comes_back_whole(cluster):
-    objects = [{"class": "pedestrian", "east": 4 * (i % 16) - 30, "north": 4 * (i // 16) + 5} for i in range(255)]
-    records, _ = piped(cluster, [line("crowded", tick / 10, east=2750, objects=objects) for tick in range(10)])
+    places = [(4 * (index % 16) - 30, 4 * (index // 16) + 5) for index in range(255)]
+    objects = [{"class": "pedestrian", "east": east, "north": north} for east, north in places]
+    lines = [line("crowded", tick / 10, east=2750, objects=objects) for tick in range(10)]
+    records, _ = piped(cluster, lines)
     assert any(delivery["latency_ms"] for delivery in of_type(records, "delivery"))
     assert max(len(scene["objects"]) for scene in of_type(records, "scene")) == 256
 
 
 def test_the_emulated_radio_adds_its_round_trip(cluster):
     records, _ = piped(cluster, [line("far", tick / 10) for tick in range(10)], "--radio-round-trip-ms", 60)
-    assert min(delivery["latency_ms"] or 1000 for delivery in of_type(records, "delivery")) == pytest.approx(100, abs=40)
+    assert 60 <= min(delivery["latency_ms"] or 1000 for delivery in of_type(records, "delivery")) <= 140
 
 
 def test_a_vehicle_keeps_the_group_of_its_first_report(cluster):
     piped(cluster, [line("bus", 0, group="first"), line("bus", 0.1, group="second")])
     piped(cluster, [line("bus", 0, group="third")])
-    enrolments = [json.loads(text) for text in (cluster.dir / "vehicles.jsonl").read_text().split("\n") if text]
+    enrolments = map(json.loads, filter(None, (cluster.dir / "vehicles.jsonl").read_text().splitlines()))
     assert [entry["group"] for entry in enrolments if "bus" in entry.values()] == ["first"]
 
 
@@ -90,6 +96,6 @@ def test_a_full_disk_ends_the_run_with_a_message(cluster):
 
 def test_a_stopped_cluster_is_said_to_be_stopped(cluster):
     cluster.run("down")
-    result = harborline("drive", "--dir", cluster.dir, "--reports", "-", "--out", "-", stdin=line("v", 0), check=False)
+    result = cluster.run("drive", "--reports", "-", "--out", "-", stdin=line("v", 0), check=False)
     cluster.run("up")
     assert result.returncode == 2 and "no node answers" in result.stderr

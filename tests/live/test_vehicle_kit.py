@@ -16,7 +16,9 @@ PLACE = convoy.lat_lon(1250, 0)
 
 
 def run(*command, **environment):
-    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, env=os.environ | environment)
+    result = subprocess.run(
+        list(map(str, command)), capture_output=True, text=True, env=os.environ | environment
+    )
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
 
@@ -66,7 +68,8 @@ def test_the_c_example_builds_against_the_cmake_package_and_runs(prefix, credent
 
 def test_the_cxx_headers_are_complete(prefix, credentials, tmp_path):
     source = tmp_path / "main.cpp"
-    source.write_text('#include "client/client.h"\nint main(int, char** v) { harborline::client::Client c(v[1]); }\n')
+    source.write_text('#include "client/client.h"\n'
+                      "int main(int, char** argv) { harborline::client::Client client(argv[1]); }\n")
     library = next(prefix.rglob("libharborline-client.so"))
     run("c++", "-std=c++20", f"-I{prefix}/include/harborline/cxx", source, library, "-o", tmp_path / "main")
     run(tmp_path / "main", credentials, LD_LIBRARY_PATH=str(library.parent))
@@ -79,7 +82,7 @@ def test_the_python_example_runs(prefix, credentials):
 
 
 def test_an_object_comes_back_where_and_as_it_was_reported(kit, credentials):
-    truck = kit.Detection(20, -6, kit.Kind.TRUCK, id=7, v_east=0.5, v_north=0, heading=120, length=14, width=2.4)
+    truck = kit.Detection(20, -6, kit.Kind.TRUCK, id=7, v_east=0.5, v_north=0, heading=120, length=14)
     with kit.Client(credentials) as client:
         scene = scene_for(kit, client, convoy.lat_lon(2750, 0), [truck])
     [seen] = [item for item in scene.objects if item.kind is kit.Kind.TRUCK]
