@@ -88,7 +88,7 @@ struct Errors {
 };
 
 TEST(Sensor, ProductionGradeIsNoBetterThanItsDefinition) {
-  constexpr int kVehicles = 9;
+  constexpr int kVehicles = 40;
   double cars = 0;
   double pedestrians = 0;
   int with_a_long_miss = 0;
