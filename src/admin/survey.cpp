@@ -33,7 +33,8 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
   if (view.replicas.empty()) {
     for (const wire::Contact& contact : cluster.contacts_of(region)) view.replicas.push_back(contact.node);
   }
-  std::ranges::stable_partition(view.replicas, [&](NodeId node) { return node == view.leader; });
+  std::stable_partition(view.replicas.begin(), view.replicas.end(),
+                        [&](NodeId node) { return node == view.leader; });
   for (const auto& [node, status, serving] : heard) {
     const bool counts = status->role != replica::Role::kRecovering && status->role != replica::Role::kOut;
     if (counts && contains(view.replicas, node)) view.working.push_back(node);

@@ -39,7 +39,7 @@ const cluster::Node& listing_of(const cluster::Cluster& cluster, const wire::Sec
 }
 
 asio::ip::address listening_address(const cluster::Node& self) {
-  const asio::ip::address own = link::address_of(self.endpoint);
+  asio::ip::address own = link::address_of(self.endpoint);
   if (is_local(self)) return own;
   if (own.is_loopback())
     spdlog::warn("{} resolves to {} here, where vehicles can't reach it", self.host, own.to_string());

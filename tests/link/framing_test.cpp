@@ -63,7 +63,7 @@ TEST(Framing, RefusesARepeatedBatch) {
 TEST(Framing, HidesWhatItCarries) {
   const Bytes secret(16, 'x');
   const Bytes stream = stream_of({secret});
-  EXPECT_TRUE(std::ranges::search(stream, secret).empty());
+  EXPECT_EQ(std::search(stream.begin(), stream.end(), secret.begin(), secret.end()), stream.end());
 }
 
 struct Shaken {
