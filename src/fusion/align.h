@@ -8,8 +8,8 @@ namespace harborline::fusion {
 
 // A vehicle that needs more than these has lost its position. Wider bounds keep more vehicles in use, and
 // let a scene show an object farther from where it was reported.
-inline constexpr float kMostShiftM = 2.5F;
-inline constexpr float kMostTurnRad = 3.5F * kRadiansPerDegree;
+inline constexpr float kMostShiftM = 2.2F;
+inline constexpr float kMostTurnRad = 2.5F * kRadiansPerDegree;
 inline constexpr float kMostLeadS = 0.3F;
 
 // What to add to a vehicle's claims.
@@ -28,6 +28,13 @@ void place_report(const Report& report, const SensorProfile& profile, Vec2 posit
 
 // Moves a view that has the alignment `from` so that it has `to`.
 void realign(const Alignment& from, const Alignment& to, View& view);
+
+// Where a claim of a view with this alignment was reported to be.
+inline Vec2 as_reported(const Claim& claim, const Alignment& alignment, Vec2 standpoint) {
+  const Vec2 offset = claim.position - standpoint;
+  return claim.position - alignment.shift - Vec2{offset.y, -offset.x} * alignment.turn_rad -
+         claim.velocity * alignment.lead_s;
+}
 
 // One robust least-squares step from `current`, which the view has, towards the tracks that witnesses see.
 // Matches much farther off than `tolerance_m` count for little, so one lie moves nothing.

@@ -13,6 +13,8 @@ namespace {
 constexpr std::array<float, kFamilyCount> kGateM{1.5F, 1.6F, 2.1F, 2.5F};
 // The gate between classes that no detector confuses: only a track on the very spot is the same object.
 constexpr float kUnlikeGateM = 1.0F;
+// Unless its length is within this share of the track's.
+constexpr float kSameBoxShare = 0.3F;
 // Two vehicles that claim spots this close claim the same one.
 constexpr float kSameSpotM = 1.2F;
 // A new track with no velocity may have moved this far beyond the gate.
@@ -43,9 +45,19 @@ HARBORLINE_VECTORISED void strips_of(const float* __restrict offsets, std::uint8
   for (std::size_t index = 0; index < count; ++index) strips[index] = strip_of(offsets[index]);
 }
 
+// A report doesn't name its sender's class, so any that could carry a sensor will do.
+bool alike(const Claim& claim, const Track& track) {
+  if (claim.stance == Stance::kIs) return track.kind != ObjectClass::kPedestrian;
+  return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
+}
+
 float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {
   if (claim.stance == Stance::kIs && track.occupied(now) && track.occupant != vehicle) return kSameSpotM;
-  if (!confusable(claim.kind, track.kind)) return kUnlikeGateM;
+  if (!alike(claim, track)) {
+    const bool same_box =
+        std::abs(claim.size.value().length - track.size.length) < kSameBoxShare * track.size.length;
+    if (!same_box) return kUnlikeGateM;
+  }
   const float gate = kGateM[raw(family_of(claim.kind))];
   const bool unknown_motion = !claim.has_velocity && track.rounds < 4 && !is_small(family_of(claim.kind));
   return unknown_motion ? gate + kUnknownMotionM : gate;
@@ -54,7 +66,7 @@ float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant 
 float mismatch_cost(const Claim& claim, const Track& track, Vec2 velocity) {
   float cost = kThinSupportCost[std::min<int>(track.tally.ballot.seen, 3)];
   if (family_of(claim.kind) != family_of(track.kind)) {
-    cost += confusable(claim.kind, track.kind) ? kOtherFamilyCost : kUnlikeCost;
+    cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;
   }
   if (claim.has_velocity) {
     cost += std::min(norm_squared(claim.velocity - velocity) * kCostPerSquaredMps, kMostVelocityCost);

@@ -47,8 +47,8 @@ inline float turns_of(float east, float north) {
 }
 
 inline Heading heading_from_turns(float turns) {
-  // The offset keeps the value positive, so that the cast rounds to nearest.
-  return static_cast<Heading>(static_cast<int>((turns + 4) * kHeadingsPerTurn + 0.5F));
+  // The offset keeps the value positive, so that dropping a half step rounds it.
+  return static_cast<Heading>((static_cast<int>((turns + 4) * 2 * kHeadingsPerTurn) + 1) / 2);
 }
 
 inline Heading heading_from_degrees(float degrees) {

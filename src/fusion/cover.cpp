@@ -10,21 +10,31 @@ namespace {
 
 // Shadows are widened by this on each side, for the error in the places of the vehicle and the object that
 // casts them. More blames fewer honest misses, and leaves more lies unwitnessed.
-constexpr float kShadowMarginM = 0.15F;
+constexpr float kShadowMarginM = 0.13F;
+constexpr float kThinShadowMarginM = 0.6F;  // Shared out over two more than the witnesses that see it.
 constexpr float kHeightMarginM = 0.05F;
 // The same for buildings, whose places are exact but not corrected for the fleet's common error.
 constexpr float kWallMarginM = 0.45F;
 // The least share of an object's width that must show, for each kind of sight.
 constexpr float kOpenShare = 0.95F;
-constexpr float kMostlyShare = 0.68F;
+constexpr float kMostlyShare = 0.7F;
 constexpr float kPartialShare = 0.35F;
+// An object's middle surely shows if it shows from this share of its height.
+constexpr float kMiddleLevel = 0.42F;
+constexpr float kOverShare = 0.73F;  // Of its area.
+// Taller than any car or van.
+constexpr float kTallM = 2.7F;
 // A long object may reach into view from a centre this far beyond the range.
 constexpr float kOverhangM = 5;
 // No box casts a larger shadow than a real object of its family could.
 constexpr std::array<Size, kFamilyCount> kLargest{
     {{2, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, {20, 3, 4.5F}}};
-// An object whose heading is not known may lie any way round: it is a square of this share of its length.
-constexpr float kUnturnedShare = 0.7F;
+// An object whose box nobody has measured casts the shadow of a large one of its family.
+constexpr std::array<Size, kFamilyCount> kUnmeasured{
+    {{0.8F, 0.8F, 1.9F}, {2.2F, 0.9F, 1.9F}, {5.3F, 2, 1.55F}, {16, 2.6F, 3.9F}}};
+
+// No object comes nearer than this to the vehicle's centre line from the side.
+constexpr float kLaneClearanceM = 2.2F;
 
 constexpr float kSlopeSteps = 4000;
 constexpr std::int16_t kNoShadow = -32768;
@@ -46,9 +56,12 @@ HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m
     const float range = norm(centre) + 0.01F;
     const float along = dot(centre, axis);
     const float across = cross(centre, axis);
-    const float near = std::max(
-        norm({std::max(std::abs(along) - half_length, 0.0F), std::max(std::abs(across) - half_width, 0.0F)}),
-        0.5F);
+    const auto gap = [&](float reach_along, float reach_across) {
+      return std::max(norm({std::max(std::abs(along) - reach_along, 0.0F),
+                            std::max(std::abs(across) - reach_across, 0.0F)}),
+                      0.5F);
+    };
+    const float near = gap(half_length, half_width);
     // Two neighbouring corners, to the right of and beyond the centre. The other two mirror them.
     const Vec2 lengthwise = Vec2{-across, along} * (half_length / range);
     const Vec2 crosswise = Vec2{along, across} * (half_width / range);
@@ -60,20 +73,24 @@ HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m
     const float third = aside(a * -1);
     const float fourth = aside(b * -1);
     const float bearing = turns_of(centre.x, centre.y);
-    const float height = boxes.height[lane] - sensor_height_m;
-    boxes.near_m[lane] = near;
+
+    boxes.depth_m[lane] = gap(boxes.core_half_length[lane], boxes.core_half_width[lane]);
     boxes.range_m[lane] = range;
     boxes.half_span_m[lane] = std::max(std::abs(a.x), std::abs(b.x));
     boxes.first_bin[lane] = bin_of(bearing + std::min(std::min(first, second), std::min(third, fourth)));
     boxes.last_bin[lane] = bin_of(bearing + std::max(std::max(first, second), std::max(third, fourth)));
     boxes.margin_bins[lane] =
-        static_cast<std::int32_t>(kShadowMarginM * kTurnsPerRadian * Cover::kBins / near + 0.5F);
+        static_cast<std::int32_t>(boxes.margin_m[lane] * kTurnsPerRadian * Cover::kBins / near + 0.5F);
     // A box hides most at its near edge if it stands above the sensor, and at its far edge if below.
-    boxes.shadow_slope[lane] =
-        slope_of(height + kHeightMarginM, height + kHeightMarginM > 0 ? near : 2 * range - near);
-    boxes.top_slope[lane] = slope_of(height - kHeightMarginM, range);
-    boxes.low_slope[lane] = slope_of(height - boxes.height[lane] * kMostlyShare, range);
-    boxes.middle_slope[lane] = slope_of(height - boxes.height[lane] / 2, range);
+    const float shadow = boxes.shadow_height[lane] + kHeightMarginM - sensor_height_m;
+    boxes.shadow_slope[lane] = slope_of(shadow, shadow > 0 ? near : 2 * range - near);
+    const auto level = [&](float share) {
+      const float rise = boxes.height[lane] * share - sensor_height_m;
+      return slope_of(rise, rise > 0 ? range : near);
+    };
+    boxes.low_slope[lane] = level(0.25F);
+    boxes.middle_slope[lane] = level(kMiddleLevel);
+    boxes.top_slope[lane] = level(0.75F);
   }
 }
 
@@ -88,15 +105,21 @@ HARBORLINE_VECTORISED void draw(std::int16_t* horizon, int first_bin, int last_b
   }
 }
 
+// Counts of an object's bins: with no shadow, and showing from a quarter, the middle and three quarters of
+// its height.
 struct Exposure {
   std::int16_t free = 0;
   std::int16_t low = 0;
   std::int16_t middle = 0;
   std::int16_t top = 0;
+  std::int16_t free_of_tall = 0;
+
+  // In bins. Each level that shows stands for the band of heights round it.
+  float area() const { return 0.125F * static_cast<float>(free + 2 * (low + middle) + 3 * top); }
 };
 
-HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, const Cover::Outlines& boxes,
-                                      std::size_t lane) {
+HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, const std::int16_t* tall,
+                                      const Cover::Outlines& boxes, std::size_t lane) {
   const int first_bin = boxes.first_bin[lane];
   const int last_bin = boxes.last_bin[lane];
   const auto low_slope = static_cast<std::int16_t>(boxes.low_slope[lane]);
@@ -110,6 +133,7 @@ HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, const Cover::
     for (std::int16_t bin = 0; bin < kChunk; ++bin) {
       const bool inside = (bin >= first) & (bin <= last);
       shown.free += inside & (bins[bin] == kNoShadow);
+      shown.free_of_tall += inside & (tall[start % Cover::kBins + bin] == kNoShadow);
       shown.low += inside & (bins[bin] < low_slope);
       shown.middle += inside & (bins[bin] < middle_slope);
       shown.top += inside & (bins[bin] < top_slope);
@@ -140,18 +164,28 @@ void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& fo
   for (std::size_t index = 0; index < count; ++index) {
     const Track& track = tracks[near_[index]];
     const Size& largest = kLargest[raw(family_of(track.kind))];
-    const float length = std::min(track.size.length, largest.length);
-    const float width = std::min(track.size.width, largest.width);
-    const float side = std::max(width, length * kUnturnedShare);
+    const Size& size = track.measured ? track.size : kUnmeasured[raw(family_of(track.kind))];
+    const Vec2 offset = forecast.offset(near_[index]);
+    // With no known heading it lies along the vehicle's own road, and is as wide as it could be if it didn't.
+    const Vec2 axis = track.has_heading ? kDirections[track.heading] : reach.ahead;
+    const float length = std::min(size.length, largest.length);
+    const float width = std::min(size.width, largest.width);
+    const float room = track.has_heading ? 0 : 2 * (std::abs(cross(axis, offset)) - kLaneClearanceM);
     Outlines& boxes = outlines_[index / kBatch];
     const std::size_t lane = index % kBatch;
-    boxes.x[lane] = forecast.x[near_[index]];
-    boxes.y[lane] = forecast.y[near_[index]];
-    boxes.axis_x[lane] = kDirections[track.heading].x;
-    boxes.axis_y[lane] = kDirections[track.heading].y;
-    boxes.half_length[lane] = (track.has_heading ? length : side) / 2;
-    boxes.half_width[lane] = (track.has_heading ? width : side) / 2;
+    boxes.x[lane] = offset.x;
+    boxes.y[lane] = offset.y;
+    boxes.axis_x[lane] = axis.x;
+    boxes.axis_y[lane] = axis.y;
+    boxes.half_length[lane] = length / 2;
+    boxes.half_width[lane] = std::max(width, std::min(room, length)) / 2;
     boxes.height[lane] = std::min(track.size.height, largest.height);
+    boxes.shadow_height[lane] = std::min(size.height, largest.height);
+    boxes.margin_m[lane] =
+        kShadowMarginM + kThinShadowMarginM / static_cast<float>(2 + track.tally.ballot.seen);
+    // Depth goes by the likely box: a widened one could come before what hides it.
+    boxes.core_half_length[lane] = std::min(track.size.length, length) / 2;
+    boxes.core_half_width[lane] = std::min(track.size.width, width) / 2;
   }
   for (std::size_t batch = 0; batch * kBatch < count; ++batch)
     project(outlines_[batch], reach.sensor_height_m);
@@ -162,7 +196,7 @@ void Cover::sort_by_depth() {
   std::array<std::uint16_t, 128> ends{};
   static_assert(kBandEdgesM.back() + kOverhangM < 64);
   const auto key = [&](std::size_t index) {
-    return static_cast<int>(outlines_[index / kBatch].near_m[index % kBatch] * 2);
+    return static_cast<int>(outlines_[index / kBatch].depth_m[index % kBatch] * 2);
   };
   for (std::size_t index = 0; index < near_.size(); ++index) ++ends[key(index)];
   std::partial_sum(ends.begin(), ends.end(), ends.begin());
@@ -172,8 +206,9 @@ void Cover::sort_by_depth() {
 }
 
 Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& forecast) {
-  const Exposure shown = expose(horizon_.data(), boxes, lane);
+  const Exposure shown = expose(horizon_.data(), tall_.data(), boxes, lane);
   const auto width = static_cast<float>(boxes.last_bin[lane] - boxes.first_bin[lane] + 1);
+
   if (shown.top < kPartialShare * width) return Sight::kBlocked;
   if (!std::exchange(walls_gathered_, true)) walls_.gather(city_, forecast.standpoint, kBandEdgesM.back());
   const int cut = walls_.lines_cut({boxes.x[lane], boxes.y[lane]}, kWallMarginM,
@@ -181,7 +216,8 @@ Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& f
   if (cut > 0) return cut == 1 ? Sight::kPartial : Sight::kBlocked;
   if (shown.free >= kOpenShare * width) return Sight::kOpen;
   if (shown.free >= kMostlyShare * width) return Sight::kMostly;
-  if (shown.low >= kMostlyShare * width) return Sight::kOver;
+  if (shown.area() >= kOverShare * width) return Sight::kOver;
+  if (shown.free_of_tall < kMostlyShare * width) return Sight::kPartial;
   if (shown.middle >= kMostlyShare * width) return Sight::kHalf;
   return shown.top >= kMostlyShare * width ? Sight::kPeeking : Sight::kPartial;
 }
@@ -191,6 +227,7 @@ std::span<const Glimpse> Cover::survey(const Reach& reach, const Associator& mat
   outline(reach, tracks, forecast);
   sort_by_depth();
   horizon_.fill(kNoShadow);
+  tall_.fill(kNoShadow);
   walls_gathered_ = false;
   glimpses_.clear();
   const float range_m = std::min(reach.range_m, kBandEdgesM.back());
@@ -200,7 +237,7 @@ std::span<const Glimpse> Cover::survey(const Reach& reach, const Associator& mat
     const std::size_t lane = index % kBatch;
     const int claim = matches.claim_on(slot);
     // The vehicle's own body is claim 0, and a track inside it is a duplicate of that.
-    if (claim == 0 || boxes.range_m[lane] < 1) continue;
+    if (claim == 0 || (tracks[slot].echo && claim < 0) || boxes.range_m[lane] < 1) continue;
     const int first = boxes.first_bin[lane];
     const int last = boxes.last_bin[lane];
     const bool wanted = claim == Associator::kUnclaimed || (reported_too && claim > 0);
@@ -210,10 +247,11 @@ std::span<const Glimpse> Cover::survey(const Reach& reach, const Associator& mat
       const Sight sight = sight_of(boxes, lane, forecast);
       if (sight != Sight::kBlocked) glimpses_.push_back({slot, sight, band_of(boxes.range_m[lane])});
     }
-    if (casts_shadow(tracks[slot], claim > 0)) {
-      draw(horizon_.data(), first - boxes.margin_bins[lane], last + boxes.margin_bins[lane],
-           static_cast<std::int16_t>(boxes.shadow_slope[lane]));
-    }
+    if (!casts_shadow(tracks[slot], claim > 0)) continue;
+    const int margin = boxes.margin_bins[lane];
+    const auto slope = static_cast<std::int16_t>(boxes.shadow_slope[lane]);
+    draw(horizon_.data(), first - margin, last + margin, slope);
+    if (boxes.shadow_height[lane] > kTallM) draw(tall_.data(), first - margin, last + margin, slope);
   }
   return glimpses_;
 }

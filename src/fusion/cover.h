@@ -11,9 +11,10 @@ namespace harborline::fusion {
 enum class Sight : std::uint8_t {
   kOpen,     // Nothing comes near the line of sight.
   kMostly,   // Most of its width is free of shadows.
-  kOver,     // Most of its height shows over lower objects.
-  kHalf,     // Its upper half does.
-  kPeeking,  // Its top does.
+  kOver,     // Most of its outline shows, counting what shows over lower objects.
+  kHalf,     // No tall object is in the way, and its upper half shows over the low ones.
+  kPeeking,  // The same, for its top quarter.
+
   kPartial,  // Some of it shows.
   kBlocked,
 };
@@ -41,8 +42,9 @@ class Cover {
   struct Outlines {
     template <class T>
     using Lanes = std::array<T, kBatch>;
-    Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height;
-    Lanes<float> near_m, range_m, half_span_m;
+    Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height, shadow_height, margin_m,
+        core_half_length, core_half_width;
+    Lanes<float> depth_m, range_m, half_span_m;
     Lanes<std::int32_t> first_bin, last_bin, margin_bins;
     Lanes<std::int32_t> shadow_slope, low_slope, middle_slope, top_slope;
   };
@@ -60,6 +62,7 @@ class Cover {
   std::vector<std::uint16_t> by_depth_;  // Indexes into near_.
   // For each bearing, the steepest line of sight that the objects drawn so far block.
   alignas(64) std::array<std::int16_t, kBins> horizon_{};
+  alignas(64) std::array<std::int16_t, kBins> tall_{};  // The same, for tall objects alone.
   std::vector<Glimpse> glimpses_;
 };
 

@@ -125,7 +125,7 @@ void save_tracks(const Tracks& tracks, Instant now, Writer& writer) {
         track.id,
         tracks.position(slot, since_epoch_s),
         PackedVec2::of(tracks.velocity(slot)),
-        PackedSize::of(track.size),
+        track.measured ? PackedSize::of(track.size) : PackedSize{},
         track.heading,
         quantise<std::uint8_t>(track.existence.affirmed, kExistenceSteps),
         quantise<std::uint8_t>(track.existence.denied, kExistenceSteps),

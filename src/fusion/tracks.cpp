@@ -7,7 +7,9 @@ namespace {
 
 constexpr Vec2 kNowhere{1e9F, 1e9F};
 // Below this speed a velocity says little of the way that an object faces.
-constexpr float kHeadingFromSpeedMps = 1.5F;
+constexpr float kHeadingFromSpeedMps = 2;
+// A derived velocity is too noisy to give a heading before this many rounds.
+constexpr int kRoundsToDerive = 4;
 // The share of each round's drift that goes into a derived velocity. More follows a turn sooner, with more
 // jitter.
 constexpr float kVelocityGain = 0.25F;
@@ -54,6 +56,8 @@ Slot Tracks::start(const Claim& claim, Instant measured) {
                    .kind = claim.kind,
                    .heading = claim.heading,
                    .has_heading = claim.has_heading,
+                   .measured = claim.size.length > 0,
+                   .named = claim.stance == Stance::kSaw,
                    .size = size_or_typical(claim.size.value(), claim.kind),
                    .derived_velocity = claim.velocity};
   place(slot, claim.position - claim.velocity * since_epoch_s(measured), claim.velocity);
@@ -68,11 +72,13 @@ void Tracks::observe(const Vote& vote, Instant measured) {
   if (!alone && (vote.weight == 0 || claim.outlier)) return;
   if (claim.kind != track.kind && claim.kind != ObjectClass::kUnknown && claim.stance == Stance::kSaw) {
     const auto& classes = track.tally.classes;
-    if (alone || track.kind == ObjectClass::kUnknown || classes[raw(claim.kind)] > classes[raw(track.kind)]) {
+    if (alone || !track.named || track.kind == ObjectClass::kUnknown ||
+        classes[raw(claim.kind)] > classes[raw(track.kind)]) {
       track.kind = claim.kind;
-      track.size = size_or_typical(track.tally.size(), track.kind);
+      if (!track.measured) track.size = typical_size(track.kind);
     }
   }
+  track.named |= claim.stance == Stance::kSaw;
   // The way that a standing pedestrian faces is mostly noise, and following it would only cost scenes bytes.
   if (!claim.has_heading || (track.has_heading && track.kind == ObjectClass::kPedestrian)) return;
   // Detectors flip boxes end for end, so only the axis is followed: doubling folds a half turn away.
@@ -100,8 +106,12 @@ void Tracks::advance(Slot slot, Duration step) {
   if (tally.ballot.seen >= 3 && tally.ballot.seen > tally.ballot.missed)
     track.corroborated_until = epoch_ + kCorroboration;
   track.rounds += track.rounds < 255;
-  if (tally.boxes > 0) track.size = size_or_typical(tally.size(), track.kind);
-  if (norm_squared(motion) > square(kHeadingFromSpeedMps)) {
+  if (tally.boxes > 0) {
+    track.size = size_or_typical(tally.size(), track.kind);
+    track.measured = true;
+  }
+  if (norm_squared(motion) > square(kHeadingFromSpeedMps) && tally.reporters > 0 &&
+      (tally.velocities > 0 || track.rounds > kRoundsToDerive)) {
     track.heading = heading_along(motion);
     track.has_heading = true;
   }

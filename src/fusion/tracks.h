@@ -32,6 +32,9 @@ struct Track {
   ObjectClass kind{};
   Heading heading = 0;
   bool has_heading = false;
+  bool measured = false;    // Its size comes from boxes, and not from its class.
+  bool echo = false;        // It stands for a sighting as reported, which was fused farther off.
+  bool named = false;       // Its class is a detector's, and not a guess from a vehicle's own size.
   std::uint8_t rounds = 0;  // Since birth. It saturates.
   Size size;
   Existence existence;

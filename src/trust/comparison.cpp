@@ -1,5 +1,7 @@
 #include "trust/comparison.h"
 
+#include <utility>
+
 #include "trust/weighing.h"
 
 namespace harborline::trust {
@@ -32,6 +34,7 @@ constexpr float kSurelySame = 1.55F;
 
 // A lone sighting this near an unreported object may be that object, badly placed.
 constexpr float kCrowdM = 4;
+constexpr float kShoulderToShoulderM = 2.2F;
 // How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
 constexpr float kMaybeGhostLikeness = 0.9F;
 
@@ -77,6 +80,20 @@ bool reclassified(ObjectClass called, ObjectClass kind, const fusion::Tally& oth
   return agreeing >= 2 && static_cast<float>(agreeing) >= kFamilyMajority * static_cast<float>(all);
 }
 
+// A miss is blind from this far into its run, in reports.
+constexpr int kBlindAfterMisses = 7;
+constexpr int kMissesPastConviction = 32;
+
+void extend_run(MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse) {
+  const auto known = std::ranges::find(runs, track.id, &MissRun::track);
+  MissRun& run =
+      known != runs.end() ? *known : runs.emplace_back(MissRun{track.id, fusion::family_of(track.kind)});
+  run.goes_on = true;
+  // Small objects fade with range, which is no fault of the view.
+  const bool faint = is_small(run.family) && glimpse.band + 1U == fusion::kBandCount;
+  if (++run.reports >= kBlindAfterMisses && !faint) ++run.blind[raw(glimpse.sight)];
+}
+
 // Whether a box of the track's size at this offset from it would lie well inside it.
 bool overlaps(const Track& track, Vec2 offset) {
   const Vec2 axis = fusion::kDirections[track.heading];
@@ -90,7 +107,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   looks_.clear();
   lone_.clear();
   slots.clear();
-  miss_runs_.clear();
+
   Fit fit;
   look_again(matched);
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
@@ -98,8 +115,8 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
     if (slots.back() != fusion::kNoSlot) look_at_sighting(matched, index, view.claims[index], fit);
   }
   for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(matched, glimpse, view, slots);
-  fit.astray += static_cast<int>(std::min(lone_.size(), miss_runs_.size()));
-  std::swap(miss_runs_, matched.miss_runs);
+  settle_runs(matched);
+  fit.astray += static_cast<int>(std::min(lone_.size(), matched.miss_runs.size()));
   for (const std::size_t index : lone_) join_moved(matched, view, looks_[index]);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
@@ -196,11 +213,23 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
     look.clarity = blame(wrong_size, resized_at);
   }
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
-  if (matched.sampled && detected) {
+  if (matched.teaches() && detected) {
     conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
     conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));
     if (wrong_size > 0) conditions_.note_size(family, std::min(wrong_size, resized_at));
   }
+}
+
+// Among small objects this close, nobody can say which of them a vehicle missed.
+bool Comparison::in_crowd(const Matched& matched, Slot subject) const {
+  const Vec2 offset = matched.forecast.offset(subject);
+  for (std::size_t slot = 0; slot < tracks_.slots(); ++slot) {
+    if (norm_squared(matched.forecast.offset(slot) - offset) < square(kShoulderToShoulderM) &&
+        slot != subject && tracks_[slot].tally.ballot.seen >= 2 &&
+        is_small(fusion::family_of(tracks_[slot].kind)))
+      return true;
+  }
+  return false;
 }
 
 void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
@@ -213,15 +242,9 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   if (connected && matched.sampled && glimpse.sight == fusion::Sight::kOpen)
     conditions_.note_connected(missed);
   if (connected && !conditions_.connected_are_listed()) return;
-  if (others.seen >= 2) {
-    int misses = 0;
-    if (missed) {
-      const auto run = std::ranges::find(matched.miss_runs, track.id, &MissRuns::value_type::first);
-      misses = miss_runs_.emplace_back(track.id, run == matched.miss_runs.end() ? 1 : run->second + 1).second;
-    }
-    if (matched.sampled) conditions_.note_look(family, glimpse, misses);
-  }
+  if (others.seen >= 2 && matched.teaches()) conditions_.note_look(family, glimpse, missed);
   if (!missed) return;
+  if (others.seen >= 2) extend_run(matched.miss_runs, track, glimpse);
 
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
@@ -231,15 +254,33 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
                          .stance = worth.clear ? Stance::kMissed : Stance::kDoubted,
                          .strength = worth.surprise});
   slots.push_back(glimpse.slot);
-  looks_.push_back({.track = track.id,
-                    .slot = glimpse.slot,
-                    .finding = Finding::kMissed,
-                    .object = track.kind,
-                    .band = glimpse.band,
-                    .clarity = worth.clarity,
-                    .miss_rate = worth.miss_rate,
-                    .position = position,
-                    .others = others});
+  looks_.push_back(
+      {.track = track.id,
+       .slot = glimpse.slot,
+       .finding = Finding::kMissed,
+       .object = track.kind,
+       .band = glimpse.band,
+       .clarity = worth.clarity > 0 && is_small(family) && others.seen >= 2 && in_crowd(matched, glimpse.slot)
+                      ? 0
+                      : worth.clarity,
+       .miss_rate = worth.miss_rate,
+       .position = position,
+       .others = others});
+}
+
+void Comparison::settle_runs(const Matched& matched) {
+  std::erase_if(matched.miss_runs, [&](MissRun& run) {
+    const bool ended = !std::exchange(run.goes_on, false);
+    if (run.reports >= kBlindAfterMisses && (ended || run.reports % kMissesPastConviction == 0)) {
+      for (std::size_t sight = 0; sight < fusion::kSightCount && matched.trust >= kDownWeightedBelow;
+           ++sight) {
+        conditions_.note_blindness(run.family, static_cast<fusion::Sight>(sight),
+                                   static_cast<float>(run.blind[sight]) / kSampleEvery);
+      }
+      run.blind = {};
+    }
+    return ended;
+  });
 }
 
 Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) const {

@@ -6,8 +6,21 @@
 
 namespace harborline::trust {
 
-// For each well-seen track in sight that a vehicle's last report missed, how many reports in a row have.
-using MissRuns = std::vector<std::pair<ObjectId, int>>;
+// One report in this many teaches the region's conditions. Fewer learns faster, and costs a sight test for
+// each object that was seen.
+inline constexpr int kSampleEvery = 4;
+
+// A vehicle's unbroken run of misses of a well-seen object in its sight.
+struct MissRun {
+  ObjectId track{};
+  fusion::Family family{};
+  bool goes_on = false;
+  std::uint16_t reports = 0;
+  // The late looks in the run, by sight. They teach the region only once the run has ended or outlasted a
+  // conviction, so that a liar's own lie can't excuse it.
+  std::array<std::uint8_t, fusion::kSightCount> blind{};
+};
+using MissRuns = std::vector<MissRun>;
 
 // A report that has been aligned and matched, and whose sender's votes are out of the tallies.
 struct Matched {
@@ -19,7 +32,12 @@ struct Matched {
   const fusion::Forecast& forecast;
   std::span<const fusion::Glimpse> glimpses;
   bool sampled = false;  // The glimpses include what it saw, and the report teaches the region's conditions.
+  float trust = 0;
   Instant now;
+
+  // A vehicle with half the evidence that convicts teaches nothing, or a liar could make its lie look common.
+  bool teaches() const { return sampled && trust >= kSuspectBelow; }
+  static constexpr float kSuspectBelow = 0.7F;
 };
 
 // How well a report as a whole lies on the objects that two witnesses see.
@@ -49,9 +67,11 @@ class Comparison {
                   Look& look) const;
   void check_details(const Matched& matched, const fusion::Tally& others, fusion::Claim& claim, Look& look,
                      Fit& fit);
+  bool in_crowd(const Matched& matched, fusion::Slot subject) const;
   void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
                        std::vector<fusion::Slot>& slots);
   fusion::Slot nearest_unreported(const Matched& matched, const fusion::Claim& claim) const;
+  void settle_runs(const Matched& matched);
   void join_moved(const Matched& matched, const fusion::View& view, Look& lone);
 
   const Area& judged_;
@@ -60,7 +80,7 @@ class Comparison {
   fusion::Voters& voters_;
   Conditions& conditions_;
   std::vector<Look> looks_;
-  MissRuns miss_runs_;
+
   std::vector<std::uint16_t> lone_;  // Indexes of the looks at sightings that no witness shares.
 };
 

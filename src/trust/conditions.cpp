@@ -19,19 +19,22 @@ struct SightPrior {
   float blind_rate;
   float blind_samples;
   float least_flicker;  // The miss rate that judgement allows for, however low the measured one.
-  float
-      tolerated_blindness;  // Misses count in full until blind ones are this share of the model's miss rate.
+  // Misses count in full until they, and the blind ones, are these multiples of the model's miss rate.
+  float tolerated_misses;
+  float tolerated_blindness;
 };
-constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 500, 0, 0.5F},
-                                                                    {0, 80, 0, 200, 0, 0.5F},
-                                                                    {0.3F, 2, 0.5F, 1, 0.03F, 0.4F},
-                                                                    {0.3F, 3, 0.5F, 1, 0.04F, 0.2F},
-                                                                    {0.5F, 4, 0.5F, 3, 0.05F, 0.05F},
-                                                                    {0.5F, 6, 1, 1, 1, 0}}};
-// A miss is blind from this far into its run, in reports.
-constexpr int kBlindAfterMisses = 7;
-// Misses count in full until they are this many times the model's miss rate.
-constexpr float kToleratedMisses = 3.5F;
+constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 500, 0, 3.5F, 0.5F},
+                                                                    {0, 80, 0, 200, 0, 3.5F, 0.5F},
+                                                                    {0.2F, 2, 0.25F, 1, 0.03F, 3.5F, 0.4F},
+                                                                    {0.2F, 3, 0.3F, 1, 0.04F, 2, 0.3F},
+                                                                    {0.5F, 4, 0.5F, 1, 0.04F, 1.25F, 0.08F},
+                                                                    {0.5F, 6, 0, 1, 1, 0, 0}}};
+
+// The smaller an object, the sooner an error in the shadows hides it whole, so the better its view must be.
+bool answerable(Family family, std::size_t band, Sight sight) {
+  if (family == Family::kLarge) return sight < Sight::kPartial;
+  return sight == Sight::kOpen || (family == Family::kCar && band < 2 && sight <= Sight::kOver);
+}
 
 // A miss is a vote where honest sensors miss less often than the first, and makes a witness below the second.
 constexpr float kVoteBelowMissRate = 0.4F;
@@ -66,10 +69,13 @@ float tail_sigma(const Rate& powers, float normal_moment, float expected) {
 
 Conditions::Conditions(const SensorModel& model) : model_(&model) { refresh(); }
 
-void Conditions::note_look(Family family, const fusion::Glimpse& glimpse, int misses) {
-  misses_[cell(family, glimpse)].add(misses > 0, kMemory);
-  if (glimpse.band + 1U < fusion::kBandCount || !is_small(family))
-    blind_[raw(family)][raw(glimpse.sight)].add(misses >= kBlindAfterMisses, kMemory);
+void Conditions::note_look(Family family, const fusion::Glimpse& glimpse, bool missed) {
+  misses_[cell(family, glimpse)].add(missed, kMemory);
+  blind_[raw(family)][raw(glimpse.sight)].add(0, kMemory);
+}
+
+void Conditions::note_blindness(Family family, Sight sight, float samples) {
+  blind_[raw(family)][raw(sight)].total += samples;
 }
 
 void Conditions::note_connected(bool missed) { connected_.add(missed, kMemory); }
@@ -86,24 +92,44 @@ void Conditions::note_label(Family family, bool wrong) { labels_[raw(family)].ad
 
 void Conditions::note_ghost(bool returned) { ghost_returns_.add(returned, kMemory); }
 
+// At any range that is surely in reach.
+float Conditions::pooled_miss_rate(Family family, Sight sight, float prior, float prior_samples) const {
+  Rate pooled;
+  for (std::uint8_t band = 0; band + 1U < fusion::kBandCount; ++band) {
+    const Rate& rate = misses_[cell(family, {.sight = sight, .band = band})];
+    pooled = {pooled.samples + rate.samples, pooled.total + rate.total};
+  }
+  return pooled.mean(prior, prior_samples);
+}
+
+MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) const {
+  const Sight sight = glimpse.sight;
+  const SightPrior& prior = kSightPriors[raw(sight)];
+  const float expected = model_->of(family).miss_rate[glimpse.band];
+  const float prior_rate = std::max(prior.miss_rate, expected);
+  const float rate =
+      std::clamp(misses_[cell(family, glimpse)].mean(prior_rate, prior.miss_samples), expected, 1.0F);
+  MissWorth worth{.miss_rate = std::max(rate, prior.least_flicker),
+                  .surprise = fusion::quantise<std::uint8_t>(rate < kVoteBelowMissRate ? -ln(rate) : 0,
+                                                             fusion::kStrengthPerNat),
+                  .clear = rate < kWitnessBelowMissRate && sight != Sight::kPartial};
+  if (!answerable(family, glimpse.band, sight)) return worth;
+
+  // The rarer kinds of sight have too few samples to be judged band by band.
+  const float judged =
+      sight < Sight::kOver ? rate : pooled_miss_rate(family, sight, prior_rate, prior.miss_samples);
+  const float blind = blind_[raw(family)][raw(sight)].mean(prior.blind_rate, prior.blind_samples);
+  worth.clarity = std::min(clarity_at(judged, prior.tolerated_misses * expected),
+                           clarity_at(blind, prior.tolerated_blindness * expected));
+  return worth;
+}
+
 void Conditions::refresh() {
   for (std::size_t index = 0; index < kCells; ++index) {
-    const std::size_t sight = index % fusion::kSightCount;
-    const std::size_t band = index / fusion::kSightCount % fusion::kBandCount;
-    const std::size_t family = index / fusion::kSightCount / fusion::kBandCount;
-    const float expected = model_->families[family].miss_rate[band];
-    const SightPrior& prior = kSightPriors[sight];
-    const float rate = std::clamp(
-        misses_[index].mean(std::max(prior.miss_rate, expected), prior.miss_samples), expected, 1.0F);
-    const float blind = blind_[family][sight].mean(prior.blind_rate, prior.blind_samples);
-    const bool partial = sight == raw(Sight::kPartial);
-    const bool votes = rate < kVoteBelowMissRate;
-    worth_[index] = {
-        .miss_rate = std::max(rate, prior.least_flicker),
-        .clarity = std::min(clarity_at(rate, kToleratedMisses * expected),
-                            clarity_at(blind, prior.tolerated_blindness * expected)),
-        .surprise = fusion::quantise<std::uint8_t>(votes ? -ln(rate) : 0, fusion::kStrengthPerNat),
-        .clear = rate < kWitnessBelowMissRate && !partial};
+    const fusion::Glimpse glimpse{
+        .sight = static_cast<Sight>(index % fusion::kSightCount),
+        .band = static_cast<std::uint8_t>(index / fusion::kSightCount % fusion::kBandCount)};
+    worth_[index] = worth_of(static_cast<Family>(index / fusion::kSightCount / fusion::kBandCount), glimpse);
   }
   for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
     position_sigma_m_[family] = tail_sigma(offsets_[family], kEighthMomentOnPlane, model_->position_sigma_m);

@@ -35,8 +35,9 @@ class Conditions {
   explicit Conditions(const SensorModel& model);
 
   // Each of these records one look by a witness at an object that two others see.
-  // `misses` counts the reports in a row that have missed it, this one included.
-  void note_look(fusion::Family family, const fusion::Glimpse& glimpse, int misses);
+  void note_look(fusion::Family family, const fusion::Glimpse& glimpse, bool missed);
+  // Some of the looks already noted, in samples, turn out to have been deep in a run of misses.
+  void note_blindness(fusion::Family family, fusion::Sight sight, float samples);
   void note_connected(bool missed);
   void note_offset(fusion::Family family, float squared_m);
   void note_size(fusion::Family family, float error);
@@ -66,6 +67,9 @@ class Conditions {
   static std::size_t cell(fusion::Family family, const fusion::Glimpse& glimpse) {
     return (raw(family) * fusion::kBandCount + glimpse.band) * fusion::kSightCount + raw(glimpse.sight);
   }
+
+  float pooled_miss_rate(fusion::Family family, fusion::Sight sight, float prior, float prior_samples) const;
+  MissWorth worth_of(fusion::Family family, const fusion::Glimpse& glimpse) const;
 
   const SensorModel* model_;
   std::array<Rate, kCells> misses_{};

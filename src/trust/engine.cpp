@@ -10,16 +10,14 @@ namespace {
 
 constexpr std::uint8_t kSavedFormat = 1;
 constexpr float kRoundS = 0.1F;
-// One report in this many teaches the region's conditions. Fewer learns faster, and costs a sight test for
-// each object that was seen.
-constexpr std::uint32_t kSampleEvery = 4;
-// A vehicle under suspicion teaches nothing, or a liar could make its own lie look common.
-constexpr float kTeacherTrust = 0.7F;
+
 // How far off a match may be and still steer the alignment: when following a vehicle, and when first finding
 // it.
 constexpr float kFollowToleranceM = 1.2F;
 constexpr std::array<float, 3> kSearchTolerancesM{4, 2.5F, 1.5F};
 constexpr float kSearchSlackM = 2;
+// A scene has an object this near each reported one. Less shows more objects twice.
+constexpr float kShownWithinM = 3.4F;
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
 constexpr float kLongestAbsenceS = 5;
 // A scene says that it is incomplete for this long after a sighting found no room.
@@ -88,6 +86,28 @@ struct Engine::State {
     borrow_velocities(alignment.lead_s);
     refit(alignment, kFollowToleranceM);
     start_tracks(arrival.measured, now);
+  }
+
+  // Alignment and a gate together may put an object far from where it was reported. The scene then shows it
+  // at both places, so that nothing reported is ever missing.
+  void echo_strays(const fusion::Alignment& alignment, std::size_t sightings, Instant measured) {
+    for (std::size_t index = 0; index < sightings; ++index) {
+      if (slots[index] == fusion::kNoSlot) continue;
+      const Vec2 reported = as_reported(view->claims[index], alignment, view->standpoint);
+      const Vec2 offset = reported - forecast.standpoint;
+      if (norm_squared(forecast.offset(slots[index]) - offset) < fusion::square(kShownWithinM)) continue;
+      fusion::Claim echo = view->claims[index];
+      echo.position = reported;
+      echo.stance = fusion::Stance::kSaw;
+      const auto earlier = std::ranges::find_if(tracks.in_id_order(), [&](fusion::Slot slot) {
+        return slot < forecast.x.size() && tracks[slot].echo && tracks[slot].tally.reporters == 0 &&
+               std::ranges::find(slots, slot) == slots.end() &&
+               norm_squared(forecast.offset(slot) - offset) < 1;
+      });
+      slots.push_back(earlier != tracks.in_id_order().end() ? *earlier : tracks.start(echo, measured));
+      if (slots.back() != fusion::kNoSlot) tracks[slots.back()].echo = true;
+      view->claims.push_back(echo);
+    }
   }
 
   // Replaces the voter's votes with the view's claims on `slots`.
@@ -184,14 +204,16 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   fusion::Voter& voter = state.voters.enter(arrival.sender.vehicle, arrival.sender.group);
   const bool was_lost = dossier.bearings.lost();
   state.locate(arrival, dossier.bearings.alignment, was_lost || elapsed_s > 1, now);
-  const bool sampled = ++file.reports % kSampleEvery == 0 && committed.trust >= kTeacherTrust && !was_lost;
+  const bool sampled = ++file.reports % kSampleEvery == 0 && !committed.down_weighted() && !was_lost;
   const fusion::Reach reach =
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(
       {report, arrival.sender.profile, voter, file.miss_runs, state.matches, state.forecast,
-       state.cover.survey(reach, state.matches, state.tracks, state.forecast, sampled), sampled, now},
+       state.cover.survey(reach, state.matches, state.tracks, state.forecast, sampled), sampled,
+       committed.trust, now},
       *state.view, state.slots);
 
+  const fusion::Alignment alignment = dossier.bearings.alignment;
   const Stamp before = dossier.stamp();
   if (!resent) update_bearings(fit, std::min(elapsed_s, kRoundS), dossier);
   Judgement judgement;
@@ -207,6 +229,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   }
   if (dossier.stamp() != before) ++dossier.version;
 
+  state.echo_strays(alignment, 1 + report.objects.size(), arrival.measured);
   state.vote(voter, judgement.stamp, arrival.measured);
   if (judgement.stamp) state.mark_unwitnessed(voter);
   state.voters.cast(voter, now);

@@ -266,6 +266,7 @@ class Hearing {
   void forgive(Pair& pair, const Look& look) {
     if (pair.tier == Tier::kFlagged) return;
     pair.run_s = 0;
+    pair.jumped = false;
     const float nats =
         step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw ? kVindicatedNatsPerS : 0);
     // What the others now see too was no ghost, and its later sightings are no returns.

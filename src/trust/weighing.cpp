@@ -20,7 +20,7 @@ constexpr float kFellowReporterNats = 1.5F;
 
 // What a second of agreement takes off a pair, at the least. More forgets honest lapses sooner, and lets
 // on-off lying last. Not reporting a phantom is much less to a vehicle's credit than seeing a real object.
-constexpr float kLeniency = 1.5F;
+constexpr float kLeniency = 2.6F;
 constexpr float kPhantomLeniency = 0.4F;
 // Where honest sensors miss more than kSteadyMissRate, some flicker all the time. Grace and leniency grow
 // with the excess, so that flicker never adds up.
