@@ -44,7 +44,10 @@ void FleetClock::decide(Instant now) {
   for (const auto& [group, age] : ages_) ages.push_back(age);
   ages_.clear();
   if (ages.size() < kQuorum) {
-    if (now - last_quorum_ > kHoldover) offset_ = {};
+    // Too few to move the clock may still bear out the node's own.
+    const auto fits_node = [this](Duration age) { return plausible(age - offset_); };
+    if (now - last_quorum_ > kHoldover || (!ages.empty() && std::ranges::all_of(ages, fits_node)))
+      offset_ = {};
     return;
   }
   last_quorum_ = now;

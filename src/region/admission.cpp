@@ -10,25 +10,26 @@ namespace {
 constexpr Duration kReportCost = 20ms;
 constexpr Duration kMostCredit = 10 * kReportCost;
 
-// Longer than kOldestReport, so a repeat is late by the time it is forgotten. Short, so that one report dated
-// far ahead does not shut its sender out.
+// Longer than kOldestReport, so a repeat is late by the time it is forgotten. Short, so that a
+// wrong clock that is set back does not shut its vehicle out.
 constexpr Duration kMemory = 600ms;
 
 }  // namespace
 
 std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now now) {
   if (now.wall - report_measured > kOldestReport) return Refusal::kLate;
-  const bool remembered = now.mono - admitted < kMemory;
-  if (remembered && report_measured < measured) return Refusal::kLate;
-  if (remembered && report_measured == measured) {
-    if (was_judged || !judged) return Refusal::kRepeated;
+  if (now.mono - admitted >= kMemory) on_time = ahead = {};
+  const bool in_future = report_measured - now.wall > kClockTolerance || report_measured == ahead.measured;
+  Newest& newest = in_future ? ahead : on_time;
+  if (report_measured < newest.measured) return Refusal::kLate;
+  if (report_measured == newest.measured) {
+    if (newest.was_judged || !judged) return Refusal::kRepeated;
   } else {
     credit_from = std::max(credit_from, now.mono - kMostCredit);
     if (now.mono - credit_from < kReportCost) return Refusal::kTooFrequent;
     credit_from += kReportCost;
   }
-  measured = report_measured;
-  was_judged = judged;
+  newest = {report_measured, judged};
   admitted = now.mono;
   return std::nullopt;
 }

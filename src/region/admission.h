@@ -16,8 +16,14 @@ struct Visitor {
   // copy.
   std::optional<Refusal> admit(WallTime report_measured, bool judged, Now now);
 
-  WallTime measured;  // Of its newest report.
-  bool was_judged = false;
+  struct Newest {
+    WallTime measured;
+    bool was_judged = false;
+  };
+
+  // Reports dated in the future are kept in order apart, so that one can't shut out those dated rightly.
+  Newest on_time;
+  Newest ahead;
   Instant admitted{-1h};
   Instant credit_from{-1h};          // A token bucket, as the instant from which its credit has been growing.
   std::optional<SegmentId> segment;  // That last answered it.

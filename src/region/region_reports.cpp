@@ -4,12 +4,6 @@
 #include "region/rhythm.h"
 
 namespace harborline::region {
-namespace {
-
-// A report dated this far ahead is counted as a wrong clock, for the alarm.
-constexpr Duration kClockTolerance = 250ms;
-
-}  // namespace
 
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {

@@ -27,6 +27,8 @@ inline constexpr Duration kFeedGap = 90ms;
 
 // A report measured longer ago than this says little of the present, and is refused.
 inline constexpr Duration kOldestReport = 500ms;
+// A report dated this far ahead comes from a wrong clock, and counts towards the alarm.
+inline constexpr Duration kClockTolerance = 250ms;
 // A region with no input for this long has nothing left to show or to save.
 inline constexpr Duration kIdleAfter = 3s;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each

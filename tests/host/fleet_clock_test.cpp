@@ -47,6 +47,13 @@ TEST_F(FleetClockTest, AJumpOfTheNodesClockDoesNotReachTheTimeLine) {
   EXPECT_EQ(read().wall, truth());
 }
 
+TEST_F(FleetClockTest, OneVehicleThatAgreesWithTheNodeEndsACorrection) {
+  run(1s, {-1h, -1h, 0ms});
+  ASSERT_EQ(clock.offset(), -1h);
+  run(400ms, {0ms});
+  EXPECT_EQ(clock.offset(), 0ms);
+}
+
 TEST_F(FleetClockTest, TwoLiarsAloneCannotMoveIt) {
   run(2s, {1h, 1h});
   EXPECT_EQ(clock.offset(), 0ms);

@@ -1,0 +1,21 @@
+#include "region/admission.h"
+
+#include <gtest/gtest.h>
+
+namespace harborline::region {
+namespace {
+
+TEST(Admission, AReportDatedFarAheadShutsOutNoOtherAndIsTakenOnce) {
+  Now now{Instant{1h}, from_unix_seconds(1799150000)};
+  const WallTime misdated = now.wall + 40s;
+  Visitor visitor;
+  ASSERT_EQ(visitor.admit(misdated, true, now), std::nullopt);
+  for (int report = 0; report < 10; ++report) {
+    now = {now.mono + 100ms, now.wall + 100ms};
+    EXPECT_EQ(visitor.admit(now.wall, true, now), std::nullopt);
+    EXPECT_EQ(visitor.admit(misdated, true, now), Refusal::kRepeated);
+  }
+}
+
+}  // namespace
+}  // namespace harborline::region
