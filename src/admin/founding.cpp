@@ -48,8 +48,8 @@ void write_cluster(const cluster::Directory& directory, const cluster::Cluster& 
   replace_file(directory.cluster_path(), file, Readers::kAll);
 }
 
-void found_cluster(const cluster::Directory& directory, City city, const trust::SensorModel& sensor_model,
-                   std::vector<cluster::Node> nodes) {
+cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
+                               const trust::SensorModel& sensor_model, std::vector<cluster::Node> nodes) {
   std::filesystem::create_directories(directory.root());
   // Making the folder is also what keeps two foundings from running at once.
   if (directory.has_cluster() || !std::filesystem::create_directory(directory.nodes_path())) {
@@ -71,6 +71,7 @@ void found_cluster(const cluster::Directory& directory, City city, const trust::
   cluster.place_regions();
   for (const cluster::Node& node : cluster.nodes) write_genesis(directory, cluster, node);
   write_cluster(directory, cluster, authority);  // Last, so that no node can start from half a founding.
+  return cluster;
 }
 
 std::string_view lack_of_protection(const cluster::Cluster& cluster) {

@@ -5,9 +5,10 @@
 namespace harborline::admin {
 
 // A cluster's one first start: makes its keys, its cluster file, and each node's founding data. Throws Error
-// if the directory has any part of a cluster in it.
-void found_cluster(const cluster::Directory& directory, City city, const trust::SensorModel& sensor_model,
-                   std::vector<cluster::Node> nodes);
+// if the directory has any part of a cluster in it. It resolves no host name, so it works away from the
+// nodes.
+cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
+                               const trust::SensorModel& sensor_model, std::vector<cluster::Node> nodes);
 
 // Gives the node the next id and a new key, which it writes to the node's folder, and lists it.
 void enlist(const cluster::Directory& directory, cluster::Node node, cluster::Cluster& cluster);

@@ -48,10 +48,11 @@ struct FoundingOptions {
     app.add_option("--sensor-model", sensor_model, "A model that `calibrate` fitted");
   }
 
-  void found(const cluster::Directory& directory, std::vector<cluster::Node> nodes) const {
-    admin::found_cluster(directory, read_city(city),
-                         sensor_model.empty() ? trust::SensorModel{} : trust::read_sensor_model(sensor_model),
-                         std::move(nodes));
+  cluster::Cluster found(const cluster::Directory& directory, std::vector<cluster::Node> nodes) const {
+    return admin::found_cluster(
+        directory, read_city(city),
+        sensor_model.empty() ? trust::SensorModel{} : trust::read_sensor_model(sensor_model),
+        std::move(nodes));
   }
 
   std::filesystem::path city;

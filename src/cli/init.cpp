@@ -14,16 +14,15 @@ int run(const Options& options) {
   const FoundingOptions& founding = options.founding;
   if (options.nodes_file.empty() && founding.node_count == 0) throw Error("give --nodes-file or --nodes");
   const cluster::Directory directory(options.directory);
-  founding.found(directory, options.nodes_file.empty()
-                                ? admin::local_nodes(founding.node_count, founding.base_port)
-                                : admin::read_nodes_file(options.nodes_file));
-  const auto cluster = directory.cluster_file().cluster;
-  fmt::print("Founded a cluster of {} nodes and {} regions in {}.\n", cluster->nodes.size(),
-             cluster->city->region_count(), directory.root().string());
+  const cluster::Cluster cluster = founding.found(
+      directory, options.nodes_file.empty() ? admin::local_nodes(founding.node_count, founding.base_port)
+                                            : admin::read_nodes_file(options.nodes_file));
+  fmt::print("Founded a cluster of {} nodes and {} regions in {}.\n", cluster.nodes.size(),
+             cluster.city->region_count(), directory.root().string());
   if (!options.nodes_file.empty())
     fmt::print(
         "Each node's machine needs the file `cluster` and its own folder under `nodes`, and no more.\n");
-  warn_if_unprotected(*cluster);
+  warn_if_unprotected(cluster);
   return 0;
 }
 
