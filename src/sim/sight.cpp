@@ -17,10 +17,12 @@ float bearing_of(Vec2 offset) {
   return (offset.x >= 0 ? 1 + rise : 3 - rise) * (kBearings / 4.0F);
 }
 
+int next_ray(Vec2 offset) { return (static_cast<int>(bearing_of(offset)) + 1) % kBearings; }
+
 struct Rays {
   Rays() {
     for (int bearing = 0; bearing < kBearings; ++bearing) {
-      const float quarters = (static_cast<float>(bearing) + 0.5F) / (kBearings / 4.0F);
+      const float quarters = static_cast<float>(bearing) / (kBearings / 4.0F);
       const float rise = quarters < 2 ? quarters - 1 : 3 - quarters;
       const Vec2 ray{(quarters < 2 ? 1.0F : -1.0F) * (1 - std::abs(rise)), rise};
       x[bearing] = ray.x / norm(ray);
@@ -35,11 +37,11 @@ struct Rays {
 // The rays that pass anticlockwise of one offset and clockwise of another: at least one. The end may wrap.
 struct Fan {
   Fan(Vec2 from, Vec2 to) {
-    const float first = bearing_of(from);
-    float last = bearing_of(to);
-    if (last < first - kBearings / 4.0F) last += kBearings;
-    begin = static_cast<int>(first + kBearings + 0.5F) - kBearings;
-    end = std::max(begin + 1, static_cast<int>(last + kBearings + 0.5F) - kBearings);
+    begin = next_ray(from);
+    end = next_ray(to);
+    if (end < begin) end += kBearings;
+    // Less than half a turn is asked for, so more means that rounding has swapped two equal bearings.
+    if (end == begin || end - begin > kBearings * 3 / 4) end = begin + 1;
   }
 
   void for_each_run(auto&& visit) const {
@@ -80,9 +82,7 @@ float Sight::visible_share(const Snapshot& snapshot, const Body& viewer, const B
   return std::ranges::find(glimpses_, &target, &Glimpse::body)->visible;
 }
 
-bool Sight::behind_wall(Vec2 offset) const {
-  return wall_nearness_[static_cast<int>(bearing_of(offset)) % kBearings] * norm(offset) > 1;
-}
+bool Sight::behind_wall(Vec2 offset) const { return wall_nearness_[next_ray(offset)] * norm(offset) > 1; }
 
 void Sight::gather(const Snapshot& snapshot, const Body& viewer, float range_m, BodyId except) {
   near_.clear();

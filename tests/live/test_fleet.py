@@ -30,7 +30,7 @@ def test_the_log_matches_the_recording_that_simulate_writes(town, tmp_path):
 def test_shards_in_separate_processes_merge_into_one_run(town, tmp_path):
     summaries = [tmp_path / f"{shard}.summary" for shard in range(2)]
     common = [PROGRAM, "fleet", "--dir", town.dir, *SCENARIO, "--duration", SECONDS]
-    common += ["--start", time.time() + 5]
+    common += ["--start", time.time() + 5, "--own-nodes-only"]
     shards = [
         subprocess.Popen([*map(str, common), "--shard", f"{shard}/2", "--summary", summary])
         for shard, summary in enumerate(summaries)
