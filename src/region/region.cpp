@@ -52,6 +52,11 @@ void Region::restore(const State& committed, Now now) {
     readable = readable && engine_.restore(tracks.rest(), std::max(now.wall - saved, Duration{}), now.mono);
   }
   if (!readable) throw Error("the stored state of region r{} can't be read", raw(setup_.id));
+  note_own_stamps(now.mono);
+}
+
+void Region::note_own_stamps(Instant now) {
+  for (const auto& [vehicle, held] : holdings_.all()) stamps_.see(vehicle, held.dossier.stamp(), now);
 }
 
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
@@ -131,7 +136,7 @@ Changes Region::prepare_commit(Now now) {
 }
 
 void Region::save_round(Changes& changes, Now now) {
-  for (const auto& [vehicle, held] : holdings_.all()) stamps_.see(vehicle, held.dossier.stamp(), now.mono);
+  note_own_stamps(now.mono);
   Bytes stamps;
   Bytes tracks = encode(now.wall);
   stamps_.prepare_commit(now.mono, setup_.durable ? &stamps : nullptr);

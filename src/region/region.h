@@ -88,6 +88,7 @@ class Region {
 
   // region.cpp
   void restore(const State& committed, Now now);
+  void note_own_stamps(Instant now);
   void save_round(Changes& changes, Now now);
   void end_round(Now now);
 

@@ -7,6 +7,9 @@ namespace {
 
 // Far longer than a view may take to arrive, so no lower stamp can follow an entry's eviction.
 constexpr Duration kKeepFor = 10s;
+// Shorter costs a vehicle its weight for a round after a few lost reports. Longer lets an older trust be
+// used.
+constexpr Duration kOutOfTouchAfter = 350ms;
 
 }  // namespace
 
@@ -16,7 +19,13 @@ std::optional<Stamp> StampBook::Entry::usable() const {
 
 std::optional<Stamp> StampBook::see(VehicleId vehicle, const Stamp& stamp, Instant now) {
   Entry& entry = entries_.try_emplace(vehicle, Entry{.highest = stamp}).first->second;
-  if (stamp.version > entry.highest.version) entry.highest = stamp;
+  if (stamp.version > entry.highest.version) {
+    // What was committed before an outage may be any number of versions behind, and trust may have fallen.
+    if (entry.restored || now - entry.seen > kOutOfTouchAfter)
+      entry.committed = entry.proposed = std::nullopt;
+    entry.highest = stamp;
+  }
+  entry.restored = false;
   entry.seen = now;
   return entry.usable();
 }
@@ -51,7 +60,7 @@ bool StampBook::restore(ByteView saved, Instant now) {
     VehicleId vehicle{};
     Stamp stamp;
     reader(vehicle, stamp);
-    entries_[vehicle] = {.highest = stamp, .committed = stamp, .seen = now};
+    entries_[vehicle] = {.highest = stamp, .committed = stamp, .seen = now, .restored = true};
   }
   return reader.ok();
 }

@@ -17,7 +17,7 @@ inline bool discredits(const Stamp& newer, const Stamp& older) {
 class StampBook {
  public:
   // Notes a stamp, and returns the one to weigh the vehicle by: the committed one, unless that is
-  // discredited.
+  // discredited, or was overtaken while the region heard nothing of the vehicle.
   std::optional<Stamp> see(VehicleId vehicle, const Stamp& stamp, Instant now);
   std::optional<Stamp> usable(VehicleId vehicle) const;
 
@@ -33,6 +33,7 @@ class StampBook {
     std::optional<Stamp> proposed;
     std::optional<Stamp> committed;
     Instant seen;
+    bool restored = false;  // From an earlier leader, and not seen since.
 
     std::optional<Stamp> usable() const;
   };
