@@ -79,10 +79,14 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
   }
 }
 
-void list_contributors(const Voters& voters, const Area& area, Instant now, std::vector<Contributor>& out) {
+void list_contributors(const Voters& voters, const Tracks& tracks, const Area& area, Instant now,
+                       std::vector<Contributor>& out) {
   out.clear();
+  const float since_epoch_s = tracks.since_epoch_s(now);
+  const auto inside = [&](const Vote& vote) {
+    return tracks.holds(vote.slot, vote.object) && area.contains(tracks.position(vote.slot, since_epoch_s));
+  };
   for (const Voter& voter : voters.all()) {
-    const auto inside = [&](const Vote& vote) { return area.contains(vote.claim.position); };
     if (now - voter.heard <= kVoteLifetime &&
         (area.contains(voter.standpoint) || std::ranges::any_of(voter.votes, inside))) {
       out.push_back({voter.vehicle, voter.stamp, voter.standpoint});

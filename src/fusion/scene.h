@@ -10,8 +10,9 @@ namespace harborline::fusion {
 void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degraded,
                std::vector<SceneObject>& objects);
 
-// The vehicles with a current vote in `area`.
-void list_contributors(const Voters& voters, const Area& area, Instant now, std::vector<Contributor>& out);
+// The vehicles that stand in `area`, or have a current vote on a track that is there by now.
+void list_contributors(const Voters& voters, const Tracks& tracks, const Area& area, Instant now,
+                       std::vector<Contributor>& out);
 
 // Adds `rounds` of the current votes to each existence Beta, and sets the result aside for a commit.
 void weigh_existence(Tracks& tracks, float rounds);

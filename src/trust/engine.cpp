@@ -300,7 +300,7 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
 }
 
 void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) const {
-  list_contributors(state_->voters, state_->city.scene_area(segment), now, out);
+  list_contributors(state_->voters, state_->tracks, state_->city.scene_area(segment), now, out);
 }
 
 Load Engine::end_round(Instant now) {
