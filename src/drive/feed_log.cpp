@@ -22,6 +22,7 @@ void FeedLog::on_feed(const Record& record) {
   } else if (read_clocks().wall < start) {
     return;
   } else if (const auto* scene = std::get_if<SceneRecord>(&record)) {
+    if (!follows_last(scene->scene)) return;
     for (const Contributor& contributor : scene->vehicles) learn_name(contributor.vehicle);
   }
   thread_local std::string line;
@@ -58,6 +59,17 @@ void FeedLog::flush() {
 // Each new leader repeats all of its region's flags, those of earlier runs too.
 bool FeedLog::is_new(const FlagRecord& flag, WallTime start) {
   return flags_seen_.emplace(flag.vehicle, flag.serial).second && flag.time >= start;
+}
+
+// A deposed leader goes on publishing until it learns of its successor. Like a vehicle, the log takes nothing
+// more from it, nor a successor's frame that crossed its last one on the way here.
+bool FeedLog::follows_last(const Scene& scene) {
+  auto& [frame, time] = last_scenes_[scene.segment];
+  if (scene.frame <= frame) return false;
+  frame = scene.frame;
+  if (scene.time <= time && time - scene.time < kDeadline) return false;
+  time = scene.time;
+  return true;
 }
 
 // From the registry, since the feed also names the vehicles of other runs.

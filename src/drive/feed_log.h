@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "cluster/registry.h"
@@ -10,7 +11,8 @@
 
 namespace harborline::drive {
 
-// A live run's log: the operator feed from the run's start, with each flag once, and the deliveries.
+// A live run's log: the operator feed from the run's start, with each flag once and each segment's frames in
+// order, and the deliveries.
 class FeedLog {
  public:
   FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry);
@@ -29,6 +31,7 @@ class FeedLog {
  private:
   void put(std::string_view lines);
   bool is_new(const FlagRecord& flag, WallTime start);
+  bool follows_last(const Scene& scene);
   void learn_name(VehicleId vehicle);
 
   std::mutex writing_;
@@ -40,6 +43,7 @@ class FeedLog {
   std::atomic<WallTime> start_{WallTime::max()};  // Publishes format_.
   std::atomic<std::uint64_t> flags_ = 0;
   std::set<std::pair<VehicleId, std::uint32_t>> flags_seen_;
+  std::map<SegmentId, std::pair<FrameNumber, WallTime>> last_scenes_;
   std::mutex naming_;
   absl::flat_hash_set<VehicleId> named_;
 };
