@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""Drives three nodes for a long time, a different fleet each minute, and prints their memory and disk.
+
+The fleets take turns, so their dossiers are parked and taken up again. Each vehicle keeps a dossier for good, so
+the nodes may grow until every fleet has had a turn, and must be flat from then on.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+SCENARIO = ["--scenario", ROOT / "scenarios" / "town.toml", "--set", "traffic.connected=60"]
+NODES = ["n0", "n1", "n2"]
+FLEETS = 10
+MEGABYTE = 1e6
+
+
+def resident_mb(node: Path) -> float:
+    status = Path("/proc", (node / "pid").read_text().strip(), "status").read_text()
+    return int(status.split("VmRSS:")[1].split()[0]) * 1024 / MEGABYTE
+
+
+def disk_mb(node: Path) -> float:
+    return sum(file.stat().st_size for file in node.rglob("*") if file.is_file()) / MEGABYTE
+
+
+def soak(program: Path, folder: Path, minutes: int, base_port: int) -> None:
+    def run(*arguments: object) -> str:
+        return subprocess.run([program, *map(str, arguments)], capture_output=True, text=True).stdout
+
+    cluster, city, summary = folder / "cluster", folder / "city.geojson", folder / "summary"
+    nodes = [cluster / "nodes" / name for name in NODES]
+    run("simulate", *SCENARIO, "--city", city)
+    try:
+        run("up", "--dir", cluster, "--city", city, "--nodes", len(NODES), "--base-port", base_port)
+        for minute in range(minutes):
+            fleet = ["--seed", minute + 1, "--name-prefix", f"fleet{minute % FLEETS}-"]
+            summary.unlink(missing_ok=True)
+            run("fleet", "--dir", cluster, *SCENARIO, *fleet, "--duration", 60, "--summary", summary)
+            latency = json.loads(run("check", "--summaries", summary, "--json"))["latency"]["all"]
+            print(
+                f"minute {minute + 1}: {latency['fresh']['count']} of {latency['reports']} fresh, memory",
+                *(f"{resident_mb(node):.1f}" for node in nodes),
+                "MB, disk",
+                *(f"{disk_mb(node):.1f}" for node in nodes),
+                "MB",
+                flush=True,
+            )
+    finally:
+        run("down", "--dir", cluster)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=Path, default=ROOT / "build" / "harborline")
+    parser.add_argument("--minutes", type=int, default=60)
+    parser.add_argument("--base-port", type=int, default=10000)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        soak(options.program, Path(folder), options.minutes, options.base_port)
+
+
+if __name__ == "__main__":
+    main()

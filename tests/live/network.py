@@ -1,0 +1,115 @@
+"""A cluster whose nodes each have a network namespace, so that a test can cut the cables between them."""
+
+import ctypes
+import os
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from rig import PROGRAM, Cluster
+
+CLONE_NEWNET = 0x40000000
+VEHICLES = "vehicles"  # With the operator: all that the test itself starts.
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+class Namespace:
+    """A network that lasts while this is open. The test's thread, and what it starts, may step into it."""
+
+    def __init__(self, closer):
+        self._home = closer.enter_context(open("/proc/thread-self/ns/net"))
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip(f"can't make a network namespace: {os.strerror(ctypes.get_errno())}")
+        self._file = closer.enter_context(open("/proc/thread-self/ns/net"))
+        self.path = f"/proc/{os.getpid()}/fd/{self._file.fileno()}"
+        self._join(self._home)
+
+    @staticmethod
+    def _join(file):
+        assert libc.setns(file.fileno(), CLONE_NEWNET) == 0
+
+    @contextmanager
+    def entered(self):
+        with open("/proc/thread-self/ns/net") as previous:
+            self._join(self._file)
+            try:
+                yield
+            finally:
+                self._join(previous)
+
+
+class WiredCluster(Cluster):
+    def __init__(self, folder, city, nodes):
+        super().__init__(folder, city, nodes)
+        self._city = city
+        self._addresses = {name: f"10.77.0.{index + 1}" for index, name in enumerate([*self.names, VEHICLES])}
+        self._processes = {}
+
+    def __enter__(self):
+        with ExitStack() as closer:
+            self._spaces = {name: Namespace(closer) for name in self._addresses}
+            closer.enter_context(self._spaces[VEHICLES].entered())
+            self._lay_cables()
+            listing = self.dir.parent / "nodes.txt"
+            listing.write_text("".join(f"{name} {self._addresses[name]}\n" for name in self.names))
+            self.run("init", "--city", self._city, "--nodes-file", listing)
+            closer.callback(self._stop_nodes)
+            self.start_missing()
+            self.settle()
+            self._closer = closer.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._closer.close()
+
+    def _lay_cables(self):
+        shell(f"ip link add name switch type bridge; ip link set switch up; ip link set lo up;"
+              f"ip address add {self._addresses[VEHICLES]}/24 dev switch")
+        for name in self.names:
+            shell(f"ip link add name {name} type veth peer name cable netns {self._spaces[name].path};"
+                  f"ip link set {name} master switch up")
+            with self._spaces[name].entered():
+                shell(f"ip address add {self._addresses[name]}/24 dev cable; ip link set cable up; ip link set lo up")
+
+    def start_missing(self):
+        for name in self.names:
+            if name in self._processes and self._processes[name].poll() is None:
+                continue
+            with self._spaces[name].entered(), open(self.folder(name) / "log", "a") as log:
+                command = [PROGRAM, "node", "--dir", self.dir, "--name", name, "--threads", "2"]
+                self._processes[name] = subprocess.Popen(command, stderr=log)
+
+    def pid(self, node):
+        return self._processes[node].pid
+
+    def _stop_nodes(self):
+        for process in self._processes.values():
+            process.kill()
+            process.wait()
+
+    def _filter(self, name, rule):
+        with self._spaces[name].entered():
+            shell(f"nft 'add table ip cuts; add chain ip cuts in {{ type filter hook input priority 0; }}; {rule}'")
+
+    @contextmanager
+    def deafened(self, deaf_to, loss_percent=100):
+        """Each key silently loses the packets that come from the names in its value."""
+        chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
+        for name, senders in deaf_to.items():
+            addresses = ", ".join(self._addresses[sender] for sender in senders)
+            self._filter(name, f"add rule ip cuts in ip saddr {{ {addresses} }} {chance} drop")
+        try:
+            yield
+        finally:
+            for name in deaf_to:
+                self._filter(name, "flush chain ip cuts in")
+
+    def split(self, side, other_side):
+        return self.deafened({name: other_side for name in side} | {name: side for name in other_side})
+
+    def others(self, *nodes):
+        return [name for name in self.names if name not in nodes]

@@ -1,0 +1,262 @@
+"""Checks what vehicles sent and got back against each promise.
+
+It knows only the file formats, and shares nothing with `harborline check`, so that one's blind spots are not the
+other's. Each check yields a line for each breach.
+"""
+
+import json
+import math
+from bisect import bisect
+from collections import Counter, defaultdict
+from itertools import accumulate
+from typing import NamedTuple
+
+from rig import read_log
+
+DEADLINE_MS = 150
+OLD_WEIGHT_S = 0.3
+CATCH_S = 3
+DOWN_WEIGHTED = 0.5
+# A stamp takes a round to commit, a report to reach a neighbour, and the neighbour's round, and then lapses.
+OLD_VERSION_S = 1
+SHOWN_WITHIN_S, SHOWN_WITHIN_M = 0.3, 4
+REPORTS_SAMPLED = 500
+
+
+class Lie(NamedTuple):
+    vehicle: str
+    begins: float
+    ends: float
+
+
+def grouped(records, key):
+    groups = defaultdict(list)
+    for record in records:
+        groups[key(record)].append(record)
+    return groups
+
+
+def is_fresh(delivery):
+    return delivery["latency_ms"] is not None and not delivery["stale"] and not delivery["degraded"]
+
+
+class Record:
+    """One run: the map, the reports sent, and the log."""
+
+    def __init__(self, city, reports, log):
+        features = json.loads(city.read_text())["features"]
+        lines = [feature for feature in features if feature["geometry"]["type"] == "LineString"]
+        self._lon, self._lat = lines[0]["geometry"]["coordinates"][0]
+        self.pieces = [
+            (line["properties"]["id"], *(self.place({"lon": lon, "lat": lat}) for lon, lat in ends))
+            for line in lines
+            for ends in zip(line["geometry"]["coordinates"], line["geometry"]["coordinates"][1:])
+        ]
+        self.reports = [json.loads(line) for line in reports.read_text().splitlines()]
+        self.group = {report["vehicle"]: report.get("group", report["vehicle"]) for report in self.reports[::-1]}
+        records = read_log(log)
+        self.scenes, self.flags, self.deliveries = (
+            sorted(records[kind], key=lambda record: record["t"]) for kind in ("scene", "flag", "delivery")
+        )
+
+    def place(self, record):
+        """East and north in metres, as a complex number."""
+        east = (record["lon"] - self._lon) * 111_560 * math.cos(math.radians(self._lat))
+        return complex(east, (record["lat"] - self._lat) * 111_296)
+
+    def segment_of(self, place):
+        def distance(piece):
+            _, first, last = piece
+            along = min(1, max(0, ((place - first) / (last - first)).real))
+            return abs(place - first - along * (last - first))
+
+        return min(self.pieces, key=distance)[0]
+
+    def stamps(self):
+        """For each vehicle, in time order, its entries in the scenes that gave it a trust."""
+        entries = (
+            entry | {key: scene[key] for key in ("t", "segment", "frame")}
+            for scene in self.scenes
+            for entry in scene["vehicles"]
+            if entry["trust"] is not None
+        )
+        return grouped(entries, lambda entry: entry["vehicle"])
+
+    def down_weighted(self):
+        return {name for name, all in self.stamps().items() if any(one["trust"] < DOWN_WEIGHTED for one in all)}
+
+    def longest_gap(self):
+        """In seconds, between the fresh scenes of any one vehicle."""
+        gaps = []
+        for deliveries in grouped(self.deliveries, lambda delivery: delivery["vehicle"]).values():
+            times = [one["t"] + one["latency_ms"] / 1000 for one in deliveries if is_fresh(one)]
+            times = [deliveries[0]["t"], *times, deliveries[-1]["t"]]
+            gaps += [later - earlier for earlier, later in zip(times, times[1:])]
+        return max(gaps)
+
+
+def every_report_is_accounted_for(record):
+    sent, settled = (
+        Counter((one["vehicle"], round(one["t"] * 1e4)) for one in all) for all in (record.reports, record.deliveries)
+    )
+    yield from (f"{report} has {settled[report]} deliveries" for report in (sent - settled) + (settled - sent))
+
+
+def frames_rise_for_each_vehicle(record):
+    highest = {}
+    for delivery in record.deliveries:
+        if delivery["latency_ms"] is not None:
+            key = delivery["vehicle"], delivery["segment"]
+            if not highest.get(key, 0) <= delivery["frame"] < 2**53:
+                yield f"{delivery} came after frame {highest.get(key)}"
+            highest[key] = delivery["frame"]
+
+
+def frames_rise_in_each_segment(record):
+    for scenes in grouped(record.scenes, lambda scene: scene["segment"]).values():
+        for earlier, later in zip(scenes, scenes[1:]):
+            if later["frame"] < earlier["frame"]:
+                yield f"{later['segment']} fell from {earlier['frame']:x} to {later['frame']:x} at {later['t']}"
+
+
+def one_number_names_one_scene(record):
+    answered = [delivery for delivery in record.deliveries if delivery["latency_ms"] is not None]
+    for records, content in ((answered, lambda one: (one["digest"], one["degraded"])), (record.scenes, dict)):
+        for key, copies in grouped(records, lambda one: (one["segment"], one["frame"])).items():
+            if any(content(copy) != content(copies[0]) for copy in copies[1:]):
+                yield f"{key} names two scenes"
+
+
+def a_dossier_has_one_history(record):
+    """It is not forked or reset, and its flags only gather."""
+    for vehicle, stamps in record.stamps().items():
+        history = sorted({(stamp["version"], stamp["flags"], stamp["trust"]) for stamp in stamps})
+        for earlier, later in zip(history, history[1:]):
+            if later[0] == earlier[0] or later[1] < earlier[1]:
+                yield f"{vehicle} has (version, flags, trust) {earlier} and {later}"
+        yield from (f"{vehicle} is flagged yet trusted: {one}" for one in history if one[1] and one[2] >= DOWN_WEIGHTED)
+
+
+def versions_never_fall(record):
+    for stamps in record.stamps().values():
+        times = [stamp["t"] for stamp in stamps]
+        highest = [0, *accumulate((stamp["version"] for stamp in stamps), max)]
+        for stamp in stamps:
+            if stamp["version"] < (known := highest[bisect(times, stamp["t"] - OLD_VERSION_S)]):
+                yield f"{stamp} is used long after version {known}"
+        in_frame_order = sorted(stamps, key=lambda stamp: (stamp["segment"], stamp["frame"]))
+        for earlier, later in zip(in_frame_order, in_frame_order[1:]):
+            if later["segment"] == earlier["segment"] and later["version"] < earlier["version"]:
+                yield f"{later} follows {earlier}"
+
+
+def no_old_weight_after_a_flag(record):
+    stamps = record.stamps()
+    for flag in record.flags:
+        for stamp in stamps[flag["vehicle"]]:
+            if stamp["t"] > flag["t"] + OLD_WEIGHT_S and (stamp["trust"] >= DOWN_WEIGHTED or not stamp["flags"]):
+                yield f"{stamp} comes {stamp['t'] - flag['t']:.3f} s after {flag['id']}"
+
+
+def beliefs_survive(record):
+    """A truck in view, believed in for half a second, is not back at the prior in the next scene."""
+
+    def trucks(scene, least):
+        return [
+            record.place(item)
+            for item in scene["objects"]
+            if item["class"] == "truck" and item["existence"] > least and item["age"] < 0.15
+        ]
+
+    trusted = (scene for scene in record.scenes if not scene["degraded"])
+    for scenes in grouped(trusted, lambda scene: scene["segment"]).values():
+        for index in range(7, len(scenes)):
+            *before, last, scene = scenes[index - 7:index + 1]
+            if scene["t"] - last["t"] > 0.25 or scene["frame"] - last["frame"] < 1000:
+                continue  # Only a new leader makes the numbers leap.
+            for truck in trucks(last, 0.9):
+                def near(one, least, truck=truck):
+                    return any(abs(place - truck) < 15 for place in trucks(one, least))
+
+                if all(near(one, 0.9) for one in before) and near(scene, 0) and not near(scene, 0.6):
+                    yield f"{scene['segment']} forgot its truck at {scene['t']}"
+
+
+def thin_cover_is_unverified(record):
+    for scene in record.scenes:
+        weighted = {record.group.get(one["vehicle"], one["vehicle"])
+                    for one in scene["vehicles"] if (one["trust"] or 0) >= DOWN_WEIGHTED}
+        for item in scene["objects"]:
+            decided = item["status"] in ("verified", "refuted")
+            if item["status"] != "unverified" and not (decided and item["witnesses"] >= 2 and len(weighted) >= 2):
+                yield f"{scene['segment']} at {scene['t']}, with weight for {weighted}, shows {item}"
+        if scene["degraded"] and weighted:
+            yield f"{scene['segment']} at {scene['t']} is degraded, and gives weight"
+
+
+def no_object_is_dropped(record):
+    """Each object of an answered report is in its segment's next scenes, if they have the vehicle's reports."""
+    answered = {(one["vehicle"], round(one["t"] * 1e4)) for one in record.deliveries if one["latency_ms"]}
+    times = [scene["t"] for scene in record.scenes]
+    for report in record.reports[::len(record.reports) // REPORTS_SAMPLED | 1]:
+        if (report["vehicle"], round(report["t"] * 1e4)) not in answered:
+            continue
+        following = record.scenes[bisect(times, report["t"]):bisect(times, report["t"] + SHOWN_WITHIN_S)]
+        listing = [one for one in following if any(report["vehicle"] == entry["vehicle"] for entry in one["vehicles"])]
+        shown = grouped(listing, lambda scene: scene["segment"])
+        places = {
+            segment: [
+                record.place(item) - complex(item["v_east"], item["v_north"]) * (scene["t"] - report["t"])
+                for scene in scenes
+                for item in scene["objects"]
+            ]
+            for segment, scenes in shown.items()
+            if len(scenes) >= 2 and not any(scene.get("truncated") for scene in scenes)
+        }
+        for item in report["objects"]:
+            place = record.place(report) + complex(item["east"], item["north"])
+            others = places.get(record.segment_of(place))
+            if others is not None and not any(abs(other - place) < SHOWN_WITHIN_M for other in others):
+                yield f"{report['vehicle']} reported {item} at {report['t']}, and no scene has it"
+
+
+def no_late_scene_is_fresh(record):
+    yield from (f"{one}" for one in record.deliveries if (one["latency_ms"] or 0) > DEADLINE_MS and not one["stale"])
+
+
+def liars_are_caught(record, lies):
+    """Within three seconds of being judged. A fault that leaves a liar with no weight stops that clock."""
+    stamps = record.stamps()
+    for lie in lies:
+        trusted = [one for one in stamps[lie.vehicle] if lie.begins <= one["t"] < lie.ends and one["trust"] >= 0.5]
+        if (seconds := len({round(stamp["t"] * 10) for stamp in trusted}) / 10) > CATCH_S:
+            yield f"{lie} kept its weight for {seconds} s"
+
+
+def honest_vehicles_are_left_alone(record, lies):
+    blamed = record.down_weighted() | {flag["vehicle"] for flag in record.flags}
+    yield from (f"{vehicle} is honest" for vehicle in sorted(blamed - {lie.vehicle for lie in lies}))
+
+
+OF_ANY_TRAFFIC = [
+    every_report_is_accounted_for,
+    frames_rise_for_each_vehicle,
+    frames_rise_in_each_segment,
+    one_number_names_one_scene,
+    a_dossier_has_one_history,
+    versions_never_fall,
+    no_old_weight_after_a_flag,
+    beliefs_survive,
+    thin_cover_is_unverified,
+    no_object_is_dropped,
+    no_late_scene_is_fresh,
+]
+OF_KNOWN_LIES = [liars_are_caught, honest_vehicles_are_left_alone]
+
+
+def breaches(record, lies=None):
+    """The lines of each check that found any. Detection is judged only if all the lies are given."""
+    found = {check.__name__: list(check(record)) for check in OF_ANY_TRAFFIC}
+    if lies is not None:
+        found |= {check.__name__: list(check(record, lies)) for check in OF_KNOWN_LIES}
+    return {name: lines for name, lines in found.items() if lines}

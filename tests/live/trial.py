@@ -1,0 +1,132 @@
+"""A recording played against a cluster while a test harms it, and the verdict on what the vehicles got."""
+
+import json
+import shutil
+import signal
+import time
+from contextlib import contextmanager
+
+import promises
+from convoy import START
+from platoons import THIN_SEGMENT
+from rig import eventually, harborline
+
+# The end of each recording is left free of faults, to show that the cluster healed.
+CALM_S = 2
+
+
+class Trial:
+    """Plays the traffic for the length of a `with` block, and to its end. Then `record` is what happened."""
+
+    def __init__(self, cluster, traffic, name="log"):
+        self.cluster, self.traffic = cluster, traffic
+        self.log = cluster.dir.parent / f"{name}.jsonl"
+
+    def __enter__(self):
+        self.drive = self.cluster.drive(self.traffic.reports, self.log)
+        return self
+
+    def __exit__(self, failure, *_):
+        self.calm_from = self.drive.elapsed()
+        if failure:
+            self.drive.process.kill()
+        _, said = self.drive.process.communicate()
+        if not failure:
+            assert self.drive.process.returncode == 0, said
+            self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log)
+
+    def at(self, second):
+        self.drive.wait_until(second)
+
+    def replicas(self, vehicle):
+        """The nodes of the region that holds the vehicle's dossier, the leader first."""
+
+        def ask():
+            dossier = self.cluster.run("dossier", vehicle, "--json", check=False).stdout
+            holder = json.loads(dossier or "{}").get("holder")
+            return next((one["replicas"] for one in self.cluster.status()["regions"]
+                         if one["region"] == holder and one["leader"]), None)
+
+        return eventually(ask)
+
+    def assert_safe(self, lies=None):
+        record = self.record
+        fresh = sum(map(promises.is_fresh, record.deliveries)) / len(record.deliveries)
+        print(f"{len(record.deliveries)} reports, {fresh:.2%} fresh, longest gap {record.longest_gap():.3f} s")
+        found = promises.breaches(record, lies)
+        assert not found, "\n".join(f"{name} ({len(lines)}): {lines[:3]}" for name, lines in found.items())
+        files = ["--city", self.traffic.city, "--reports", self.traffic.reports, "--log", self.log]
+        harborline("check", *files)
+
+    def assert_promises_kept(self):
+        """Of the platoons, whose truth is known. It also proves that the checks had something to check."""
+        self.assert_safe(self.traffic.lies)
+        for scene in self.record.scenes:
+            verified = {item["class"] for item in scene["objects"] if item["status"] == "verified"}
+            assert "pedestrian" not in verified, "a phantom was verified"
+            if scene["segment"] == THIN_SEGMENT:
+                assert {item["status"] for item in scene["objects"]} <= {"unverified"}
+        flagged = {vehicle for vehicle, stamps in self.record.stamps().items() if stamps[-1]["flags"]}
+        assert flagged == {flag["vehicle"] for flag in self.record.flags}
+        assert flagged == flagged_vehicles(self.cluster)
+        self.assert_healed()
+
+    def assert_healed(self):
+        assert self.calm_from < self.traffic.seconds - 1, "the faults outlasted the recording"
+        calm = START + max(self.calm_from, self.traffic.seconds - CALM_S)
+        served = {one["vehicle"] for one in self.record.deliveries if one["t"] > calm and promises.is_fresh(one)}
+        judged = {vehicle for vehicle, stamps in self.record.stamps().items() if stamps[-1]["t"] > calm}
+        assert served >= set(self.record.group) and judged >= set(self.record.group)
+
+    def assert_every_liar_caught(self):
+        assert self.record.down_weighted() == {lie.vehicle for lie in self.traffic.lies}
+
+
+def flagged_vehicles(cluster):
+    return {flag["vehicle"] for flag in json.loads(cluster.run("flags list", "--json").stdout)["flags"]}
+
+
+def has_ended(pid):
+    try:
+        with open(f"/proc/{pid}/status") as status:
+            text = status.read()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "(zombie)" in text and "Threads:\t1\n" in text
+
+
+def end(cluster, *nodes, how=signal.SIGKILL):
+    """Returns once the processes are gone, so that their files may be changed."""
+    pids = [cluster.pid(node) for node in nodes]
+    for node in nodes:
+        cluster.signal(node, how)
+    eventually(lambda: all(map(has_ended, pids)))
+
+
+@contextmanager
+def paused(cluster, *nodes):
+    for node in nodes:
+        cluster.signal(node, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            cluster.signal(node, signal.SIGCONT)
+
+
+def pause(cluster, *nodes, seconds):
+    with paused(cluster, *nodes):
+        time.sleep(seconds)
+
+
+def copy_disk(cluster, node):
+    """With the node running, the copy may be torn, as a careless backup's would be."""
+    copy = cluster.folder(node) / "backup"
+    shutil.rmtree(copy, ignore_errors=True)
+    return shutil.copytree(cluster.folder(node) / "data", copy)
+
+
+def swap_disk(cluster, node, copy=None):
+    shutil.rmtree(cluster.folder(node) / "data")
+    if copy:
+        shutil.copytree(copy, cluster.folder(node) / "data")
