@@ -1,7 +1,7 @@
 #include "fusion/associate.h"
 
 #include <bit>
-#include <tuple>
+#include <numeric>
 
 #include "fusion/vectorised.h"
 
@@ -85,12 +85,15 @@ void Associator::mark(std::span<const Claim> batch, Vec2 standpoint, float slack
     const Vec2 offset = claim.position - standpoint;
     const float reach =
         kGateM[raw(family_of(claim.kind))] + slack_m + (claim.has_velocity ? 0 : kUnknownMotionM);
-    for (int strip = strip_of(offset.x - reach); strip <= strip_of(offset.x + reach); ++strip)
-      columns_[strip] |= bit;
-    for (int strip = strip_of(offset.y - reach); strip <= strip_of(offset.y + reach); ++strip)
-      rows_[strip] |= bit;
+    columns_[strip_of(offset.x - reach)] ^= bit;
+    columns_[strip_of(offset.x + reach) + 1] ^= bit;
+    rows_[strip_of(offset.y - reach)] ^= bit;
+    rows_[strip_of(offset.y + reach) + 1] ^= bit;
     bit <<= 1;
   }
+  // Each claim's bit was flipped where its gate begins and ends, so a running sum sets it between.
+  for (Strips* strips : {&columns_, &rows_})
+    std::partial_sum(strips->begin(), strips->end(), strips->begin(), std::bit_xor{});
 }
 
 void Associator::match(std::span<const Claim> claims, VehicleId vehicle, const Tracks& tracks,
@@ -98,23 +101,19 @@ void Associator::match(std::span<const Claim> claims, VehicleId vehicle, const T
   const std::size_t slots = tracks.slots();
   column_of_.resize(slots);
   row_of_.resize(slots);
-  near_.resize(slots + 1);
   strips_of(forecast.x.data(), column_of_.data(), slots);
   strips_of(forecast.y.data(), row_of_.data(), slots);
   candidates_.clear();
   for (std::size_t first = 0; first < claims.size(); first += 64) {
     mark(claims.subspan(first, std::min<std::size_t>(64, claims.size() - first)), forecast.standpoint,
          slack_m);
-    std::size_t near_count = 0;
-    for (std::size_t slot = 0; slot < slots; ++slot) {
-      near_[near_count] = static_cast<Slot>(slot);
-      near_count += (columns_[column_of_[slot]] & rows_[row_of_[slot]]) != 0;
-    }
-    for (const Slot slot : std::span(near_).first(near_count)) {
+    const auto claims_near = [&](Slot slot) { return columns_[column_of_[slot]] & rows_[row_of_[slot]]; };
+    const auto has_any = [&](Slot slot) { return claims_near(slot) != 0; };
+    tracks.select(tracks.every_slot(), has_any, near_);
+    for (const Slot slot : near_) {
       const Track& track = tracks[slot];
       const Vec2 place = forecast.standpoint + forecast.offset(slot);
-      for (std::uint64_t bits = columns_[column_of_[slot]] & rows_[row_of_[slot]]; bits != 0;
-           bits &= bits - 1) {
+      for (std::uint64_t bits = claims_near(slot); bits != 0; bits &= bits - 1) {
         const std::size_t index = first + std::countr_zero(bits);
         const Claim& claim = claims[index];
         const float squared_m = norm_squared(claim.position - place);
@@ -148,9 +147,7 @@ void Associator::assign() {
     if (unrivalled) take(candidate);
     return unrivalled;
   });
-  std::ranges::sort(candidates_, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.cost, candidate.slot, candidate.claim);
-  });
+  std::ranges::sort(candidates_, {}, [](const Candidate& candidate) { return candidate.rank(); });
   for (const Candidate& candidate : candidates_) {
     if (claim_on_[candidate.slot] >= 0) continue;
     if (slot_of_[candidate.claim] == kNoSlot) {

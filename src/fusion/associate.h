@@ -1,6 +1,8 @@
 // Matches one view's claims with the region's tracks.
 #pragma once
 
+#include <bit>
+
 #include "fusion/tracks.h"
 
 namespace harborline::fusion {
@@ -28,11 +30,16 @@ class Associator {
     Slot slot;
     std::int16_t claim;
     bool excuses;
+
+    // By cost, and then slot and claim. A cost is never negative, so its bits are in its order.
+    std::uint64_t rank() const {
+      return std::uint64_t{std::bit_cast<std::uint32_t>(cost)} << 32 | std::uint32_t{slot} << 16 | claim;
+    }
   };
   // The grid is separable: one bit for each of 64 claims, in the columns and the rows that its gate touches.
   // So the claims near a track are one AND away, and nothing is kept between reports.
   static constexpr int kStrips = 128;
-  using Strips = std::array<std::uint64_t, kStrips>;
+  using Strips = std::array<std::uint64_t, kStrips + 1>;
 
   void mark(std::span<const Claim> batch, Vec2 standpoint, float slack_m);
   void assign();

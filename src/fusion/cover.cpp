@@ -153,13 +153,9 @@ bool casts_shadow(const Track& track, bool reported) {
 
 void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& forecast) {
   const float radius_m = std::clamp(reach.range_m, 0.0F, kBandEdgesM.back()) + kOverhangM;
-  near_.resize(tracks.slots() + 1);
-  std::size_t count = 0;
-  for (std::size_t slot = 0; slot < tracks.slots(); ++slot) {
-    near_[count] = static_cast<Slot>(slot);
-    count += norm_squared(forecast.offset(slot)) < square(radius_m);
-  }
-  near_.resize(count);
+  const auto in_range = [&](Slot slot) { return norm_squared(forecast.offset(slot)) < square(radius_m); };
+  tracks.select(tracks.every_slot(), in_range, near_);
+  const std::size_t count = near_.size();
   outlines_.resize(std::max(outlines_.size(), (count + kBatch - 1) / kBatch));
   for (std::size_t index = 0; index < count; ++index) {
     const Track& track = tracks[near_[index]];
@@ -210,7 +206,7 @@ Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& f
   const auto width = static_cast<float>(boxes.last_bin[lane] - boxes.first_bin[lane] + 1);
 
   if (shown.top < kPartialShare * width) return Sight::kBlocked;
-  if (!std::exchange(walls_gathered_, true)) walls_.gather(city_, forecast.standpoint, kBandEdgesM.back());
+  if (!std::exchange(walls_gathered_, true)) walls_.gather(*city_, forecast.standpoint, kBandEdgesM.back());
   const int cut = walls_.lines_cut({boxes.x[lane], boxes.y[lane]}, kWallMarginM,
                                    kWallMarginM + boxes.half_span_m[lane] * (2 * kMostlyShare - 1));
   if (cut > 0) return cut == 1 ? Sight::kPartial : Sight::kBlocked;
@@ -222,8 +218,9 @@ Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& f
   return shown.top >= kMostlyShare * width ? Sight::kPeeking : Sight::kPartial;
 }
 
-std::span<const Glimpse> Cover::survey(const Reach& reach, const Associator& matches, const Tracks& tracks,
-                                       const Forecast& forecast, bool reported_too) {
+std::span<const Glimpse> Cover::survey(const City& city, const Reach& reach, const Associator& matches,
+                                       const Tracks& tracks, const Forecast& forecast, bool reported_too) {
+  city_ = &city;
   outline(reach, tracks, forecast);
   sort_by_depth();
   horizon_.fill(kNoShadow);

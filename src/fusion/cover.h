@@ -28,12 +28,10 @@ struct Glimpse {
 
 class Cover {
  public:
-  explicit Cover(const City& city) : city_(city) {}
-
   // The tracks in reach that the vehicle could see and didn't report, nearest first. With `reported_too`,
   // also those that it did. Valid until the next call.
-  std::span<const Glimpse> survey(const Reach& reach, const Associator& matches, const Tracks& tracks,
-                                  const Forecast& forecast, bool reported_too);
+  std::span<const Glimpse> survey(const City& city, const Reach& reach, const Associator& matches,
+                                  const Tracks& tracks, const Forecast& forecast, bool reported_too);
 
   static constexpr int kBins = 1024;
   static constexpr std::size_t kBatch = 16;
@@ -54,7 +52,7 @@ class Cover {
   void sort_by_depth();
   Sight sight_of(const Outlines& outlines, std::size_t lane, const Forecast& forecast);
 
-  const City& city_;
+  const City* city_ = nullptr;
   Walls walls_;
   bool walls_gathered_ = false;
   std::vector<Slot> near_;

@@ -60,9 +60,11 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
                std::vector<SceneObject>& objects) {
   objects.clear();
   const float since_epoch_s = tracks.since_epoch_s(now);
-  for (const Slot slot : tracks.in_id_order()) {
-    const Vec2 position = tracks.position(slot, since_epoch_s);
-    if (!area.contains(position) || !shows(tracks[slot], now)) continue;
+  const auto inside = [&](Slot slot) { return area.contains(tracks.position(slot, since_epoch_s)); };
+  thread_local std::vector<Slot> selected;
+  tracks.select(tracks.in_id_order(), inside, selected);
+  for (const Slot slot : selected) {
+    if (!shows(tracks[slot], now)) continue;
     const Track& track = tracks[slot];
     const Ballot& ballot = track.tally.ballot;
     const int witnesses = degraded ? 0 : std::max(ballot.seen - 1, 0) + ballot.missed;
@@ -70,7 +72,7 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
                        .kind = track.kind,
                        .status = status_of(track, witnesses),
                        .witnesses = static_cast<std::uint8_t>(std::min(witnesses, 255)),
-                       .position = position,
+                       .position = tracks.position(slot, since_epoch_s),
                        .velocity = tracks.velocity(slot),
                        .heading_deg = degrees_of(track.heading),
                        .size = track.size,
@@ -84,7 +86,7 @@ void list_contributors(const Voters& voters, const Tracks& tracks, const Area& a
   out.clear();
   const float since_epoch_s = tracks.since_epoch_s(now);
   const auto inside = [&](const Vote& vote) {
-    return tracks.holds(vote.slot, vote.object) && area.contains(tracks.position(vote.slot, since_epoch_s));
+    return area.contains(tracks.position(vote.slot, since_epoch_s)) && tracks.holds(vote.slot, vote.object);
   };
   for (const Voter& voter : voters.all()) {
     if (now - voter.heard <= kVoteLifetime &&

@@ -1,8 +1,10 @@
 // The objects that a region knows of.
 #pragma once
 
+#include <ranges>
 #include <span>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "fusion/tally.h"
 
@@ -25,7 +27,7 @@ struct Existence {
   static constexpr float kPrior = 0.25F;
 };
 
-struct Track {
+struct alignas(kCacheLineBytes) Track {
   Tally tally;
   Instant seen;
   ObjectId id{};  // Zero in a free slot.
@@ -40,8 +42,6 @@ struct Track {
   Existence existence;
   float pending_existence = 0.5F;
   float committed_existence = 0.5F;
-  bool ever_committed = false;
-  bool pending = false;
   Vec2 round_position;    // At the last round's end.
   Vec2 derived_velocity;  // Stands in for the velocity that a sighting lacks.
   VehicleId occupant{};   // The connected vehicle that this object is, while occupied().
@@ -50,6 +50,8 @@ struct Track {
   Instant corroborated_until;
   // The object that this track's only reporter stopped listing, close by, just as this track began.
   ObjectId split_from{};
+  bool ever_committed = false;
+  bool pending = false;
 
   bool occupied(Instant now) const { return now < occupied_until; }
 };
@@ -69,8 +71,21 @@ class Tracks {
   Track& operator[](Slot slot) { return tracks_[slot]; }
   const Track& operator[](Slot slot) const { return tracks_[slot]; }
   bool holds(Slot slot, ObjectId id) const { return slot < tracks_.size() && tracks_[slot].id == id; }
+  void prefetch(Slot slot) const { harborline::prefetch(std::span(&tracks_[slot], 1)); }
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }
+  auto every_slot() const { return std::views::iota(Slot{0}, static_cast<Slot>(slots())); }
+  // Picks out, with no branch to mispredict, the slots that pass a test, and starts to fetch their tracks.
+  void select(const auto& among, auto test, std::vector<Slot>& out) const {
+    out.resize(among.size());
+    Slot* end = out.data();
+    for (const Slot slot : among) {
+      *end = slot;
+      end += test(slot);
+    }
+    out.resize(end - out.data());
+    for (const Slot slot : out) prefetch(slot);
+  }
 
   float since_epoch_s(Instant time) const { return static_cast<float>(seconds(time - epoch_)); }
   // Exact enough that a vote leaves the sums as it found them, though the epoch has moved.

@@ -82,6 +82,8 @@ void Voters::count(Voter& voter) {
 
 void Voters::withdraw(Voter& voter) {
   if (!voter.counted) return;
+  prefetch(std::span(voter.votes));
+  for (const Vote& vote : voter.votes) tracks_.prefetch(vote.slot);
   const double age_s = tracks_.age_s(voter.measured);
   for (Vote& vote : voter.votes) {
     if (voter.grouped && vote.weight > 0) seats_.erase({voter.group, vote.object});

@@ -41,7 +41,8 @@ void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& ou
     return;
   }
 
-  auto& frame = std::get<SceneRecord>(record_);
+  thread_local Record record{SceneRecord{}};  // Shared by a thread's regions, so that it stays cached.
+  auto& frame = std::get<SceneRecord>(record);
   Scene& scene = frame.scene;
   scene.truncated = !engine.cut(reel.segment, now.mono, marks.degraded, scene.objects) || marks.truncated;
   scene.segment = reel.segment;
@@ -67,7 +68,7 @@ void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& ou
     reel.next_publication = next_beat(now.mono, kViewGap);
     return;
   }
-  outlet.publish(record_);
+  outlet.publish(record);
 }
 
 void Framer::count_answers(const Reel& reel, SceneRecord& frame, Instant now) {

@@ -45,7 +45,6 @@ class Framer {
   Epoch epoch_;
   Counters& counters_;
   std::vector<Reel> reels_;
-  Record record_{SceneRecord{}};  // Reused, so that a frame allocates nothing.
   bool nearly_exhausted_ = false;
   Duration slowest_answer_{};
 };

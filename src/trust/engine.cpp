@@ -167,13 +167,14 @@ struct Engine::State {
   Instant overflow_until;
   Instant weighed;
 
-  // Buffers, reused from report to report.
+  // Buffers that hold nothing from one call to the next. A thread's regions share them, so they stay cached.
+  static inline thread_local fusion::View foreign_view;
+  static inline thread_local fusion::Forecast forecast;
+  static inline thread_local fusion::Associator matches;
+  static inline thread_local fusion::Cover cover;
+
   fusion::View last_view;
-  fusion::View foreign_view;
   fusion::View* view = &last_view;  // The one being fused.
-  fusion::Forecast forecast;
-  fusion::Associator matches;
-  fusion::Cover cover{city};
   Comparison comparison{area, model, tracks, voters, conditions};
   std::vector<fusion::Slot> slots;
   std::vector<Conviction> convictions;
@@ -209,7 +210,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(
       {report, arrival.sender.profile, voter, file.miss_runs, state.matches, state.forecast,
-       state.cover.survey(reach, state.matches, state.tracks, state.forecast, sampled), sampled,
+       state.cover.survey(state.city, reach, state.matches, state.tracks, state.forecast, sampled), sampled,
        committed.trust, now},
       *state.view, state.slots);
 
