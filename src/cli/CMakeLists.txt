@@ -8,5 +8,10 @@ target_compile_definitions(harborline PRIVATE HARBORLINE_VERSION="${PROJECT_VERS
 file(GLOB lists RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
 list(TRANSFORM lists REPLACE "(.*)/CMakeLists.txt" "$<TARGET_NAME_IF_EXISTS:hl_\\1>")
 target_link_libraries(harborline PRIVATE ${lists} CLI11::CLI11)
+# The sanitizers bring their own allocator.
+if(NOT HARBORLINE_SANITIZE)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(harborline PRIVATE PkgConfig::jemalloc)
+endif()
 
 install(TARGETS harborline)

@@ -1,0 +1,5 @@
+// jemalloc reads its options from this symbol. A report touches memory all over the heap, and with small
+// pages a tenth of a node's time goes on finding them. Each arena rounds up to huge pages, so there are few.
+extern "C" {
+const char* malloc_conf = "thp:always,metadata_thp:auto,narenas:2";
+}
