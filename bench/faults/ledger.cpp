@@ -39,7 +39,7 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     const std::optional<Epoch> epoch = registers.leading(id);
     const bool pending = epoch && registers.has_pending(id);
     if (epoch == seats[index].epoch && pending == seats[index].pending) continue;
-    const Seat before = std::exchange(seats[index], {epoch, pending});
+    const Seat before = std::exchange(seats[index], {epoch, pending, 0, world_.now()});
     if (!epoch) continue;
 
     const Lineage::Hash hash = seats[index].state = Lineage::hash_of(registers.state(id));
@@ -51,6 +51,7 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     if (pending) {
       regions_[index].lineage.proposed(before.state, hash);
     } else {
+      regions_[index].confirmed[*epoch] = epoch == before.epoch ? before.since : world_.now();
       commit(id, *epoch, hash, registers.state(id));
     }
   }
@@ -142,6 +143,12 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
   record.place = copy.place;
   record.stamps[after.version] = after;
   if (record.stamps.size() > kStampsKept) record.stamps.erase(record.stamps.begin());
+}
+
+Duration Ledger::confirmed_at(RegionId region, Epoch epoch) const {
+  const auto& confirmed = regions_.at(raw(region)).confirmed;
+  require(confirmed.contains(epoch), "frame numbers: r{} has no leader of epoch {}", raw(region), raw(epoch));
+  return confirmed.at(epoch);
 }
 
 const Ledger::Record* Ledger::find(VehicleId vehicle) const {

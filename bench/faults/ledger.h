@@ -16,6 +16,7 @@ class Ledger {
     std::optional<Epoch> epoch;
     bool pending = false;
     Lineage::Hash state = 0;
+    Duration since{};
   };
 
   struct Record {
@@ -32,6 +33,8 @@ class Ledger {
 
   // Null until the vehicle's dossier is first committed.
   const Record* find(VehicleId vehicle) const;
+  // When the latest commit that this leader knows to have succeeded was begun, or later.
+  Duration confirmed_at(RegionId region, Epoch epoch) const;
   // Every outbox entry: its region, the one that it is for, and its number.
   std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> transfers() const;
   std::size_t region_count() const { return regions_.size(); }
@@ -49,6 +52,7 @@ class Ledger {
     Lineage lineage;
     std::vector<Copy> copies;
     std::map<RegionId, custody::Sequence> accepted;
+    std::map<Epoch, Duration> confirmed;
     std::size_t bytes = 0;
   };
 

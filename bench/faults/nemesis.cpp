@@ -53,6 +53,18 @@ void Nemesis::strike_again(Duration end) {
   });
 }
 
+void Nemesis::ambush() {
+  constexpr std::array kKinds{Fault::kPartition,    Fault::kOneWayPartition, Fault::kPause,
+                              Fault::kCrashMidStep, Fault::kSlowDisk,        Fault::kBadWeather,
+                              Fault::kOldDisk};
+  if (testbed_.flaw()) return;
+  for (int faults = 1 + world_.below(4); faults > 0; --faults) {
+    const Fault fault = kKinds.at(world_.below(kKinds.size()));
+    inflict(fault, world_.between(100ms, 700ms));
+    world_.run_for(world_.scattered(1ms, 200ms));
+  }
+}
+
 void Nemesis::hunt(Duration end) {
   if (world_.now() + 1s >= end) return;
   world_.after(1s, [this, end] {

@@ -13,6 +13,8 @@ class Nemesis {
   // Draws faults until `end`, from a random few of the kinds from `first_kind` on. A few kinds at a time go
   // deeper than all at once, where one fault hides another.
   void rage(Duration end, Fault first_kind = Fault::kKill);
+  // A few faults at once, long enough to matter.
+  void ambush();
   // Kills the leader that holds the liar's dossier, every second until `end`.
   void hunt(Duration end);
   void take_down(Machine& machine, Duration span);

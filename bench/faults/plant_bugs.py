@@ -22,15 +22,19 @@ def planted(source: str, right: str, wrong: str) -> str:
     return changed
 
 
-def first_failure(copy: Path, seeds: int, jobs: int) -> str | None:
-    build = ["cmake", "--build", str(copy / "build"), "--target", "fault-simulator", "--parallel", str(jobs)]
-    built = subprocess.run(build, capture_output=True, text=True)
+def build(copy: Path, jobs: int) -> Path:
+    command = ["ninja", "-C", str(copy / "build"), f"-j{jobs}", "fault-simulator"]
+    built = subprocess.run(command, capture_output=True, text=True)
     if built.returncode != 0:
         sys.exit(built.stdout + built.stderr)
-    options = [f"--seeds={seeds}", f"--jobs={jobs}", "--most-failures=1"]
-    run = subprocess.run([copy / "build/fault-simulator", *options], capture_output=True, text=True)
+    return copy / "build/fault-simulator"
+
+
+def first_failure(simulator: Path, first: int, seeds: int, jobs: int) -> tuple[int, str] | None:
+    options = [f"--seed={first}", f"--seeds={seeds}", f"--jobs={jobs}", "--most-failures=1"]
+    run = subprocess.run([str(simulator), *options], capture_output=True, text=True)
     failures = re.findall(r"^seed (\d+) fails.*?: (.*)", run.stdout, re.MULTILINE)
-    return min(((int(seed), f"seed {seed}: {why}") for seed, why in failures), default=(0, None))[1]
+    return min(((int(seed), why) for seed, why in failures), default=None)
 
 
 def main() -> int:
@@ -51,13 +55,17 @@ def main() -> int:
         copy = Path(scratch) / "harborline"
         shutil.copytree(ROOT, copy, ignore=lambda at, _: [".git", "build"] if Path(at) == ROOT else [])
         subprocess.run(["cmake", "-B", "build", "-GNinja"], cwd=copy, check=True, capture_output=True)
+        sound = Path(shutil.copy(build(copy, arguments.jobs), scratch))
         for name, source in sources.items():
             path = copy / bugs[name]["file"]
             original = path.read_text()
             path.write_text(source)
-            failure = first_failure(copy, arguments.seeds, arguments.jobs)
+            failure = first_failure(build(copy, arguments.jobs), 0, arguments.seeds, arguments.jobs)
             path.write_text(original)
-            print(f"{name}\n    {failure or 'NOT FOUND'}", flush=True)
+            if failure and first_failure(sound, failure[0], 1, 1):
+                sys.exit(f"seed {failure[0]} fails with no bug planted: mend that first")
+            verdict = f"seed {failure[0]}: {failure[1]}" if failure else "NOT FOUND"
+            print(f"{name}\n    {verdict}", flush=True)
             missed += failure is None
     return 1 if missed else 0
 

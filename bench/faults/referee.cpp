@@ -9,6 +9,7 @@ namespace {
 // The promises' own figures are written here afresh, so that loosening the service can't loosen its check.
 constexpr Duration kFreshWithin = 150ms;
 constexpr Duration kOldWeightWithin = 300ms;
+constexpr Duration kConfirmedWithin = 250ms;
 constexpr int kFewestWitnesses = 2;
 
 // A belief this strong, in a truck that the last leader saw this lately, must not be back near the prior
@@ -30,7 +31,7 @@ auto remember(std::map<FrameNumber, Value>& frames, FrameNumber frame, Value val
   return frames.try_emplace(frame, value);
 }
 
-std::uint64_t leader_of(FrameNumber frame) { return raw(frame) >> region::kCounterBits; }
+Epoch leader_of(FrameNumber frame) { return static_cast<Epoch>(raw(frame) >> region::kCounterBits); }
 
 }  // namespace
 
@@ -87,6 +88,11 @@ void Referee::on_scene(const SceneRecord& record) {
   require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
   require(next == reel.published.end() || leader_of(next->first) != leader_of(scene.frame),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
+  const Duration unconfirmed =
+      world_.now() - ledger_.confirmed_at(city_.segment(scene.segment).region, leader_of(scene.frame));
+  require(scene.degraded || unconfirmed < kConfirmedWithin,
+          "no weight unjudged: segment {} is not degraded, {} ms after its last commit", raw(scene.segment),
+          unconfirmed / 1ms);
   check_objects(scene, reel);
   for (const Contributor& contributor : record.vehicles) {
     if (!contributor.stamp) continue;

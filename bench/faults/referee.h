@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/faults/ledger.h"
+#include "city/city.h"
 #include "host/operator_messages.h"
 #include "wire/frame.h"
 
@@ -10,7 +11,8 @@ namespace harborline::faults {
 // promises and against what is committed.
 class Referee {
  public:
-  Referee(World& world, const Ledger& ledger, VehicleId liar) : world_(world), ledger_(ledger), liar_(liar) {}
+  Referee(World& world, const City& city, const Ledger& ledger, VehicleId liar)
+      : world_(world), city_(city), ledger_(ledger), liar_(liar) {}
 
   void on_reply(ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
@@ -55,6 +57,7 @@ class Referee {
   void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const;
 
   World& world_;
+  const City& city_;
   const Ledger& ledger_;
   VehicleId liar_;
   std::map<SegmentId, Reel> reels_;

@@ -77,6 +77,19 @@ void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
       testbed.referee.caught_at().value_or(deadline) - testbed.convoy.lie_begins();
 }
 
+// Faults strike just as the liar is about to be flagged, when a lost or late message costs most.
+void ambush(Testbed& testbed, Nemesis& nemesis) {
+  World& world = testbed.world;
+  const double nats = trust::kConvictionNats * world.between(0.85, 1);
+  const auto nearly_convicts = [nats](const trust::Pair& pair) { return pair.against >= nats; };
+  await(world, testbed.convoy.lie_begins() + kCatchHuntedWithin, [&]() -> std::optional<std::string> {
+    const Ledger::Record* liar = testbed.ledger.find(testbed.liar);
+    if (liar != nullptr && std::ranges::any_of(liar->dossier.pairs, nearly_convicts)) return std::nullopt;
+    return "liars are caught: not even with no faults";
+  });
+  nemesis.ambush();
+}
+
 // A machine is gone for long enough to be replaced, and a vehicle is silent for long enough to be parked.
 void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
   World& world = testbed.world;
@@ -94,10 +107,10 @@ void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
   nemesis.silence(world.between(9s, 16s));
 }
 
-enum class Story : std::uint8_t { kStorm, kHandoffs, kHunt, kParking, kOutage, kLoss };
-constexpr std::array<std::string_view, 6> kStoryNames{"storm",   "handoffs", "hunt",
-                                                      "parking", "outage",   "loss"};
-constexpr std::array<int, kStoryNames.size()> kStoryPercent{80, 2, 5, 10, 2, 1};
+enum class Story : std::uint8_t { kStorm, kAmbush, kHandoffs, kHunt, kParking, kOutage, kLoss };
+constexpr std::array<std::string_view, 7> kStoryNames{"storm",   "ambush", "handoffs", "hunt",
+                                                      "parking", "outage", "loss"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{65, 15, 2, 5, 10, 2, 1};
 
 Story draw_story(World& world) {
   std::size_t story = 0;
@@ -122,6 +135,8 @@ void play(World& world, const Town& town) {
   if (story == Story::kStorm) {
     world.run_for(world.between(Duration{}, 1500ms));
     nemesis.rage(world.now() + world.between(1s, 5s));
+  } else if (story == Story::kAmbush) {
+    ambush(testbed, nemesis);
   } else if (story == Story::kParking) {
     // The faults wait until the dossier is about to go home, since each takeover puts that off.
     world.run_for(world.between(500ms, 3s));
