@@ -5,8 +5,11 @@
 
 namespace harborline::region {
 
-bool Held::overtook(WallTime measured) const {
-  return measured < dossier.judged && dossier.judged - measured <= kOldestReport;
+// A date in the future may be a wrong one, which must not shut the vehicle out. It counts only for as long as
+// a client may still be resending to this region what its last leader or holder had.
+bool Held::overtook(WallTime measured, Now now) const {
+  const bool believable = dossier.judged <= now.wall || now.mono - taken_in < kDeadline;
+  return measured < dossier.judged && dossier.judged - measured <= kOldestReport && believable;
 }
 
 Held* Holdings::find(VehicleId vehicle) {
@@ -22,8 +25,8 @@ Held* Holdings::take_in(custody::Received received, Instant now) {
     return nullptr;
   }
   const Stamp stamp = dossier->stamp();
-  return &(
-      held_[received.vehicle] = {.dossier = std::move(*dossier), .came_with = stamp, .last_report = now});
+  return &(held_[received.vehicle] = {
+               .dossier = std::move(*dossier), .came_with = stamp, .taken_in = now, .last_report = now});
 }
 
 std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody, Instant now) {

@@ -11,14 +11,14 @@ namespace harborline::region {
 struct Held {
   trust::Dossier dossier;
   Stamp came_with;  // Committed by its last holder.
+  Instant taken_in;
   Instant last_report;
   // The dossier leaves with the next commit, and is judged here until then. So a handoff costs no extra
   // commit, and leaves the vehicle unjudged only while that one is being synced.
   std::optional<RegionId> leaving_for;
 
-  // Whether a newer report has been judged, perhaps by another leader or holder. A far newer one doesn't
-  // count, or one wrong date would shut the vehicle out.
-  bool overtook(WallTime measured) const;
+  // Whether a newer report has been judged, perhaps by another leader or holder.
+  bool overtook(WallTime measured, Now now) const;
 };
 
 // The dossiers that a region holds.

@@ -48,7 +48,7 @@ void Region::take_stray(const StrayReport& stray, Held& held, Now now) {
 
   // The errand itself shows that its origin is up, unless it lay long in a queue.
   const bool recent =
-      now.wall - stray.report.measured <= kOldestReport && !held.overtook(stray.report.measured);
+      now.wall - stray.report.measured <= kOldestReport && !held.overtook(stray.report.measured, now);
   if (recent && stray.origin != setup_.id && city.segment(*serving).region == stray.origin) {
     held.leaving_for = stray.origin;
     commit_early_ |= !within_sight;

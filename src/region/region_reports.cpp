@@ -52,7 +52,7 @@ void Region::count_refusal(Refusal cause) {
 
 std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
                                     Now now) {
-  if (held != nullptr && held->overtook(report.measured)) return Refusal::kLate;
+  if (held != nullptr && held->overtook(report.measured, now)) return Refusal::kLate;
   const auto weight = held != nullptr && trusted(now.mono) ? stamps_.usable(sender.vehicle) : std::nullopt;
   if (const auto refusal =
           admission_.visitor(sender.vehicle).admit(report.measured, weight.has_value(), now)) {
