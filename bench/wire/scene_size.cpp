@@ -32,7 +32,9 @@ void measure(const City& city, const std::filesystem::path& log) {
     const auto* published = std::get_if<SceneRecord>(&*record);
     if (published == nullptr) continue;
     const Scene& scene = published->scene;
-    Stream& stream = streams.try_emplace(scene.segment, Stream{{city.segment(scene.segment).name, city.plane()}}).first->second;
+    Stream& stream =
+        streams.try_emplace(scene.segment, Stream{{city.segment(scene.segment).name, city.plane()}})
+            .first->second;
     stream.encoder.push(scene);
     Tally& tally = bins[scene.objects.size() / kObjectsPerBin];
     ++tally.scenes;
@@ -43,8 +45,8 @@ void measure(const City& city, const std::filesystem::path& log) {
   }
   std::puts("| scenes | mean objects | bytes whole | bytes as a delta |");
   for (const auto& [bin, tally] : bins) {
-    fmt::print("| {} | {} | {} | {} |\n", tally.scenes, tally.objects / tally.scenes, tally.whole_bytes / tally.scenes,
-               tally.delta_bytes / tally.scenes);
+    fmt::print("| {} | {} | {} | {} |\n", tally.scenes, tally.objects / tally.scenes,
+               tally.whole_bytes / tally.scenes, tally.delta_bytes / tally.scenes);
   }
 }
 
