@@ -7,6 +7,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <chrono>
 #include <cmath>
@@ -22,6 +23,22 @@ namespace harborline {
 
 static_assert(std::endian::native == std::endian::little);
 
+// Marks a whole number as usually small. It is written as LEB128, after a zigzag if it is signed.
+template <std::integral T>
+struct Varint {
+  T& value;
+};
+template <class T>
+Varint(T&) -> Varint<T>;
+
+// Marks up to eight values as usually zero. They are written as a mask, and then those that are not.
+template <class... Ts>
+struct Sparse {
+  static_assert(sizeof...(Ts) <= 8);
+  explicit Sparse(Ts&... each) : values(each...) {}
+  std::tuple<Ts&...> values;
+};
+
 namespace codec_detail {
 template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
@@ -36,33 +53,36 @@ template <class T>
 concept Tuple = requires {
   std::tuple_size<T>::value;
 };
-}  // namespace codec_detail
 
-// Appends to a buffer.
-class Writer {
+// Gathers fields on the stack, since growing a vector by each would cost many times as much.
+class Gatherer {
  public:
-  explicit Writer(Bytes& out) : out_(out) {}
+  explicit Gatherer(Bytes& out) : out_(out) {}
 
   void operator()(const auto&... values) { (put(values), ...); }
 
-  void varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<std::uint8_t>(value | 0x80));
-    out_.push_back(static_cast<std::uint8_t>(value));
-  }
-
-  void append(const void* data, std::size_t size) {
-    const auto* first = static_cast<const std::uint8_t*>(data);
-    out_.insert(out_.end(), first, first + size);
+  void flush() {
+    out_.insert(out_.end(), gathered_.begin(), gathered_.begin() + size_);
+    size_ = 0;
   }
 
  private:
+  void varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) put(static_cast<std::uint8_t>(value | 0x80));
+    put(static_cast<std::uint8_t>(value));
+  }
+
   template <class T>
   void put(const T& value) {
     if constexpr (codec_detail::Scalar<T>) {
-      append(&value, sizeof value);
+      if (size_ + sizeof value > gathered_.size()) flush();
+      std::memcpy(&gathered_[size_], &value, sizeof value);
+      size_ += sizeof value;
     } else if constexpr (codec_detail::ByteSequence<T>) {
       varint(value.size());
-      append(value.data(), value.size());
+      flush();
+      const auto* first = reinterpret_cast<const std::uint8_t*>(value.data());
+      out_.insert(out_.end(), first, first + value.size());
     } else if constexpr (codec_detail::Sequence<T>) {
       varint(value.size());
       for (const auto& item : value) put(item);
@@ -90,7 +110,48 @@ class Writer {
     put(static_cast<std::uint8_t>(value.index()));
     std::visit(*this, value);
   }
+  template <class T>
+  void put(const Varint<T>& number) {
+    const auto bits = static_cast<std::uint64_t>(number.value);
+    varint(std::is_signed_v<T> ? bits << 1 ^ (0 - (bits >> 63)) : bits);
+  }
+  template <class... Ts>
+  void put(const Sparse<Ts...>& sparse) {
+    const auto put_all = [this](const Ts&... values) {
+      std::uint8_t mask = 0;
+      int bit = 0;
+      ((mask |= (values != Ts{}) << bit++), ...);
+      put(mask);
+      ((values != Ts{} ? put(values) : void()), ...);
+    };
+    std::apply(put_all, sparse.values);
+  }
 
+  Bytes& out_;
+  std::array<std::uint8_t, 256> gathered_;
+  std::size_t size_ = 0;
+};
+}  // namespace codec_detail
+
+// Appends to a buffer.
+class Writer {
+ public:
+  explicit Writer(Bytes& out) : out_(out) {}
+
+  void operator()(const auto&... values) {
+    codec_detail::Gatherer gatherer(out_);
+    gatherer(values...);
+    gatherer.flush();
+  }
+
+  void varint(std::uint64_t value) { (*this)(Varint{value}); }
+
+  void append(const void* data, std::size_t size) {
+    const auto* first = static_cast<const std::uint8_t*>(data);
+    out_.insert(out_.end(), first, first + size);
+  }
+
+ private:
   Bytes& out_;
 };
 
@@ -100,7 +161,7 @@ class Reader {
  public:
   explicit Reader(ByteView in) : in_(in) {}
 
-  void operator()(auto&... values) { (get(values), ...); }
+  void operator()(auto&&... values) { (get(values), ...); }
 
   std::uint64_t varint() {
     std::uint64_t value = 0;
@@ -200,6 +261,24 @@ class Reader {
     get(index);
     std::size_t position = 0;
     if (!((position++ == index && (get(value.template emplace<Ts>()), true)) || ...)) fail();
+  }
+  template <class T>
+  void get(Varint<T>& number) {
+    const std::uint64_t bits = varint();
+    if (bits > std::numeric_limits<std::make_unsigned_t<T>>::max()) fail();
+    number.value = ok_ ? static_cast<T>(std::is_signed_v<T> ? bits >> 1 ^ (0 - (bits & 1)) : bits) : T{};
+  }
+  template <class... Ts>
+  void get(Sparse<Ts...>& sparse) {
+    std::uint8_t mask = 0;
+    get(mask);
+    if (mask >> sizeof...(Ts) != 0) fail();
+    const auto get_next = [&]<class T>(T& value) {
+      value = T{};
+      if ((mask & 1) != 0) get(value);
+      mask >>= 1;
+    };
+    std::apply([&](Ts&... values) { (get_next(values), ...); }, sparse.values);
   }
 
   ByteView in_;

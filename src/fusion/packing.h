@@ -8,6 +8,9 @@
 
 namespace harborline::fusion {
 
+// Farther than any place on Earth, and small enough to square.
+inline constexpr float kMaxCoordinateM = 1e8F;
+
 // Rounds to nearest, and saturates.
 template <class Integer>
 Integer quantise(float value, float steps_per_unit) {

@@ -1,7 +1,6 @@
 // From tracks to what is published and what is committed.
 #pragma once
 
-#include "base/codec.h"
 #include "fusion/voters.h"
 
 namespace harborline::fusion {
@@ -18,10 +17,5 @@ void list_contributors(const Voters& voters, const Tracks& tracks, const Area& a
 void weigh_existence(Tracks& tracks, float rounds);
 // Scenes may now use what was set aside.
 void commit_existence(Tracks& tracks);
-
-void save_tracks(const Tracks& tracks, Instant now, Writer& writer);
-// Adds to an empty table the tracks saved at `saved_at`, as committed. Fails the reader if they are
-// malformed.
-void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks);
 
 }  // namespace harborline::fusion

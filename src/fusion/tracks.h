@@ -25,6 +25,24 @@ struct Existence {
 
   float mean() const { return (kPrior + affirmed) / (2 * kPrior + affirmed + denied); }
   static constexpr float kPrior = 0.25F;
+  // Each round of votes fades older ones by its weight over this. More rides out a witness's lapse, and is
+  // slower to change its mind.
+  static constexpr float kMemory = 10;
+};
+
+// As it is committed.
+struct PackedExistence {
+  static constexpr float kSteps = 255 / Existence::kMemory;
+  std::uint8_t affirmed = 0;
+  std::uint8_t denied = 0;
+
+  static PackedExistence of(Existence belief) {
+    return {quantise<std::uint8_t>(belief.affirmed, kSteps), quantise<std::uint8_t>(belief.denied, kSteps)};
+  }
+  Existence value() const {
+    return {static_cast<float>(affirmed) / kSteps, static_cast<float>(denied) / kSteps};
+  }
+  void fields(auto& io) { io(affirmed, denied); }
 };
 
 struct alignas(kCacheLineBytes) Track {

@@ -18,8 +18,6 @@ struct PackedClaim {
 static_assert(sizeof(PackedClaim) == 14 && std::has_unique_object_representations_v<PackedClaim>);
 
 constexpr std::size_t kMaxClaims = 2 * (1 + kMaxDetections) + kMaxMisses;
-// Farther than any place on Earth, and small enough to square.
-constexpr float kMaxCoordinateM = 1e8F;
 
 PackedClaim pack(const Claim& claim, Vec2 standpoint) {
   const int traits = raw(claim.kind) | raw(claim.stance) << 3 | claim.has_velocity << 5 |

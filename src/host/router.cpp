@@ -89,7 +89,7 @@ void Router::announce(RegionId region) {
       city.regions_near(line[index] - half, norm(half) + kNeighbourhoodM, near);
     }
   }
-  const PeerMessage news = route(region);
+  const Route news = route(region);
   for (const RegionId neighbour : absl::btree_set<RegionId>(near.begin(), near.end())) {
     if (neighbour == region) continue;
     for (const NodeId member : route(neighbour).members)

@@ -11,6 +11,13 @@ constexpr Duration kKeepFor = 10s;
 // used.
 constexpr Duration kOutOfTouchAfter = 350ms;
 
+struct SavedStamp {
+  VehicleId vehicle{};
+  Stamp stamp;
+
+  void fields(auto& io) { io(vehicle, Varint{stamp.version}, stamp.trust, Varint{stamp.flags}); }
+};
+
 }  // namespace
 
 std::optional<Stamp> StampBook::Entry::usable() const {
@@ -37,10 +44,15 @@ std::optional<Stamp> StampBook::usable(VehicleId vehicle) const {
 
 void StampBook::prepare_commit(Instant now, Bytes* out) {
   absl::erase_if(entries_, [now](const auto& item) { return now - item.second.seen > kKeepFor; });
+  std::vector<SavedStamp> saved;
+  saved.reserve(entries_.size());
   for (auto& [vehicle, entry] : entries_) {
     entry.proposed = entry.highest;
-    if (out != nullptr) Writer{*out}(vehicle, entry.highest);
+    saved.push_back({vehicle, entry.highest});
   }
+  if (out == nullptr) return;
+  std::ranges::sort(saved, {}, &SavedStamp::vehicle);
+  Writer{*out}(saved);
 }
 
 std::vector<std::pair<VehicleId, Stamp>> StampBook::committed() {
@@ -51,18 +63,17 @@ std::vector<std::pair<VehicleId, Stamp>> StampBook::committed() {
       lowered.emplace_back(vehicle, *entry.proposed);
     entry.committed = std::exchange(entry.proposed, std::nullopt);
   }
+  std::ranges::sort(lowered, {}, &std::pair<VehicleId, Stamp>::first);
   return lowered;
 }
 
 bool StampBook::restore(ByteView saved, Instant now) {
-  Reader reader(saved);
-  while (!reader.rest().empty()) {
-    VehicleId vehicle{};
-    Stamp stamp;
-    reader(vehicle, stamp);
+  if (saved.empty()) return true;
+  const auto stamps = decode<std::vector<SavedStamp>>(saved);
+  if (!stamps) return false;
+  for (const auto& [vehicle, stamp] : *stamps)
     entries_[vehicle] = {.highest = stamp, .committed = stamp, .seen = now, .restored = true};
-  }
-  return reader.ok();
+  return true;
 }
 
 }  // namespace harborline::region

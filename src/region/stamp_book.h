@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/bytes.h"
 #include "model/records.h"
@@ -38,7 +38,7 @@ class StampBook {
     std::optional<Stamp> usable() const;
   };
 
-  absl::btree_map<VehicleId, Entry> entries_;
+  absl::flat_hash_map<VehicleId, Entry> entries_;
 };
 
 }  // namespace harborline::region

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/codec.h"
 #include "fusion/align.h"
 #include "model/records.h"
 
@@ -41,8 +42,8 @@ struct Pair {
 
   float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
   void fields(auto& io) {
-    io(tier, kind, object, returns, jumped, lingered, position, velocity, against, credit, leniency, run_s,
-       adrift_s, quiet_s);
+    io(kind, object, position, velocity, against, leniency,
+       Sparse{tier, returns, jumped, lingered, credit, run_s, adrift_s, quiet_s});
   }
 };
 
@@ -87,7 +88,9 @@ struct Dossier {
   // An operator's act: drops the flags, their cap and the evidence behind them, and raises the version.
   void clear_flags() { *this = {.version = version + 1, .flags_raised = flags_raised}; }
 
-  void fields(auto& io) { io(version, flags_raised, flags, trust, broad, slow_sum, bearings, judged, pairs); }
+  void fields(auto& io) {
+    io(Varint{version}, Varint{flags_raised}, Varint{flags}, trust, broad, slow_sum, bearings, judged, pairs);
+  }
 };
 
 }  // namespace harborline::trust

@@ -1,5 +1,6 @@
 #include "trust/engine.h"
 
+#include "fusion/saved_tracks.h"
 #include "fusion/scene.h"
 #include "trust/bearings.h"
 #include "trust/clips.h"

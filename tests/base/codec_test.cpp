@@ -29,6 +29,34 @@ TEST(Codec, NestedValuesComeBackWhole) {
   EXPECT_FALSE(record.vehicles.at(1).stamp);
 }
 
+struct Compact {
+  std::uint64_t count = 0;
+  std::int16_t step = 0;
+  float rare = 0;
+  bool odd = false;
+
+  bool operator==(const Compact&) const = default;
+  void fields(auto& io) { io(Varint{count}, Varint{step}, Sparse{rare, odd}); }
+};
+
+TEST(Codec, SmallAndZeroValuesTakeLittleRoom) {
+  EXPECT_EQ(encode(Compact{.count = 127, .step = -64}).size(), 3);
+  EXPECT_EQ(encode(Compact{.count = 128, .odd = true}).size(), 5);
+}
+
+TEST(Codec, CompactValuesComeBackWholeAtTheirLimits) {
+  const std::vector<Compact> extremes{{}, {UINT64_MAX, INT16_MIN, -0.5F, true}, {1, INT16_MAX, 0, true}};
+  std::vector<Compact> values;
+  while (values.size() < 300) values.insert(values.end(), extremes.begin(), extremes.end());
+  EXPECT_EQ(decode<std::vector<Compact>>(encode(values)), values);
+}
+
+TEST(Codec, AVarintTooWideForItsFieldOrAMaskTooLongIsRefused) {
+  EXPECT_TRUE(decode<Compact>(Bytes{0, 0xFF, 0xFF, 0x03, 0}));
+  EXPECT_FALSE(decode<Compact>(Bytes{0, 0x80, 0x80, 0x04, 0}));
+  EXPECT_FALSE(decode<Compact>(Bytes{0, 0, 0x04}));
+}
+
 TEST(Codec, EveryTruncationAndAnyExcessIsRefused) {
   Bytes bytes = encode(sample_record());
   for (std::size_t size = 0; size < bytes.size(); ++size) {
