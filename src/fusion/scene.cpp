@@ -12,6 +12,14 @@ constexpr float kRefutedBelow = 0.4F;
 constexpr Duration kBelievedLinger = 600ms;
 constexpr Duration kDoubtedLinger = 300ms;
 
+// All who cover it, less one reporter. Once nobody lists it, its last reporter may be among those who miss
+// it.
+int witnesses_of(const Tally& tally) {
+  const Ballot& ballot = tally.ballot;
+  const bool reporter_counted = ballot.seen > 0 || tally.reporters == 0;
+  return std::max(ballot.seen + ballot.missed - (reporter_counted ? 1 : 0), 0);
+}
+
 Status status_of(const Track& track, int witnesses) {
   if (witnesses < 2 || !track.ever_committed) return Status::kUnverified;
   const Ballot& ballot = track.tally.ballot;
@@ -40,8 +48,7 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
   for (const Slot slot : selected) {
     if (!shows(tracks[slot], now)) continue;
     const Track& track = tracks[slot];
-    const Ballot& ballot = track.tally.ballot;
-    const int witnesses = degraded ? 0 : std::max(ballot.seen - 1, 0) + ballot.missed;
+    const int witnesses = degraded ? 0 : witnesses_of(track.tally);
     objects.push_back({.id = track.id,
                        .kind = track.kind,
                        .status = status_of(track, witnesses),
