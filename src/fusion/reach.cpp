@@ -8,6 +8,9 @@ constexpr float kRangeMarginM = 1.5F;
 constexpr float kFovMarginTurns = 5.0F / 360;
 // A sighting shows a wider field of view only if all of its box lies this far outside the claimed one.
 constexpr float kSeenPastTurns = 8.0F / 360;
+// A vehicle that sees this far round, past what it claims, sees all round. Otherwise nothing that it saw
+// would ever make it answer for what is straight behind.
+constexpr float kBehindTurns = 125.0F / 360;
 // A list this long may hold only the nearest objects, though its range doesn't say so.
 constexpr std::size_t kMayBeCutShort = 24;
 // Sensors stand this far above the roof.
@@ -60,7 +63,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, const View& v
   }
   reach.range_m -= kRangeMarginM;
   if (widest.second > reach.half_fov_turns + kSeenPastTurns)
-    reach.half_fov_turns = widest.second + kFovMarginTurns;
+    reach.half_fov_turns = widest.second > kBehindTurns ? 0.5F : widest.second + kFovMarginTurns;
   return reach;
 }
 
