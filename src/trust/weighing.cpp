@@ -5,8 +5,8 @@
 namespace harborline::trust {
 namespace {
 
-// The weighted share of witnesses that makes a reference. Two against one is enough, so that an accomplice
-// has no veto.
+// The weighted share of witnesses that makes a reference. It is well short of all, so that an accomplice has
+// no veto.
 constexpr float kClearMajority = 0.6F;
 // t0 in run_surprise(). Less counts many short runs for more against one long one.
 constexpr float kRunScaleS = 0.7F;
@@ -57,6 +57,12 @@ float share(std::int32_t part, std::int32_t rest) {
   return static_cast<float>(part) / static_cast<float>(part + rest);
 }
 
+// In an even split each side, less the vehicle being judged, is a minority. Blaming both would flag the
+// honest.
+Verdict outvoted(int allies, int opponents) {
+  return opponents > allies + 1 ? Verdict::kDisagrees : Verdict::kUnwitnessed;
+}
+
 float firmness_of_sighting(const fusion::Ballot& others) {
   return std::min(share(others.seen_weight, others.missed_weight) / kEasyShare, 1.0F);
 }
@@ -98,8 +104,13 @@ bool refuted(const fusion::Ballot& others) {
 }
 
 Verdict verdict_of(const Look& look) {
-  if (affirmed(look.others)) return look.finding == Finding::kSaw ? Verdict::kAgrees : Verdict::kDisagrees;
-  if (refuted(look.others)) return look.finding == Finding::kMissed ? Verdict::kAgrees : Verdict::kDisagrees;
+  const fusion::Ballot& others = look.others;
+  const bool missed = look.finding == Finding::kMissed;
+  if (affirmed(others)) {
+    if (missed) return outvoted(others.missed, others.seen);
+    return look.finding == Finding::kSaw ? Verdict::kAgrees : Verdict::kDisagrees;
+  }
+  if (refuted(others)) return missed ? Verdict::kAgrees : outvoted(others.seen, others.doubted);
   return Verdict::kUnwitnessed;
 }
 
