@@ -83,15 +83,25 @@ bool reclassified(ObjectClass called, ObjectClass kind, const fusion::Tally& oth
 // A miss is blind from this far into its run, in reports.
 constexpr int kBlindAfterMisses = 7;
 constexpr int kMissesPastConviction = 32;
+constexpr int kLeastGrossMisses = 3;
 
-void extend_run(MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse) {
+// An object that as many go on missing in the open as see it may be an invention of colluders. Learning from
+// it would turn the honest witnesses' misses into no votes at all.
+bool long_disputed(const MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse,
+                   const fusion::Ballot& others) {
+  if (glimpse.sight > fusion::Sight::kMostly || others.missed + 1 < others.seen) return false;
+  const auto run = std::ranges::find(runs, track.id, &MissRun::track);
+  return run != runs.end() && run->reports + 1 >= kBlindAfterMisses;
+}
+
+void extend_run(MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse, bool counts) {
   const auto known = std::ranges::find(runs, track.id, &MissRun::track);
   MissRun& run =
       known != runs.end() ? *known : runs.emplace_back(MissRun{track.id, fusion::family_of(track.kind)});
   run.goes_on = true;
   // Small objects fade with range, which is no fault of the view.
   const bool faint = is_small(run.family) && glimpse.band + 1U == fusion::kBandCount;
-  if (++run.reports >= kBlindAfterMisses && !faint) ++run.blind[raw(glimpse.sight)];
+  if (counts && ++run.reports >= kBlindAfterMisses && !faint) ++run.blind[raw(glimpse.sight)];
 }
 
 // Whether a box of the track's size at this offset from it would lie well inside it.
@@ -114,7 +124,9 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
     slots.push_back(matched.matches.slot_of(index));
     if (slots.back() != fusion::kNoSlot) look_at_sighting(matched, index, view.claims[index], fit);
   }
-  for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(matched, glimpse, view, slots);
+  Matched surveyed = matched;
+  if (blind_alone(matched, fit)) surveyed.paced = surveyed.sampled = false;
+  for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(surveyed, glimpse, view, slots);
   settle_runs(matched);
   fit.astray += static_cast<int>(std::min(lone_.size(), matched.miss_runs.size()));
   for (const std::size_t index : lone_) join_moved(matched, view, looks_[index]);
@@ -220,6 +232,19 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   }
 }
 
+// A vehicle that misses most of what all the others see says nothing of the weather. If it taught the region,
+// the grosser its lie, the sooner that would excuse it.
+bool Comparison::blind_alone(const Matched& matched, const Fit& fit) const {
+  const auto blamed = std::ranges::count_if(matched.glimpses, [&](const fusion::Glimpse& glimpse) {
+    if (matched.matches.claim_on(glimpse.slot) >= 0) return false;
+    const Track& track = tracks_[glimpse.slot];
+    return track.tally.ballot.seen >= 2 && track.tally.ballot.missed == 0 &&
+           conditions_.miss_worth(fusion::family_of(track.kind), glimpse).clarity > 0 &&
+           (!track.occupied(matched.now) || conditions_.connected_are_listed());
+  });
+  return blamed >= std::max(kLeastGrossMisses, fit.close);
+}
+
 // Among small objects this close, nobody can say which of them a vehicle missed.
 bool Comparison::in_crowd(const Matched& matched, Slot subject) const {
   const Vec2 offset = matched.forecast.offset(subject);
@@ -242,9 +267,10 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   if (connected && matched.sampled && glimpse.sight == fusion::Sight::kOpen)
     conditions_.note_connected(missed);
   if (connected && !conditions_.connected_are_listed()) return;
-  if (others.seen >= 2 && matched.teaches()) conditions_.note_look(family, glimpse, missed);
+  const bool disputed = missed && long_disputed(matched.miss_runs, track, glimpse, others);
+  if (others.seen >= 2 && matched.teaches() && !disputed) conditions_.note_look(family, glimpse, missed);
   if (!missed) return;
-  if (others.seen >= 2) extend_run(matched.miss_runs, track, glimpse);
+  if (others.seen >= 2) extend_run(matched.miss_runs, track, glimpse, matched.paced && !disputed);
 
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;

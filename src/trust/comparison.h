@@ -31,6 +31,7 @@ struct Matched {
   const fusion::Associator& matches;
   const fusion::Forecast& forecast;
   std::span<const fusion::Glimpse> glimpses;
+  bool paced = false;    // It is no extra report of a flood, so it lengthens runs of misses.
   bool sampled = false;  // The glimpses include what it saw, and the report teaches the region's conditions.
   float trust = 0;
   Instant now;
@@ -67,6 +68,7 @@ class Comparison {
                   Look& look) const;
   void check_details(const Matched& matched, const fusion::Tally& others, fusion::Claim& claim, Look& look,
                      Fit& fit);
+  bool blind_alone(const Matched& matched, const Fit& fit) const;
   bool in_crowd(const Matched& matched, fusion::Slot subject) const;
   void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
                        std::vector<fusion::Slot>& slots);

@@ -21,12 +21,15 @@ constexpr float kSearchSlackM = 2;
 constexpr float kShownWithinM = 3.4F;
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
 constexpr float kLongestAbsenceS = 5;
+// Reports closer together than this teach the region as one, or a flood could make its own lie look common.
+constexpr Duration kLeastLessonGap = 80ms;
 // A scene says that it is incomplete for this long after a sighting found no room.
 constexpr Duration kOverflowNotice = 300ms;
 
 // What is kept beside a held dossier. Losing it loses no evidence.
 struct Case {
   Instant measured;
+  Instant paced;  // The last report that counted in `reports`.
   std::uint32_t reports = 0;
   Load load;
   MissRuns miss_runs;
@@ -206,13 +209,15 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   fusion::Voter& voter = state.voters.enter(arrival.sender.vehicle, arrival.sender.group);
   const bool was_lost = dossier.bearings.lost();
   state.locate(arrival, dossier.bearings.alignment, was_lost || elapsed_s > 1, now);
-  const bool sampled = ++file.reports % kSampleEvery == 0 && !committed.down_weighted() && !was_lost;
+  const bool paced = arrival.measured - file.paced >= kLeastLessonGap;
+  if (paced) file.paced = arrival.measured;
+  const bool sampled = paced && ++file.reports % kSampleEvery == 0 && !committed.down_weighted() && !was_lost;
   const fusion::Reach reach =
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(
       {report, arrival.sender.profile, voter, file.miss_runs, state.matches, state.forecast,
-       state.cover.survey(state.city, reach, state.matches, state.tracks, state.forecast, sampled), sampled,
-       committed.trust, now},
+       state.cover.survey(state.city, reach, state.matches, state.tracks, state.forecast, sampled), paced,
+       sampled, committed.trust, now},
       *state.view, state.slots);
 
   const fusion::Alignment alignment = dossier.bearings.alignment;
