@@ -74,6 +74,7 @@ void Checker::take(Record&& record) {
   };
   const auto take_delivery = [this](const DeliveryRecord& delivery) {
     deliveries_.add(delivery);
+    cover_.add(delivery);
     if (delivery.latency)
       frames_.add(delivery, *delivery.latency, trust_.role_of(delivery.vehicle) != Role::kLiar);
   };

@@ -12,6 +12,10 @@ constexpr Duration kShownWithin = kDeadline + 100ms;
 // An object this near stands for the reported one. It allows for honest errors and for alignment.
 constexpr float kShownGateM = 4;
 constexpr std::size_t kMaxRecentScenes = 64;
+constexpr std::size_t kMaxRecentAnswers = 8;
+// Until this long after a report, a scene may list its vehicle for the report before, though this one was
+// lost.
+constexpr Duration kListedForEarlierReport = 180ms;
 // The service may refuse a report that is later than this, or that follows the last one sooner than this.
 constexpr Duration kSurelyOnTime = 100ms;
 constexpr Duration kSurelySpaced = 80ms;
@@ -23,7 +27,7 @@ constexpr float kReachSlackM = 15;
 void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects) {
   check_thin_cover(record);
   if (standpoints_.empty()) return;
-  Shown shown{std::move(objects), {}, record.scene.truncated};
+  Shown shown{std::move(objects), {}, record.scene.truncated, record.scene.frame};
   for (const Contributor& contributor : record.vehicles) {
     shown.vehicles.push_back(contributor.vehicle);
     last_listed_[contributor.vehicle] = record.scene.time;
@@ -83,8 +87,24 @@ void CoverCheck::add(Claims claims) {
     awaited_.push_back(std::move(claims));
 }
 
+void CoverCheck::add(const DeliveryRecord& delivery) {
+  if (standpoints_.empty() || delivery.latency.value_or(Duration::max()) > kDeadline) return;
+  auto& answers = answers_[delivery.vehicle];
+  if (answers.size() == kMaxRecentAnswers) answers.pop_front();
+  answers.push_back(delivery);
+}
+
+const DeliveryRecord* CoverCheck::answer_to(const Claims& claims) const {
+  const auto answers = answers_.find(claims.vehicle);
+  if (answers == answers_.end()) return nullptr;
+  const auto found = std::ranges::find_if(answers->second, [&](const DeliveryRecord& delivery) {
+    return std::chrono::abs(delivery.time - claims.measured) < 1ms;
+  });
+  return found == answers->second.end() ? nullptr : &*found;
+}
+
 // Empty if the log can't say.
-std::optional<bool> CoverCheck::shows(const Claims& claims, Vec2 place) const {
+std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const {
   const std::optional<SegmentId> segment = city_.segment_at(place);
   if (!segment) return std::nullopt;
   // Live, the report may never have got to that segment. Otherwise the segment owes a scene.
@@ -94,7 +114,11 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, Vec2 place) const {
       if (shown.objects->time() < claims.arrives) continue;
       if (shown.objects->nearest(place, claims.measured, kShownGateM) != nullptr) return true;
       if (shown.truncated) return std::nullopt;
-      owed |= std::ranges::binary_search(shown.vehicles, claims.vehicle);
+      if (answer == nullptr) continue;
+      owed |= answer->segment == *segment
+                  ? shown.frame >= answer->frame
+                  : shown.objects->time() - claims.arrives >= kListedForEarlierReport &&
+                        std::ranges::binary_search(shown.vehicles, claims.vehicle);
     }
   }
   return owed ? std::optional(false) : std::nullopt;
@@ -106,8 +130,9 @@ void CoverCheck::advance_to(WallTime time) {
     // A vehicle that no scene lists had its report refused.
     const auto listed = last_listed_.find(claims.vehicle);
     if (listed == last_listed_.end() || listed->second < claims.arrives) continue;
+    const DeliveryRecord* answer = answer_to(claims);
     for (const Vec2 place : claims.objects) {
-      const std::optional<bool> shown = shows(claims, place);
+      const std::optional<bool> shown = shows(claims, answer, place);
       if (!shown) continue;
       summary_.accuracy.reported_shown.add(*shown);
       if (*shown) continue;

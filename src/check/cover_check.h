@@ -21,6 +21,7 @@ class CoverCheck {
 
   void add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects);
   void add(Claims claims);
+  void add(const DeliveryRecord& delivery);
   // Looks for the objects of each report whose scenes should all have come by `time`.
   void advance_to(WallTime time);
 
@@ -29,6 +30,7 @@ class CoverCheck {
     std::shared_ptr<const SceneObjects> objects;
     std::vector<VehicleId> vehicles;  // Sorted.
     bool truncated = false;
+    FrameNumber frame{};
   };
   struct Standpoint {
     GroupId group{};
@@ -39,13 +41,15 @@ class CoverCheck {
   };
 
   void check_thin_cover(const SceneRecord& record);
-  std::optional<bool> shows(const Claims& claims, Vec2 place) const;
+  const DeliveryRecord* answer_to(const Claims& claims) const;
+  std::optional<bool> shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const;
 
   const City& city_;
   Summary& summary_;
   absl::flat_hash_map<SegmentId, std::deque<Shown>> recent_;
   absl::flat_hash_map<VehicleId, Standpoint> standpoints_;
   absl::flat_hash_map<VehicleId, WallTime> last_listed_;
+  absl::flat_hash_map<VehicleId, std::deque<DeliveryRecord>> answers_;  // The latest that came in time.
   std::deque<Claims> awaited_;
 };
 

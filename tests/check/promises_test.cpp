@@ -150,6 +150,14 @@ TEST_F(Promises, ASegmentWithAReportedObjectOwesASceneExceptThroughAHoleInTheFee
   EXPECT_THAT(run.breaches(), IsEmpty());
 }
 
+TEST_F(Promises, ALiveRunOwesTheObjectsOfAnAnsweredReportAndNotOfALostOne) {
+  run.options.live = true;
+  run.reports[40].report.objects.push_back({.offset = {-30, 5}});
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+  run.deliveries[40].latency.reset();
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
 TEST_F(Promises, VerifyingWithOneWitnessIsABreach) {
   run.scenes[20].scene.objects[0].witnesses = 1;
   EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
