@@ -3,6 +3,13 @@
 #include "base/error.h"
 
 namespace harborline::drive {
+namespace {
+
+// A scene dated further back than this was not held up: its leader's clock is wrong. Longer keeps the order
+// through a longer cut, and leaves a longer hole after a change to a leader whose clock is behind.
+constexpr Duration kLongestFeedDelay = 5s;
+
+}  // namespace
 
 FeedLog::FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry)
     : file_(path), registry_(registry), format_{city, names_} {}
@@ -62,12 +69,12 @@ bool FeedLog::is_new(const FlagRecord& flag, WallTime start) {
 }
 
 // A deposed leader goes on publishing until it learns of its successor. Like a vehicle, the log takes nothing
-// more from it, nor a successor's frame that crossed its last one on the way here.
+// more from it, nor a successor's frame that was cut before its last one and held up on the way.
 bool FeedLog::follows_last(const Scene& scene) {
   auto& [frame, time] = last_scenes_[scene.segment];
   if (scene.frame <= frame) return false;
   frame = scene.frame;
-  if (scene.time <= time && time - scene.time < kDeadline) return false;
+  if (scene.time <= time && time - scene.time < kLongestFeedDelay) return false;
   time = scene.time;
   return true;
 }
