@@ -50,6 +50,8 @@ void Region::restore(const State& committed, Now now) {
     WallTime saved;
     tracks(saved);
     readable = readable && engine_.restore(tracks.rest(), std::max(now.wall - saved, Duration{}), now.mono);
+    // What the last leader heard after its last commit is gone, until each vehicle has reported again.
+    incomplete_until_ = now.mono + kRound + kDeadline;
   }
   if (!readable) throw Error("the stored state of region r{} can't be read", raw(setup_.id));
   note_own_stamps(now.mono);
@@ -78,9 +80,9 @@ void Region::receive(RegionId from, Message message, Now now) {
 Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (now.mono - last_input_ < kIdleAfter) {
-    const FrameMarks marks{
-        .degraded = !trusted(now.mono),
-        .truncated = now.mono<incomplete_until_, .stale = now.mono - newest_measured_> kRound + kDeadline};
+    const FrameMarks marks{.degraded = !trusted(now.mono),
+                           .truncated = incomplete_until_ > now.mono,
+                           .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(outlet_, commit_sent_, now));

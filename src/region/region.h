@@ -114,7 +114,7 @@ class Region {
 
   Instant last_input_;
   Instant newest_measured_;
-  Instant incomplete_until_;  // Views were dropped, and what they saw may be missing until then.
+  Instant incomplete_until_;  // Input was lost, and what it saw may be missing until then.
   Instant next_round_;
   Instant next_load_record_;
   trust::Load load_;

@@ -20,6 +20,8 @@ DOWN_WEIGHTED = 0.5
 # A stamp takes a round to commit, a report to reach a neighbour, and the neighbour's round, and then lapses.
 OLD_VERSION_S = 1
 SHOWN_WITHIN_S, SHOWN_WITHIN_M = 0.3, 4
+# Any sooner, a scene may list the vehicle only for an earlier report.
+STILL_LISTED_S = 0.2
 REPORTS_SAMPLED = 500
 
 
@@ -196,7 +198,8 @@ def thin_cover_is_unverified(record):
 
 def no_object_is_dropped(record):
     """Each object of an answered report is in its segment's next scenes, if they have the vehicle's reports."""
-    answered = {(one["vehicle"], round(one["t"] * 1e4)) for one in record.deliveries if one["latency_ms"]}
+    answered = {(one["vehicle"], round(one["t"] * 1e4)) for one in record.deliveries
+                if one["latency_ms"] and one["latency_ms"] <= DEADLINE_MS}
     times = [scene["t"] for scene in record.scenes]
     for report in record.reports[::len(record.reports) // REPORTS_SAMPLED | 1]:
         if (report["vehicle"], round(report["t"] * 1e4)) not in answered:
@@ -211,7 +214,7 @@ def no_object_is_dropped(record):
                 for item in scene["objects"]
             ]
             for segment, scenes in shown.items()
-            if len(scenes) >= 2 and not any(scene.get("truncated") for scene in scenes)
+            if scenes[-1]["t"] > report["t"] + STILL_LISTED_S and not any(scene.get("truncated") for scene in scenes)
         }
         for item in report["objects"]:
             place = record.place(report) + complex(item["east"], item["north"])

@@ -95,6 +95,16 @@ TEST_F(RegionTest, FramesAndVersionsRiseThroughAFailoverAndTheFlagStays) {
   EXPECT_TRUE(after.down_weighted());
 }
 
+TEST_F(RegionTest, ANewLeaderSaysThatObjectsMayBeMissingUntilAllHaveReported) {
+  gather(-250, 1s);
+  EXPECT_FALSE(west.answers.back().second.truncated);
+  fail_over(0);
+  gather(-250, 100ms);
+  EXPECT_TRUE(west.answers.back().second.truncated);
+  gather(-250, 300ms);
+  EXPECT_FALSE(west.answers.back().second.truncated);
+}
+
 TEST_F(RegionTest, ALiarThatLosesItsLeaderEverySecondIsStillCaught) {
   gather(-250, 2s);
   for (int second = 0; second < 4; ++second) {
