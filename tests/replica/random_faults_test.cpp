@@ -90,6 +90,26 @@ std::string troubles(Rig& rig) {
   return text;
 }
 
+// Within a second of the last fault a leader is committing. From then on only planned handovers interrupt it.
+void expect_healing(Rig& rig) {
+  constexpr Duration kHandoverGap = 10ms;
+  rig.run(1s - kHandoverGap);
+  Instant served = rig.now();
+  Duration longest_gap{};
+  const auto watch = [&] {
+    if (rig.leader()) served = rig.now();
+    longest_gap = std::max(longest_gap, rig.now() - served);
+    return false;
+  };
+  rig.run_until(watch, kHandoverGap);
+  rig.prefer({4, 2, 0, 1, 3});
+  const auto is_settled = [&] {
+    return watch() || (rig.leader() == 4 && rig.members() == std::set{0, 2, 4});
+  };
+  EXPECT_LT(rig.run_until(is_settled, 20s), 20s) << troubles(rig);
+  EXPECT_LT(longest_gap, kHandoverGap);
+}
+
 void run_seed(std::uint64_t seed) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   Rig rig(kNodes, seed);
@@ -111,14 +131,7 @@ void run_seed(std::uint64_t seed) {
     if (rig.has_failed_disk(node)) rig.kill(node);
   }
   nemesis.relent();
-  rig.run(1s);
-  EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 1s), 10ms);
-  rig.longest_leaderless = {};
-  rig.prefer({4, 2, 0, 1, 3});
-  const auto is_settled = [&] { return rig.leader() == 4 && rig.members() == std::set{0, 2, 4}; };
-  EXPECT_LT(rig.run_until(is_settled, 20s), 20s) << troubles(rig);
-  // From a second after the last fault, only planned handovers interrupt the service.
-  EXPECT_LT(rig.longest_leaderless, 10ms);
+  expect_healing(rig);
   EXPECT_LT(rig.epoch(), 100);
 }
 
