@@ -78,6 +78,8 @@ void Replica::replicate(Leading& leading, Peer& peer) {
 void Replica::on_ack(Leading& leading, NodeId from, const Ack& ack) {
   const auto peer = std::ranges::find(leading.peers, from, &Peer::node);
   if (peer == leading.peers.end() || ack.epoch != promise_) return;
+  // No follower could catch up with a beat that was never sent, and it would be asked again without end.
+  if (ack.beat > leading.beat) return;
   if (ack.version > copy_.version()) return lose_leader();
   if (ack.version == copy_.version()) peer->beat = std::max(peer->beat, ack.beat);
   if (ack.serial == peer->serial) peer->answered(ack, context_.now);

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <utility>
-
 #include "city/city_file.h"
 #include "tests/wire/samples.h"
 
@@ -11,8 +9,6 @@ namespace harborline::fuzz {
 namespace {
 
 constexpr Duration kStep = 10ms;
-// Messages take time, so two replicas that a false message has set arguing don't stop the clock.
-constexpr int kHopsPerDrain = 12;
 constexpr float kSpeedMps = 15;
 constexpr std::array<Vec2, 4> kRoundTheTruck{{{-14, -3}, {14, -3}, {-14, 4}, {14, 4}}};
 
@@ -163,9 +159,7 @@ Report Town::report_of(std::size_t vehicle) const {
 }
 
 void Town::drain() {
-  for (int hop = 0; hop < kHopsPerDrain; ++hop) {
-    for (const auto& event : std::exchange(events_, {})) event();
-  }
+  for (; !events_.empty(); events_.pop_front()) events_.front()();
 }
 
 }  // namespace harborline::fuzz

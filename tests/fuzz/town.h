@@ -1,5 +1,7 @@
-// Real hosts and clients in one process, on two regions of one street, with little delay and no loss.
+// Real hosts and clients in one process, on two regions of one street, with no delay and no loss.
 #pragma once
+
+#include <deque>
 
 #include "client/core.h"
 #include "host/host.h"
@@ -36,7 +38,7 @@ class Town {
   Duration elapsed_;
   std::uint64_t random_ = 0;
   std::uint64_t fresh_deliveries_ = 0;
-  std::vector<std::function<void()>> events_;
+  std::deque<std::function<void()>> events_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Vehicle>> vehicles_;
 };
