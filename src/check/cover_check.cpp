@@ -109,16 +109,17 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
   if (!segment) return std::nullopt;
   // Live, the report may never have got to that segment. Otherwise the segment owes a scene.
   bool owed = !summary_.options.live;
+  bool listed_throughout = true;
   if (const auto recent = recent_.find(*segment); recent != recent_.end()) {
     for (const Shown& shown : recent->second) {
       if (shown.objects->time() < claims.arrives) continue;
       if (shown.objects->nearest(place, claims.measured, kShownGateM) != nullptr) return true;
       if (shown.truncated) return std::nullopt;
       if (answer == nullptr) continue;
+      listed_throughout &= std::ranges::binary_search(shown.vehicles, claims.vehicle);
       owed |= answer->segment == *segment
                   ? shown.frame >= answer->frame
-                  : shown.objects->time() - claims.arrives >= kListedForEarlierReport &&
-                        std::ranges::binary_search(shown.vehicles, claims.vehicle);
+                  : shown.objects->time() - claims.arrives >= kListedForEarlierReport && listed_throughout;
     }
   }
   return owed ? std::optional(false) : std::nullopt;
