@@ -196,6 +196,14 @@ def thin_cover_is_unverified(record):
             yield f"{scene['segment']} at {scene['t']} is degraded, and gives weight"
 
 
+def have_heard(scenes, report):
+    """Whether the report is sure to be behind a segment's next scenes, and they claim to be whole."""
+    return scenes[-1]["t"] > report["t"] + STILL_LISTED_S and all(
+        not scene.get("truncated") and any(entry["vehicle"] == report["vehicle"] for entry in scene["vehicles"])
+        for scene in scenes
+    )
+
+
 def no_object_is_dropped(record):
     """Each object of an answered report is in its segment's next scenes, if they have the vehicle's reports."""
     answered = {(one["vehicle"], round(one["t"] * 1e4)) for one in record.deliveries
@@ -205,16 +213,14 @@ def no_object_is_dropped(record):
         if (report["vehicle"], round(report["t"] * 1e4)) not in answered:
             continue
         following = record.scenes[bisect(times, report["t"]):bisect(times, report["t"] + SHOWN_WITHIN_S)]
-        listing = [one for one in following if any(report["vehicle"] == entry["vehicle"] for entry in one["vehicles"])]
-        shown = grouped(listing, lambda scene: scene["segment"])
         places = {
             segment: [
                 record.place(item) - complex(item["v_east"], item["v_north"]) * (scene["t"] - report["t"])
                 for scene in scenes
                 for item in scene["objects"]
             ]
-            for segment, scenes in shown.items()
-            if scenes[-1]["t"] > report["t"] + STILL_LISTED_S and not any(scene.get("truncated") for scene in scenes)
+            for segment, scenes in grouped(following, lambda scene: scene["segment"]).items()
+            if have_heard(scenes, report)
         }
         for item in report["objects"]:
             place = record.place(report) + complex(item["east"], item["north"])
@@ -228,12 +234,16 @@ def no_late_scene_is_fresh(record):
 
 
 def liars_are_caught(record, lies):
-    """Within three seconds of being judged. A fault that leaves a liar with no weight stops that clock."""
-    stamps = record.stamps()
+    """Within three seconds in which they and two honest vehicles have weight. Faults stop that clock."""
+    liars = {lie.vehicle for lie in lies}
     for lie in lies:
-        trusted = [one for one in stamps[lie.vehicle] if lie.begins <= one["t"] < lie.ends and one["trust"] >= 0.5]
-        if (seconds := len({round(stamp["t"] * 10) for stamp in trusted}) / 10) > CATCH_S:
-            yield f"{lie} kept its weight for {seconds} s"
+        tenths = set()
+        for scene in (scene for scene in record.scenes if lie.begins <= scene["t"] < lie.ends):
+            weighted = {one["vehicle"] for one in scene["vehicles"] if (one["trust"] or 0) >= DOWN_WEIGHTED}
+            if lie.vehicle in weighted and len(weighted - liars) >= 2:
+                tenths.add(round(scene["t"] * 10))
+        if len(tenths) > 10 * CATCH_S:
+            yield f"{lie} kept its weight for {len(tenths) / 10} s"
 
 
 def honest_vehicles_are_left_alone(record, lies):
