@@ -30,7 +30,7 @@ struct PlacedScene {
   FrameNumber frame{};
   WallTime time;           // The instant that the positions describe.
   bool degraded = false;   // Made without trust.
-  bool truncated = false;  // Overload or a takeover may have left objects out.
+  bool truncated = false;  // Overload or a fault may have left objects out.
   std::vector<PlacedObject> objects;
   Freshness freshness;
 

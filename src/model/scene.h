@@ -38,7 +38,7 @@ struct Scene {
   FrameNumber frame{};
   WallTime time;                     // The instant that the positions describe.
   bool degraded = false;             // Made without trust.
-  bool truncated = false;            // Overload or a takeover may have left objects out.
+  bool truncated = false;            // Overload or a fault may have left objects out.
   std::vector<SceneObject> objects;  // In rising order of id.
 
   void fields(auto& io) { io(segment, frame, time, degraded, truncated, objects); }

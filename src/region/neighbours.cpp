@@ -11,6 +11,11 @@ constexpr Duration kReplyGap = 100ms;
 // A dossier sent to a region that is down is out of reach until it returns, so one goes only to a region
 // heard from this recently.
 constexpr Duration kJustHeard = 300ms;
+// Longer than between a vehicle's reports. With a round added it is under kJustHeard.
+constexpr Duration kViewsEndAfter = 130ms;
+// A neighbour that was cut off is missed for this long. Longer marks more of a long outage's scenes, and more
+// after a takeover that lost only the last batch.
+constexpr Duration kMissedFor = 30s;
 // Two monotonic clocks drift apart by up to a millisecond a second, so the best reading of a neighbour's
 // gives way to any newer one after the first of these, and is dropped after the second.
 constexpr Duration kRelearnAfter = 1s;
@@ -32,9 +37,33 @@ void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Ve
   }
 }
 
+bool Neighbours::follows_a_break(RegionId from, const ViewBatch& batch, Instant now) const {
+  const auto found = neighbours_.find(from);
+  const std::optional<ClockLead> best = found != neighbours_.end() ? found->second.clock : std::nullopt;
+  if (!best || now - best->learnt >= kForgetClockAfter) return false;
+  return best->epoch != batch.sender_time.epoch ||
+         best->at_least - (batch.sender_time.instant - now) > kRound;
+}
+
+bool Neighbours::any_cut_off(Instant now) const {
+  return std::ranges::any_of(neighbours_, [now](const auto& entry) {
+    const Neighbour& neighbour = entry.second;
+    const Duration silence = now - neighbour.heard.value_or(now);
+    return neighbour.heard_views && silence >= kJustHeard && silence < kMissedFor;
+  });
+}
+
+void Neighbours::end_round(Instant now) {
+  for (auto& [region, neighbour] : neighbours_) {
+    if (neighbour.sent_views && now - neighbour.sent > kViewsEndAfter)
+      anything_queued_ = neighbour.owed_reply = true;
+  }
+}
+
 Instant Neighbours::heard(RegionId from, const ViewBatch& batch, Instant now) {
   Neighbour& neighbour = neighbours_[from];
   neighbour.heard = now;
+  neighbour.heard_views = !batch.views.empty();
   const ClockLead lead{batch.sender_time.epoch, batch.sender_time.instant - now, now};
   std::optional<ClockLead>& best = neighbour.clock;
   if (!best || now - best->learnt > kRelearnAfter ||
@@ -63,6 +92,7 @@ Instant Neighbours::flush(Outlet& outlet, Instant commit_sent, Now now) {
       weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
     }
     outlet.send(region, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);
+    neighbour.sent_views = !neighbour.views.empty();
     neighbour.views.clear();
     neighbour.owed_reply = false;
     neighbour.sent = now.mono;

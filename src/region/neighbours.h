@@ -14,9 +14,15 @@ class Neighbours {
 
   // Queues the report that the engine fused last.
   void share(const trust::Engine& engine, const ViewHeader& header, Vec2 position);
+  // Whether views may have died with the sender's last leader, or be stuck behind this batch, which was slow.
+  bool follows_a_break(RegionId from, const ViewBatch& batch, Instant now) const;
   // Returns when the batch's stamps lapse, which may be past.
   Instant heard(RegionId from, const ViewBatch& batch, Instant now);
   bool just_heard(RegionId region, Instant now) const;
+  // Whether a neighbour's views have stopped without the empty batch that ends them.
+  bool any_cut_off(Instant now) const;
+  // Queues that empty batch for each neighbour that has had no views lately.
+  void end_round(Instant now);
 
   // Sends what is due, and returns when more will be.
   Instant flush(Outlet& outlet, Instant commit_sent, Now now);
@@ -36,6 +42,8 @@ class Neighbours {
     std::optional<ClockLead> clock;
     Instant sent{-1h};
     bool owed_reply = false;
+    bool heard_views = false;  // In the last batch from it.
+    bool sent_views = false;   // In the last batch to it.
   };
 
   const City& city_;

@@ -50,8 +50,8 @@ void Region::restore(const State& committed, Now now) {
     WallTime saved;
     tracks(saved);
     readable = readable && engine_.restore(tracks.rest(), std::max(now.wall - saved, Duration{}), now.mono);
-    // What the last leader heard after its last commit is gone, until each vehicle has reported again.
-    incomplete_until_ = now.mono + kRound + kDeadline;
+    // What the last leader heard after its last commit is gone.
+    incomplete_until_ = now.mono + kIncompleteFor;
   }
   if (!readable) throw Error("the stored state of region r{} can't be read", raw(setup_.id));
   note_own_stamps(now.mono);
@@ -94,6 +94,8 @@ void Region::end_round(Now now) {
   next_round_ = next_beat(now.mono, kRound, setup_.round_phase);
   load_ = engine_.end_round(now.mono);
   admission_.forget_absent(now.mono);
+  neighbours_.end_round(now.mono);
+  if (neighbours_.any_cut_off(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
   custody_.tick(now.mono);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);

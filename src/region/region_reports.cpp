@@ -85,11 +85,11 @@ std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& w
 }
 
 void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
+  const bool too_old = now.wall - batch.sent > kOldestReport;
+  if (!batch.views.empty() && (too_old || neighbours_.follows_a_break(from, batch, now.mono)))
+    incomplete_until_ = now.mono + kIncompleteFor;
   const Instant weight_until = neighbours_.heard(from, batch, now.mono);
-  if (now.wall - batch.sent > kOldestReport) {
-    if (!batch.views.empty()) incomplete_until_ = now.mono + kRound;
-    return;
-  }
+  if (too_old) return;
   Reader reader(batch.views);
   while (!reader.rest().empty()) {
     ViewHeader header;

@@ -29,6 +29,9 @@ inline constexpr Duration kFeedGap = 90ms;
 inline constexpr Duration kOldestReport = 500ms;
 // A report dated this far ahead comes from a wrong clock, and counts towards the alarm.
 inline constexpr Duration kClockTolerance = 250ms;
+// Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
+// has been heard again.
+inline constexpr Duration kIncompleteFor = kRound + kDeadline;
 // A region with no input for this long has nothing left to show or to save.
 inline constexpr Duration kIdleAfter = 3s;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each

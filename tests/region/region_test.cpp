@@ -105,6 +105,19 @@ TEST_F(RegionTest, ANewLeaderSaysThatObjectsMayBeMissingUntilAllHaveReported) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ScenesSayWhenANeighboursViewsAreCutOffAndNotWhenTheyEnd) {
+  gather(0, 1s);
+  gather(-250, 1s);
+  EXPECT_TRUE(std::ranges::none_of(west.answers, [](const auto& answer) { return answer.second.truncated; }));
+  gather(0, 1s);
+  east.cut_off = true;
+  gather(0, 500ms);
+  EXPECT_TRUE(west.answers.back().second.truncated);
+  east.cut_off = false;
+  gather(0, 500ms);
+  EXPECT_FALSE(west.answers.back().second.truncated);
+}
+
 TEST_F(RegionTest, ALiarThatLosesItsLeaderEverySecondIsStillCaught) {
   gather(-250, 2s);
   for (int second = 0; second < 4; ++second) {

@@ -39,6 +39,7 @@ void Street::step() {
     site.region->work(now);
     if (!site.pending && now.mono >= site.region->commit_due())
       site.pending = site.region->prepare_commit(now);
+    if (site.cut_off) site.outbox.clear();
     for (auto& [to, message] : std::exchange(site.outbox, {})) {
       sites[to == ids_[0] ? 0 : 1].region->receive(ids_[index], std::move(message), now);
     }

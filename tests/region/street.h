@@ -28,6 +28,7 @@ class Street {
     std::unique_ptr<Region> region;
     std::uint32_t epoch = 0;
     bool stalled = false;  // Its commits wait.
+    bool cut_off = false;  // Its mail is lost.
     State committed;
     std::optional<Changes> pending;
     Counters counters;

@@ -57,7 +57,7 @@ struct hl_scene {
   uint64_t frame; /* Above that of every earlier scene of the segment. */
   double time;    /* The instant that the positions describe, in Unix seconds. */
   bool degraded;  /* Made without trust. */
-  bool truncated; /* Overload or a takeover may have left objects out. */
+  bool truncated; /* Overload or a fault may have left objects out. */
   const struct hl_object* objects;
   size_t object_count;
 };
