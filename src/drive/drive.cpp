@@ -46,9 +46,11 @@ class Run {
     std::vector<RecordedReport> opening = read_opening();
     if (opening.empty() && broken_lines_ > 0)
       throw Error("{}: no line is a report", options_.reports.string());
-    if (!opening.empty()) play_with_feed(std::move(opening));
+    if (!opening.empty()) {
+      play_with_feed(std::move(opening));
+      registry_.sync();
+    }
     log_.flush();
-    registry_.sync();
     sum_up();
   }
 

@@ -31,6 +31,10 @@ def of_type(records, kind):
     return [record for record in records if record["type"] == kind]
 
 
+def test_an_empty_recording_on_a_new_cluster_gives_an_empty_log(cluster):
+    assert piped(cluster, [])[0] == []
+
+
 def test_a_second_run_keeps_the_liars_records_and_logs_only_its_own_flags(cluster, tmp_path):
     def play(span):
         return cluster.drive(convoy.write_reports(tmp_path / "reports", span), tmp_path / "log").finish()
