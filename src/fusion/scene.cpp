@@ -12,11 +12,11 @@ constexpr float kRefutedBelow = 0.4F;
 constexpr Duration kBelievedLinger = 600ms;
 constexpr Duration kDoubtedLinger = 300ms;
 
-// All who cover it, less one reporter. Once nobody lists it, its last reporter may be among those who miss
-// it.
+// All who cover it, less one reporter. Those who miss it may include its last reporter, or the vehicle that
+// speaks for its reporter.
 int witnesses_of(const Tally& tally) {
   const Ballot& ballot = tally.ballot;
-  const bool reporter_counted = ballot.seen > 0 || tally.reporters == 0;
+  const bool reporter_counted = ballot.seen > 0 || tally.reporters == 0 || tally.seconders > 0;
   return std::max(ballot.seen + ballot.missed - (reporter_counted ? 1 : 0), 0);
 }
 

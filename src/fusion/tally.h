@@ -16,6 +16,7 @@ struct Vote {
   Slot slot = kNoSlot;
   std::uint8_t weight = 0;   // The witness's trust in kFullWeight, or zero for one that is no witness.
   bool unwitnessed = false;  // A sighting that too few others had looked at when it was judged.
+  bool seconds = false;      // Another vehicle speaks for its group, or holds its spot.
 };
 
 inline constexpr float kFullWeight = 255;
@@ -60,6 +61,7 @@ struct Tally {
   double vy = 0;
   Ballot ballot;
   std::int16_t reporters = 0;   // Witnesses or not.
+  std::int16_t seconders = 0;   // Reporters for whom another vehicle speaks.
   std::int16_t velocities = 0;  // Reporters that measured one.
   std::array<std::int16_t, kObjectClassCount> classes{};
   std::int16_t boxes = 0;
@@ -78,6 +80,7 @@ struct Tally {
     vx += weight * claim.velocity.x;
     vy += weight * claim.velocity.y;
     reporters += sign;
+    seconders += sign * vote.seconds;
     velocities += sign * claim.has_velocity;
     if (reporters == 0) pull = x = y = vx = vy = 0;
     if (vote.weight > 0 && claim.stance == Stance::kSaw) classes[raw(claim.kind)] += sign;

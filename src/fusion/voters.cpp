@@ -70,9 +70,11 @@ void Voters::count(Voter& voter) {
   for (Vote& vote : voter.votes) {
     if (!tracks_.holds(vote.slot, vote.object)) continue;
     vote.weight = weight;
+    vote.seconds = voter.displaced;
     if (voter.grouped && weight > 0 &&
         !seats_.try_emplace({voter.group, vote.object}, Seat{vote, voter.measured}).second) {
       vote.weight = 0;
+      vote.seconds = true;
     }
     tracks_.count(vote, age_s, 1);
     if (affirms(vote.claim.stance)) tracks_.observe(vote, voter.measured);

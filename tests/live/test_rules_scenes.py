@@ -26,6 +26,14 @@ def test_a_group_is_one_witness(tmp_path, groups):
     assert {witnesses for _, witnesses in log.verdicts(PEDESTRIAN, SETTLED_S)} == {len(set(groups)) - 1}
 
 
+@pytest.mark.parametrize("reporter", [0, 1])
+def test_a_vehicle_is_no_witness_against_its_own_group(tmp_path, reporter):
+    *mates, other = ring(3)
+    mates[reporter] = lying(mates[reporter], adds=PEDESTRIAN)
+    log = Sketch([*(replace(mate, fields={"group": "a"}) for mate in mates), other]).replay(tmp_path)
+    assert log.verdicts(PEDESTRIAN, SETTLED_S) == {("unverified", 1)}
+
+
 def test_identities_on_one_spot_are_one_witness(tmp_path):
     vehicles = [Vehicle(f"v{index}", (15 + 0.3 * index, 0)) for index in range(4)]
     log = Sketch(vehicles, [PEDESTRIAN]).replay(tmp_path)
