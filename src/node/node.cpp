@@ -290,6 +290,10 @@ void run_node(const cluster::Directory& directory, const Options& options) {
     throw Error("{}: no such node: it has no key", folder.root().string());
   const BackgroundLog log(folder.name());
   const ProcessLock lock(folder);
+  // They may have been copied here a moment ago, and without them the node can't return from a power cut.
+  for (const auto& path :
+       {folder.key_path(), folder.root(), directory.nodes_path(), directory.cluster_path(), directory.root()})
+    sync_path(path);
   link::allow_many_sockets();
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is one more way for a disk to be full.
   while (Node(directory, folder, options).run() == Ending::kDiskMended)

@@ -50,6 +50,8 @@ Database open_database(const std::filesystem::path& folder) {
     std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
     sync_path(folder / "..");
   }
+  // SQLite takes the file to be on disk already, which one just copied here may not be.
+  if (std::filesystem::exists(folder / kFileName)) sync_path(folder / kFileName);
   Database database(folder / kFileName);
   database.execute(kSetUp);
   return database;
