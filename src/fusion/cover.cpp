@@ -20,7 +20,9 @@ constexpr float kOpenShare = 0.95F;
 constexpr float kMostlyShare = 0.7F;
 constexpr float kPartialShare = 0.35F;
 // An object's middle surely shows if it shows from this share of its height.
-constexpr float kMiddleLevel = 0.42F;
+constexpr float kHalfLevel = 0.42F;
+// A rough shadow is centred on the object's middle, and this much wider than the object looks from afar.
+constexpr float kRoughWidening = 1.1F;
 constexpr float kOverShare = 0.73F;  // Of its area.
 // Taller than any car or van.
 constexpr float kTallM = 2.7F;
@@ -29,15 +31,16 @@ constexpr float kOverhangM = 5;
 // No box casts a larger shadow than a real object of its family could.
 constexpr std::array<Size, kFamilyCount> kLargest{
     {{2, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, {20, 3, 4.5F}}};
-// An object whose box nobody has measured casts the shadow of a large one of its family.
-constexpr std::array<Size, kFamilyCount> kUnmeasured{
-    {{0.8F, 0.8F, 1.9F}, {2.2F, 0.9F, 1.9F}, {5.3F, 2, 1.55F}, {16, 2.6F, 3.9F}}};
+// An object whose box nobody has measured casts the rough shadow of a large one of its family.
+constexpr std::array<Size, kFamilyCount> kUnmeasured{{{0.7F, 0.7F}, {2.2F, 0.9F}, {5.4F, 2}, {17, 2.6F}}};
 
 // No object comes nearer than this to the vehicle's centre line from the side.
 constexpr float kLaneClearanceM = 2.2F;
 
 constexpr float kSlopeSteps = 4000;
 constexpr std::int16_t kNoShadow = -32768;
+constexpr std::int16_t kLowShadow = 0;
+constexpr std::int16_t kTallShadow = 1;
 constexpr int kChunk = 32;  // Bins handled at once.
 
 inline std::int32_t slope_of(float rise_m, float run_m) {
@@ -46,6 +49,29 @@ inline std::int32_t slope_of(float rise_m, float run_m) {
 
 // Bins count from two turns back, so that they are never negative.
 inline std::int32_t bin_of(float turns) { return static_cast<std::int32_t>((turns + 2) * Cover::kBins); }
+
+// The bearings that a box spans, from that of its centre.
+struct Extent {
+  float first_turns;
+  float last_turns;
+  float half_span_m;
+};
+
+// The centre lies `along` and `across` the box's own axis from the vehicle.
+[[gnu::always_inline]] inline Extent extent_of(float along, float across, float range, float half_length,
+                                               float half_width) {
+  // Two neighbouring corners, to the right of and beyond the centre. The other two mirror them.
+  const Vec2 lengthwise = Vec2{-across, along} * (half_length / range);
+  const Vec2 crosswise = Vec2{along, across} * (half_width / range);
+  const Vec2 a = lengthwise + crosswise;
+  const Vec2 b = lengthwise - crosswise;
+  const float first = turns_of(a.x, range + a.y);
+  const float second = turns_of(b.x, range + b.y);
+  const float third = turns_of(-a.x, range - a.y);
+  const float fourth = turns_of(-b.x, range - b.y);
+  return {std::min(std::min(first, second), std::min(third, fourth)),
+          std::max(std::max(first, second), std::max(third, fourth)), std::max(std::abs(a.x), std::abs(b.x))};
+}
 
 HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m) {
   for (std::size_t lane = 0; lane < Cover::kBatch; ++lane) {
@@ -56,40 +82,34 @@ HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m
     const float range = norm(centre) + 0.01F;
     const float along = dot(centre, axis);
     const float across = cross(centre, axis);
-    const auto gap = [&](float reach_along, float reach_across) {
-      return std::max(norm({std::max(std::abs(along) - reach_along, 0.0F),
-                            std::max(std::abs(across) - reach_across, 0.0F)}),
-                      0.5F);
-    };
-    const float near = gap(half_length, half_width);
-    // Two neighbouring corners, to the right of and beyond the centre. The other two mirror them.
-    const Vec2 lengthwise = Vec2{-across, along} * (half_length / range);
-    const Vec2 crosswise = Vec2{along, across} * (half_width / range);
-    const Vec2 a = lengthwise + crosswise;
-    const Vec2 b = lengthwise - crosswise;
-    const auto aside = [&](Vec2 corner) { return turns_of(corner.x, range + corner.y); };
-    const float first = aside(a);
-    const float second = aside(b);
-    const float third = aside(a * -1);
-    const float fourth = aside(b * -1);
+    const float near = std::max(
+        norm({std::max(std::abs(along) - half_length, 0.0F), std::max(std::abs(across) - half_width, 0.0F)}),
+        0.5F);
+    const Extent exact = extent_of(along, across, range, half_length, half_width);
+    const Extent widened =
+        extent_of(along, across, range, boxes.rough_half_length[lane], boxes.rough_half_width[lane]);
     const float bearing = turns_of(centre.x, centre.y);
 
-    boxes.depth_m[lane] = gap(boxes.core_half_length[lane], boxes.core_half_width[lane]);
+    boxes.depth_m[lane] = near;
     boxes.range_m[lane] = range;
-    boxes.half_span_m[lane] = std::max(std::abs(a.x), std::abs(b.x));
-    boxes.first_bin[lane] = bin_of(bearing + std::min(std::min(first, second), std::min(third, fourth)));
-    boxes.last_bin[lane] = bin_of(bearing + std::max(std::max(first, second), std::max(third, fourth)));
+    boxes.half_span_m[lane] = exact.half_span_m;
+    boxes.first_bin[lane] = bin_of(bearing + exact.first_turns);
+    boxes.last_bin[lane] = bin_of(bearing + exact.last_turns);
+    const float centred = turns_of(kRoughWidening * widened.half_span_m, range);
+    boxes.first_rough_bin[lane] = bin_of(bearing + std::min(widened.first_turns, -centred));
+    boxes.last_rough_bin[lane] = bin_of(bearing + std::max(widened.last_turns, centred));
     boxes.margin_bins[lane] =
         static_cast<std::int32_t>(boxes.margin_m[lane] * kTurnsPerRadian * Cover::kBins / near + 0.5F);
     // A box hides most at its near edge if it stands above the sensor, and at its far edge if below.
-    const float shadow = boxes.shadow_height[lane] + kHeightMarginM - sensor_height_m;
+    const float shadow = boxes.height[lane] + kHeightMarginM - sensor_height_m;
     boxes.shadow_slope[lane] = slope_of(shadow, shadow > 0 ? near : 2 * range - near);
     const auto level = [&](float share) {
       const float rise = boxes.height[lane] * share - sensor_height_m;
       return slope_of(rise, rise > 0 ? range : near);
     };
     boxes.low_slope[lane] = level(0.25F);
-    boxes.middle_slope[lane] = level(kMiddleLevel);
+    boxes.half_slope[lane] = level(kHalfLevel);
+    boxes.middle_slope[lane] = level(0.5F);
     boxes.top_slope[lane] = level(0.75F);
   }
 }
@@ -105,36 +125,41 @@ HARBORLINE_VECTORISED void draw(std::int16_t* horizon, int first_bin, int last_b
   }
 }
 
-// Counts of an object's bins: with no shadow, and showing from a quarter, the middle and three quarters of
-// its height.
+// Counts of an object's bins: those with no shadow, and those that show from each level of its height.
 struct Exposure {
   std::int16_t free = 0;
   std::int16_t low = 0;
+  std::int16_t half = 0;
   std::int16_t middle = 0;
   std::int16_t top = 0;
+  std::int16_t roughly_free = 0;
   std::int16_t free_of_tall = 0;
 
   // In bins. Each level that shows stands for the band of heights round it.
   float area() const { return 0.125F * static_cast<float>(free + 2 * (low + middle) + 3 * top); }
 };
 
-HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, const std::int16_t* tall,
+HARBORLINE_VECTORISED Exposure expose(const std::int16_t* horizon, const std::int16_t* rough,
                                       const Cover::Outlines& boxes, std::size_t lane) {
   const int first_bin = boxes.first_bin[lane];
   const int last_bin = boxes.last_bin[lane];
   const auto low_slope = static_cast<std::int16_t>(boxes.low_slope[lane]);
+  const auto half_slope = static_cast<std::int16_t>(boxes.half_slope[lane]);
   const auto middle_slope = static_cast<std::int16_t>(boxes.middle_slope[lane]);
   const auto top_slope = static_cast<std::int16_t>(boxes.top_slope[lane]);
   Exposure shown;
   for (int start = first_bin / kChunk * kChunk; start <= last_bin; start += kChunk) {
     const std::int16_t* bins = horizon + start % Cover::kBins;
+    const std::int16_t* rough_bins = rough + start % Cover::kBins;
     const auto first = static_cast<std::int16_t>(first_bin - start);
     const auto last = static_cast<std::int16_t>(last_bin - start);
     for (std::int16_t bin = 0; bin < kChunk; ++bin) {
       const bool inside = (bin >= first) & (bin <= last);
       shown.free += inside & (bins[bin] == kNoShadow);
-      shown.free_of_tall += inside & (tall[start % Cover::kBins + bin] == kNoShadow);
+      shown.roughly_free += inside & (rough_bins[bin] == kNoShadow);
+      shown.free_of_tall += inside & (rough_bins[bin] != kTallShadow);
       shown.low += inside & (bins[bin] < low_slope);
+      shown.half += inside & (bins[bin] < half_slope);
       shown.middle += inside & (bins[bin] < middle_slope);
       shown.top += inside & (bins[bin] < top_slope);
     }
@@ -160,12 +185,13 @@ void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& fo
   for (std::size_t index = 0; index < count; ++index) {
     const Track& track = tracks[near_[index]];
     const Size& largest = kLargest[raw(family_of(track.kind))];
-    const Size& size = track.measured ? track.size : kUnmeasured[raw(family_of(track.kind))];
+    const Size& roughly = track.measured ? track.size : kUnmeasured[raw(family_of(track.kind))];
     const Vec2 offset = forecast.offset(near_[index]);
-    // With no known heading it lies along the vehicle's own road, and is as wide as it could be if it didn't.
+    // With no known heading it lies along the vehicle's own road. Its rough shadow is as wide as if it
+    // didn't.
     const Vec2 axis = track.has_heading ? kDirections[track.heading] : reach.ahead;
-    const float length = std::min(size.length, largest.length);
-    const float width = std::min(size.width, largest.width);
+    const float length = std::min(roughly.length, largest.length);
+    const float width = std::min(roughly.width, largest.width);
     const float room = track.has_heading ? 0 : 2 * (std::abs(cross(axis, offset)) - kLaneClearanceM);
     Outlines& boxes = outlines_[index / kBatch];
     const std::size_t lane = index % kBatch;
@@ -173,15 +199,15 @@ void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& fo
     boxes.y[lane] = offset.y;
     boxes.axis_x[lane] = axis.x;
     boxes.axis_y[lane] = axis.y;
-    boxes.half_length[lane] = length / 2;
-    boxes.half_width[lane] = std::max(width, std::min(room, length)) / 2;
+    boxes.rough_half_length[lane] = length / 2;
+    boxes.rough_half_width[lane] = std::max(width, std::min(room, length)) / 2;
     boxes.height[lane] = std::min(track.size.height, largest.height);
-    boxes.shadow_height[lane] = std::min(size.height, largest.height);
+
     boxes.margin_m[lane] =
         kShadowMarginM + kThinShadowMarginM / static_cast<float>(2 + track.tally.ballot.seen);
-    // Depth goes by the likely box: a widened one could come before what hides it.
-    boxes.core_half_length[lane] = std::min(track.size.length, length) / 2;
-    boxes.core_half_width[lane] = std::min(track.size.width, width) / 2;
+
+    boxes.half_length[lane] = std::min(track.size.length, length) / 2;
+    boxes.half_width[lane] = std::min(track.size.width, width) / 2;
   }
   for (std::size_t batch = 0; batch * kBatch < count; ++batch)
     project(outlines_[batch], reach.sensor_height_m);
@@ -202,7 +228,7 @@ void Cover::sort_by_depth() {
 }
 
 Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& forecast) {
-  const Exposure shown = expose(horizon_.data(), tall_.data(), boxes, lane);
+  const Exposure shown = expose(horizon_.data(), rough_.data(), boxes, lane);
   const auto width = static_cast<float>(boxes.last_bin[lane] - boxes.first_bin[lane] + 1);
 
   if (shown.top < kPartialShare * width) return Sight::kBlocked;
@@ -210,12 +236,15 @@ Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& f
   const int cut = walls_.lines_cut({boxes.x[lane], boxes.y[lane]}, kWallMarginM,
                                    kWallMarginM + boxes.half_span_m[lane] * (2 * kMostlyShare - 1));
   if (cut > 0) return cut == 1 ? Sight::kPartial : Sight::kBlocked;
-  if (shown.free >= kOpenShare * width) return Sight::kOpen;
-  if (shown.free >= kMostlyShare * width) return Sight::kMostly;
+  const float most = kMostlyShare * width;
+  if (shown.roughly_free >= most) return shown.free >= kOpenShare * width ? Sight::kOpen : Sight::kMostly;
+
+  if (shown.free >= most) return Sight::kBeside;
+  if (shown.free_of_tall < most) return Sight::kPartial;
   if (shown.area() >= kOverShare * width) return Sight::kOver;
-  if (shown.free_of_tall < kMostlyShare * width) return Sight::kPartial;
-  if (shown.middle >= kMostlyShare * width) return Sight::kHalf;
-  return shown.top >= kMostlyShare * width ? Sight::kPeeking : Sight::kPartial;
+  if (shown.half >= most) return Sight::kHalf;
+  if (shown.middle >= most) return Sight::kMiddle;
+  return shown.top >= most ? Sight::kPeeking : Sight::kPartial;
 }
 
 std::span<const Glimpse> Cover::survey(const City& city, const Reach& reach, const Associator& matches,
@@ -224,7 +253,7 @@ std::span<const Glimpse> Cover::survey(const City& city, const Reach& reach, con
   outline(reach, tracks, forecast);
   sort_by_depth();
   horizon_.fill(kNoShadow);
-  tall_.fill(kNoShadow);
+  rough_.fill(kNoShadow);
   walls_gathered_ = false;
   glimpses_.clear();
   const float range_m = std::min(reach.range_m, kBandEdgesM.back());
@@ -248,7 +277,8 @@ std::span<const Glimpse> Cover::survey(const City& city, const Reach& reach, con
     const int margin = boxes.margin_bins[lane];
     const auto slope = static_cast<std::int16_t>(boxes.shadow_slope[lane]);
     draw(horizon_.data(), first - margin, last + margin, slope);
-    if (boxes.shadow_height[lane] > kTallM) draw(tall_.data(), first - margin, last + margin, slope);
+    draw(rough_.data(), boxes.first_rough_bin[lane] - margin, boxes.last_rough_bin[lane] + margin,
+         boxes.height[lane] > kTallM ? kTallShadow : kLowShadow);
   }
   return glimpses_;
 }

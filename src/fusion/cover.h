@@ -11,8 +11,10 @@ namespace harborline::fusion {
 enum class Sight : std::uint8_t {
   kOpen,     // Nothing comes near the line of sight.
   kMostly,   // Most of its width is free of shadows.
+  kBeside,   // The same, but only if the objects near the line of sight hide no more than their boxes.
   kOver,     // Most of its outline shows, counting what shows over lower objects.
-  kHalf,     // No tall object is in the way, and its upper half shows over the low ones.
+  kHalf,     // No tall object is in the way, and well over half of it shows over the low ones.
+  kMiddle,   // The same, for just its upper half.
   kPeeking,  // The same, for its top quarter.
 
   kPartial,  // Some of it shows.
@@ -40,11 +42,11 @@ class Cover {
   struct Outlines {
     template <class T>
     using Lanes = std::array<T, kBatch>;
-    Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height, shadow_height, margin_m,
-        core_half_length, core_half_width;
+    Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height, margin_m, rough_half_length,
+        rough_half_width;
     Lanes<float> depth_m, range_m, half_span_m;
-    Lanes<std::int32_t> first_bin, last_bin, margin_bins;
-    Lanes<std::int32_t> shadow_slope, low_slope, middle_slope, top_slope;
+    Lanes<std::int32_t> first_bin, last_bin, margin_bins, first_rough_bin, last_rough_bin;
+    Lanes<std::int32_t> shadow_slope, low_slope, half_slope, middle_slope, top_slope;
   };
 
  private:
@@ -60,7 +62,8 @@ class Cover {
   std::vector<std::uint16_t> by_depth_;  // Indexes into near_.
   // For each bearing, the steepest line of sight that the objects drawn so far block.
   alignas(64) std::array<std::int16_t, kBins> horizon_{};
-  alignas(64) std::array<std::int16_t, kBins> tall_{};  // The same, for tall objects alone.
+  // For each bearing, whether an object or a tall object would block it if shadows were rough.
+  alignas(64) std::array<std::int16_t, kBins> rough_{};
   std::vector<Glimpse> glimpses_;
 };
 

@@ -13,6 +13,7 @@ constexpr int kRoundsToDerive = 4;
 // The share of each round's drift that goes into a derived velocity. More follows a turn sooner, with more
 // jitter.
 constexpr float kVelocityGain = 0.25F;
+constexpr float kWalkingGain = 0.12F;
 
 // More forgives the last vehicle that still sees a hard object, and one that goes on claiming what has gone.
 constexpr Duration kCorroboration = 4s;
@@ -96,7 +97,8 @@ void Tracks::advance(Slot slot, Duration step) {
   const Vec2 here = position(slot, step_s);
   const Vec2 motion = velocity(slot);
   if (tally.reporters > 0 && tally.velocities == 0 && track.rounds > 0 && step_s > 0.02F) {
-    const float gain = std::max(kVelocityGain, 1 / static_cast<float>(track.rounds));
+    const bool walks = track.kind == ObjectClass::kPedestrian;
+    const float gain = walks ? kWalkingGain : std::max(kVelocityGain, 1 / static_cast<float>(track.rounds));
     track.derived_velocity += ((here - track.round_position) * (1 / step_s) - track.derived_velocity) * gain;
   } else if (tally.velocities > 0) {
     track.derived_velocity = motion;

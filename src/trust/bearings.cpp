@@ -6,10 +6,10 @@ namespace {
 // A report misfits when at least this many of its objects are astray, and they outnumber those that fit.
 constexpr int kLeastAstray = 4;
 // More keeps a vehicle on the edge of lost from flickering, and leaves it longer without weight.
-constexpr std::uint8_t kReportsToRecover = 3;
+constexpr std::uint8_t kReportsToRecover = 4;
 // Each loss counts as this many wholly wrong reports for each recent loss beyond the free ones.
 constexpr float kReportsPerLoss = 10;
-constexpr float kFreeLosses = 2;
+constexpr float kFreeLosses = 3;
 // One loss is forgotten after this long of reports that fit.
 constexpr float kLossForgottenS = 15;
 

@@ -41,6 +41,8 @@ constexpr float kMaybeGhostLikeness = 0.9F;
 constexpr float kResizedSigmas = 4.6F;
 // A smaller dimension is measured no better than one this large.
 constexpr float kLeastDimensionM = 2;
+constexpr float kWidestVehicleM = 3.3F;
+constexpr float kNarrowestVehicleM = 1.15F;
 // The share of witnesses that must give one family for it to be the reference.
 constexpr float kFamilyMajority = 0.7F;
 
@@ -64,6 +66,16 @@ float size_error(const Claim& claim, const fusion::Tally& others) {
   };
   return std::max({error(claimed.length, reference.length), error(claimed.width, reference.width),
                    error(claimed.height, reference.height)});
+}
+
+// Where the others give no box, a vehicle's is held only against the sizes that its class comes in.
+bool implausible(const Claim& claim) {
+  if (claim.size.length == 0 || claim.kind == ObjectClass::kUnknown) return false;
+  const Size size = claim.size.value();
+  const Size typical = typical_size(claim.kind);
+  if (is_small(fusion::family_of(claim.kind))) return size.length > typical.length + kLeastDimensionM;
+  // A van or a lorry may be called a car, or the reverse, but none is as wide or as narrow as this.
+  return size.width > kWidestVehicleM || size.width < kNarrowestVehicleM;
 }
 
 // Honest detectors call a van a truck, or a cyclist a pedestrian, for as long as they see it.
@@ -116,6 +128,7 @@ bool overlaps(const Track& track, Vec2 offset) {
 Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<Slot>& slots) {
   looks_.clear();
   lone_.clear();
+  plainly_missed_ = 0;
   slots.clear();
 
   Fit fit;
@@ -128,7 +141,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   if (blind_alone(matched, fit)) surveyed.paced = surveyed.sampled = false;
   for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(surveyed, glimpse, view, slots);
   settle_runs(matched);
-  fit.astray += static_cast<int>(std::min(lone_.size(), matched.miss_runs.size()));
+  fit.astray += static_cast<int>(std::min(lone_.size(), plainly_missed_));
   for (const std::size_t index : lone_) join_moved(matched, view, looks_[index]);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
@@ -224,6 +237,8 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
     look.finding = Finding::kResized;
     look.clarity = blame(wrong_size, resized_at);
   }
+  if (look.finding == Finding::kSaw && detected && others.boxes < 2 && implausible(claim))
+    look.finding = Finding::kResized;
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.teaches() && detected) {
     conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
@@ -273,6 +288,7 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   if (others.seen >= 2) extend_run(matched.miss_runs, track, glimpse, matched.paced && !disputed);
 
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
+  plainly_missed_ += others.seen >= 2 && worth.clear;
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
   const Vec2 position = matched.forecast.standpoint + matched.forecast.offset(glimpse.slot);
   view.claims.push_back({.position = position,
@@ -298,8 +314,12 @@ void Comparison::settle_runs(const Matched& matched) {
   std::erase_if(matched.miss_runs, [&](MissRun& run) {
     const bool ended = !std::exchange(run.goes_on, false);
     if (run.reports >= kBlindAfterMisses && (ended || run.reports % kMissesPastConviction == 0)) {
-      for (std::size_t sight = 0; sight < fusion::kSightCount && matched.trust >= kDownWeightedBelow;
-           ++sight) {
+      // A flag raised in a poor view may have been the view's fault, so that run teaches too, once.
+      const bool flagged = matched.trust < kDownWeightedBelow;
+      const std::size_t first = !flagged                               ? 0
+                                : run.reports <= kMissesPastConviction ? raw(fusion::Sight::kBeside)
+                                                                       : fusion::kSightCount;
+      for (std::size_t sight = first; sight < fusion::kSightCount; ++sight) {
         conditions_.note_blindness(run.family, static_cast<fusion::Sight>(sight),
                                    static_cast<float>(run.blind[sight]) / kSampleEvery);
       }

@@ -25,15 +25,18 @@ struct SightPrior {
 };
 constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 500, 0, 3.5F, 0.5F},
                                                                     {0, 80, 0, 200, 0, 3.5F, 0.5F},
+                                                                    {0.05F, 10, 0.1F, 1, 0, 3.5F, 0.25F},
                                                                     {0.2F, 2, 0.25F, 1, 0.03F, 3.5F, 0.4F},
                                                                     {0.2F, 3, 0.3F, 1, 0.04F, 2, 0.3F},
+                                                                    {0.2F, 3, 0.3F, 1, 0.04F, 1.75F, 0.2F},
                                                                     {0.5F, 4, 0.5F, 1, 0.04F, 1.25F, 0.08F},
                                                                     {0.5F, 6, 0, 1, 1, 0, 0}}};
 
 // The smaller an object, the sooner an error in the shadows hides it whole, so the better its view must be.
 bool answerable(Family family, std::size_t band, Sight sight) {
   if (family == Family::kLarge) return sight < Sight::kPartial;
-  return sight == Sight::kOpen || (family == Family::kCar && band < 2 && sight <= Sight::kOver);
+  return sight == Sight::kOpen ||
+         (family == Family::kCar && band < 2 && (sight == Sight::kMostly || sight == Sight::kOver));
 }
 
 // A miss is a vote where honest sensors miss less often than the first, and makes a witness below the second.
@@ -44,6 +47,12 @@ constexpr float kWitnessBelowMissRate = 0.15F;
 constexpr float kEverydayMislabelRate = 0.004F;
 constexpr float kLabelPriorSamples = 1000;
 constexpr float kGhostPriorSamples = 200;
+// A ghost is long from this share of its limit. Where long ones are commoner than tolerated, limits grow as
+// the square root of the excess, as they must for a tail that falls with the square of the length.
+constexpr float kLongGhostShare = 0.45F;
+constexpr float kToleratedLongGhostsPerS = 1.0F / 100;
+constexpr float kGhostPriorS = 300;
+constexpr float kGhostMemoryS = 20000;
 constexpr float kOffsetPriorSamples = 100;
 
 // 1 up to the tolerated rate, and 0 from twice that. An excess may be a few views that fail for as long as
@@ -90,14 +99,17 @@ void Conditions::note_size(Family family, float error) {
 
 void Conditions::note_label(Family family, bool wrong) { labels_[raw(family)].add(wrong, kMemory); }
 
-void Conditions::note_ghost(bool returned) { ghost_returns_.add(returned, kMemory); }
+void Conditions::note_ghost(bool returned, float longest_run_s) {
+  ghost_returns_.add(returned, kMemory);
+  if (longest_run_s >= kLongGhostShare * model_->of(Family::kPedestrian).ghost_limit_s)
+    long_ghosts_.total += 1;
+}
 
 // At any range that is surely in reach.
 float Conditions::pooled_miss_rate(Family family, Sight sight, float prior, float prior_samples) const {
   Rate pooled;
   for (std::uint8_t band = 0; band + 1U < fusion::kBandCount; ++band) {
-    const Rate& rate = misses_[cell(family, {.sight = sight, .band = band})];
-    pooled = {pooled.samples + rate.samples, pooled.total + rate.total};
+    pooled += misses_[cell(family, {.sight = sight, .band = band})];
   }
   return pooled.mean(prior, prior_samples);
 }
@@ -117,14 +129,19 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
 
   // The rarer kinds of sight have too few samples to be judged band by band.
   const float judged =
-      sight < Sight::kOver ? rate : pooled_miss_rate(family, sight, prior_rate, prior.miss_samples);
-  const float blind = blind_[raw(family)][raw(sight)].mean(prior.blind_rate, prior.blind_samples);
+      sight < Sight::kBeside ? rate : pooled_miss_rate(family, sight, prior_rate, prior.miss_samples);
+  Rate blindness = blind_[raw(family)][raw(sight)];
+  // The shape of shadows is the same for every object, and cars show it soonest.
+  if (sight == Sight::kBeside && family == Family::kLarge) blindness += blind_[raw(Family::kCar)][raw(sight)];
+  const float blind = blindness.mean(prior.blind_rate, prior.blind_samples);
   worth.clarity = std::min(clarity_at(judged, prior.tolerated_misses * expected),
                            clarity_at(blind, prior.tolerated_blindness * expected));
   return worth;
 }
 
 void Conditions::refresh() {
+  if (long_ghosts_.samples > kGhostMemoryS) long_ghosts_ = {long_ghosts_.samples / 2, long_ghosts_.total / 2};
+  ghost_stretch_ = std::sqrt(std::max(long_ghosts_.mean(0, kGhostPriorS) / kToleratedLongGhostsPerS, 1.0F));
   for (std::size_t index = 0; index < kCells; ++index) {
     const fusion::Glimpse glimpse{
         .sight = static_cast<Sight>(index % fusion::kSightCount),

@@ -16,6 +16,10 @@ struct Rate {
     samples = samples * kept + 1;
     total = total * kept + value;
   }
+  void operator+=(const Rate& other) {
+    samples += other.samples;
+    total += other.total;
+  }
   float mean(float prior, float prior_samples) const {
     return (total + prior * prior_samples) / (samples + prior_samples);
   }
@@ -43,7 +47,9 @@ class Conditions {
   void note_size(fusion::Family family, float error);
   void note_label(fusion::Family family, bool wrong);
   // A ghost has gone without being flagged.
-  void note_ghost(bool returned);
+  void note_ghost(bool returned, float longest_run_s);
+  // A vehicle's reports have been judged for this long.
+  void note_exposure(float judged_s) { long_ghosts_.samples += judged_s; }
   // Works what has been noted into the answers below.
   void refresh();
 
@@ -56,8 +62,16 @@ class Conditions {
   float size_sigma(fusion::Family family) const { return size_sigma_[raw(family)]; }
   float reclassify_clarity(fusion::Family family) const;
   float ghost_return_nats() const;
+  // At least 1: what to multiply the model's limits for ghosts by.
+  float ghost_stretch() const { return ghost_stretch_; }
+  const Rate& open_misses(fusion::Family family, std::uint8_t band) const {
+    return misses_[cell(family, {.sight = fusion::Sight::kOpen, .band = band})];
+  }
+  const Rate& ghost_returns() const { return ghost_returns_; }
 
-  void fields(auto& io) { io(misses_, blind_, connected_, offsets_, sizes_, labels_, ghost_returns_); }
+  void fields(auto& io) {
+    io(misses_, blind_, connected_, offsets_, sizes_, labels_, ghost_returns_, long_ghosts_);
+  }
 
  private:
   template <class T>
@@ -81,10 +95,12 @@ class Conditions {
   ByFamily<Rate> sizes_{};
   ByFamily<Rate> labels_{};
   Rate ghost_returns_;
+  Rate long_ghosts_;  // For each second judged.
 
   std::array<MissWorth, kCells> worth_{};
   ByFamily<float> position_sigma_m_{};
   ByFamily<float> size_sigma_{};
+  float ghost_stretch_ = 1;
 };
 
 }  // namespace harborline::trust
