@@ -29,6 +29,8 @@ constexpr float kCloseShare = 0.75F;
 constexpr float kFarthestMoveM = 8;
 // Offsets teach the region its sigma up to this many times the moved distance, so that no liar teaches much.
 constexpr float kTailClip = 1.15F;
+// From this many times, they teach nothing.
+constexpr float kUntaught = 1.7F;
 // Within this many times the moved distance, it is taken to be, with no further proof.
 constexpr float kSurelySame = 1.55F;
 
@@ -241,9 +243,10 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
     look.finding = Finding::kResized;
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.teaches() && detected) {
-    conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
+    if (squared_m < square(kUntaught * moved_m))
+      conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
     conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));
-    if (wrong_size > 0) conditions_.note_size(family, std::min(wrong_size, resized_at));
+    if (wrong_size > 0 && wrong_size < resized_at) conditions_.note_size(family, wrong_size);
   }
 }
 
@@ -302,6 +305,7 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
        .finding = Finding::kMissed,
        .object = track.kind,
        .band = glimpse.band,
+       .sight = glimpse.sight,
        .clarity = worth.clarity > 0 && is_small(family) && others.seen >= 2 && in_crowd(matched, glimpse.slot)
                       ? 0
                       : worth.clarity,
@@ -376,6 +380,9 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
     likeness = denied ? missed : 0;
   } else if (alike) {
     likeness = std::max(missed, denied || overlaps(track, place - claim.position) ? kMaybeGhostLikeness : 0);
+    // With sensors whose ghosts and misses are long, the two meet by chance.
+    likeness *=
+        std::min(kTimelyLimitS / (model_.of(family).ghost_limit_s * conditions_.ghost_stretch()), 1.0F);
   }
   if (likeness == 0) {
     lone.crowded = apart_m < kCrowdM;

@@ -46,12 +46,17 @@ constexpr float kWitnessBelowMissRate = 0.15F;
 // The share of looks at which honest sensors are taken to call a vehicle a person, or the reverse.
 constexpr float kEverydayMislabelRate = 0.004F;
 constexpr float kLabelPriorSamples = 1000;
+// The same for misses of vehicles in open view: one blind look in a thousand calls for a limit of 2.4 s.
+constexpr float kMissLimitPerRootBlindS = 75;
+constexpr float kLongMissPriorSamples = 1500;
 constexpr float kGhostPriorSamples = 200;
-// A ghost is long from this share of its limit. Where long ones are commoner than tolerated, limits grow as
-// the square root of the excess, as they must for a tail that falls with the square of the length.
+// A ghost is long from this share of its limit. Where long ones are commoner than tolerated, limits grow:
+// first as the square root of the excess, while that still catches in time, and then in step with it.
 constexpr float kLongGhostShare = 0.45F;
-constexpr float kToleratedLongGhostsPerS = 1.0F / 100;
-constexpr float kGhostPriorS = 300;
+constexpr float kToleratedLongGhostsPerS = 1.0F / 200;
+constexpr float kGhostPriorS = 800;
+constexpr float kTimelyGhostStretch = 1.35F;
+constexpr float kGhostExcessPerStretch = 2;
 constexpr float kGhostMemoryS = 20000;
 constexpr float kOffsetPriorSamples = 100;
 
@@ -99,10 +104,13 @@ void Conditions::note_size(Family family, float error) {
 
 void Conditions::note_label(Family family, bool wrong) { labels_[raw(family)].add(wrong, kMemory); }
 
-void Conditions::note_ghost(bool returned, float longest_run_s) {
+void Conditions::note_ghost(bool returned, bool lasted) {
   ghost_returns_.add(returned, kMemory);
-  if (longest_run_s >= kLongGhostShare * model_->of(Family::kPedestrian).ghost_limit_s)
-    long_ghosts_.total += 1;
+  long_ghosts_.total += lasted ? 1 : 0;
+}
+
+bool Conditions::is_long_ghost(float run_s) const {
+  return run_s >= kLongGhostShare * model_->of(Family::kPedestrian).ghost_limit_s;
 }
 
 // At any range that is surely in reach.
@@ -141,7 +149,12 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
 
 void Conditions::refresh() {
   if (long_ghosts_.samples > kGhostMemoryS) long_ghosts_ = {long_ghosts_.samples / 2, long_ghosts_.total / 2};
-  ghost_stretch_ = std::sqrt(std::max(long_ghosts_.mean(0, kGhostPriorS) / kToleratedLongGhostsPerS, 1.0F));
+  Rate long_misses = blind_[raw(Family::kCar)][raw(Sight::kOpen)];
+  long_misses += blind_[raw(Family::kLarge)][raw(Sight::kOpen)];
+  least_miss_limit_s_ = kMissLimitPerRootBlindS * std::sqrt(long_misses.mean(0, kLongMissPriorSamples));
+  const float excess = long_ghosts_.mean(0, kGhostPriorS) / kToleratedLongGhostsPerS;
+  ghost_stretch_ =
+      std::max(std::clamp(std::sqrt(excess), 1.0F, kTimelyGhostStretch), excess / kGhostExcessPerStretch);
   for (std::size_t index = 0; index < kCells; ++index) {
     const fusion::Glimpse glimpse{
         .sight = static_cast<Sight>(index % fusion::kSightCount),

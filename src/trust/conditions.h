@@ -47,7 +47,8 @@ class Conditions {
   void note_size(fusion::Family family, float error);
   void note_label(fusion::Family family, bool wrong);
   // A ghost has gone without being flagged.
-  void note_ghost(bool returned, float longest_run_s);
+  void note_ghost(bool returned, bool lasted);
+  bool is_long_ghost(float run_s) const;
   // A vehicle's reports have been judged for this long.
   void note_exposure(float judged_s) { long_ghosts_.samples += judged_s; }
   // Works what has been noted into the answers below.
@@ -64,6 +65,8 @@ class Conditions {
   float ghost_return_nats() const;
   // At least 1: what to multiply the model's limits for ghosts by.
   float ghost_stretch() const { return ghost_stretch_; }
+  // What the length of honest misses in open view calls for, whatever the model says.
+  float least_miss_limit_s() const { return least_miss_limit_s_; }
   const Rate& open_misses(fusion::Family family, std::uint8_t band) const {
     return misses_[cell(family, {.sight = fusion::Sight::kOpen, .band = band})];
   }
@@ -101,6 +104,7 @@ class Conditions {
   ByFamily<float> position_sigma_m_{};
   ByFamily<float> size_sigma_{};
   float ghost_stretch_ = 1;
+  float least_miss_limit_s_ = 0;
 };
 
 }  // namespace harborline::trust

@@ -39,6 +39,8 @@ struct Pair {
   // The object's track. It means nothing in another region, so it is never stored.
   ObjectId track{};
   fusion::Slot slot = fusion::kNoSlot;
+  bool lasted =
+      false;  // The phantom has had a long run. It only teaches this region, so it isn't stored either.
 
   float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
   void fields(auto& io) {

@@ -78,6 +78,7 @@ class Hearing {
   }
 
   float run() {
+    examination_.conditions.note_exposure(step_s_);
     for (Pair& pair : dossier_.pairs) follow(pair);
     for (const Look& look : examination_.looks) hear(look);
     std::erase_if(dossier_.pairs, [&](Pair& pair) { return settle(pair); });
@@ -186,7 +187,8 @@ class Hearing {
     if (pair.tier != Tier::kFlagged) {
       dossier_.slow_sum += std::max(std::min(net(pair), kPromotionNats) - kEverydayNats, 0.0F);
       if (pair.kind == FlagKind::kPhantom && pair.against > 0)
-        examination_.conditions.note_ghost(pair.returns > 0);
+        examination_.conditions.note_ghost(pair.returns > 0,
+                                           pair.lasted && dossier_.slow_sum < kSlowConvictionNats / 2);
     }
     pair = {};
   }
@@ -209,12 +211,16 @@ class Hearing {
     pair.run_s = 0;
     if (weighed.grace_s > 0 || !comes_back(pair, look)) return 0;
     pair.returns += pair.returns < 255;
-    return examination_.conditions.ghost_return_nats() *
+    // Where ghosts last longer they are also more, and chance puts more of them in one place.
+    return std::min(kTimelyLimitS / weighed.limit_s, 1.0F) * examination_.conditions.ghost_return_nats() *
            (pair.returns == 1 ? kFirstReturnShare : kLaterReturnShare);
   }
 
   void accuse(Pair& pair, const Look& look) {
-    const Weighed weighed = weigh(look, examination_.model);
+    Weighed weighed = weigh(look, examination_.model);
+    if (weighed.kind == FlagKind::kPhantom) weighed.limit_s *= examination_.conditions.ghost_stretch();
+    if (weighed.kind == FlagKind::kHidden)
+      weighed.limit_s = std::max(weighed.limit_s, examination_.conditions.least_miss_limit_s());
     pair.jumped |= look.jumped;
     const float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
     float nats = return_nats(pair, look, weighed) * clarity;
@@ -227,6 +233,7 @@ class Hearing {
     pair.kind = weighed.kind;
     pair.object = look.object;
     pair.run_s = run_s;
+    pair.lasted |= examination_.conditions.is_long_ghost(run_s);
     pair.lingered |= run_s > kLongestFlashS;
     pair.leniency = weighed.leniency;
     pair.quiet_s = 0;

@@ -7,6 +7,9 @@ namespace harborline::trust {
 
 inline constexpr std::uint32_t kSensorModelFormat = 1;
 
+// The longest limit that still catches a lie within the promised 3 s.
+inline constexpr float kTimelyLimitS = 2.7F;
+
 // A "limit" is the length of run that honest sensors almost never reach, and so the run that convicts.
 // Longer limits mean fewer false flags and slower catches.
 struct FamilyModel {

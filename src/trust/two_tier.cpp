@@ -45,8 +45,10 @@ void update_broad(const Agreement& agreement, float step_s, BroadBeta& broad) {
 float step_of(const Examination& examination) { return std::min(examination.elapsed_s, kLongestStepS); }
 
 void move_trust(float target, const Agreement& agreement, float step_s, Dossier& dossier) {
-  const float rise = agreement.agreeing > agreement.disagreeing ? kTrustRisePerS * step_s : 0;
-  dossier.trust = std::round(std::min(target, dossier.trust + rise) * kTrustSteps) / kTrustSteps;
+  const bool earned = agreement.agreeing > agreement.disagreeing;
+  const float next =
+      std::round(std::min(target, dossier.trust + kTrustRisePerS * step_s) * kTrustSteps) / kTrustSteps;
+  if (earned || next < dossier.trust) dossier.trust = next;
 }
 
 void TwoTier::examine(const Examination& examination, Dossier& dossier,

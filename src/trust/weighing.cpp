@@ -10,6 +10,7 @@ namespace {
 constexpr float kClearMajority = 0.6F;
 // t0 in run_surprise(). Less counts many short runs for more against one long one.
 constexpr float kRunScaleS = 0.7F;
+constexpr float kRunScaleShare = 0.27F;  // Of the limit, where that is more.
 // An object that this share of its witnesses see is an easy one, and missing it counts in full.
 constexpr float kEasyShare = 0.75F;
 constexpr int kEasyObjectPrior = 20;
@@ -136,8 +137,9 @@ Weighed weigh(const Look& look, const SensorModel& model) {
 }
 
 float run_surprise(float run_s, const Weighed& weighed) {
-  return kConvictionNats * ln(1 + std::max(run_s - weighed.grace_s, 0.0F) / kRunScaleS) /
-         ln(1 + (weighed.limit_s - weighed.grace_s) / kRunScaleS);
+  const float scale_s = std::max(kRunScaleS, kRunScaleShare * weighed.limit_s);
+  return kConvictionNats * ln(1 + std::max(run_s - weighed.grace_s, 0.0F) / scale_s) /
+         ln(1 + (weighed.limit_s - weighed.grace_s) / scale_s);
 }
 
 }  // namespace harborline::trust

@@ -1,0 +1,1 @@
+harborline_library(calibrate hl_replay)

@@ -1,0 +1,119 @@
+#include "calibrate/calibrate.h"
+
+#include "base/error.h"
+#include "base/progress.h"
+#include "records/report_reader.h"
+
+namespace harborline::calibrate {
+namespace {
+
+// The false flags allowed to each limit, for each ten-minute drive. Less gives longer limits.
+constexpr double kFlagsPerDrive = 0.0005;
+constexpr double kDriveS = 600;
+constexpr double kReportS = 0.1;
+constexpr double kLongestLimitS = 600;
+// With less than this, a fit would be mostly noise.
+constexpr double kLeastJudgedS = 600;
+constexpr float kLeastLooks = 200;
+constexpr float kHighestMissRate = 0.99F;
+
+void add(const Census& part, Census& whole) {
+  for (const auto& [vehicle, judged_s] : part.vehicles) whole.vehicles[vehicle] += judged_s;
+  for (Limit limit = 0; limit < kLimitCount; ++limit) {
+    for (const auto& [vehicle, runs] : part.runs[limit]) {
+      for (const auto& [length, count] : runs) whole.runs[limit][vehicle][length] += count;
+    }
+  }
+  for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
+    for (std::size_t band = 0; band < fusion::kBandCount; ++band)
+      whole.open_misses[family][band] += part.open_misses[family][band];
+  }
+  whole.position_sigma_m += part.position_sigma_m;
+  whole.size_sigma += part.size_sigma;
+  whole.ghost_returns += part.ghost_returns;
+}
+
+void fit_limits(Census& census, double judged_s, trust::SensorModel& model) {
+  for (Limit limit = 0; limit < kLimitCount; ++limit) {
+    std::vector<RunCounts> fleet;
+    fleet.reserve(census.vehicles.size());
+    for (const auto& entry : census.vehicles) fleet.push_back(std::move(census.runs[limit][entry.first]));
+    if (const auto reports = rare_length(std::move(fleet), kFlagsPerDrive * judged_s / kDriveS)) {
+      const std::span<float> limits_s = limits_in(model, limit);
+      const double stretch = std::max(*reports * kReportS / limits_s.front(), 1.0);
+      for (float& limit_s : limits_s)
+        limit_s = static_cast<float>(std::min(limit_s * stretch, kLongestLimitS));
+    }
+  }
+}
+
+void raise_to(const trust::Rate& measured, float prior_samples, float& value) {
+  value = std::max(value, measured.mean(value, prior_samples));
+}
+
+void fit_rates(const Census& census, trust::SensorModel& model) {
+  for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
+    for (std::size_t band = 0; band < fusion::kBandCount; ++band) {
+      float& rate = model.families[family].miss_rate[band];
+      raise_to(census.open_misses[family][band], kLeastLooks, rate);
+      rate = std::min(rate, kHighestMissRate);
+    }
+  }
+  raise_to(census.position_sigma_m, 1, model.position_sigma_m);
+  raise_to(census.size_sigma, 1, model.size_sigma);
+  raise_to(census.ghost_returns, kLeastLooks, model.ghost_recurrence);
+}
+
+}  // namespace
+
+Calibration::Calibration(const City& city) {
+  replay_ = std::make_unique<replay::Replay>(city, defaults_, [this] {
+    const std::lock_guard lock(censuses_mutex_);
+    return std::make_unique<CensusTaker>(censuses_.emplace_back());
+  });
+}
+
+void Calibration::feed(RecordedReport report) {
+  invariant(replay_ != nullptr, "a calibration is fed before it is finished");
+  replay_->feed(std::move(report));
+  replay_->take_records();
+}
+
+trust::SensorModel Calibration::finish() {
+  invariant(replay_ != nullptr, "a calibration is finished once");
+  replay_->finish();
+  replay_.reset();  // Closes the runs that are still open.
+  Census whole;
+  for (const Census& part : censuses_) add(part, whole);
+  double judged_s = 0;
+  for (const auto& entry : whole.vehicles) judged_s += entry.second;
+  if (judged_s < kLeastJudgedS) {
+    throw Error("the recording has {:.0f} s of driving on this city's roads, and a fit needs {:.0f} s",
+                judged_s, kLeastJudgedS);
+  }
+  trust::SensorModel model;
+  fit_rates(whole, model);
+  fit_limits(whole, judged_s, model);
+  return model;
+}
+
+trust::SensorModel calibrate_file(const City& city, const std::filesystem::path& reports) {
+  records::ReportReader reader(reports);
+  Calibration calibration(city);
+  Progress progress;
+  std::uint64_t fed = 0;
+  std::uint64_t broken_lines = 0;
+  for (RecordedReport report;;) {
+    try {
+      if (!reader.next(report)) break;
+      calibration.feed(report);
+      progress.show("read {} reports", ++fed);
+    } catch (const records::BrokenLine& broken) {
+      if (broken_lines++ == 0) fmt::print(stderr, "skipped {}\n", broken.what());
+    }
+  }
+  fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", fed, broken_lines);
+  return calibration.finish();
+}
+
+}  // namespace harborline::calibrate
