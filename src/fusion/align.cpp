@@ -57,7 +57,7 @@ Alignment bounded(Alignment alignment) {
   const float shift_m = norm(alignment.shift);
   if (shift_m > kMostShiftM) alignment.shift = alignment.shift * (kMostShiftM / shift_m);
   alignment.turn_rad = std::clamp(alignment.turn_rad, -kMostTurnRad, kMostTurnRad);
-  alignment.lead_s = std::clamp(alignment.lead_s, -kMostLeadS, kMostLeadS);
+  alignment.lead_s = std::clamp(alignment.lead_s, -kMostLagS, kMostLeadS);
   return alignment;
 }
 
@@ -136,6 +136,18 @@ Alignment refit(const Alignment& current, const View& view, const Associator& ma
   const Column step = solve(normal, pull);
   return bounded({current.shift + Vec2{step[0], step[1]}, current.turn_rad + step[2] / kLeverM,
                   current.lead_s + step[3] / kLeverMps});
+}
+
+int count_fitting(const View& view, const Associator& matches, const Tracks& tracks, const Forecast& forecast,
+                  float tolerance_m) {
+  int count = 0;
+  for (std::size_t index = 0; index < view.claims.size(); ++index) {
+    const Slot slot = matches.slot_of(index);
+    if (slot == kNoSlot || tracks[slot].tally.ballot.seen == 0) continue;
+    const Vec2 miss = forecast.standpoint + forecast.offset(slot) - view.claims[index].position;
+    count += norm_squared(miss) < square(tolerance_m) ? 1 : 0;
+  }
+  return count;
 }
 
 }  // namespace harborline::fusion

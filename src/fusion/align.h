@@ -11,6 +11,8 @@ namespace harborline::fusion {
 inline constexpr float kMostShiftM = 2.2F;
 inline constexpr float kMostTurnRad = 2.5F * kRadiansPerDegree;
 inline constexpr float kMostLeadS = 0.3F;
+// For a clock that is behind. It covers the oldest report that a region accepts.
+inline constexpr float kMostLagS = 0.55F;
 
 // What to add to a vehicle's claims.
 struct Alignment {
@@ -40,5 +42,9 @@ inline Vec2 as_reported(const Claim& claim, const Alignment& alignment, Vec2 sta
 // Matches much farther off than `tolerance_m` count for little, so one lie moves nothing.
 Alignment refit(const Alignment& current, const View& view, const Associator& matches, const Tracks& tracks,
                 const Forecast& forecast, float tolerance_m);
+
+// How many of a view's claims lie within `tolerance_m` of a track that a witness sees.
+int count_fitting(const View& view, const Associator& matches, const Tracks& tracks, const Forecast& forecast,
+                  float tolerance_m);
 
 }  // namespace harborline::fusion

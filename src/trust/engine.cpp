@@ -17,6 +17,9 @@ constexpr float kRoundS = 0.1F;
 constexpr float kFollowToleranceM = 1.2F;
 constexpr std::array<float, 3> kSearchTolerancesM{4, 2.5F, 1.5F};
 constexpr float kSearchSlackM = 2;
+// A report that seems this old is also tried as a fresh one from a slow clock. Less costs more reports two
+// extra matches.
+constexpr float kMaybeSlowClockS = 0.2F;
 // A scene has an object this near each reported one. Less shows more objects twice.
 constexpr float kShownWithinM = 3.4F;
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
@@ -75,6 +78,26 @@ struct Engine::State {
       overflow_until = now + kOverflowNotice;
   }
 
+  // A clock far behind puts all that moves beyond its gate, where no refit could find it.
+  void try_slow_clock(const Arrival& arrival, fusion::Alignment& alignment, Instant now) {
+    const auto age_s = static_cast<float>(seconds(now - arrival.measured));
+    if (age_s + alignment.lead_s < kMaybeSlowClockS) return;
+    const auto fitting = [&] {
+      match(arrival.sender.vehicle, arrival.measured, 0, now);
+      return count_fitting(*view, matches, tracks, forecast, kFollowToleranceM);
+    };
+    const int as_dated = fitting();
+    fusion::Alignment slow = alignment;
+    slow.lead_s = -std::min(age_s, fusion::kMostLagS);
+    fusion::realign(alignment, slow, *view);
+    // One object alone might be a lie.
+    if (fitting() > as_dated + 1) {
+      alignment = slow;
+    } else {
+      fusion::realign(slow, alignment, *view);
+    }
+  }
+
   // Places, aligns and matches a report. With `searching`, the alignment may be far out.
   void locate(const Arrival& arrival, fusion::Alignment& alignment, bool searching, Instant now) {
     view = &last_view;
@@ -82,6 +105,7 @@ struct Engine::State {
     fusion::place_report(arrival.report, arrival.sender.profile, arrival.position,
                          city.plane().north_heading_deg(arrival.position), *view);
     fusion::realign({}, alignment, *view);
+    try_slow_clock(arrival, alignment, now);
     if (searching) {
       match(vehicle, arrival.measured, kSearchSlackM, now);
       for (const float tolerance_m : kSearchTolerancesM) refit(alignment, tolerance_m);

@@ -89,15 +89,28 @@ def test_an_invented_bus_casts_no_shadow(tmp_path):
     assert ("v0", "hidden") in gathering("hidden", adds=bus).replay(tmp_path).flagged
 
 
+def misdated(sketch, ahead_s):
+    """The reports, with v0's clock wrong."""
+    return [
+        report | {"arrives": report["t"], "t": report["t"] + ahead_s * (report["vehicle"] == "v0")}
+        for report in sketch.reports()
+    ]
+
+
 @both_lies
 @pytest.mark.parametrize("ahead_s", [-0.3, 3600])
 def test_a_false_time_dodges_nothing(tmp_path, kind, ahead_s):
     sketch = gathering(kind)
-    reports = [
-        report | {"arrives": report["t"], "t": report["t"] + ahead_s * (report["vehicle"] == "v0")}
-        for report in sketch.reports()
-    ]
-    assert_caught(sketch.replay(tmp_path, reports), "v0")
+    assert_caught(sketch.replay(tmp_path, misdated(sketch, ahead_s)), "v0")
+
+
+@pytest.mark.parametrize("ahead_s", [-0.45, -0.3, -0.15, 0.3, 3600])
+def test_a_wrong_clock_in_moving_traffic_costs_no_trust(tmp_path, ahead_s):
+    oncoming = [Thing("car", (45 * index, 25), (-14, 0)) for index in range(6)]
+    parked = [Thing("car", (17 * index - 60, -25)) for index in range(15)]
+    sketch = Sketch(ring(4, velocity=(12, 0)), oncoming + parked, seconds=8)
+    log = sketch.replay(tmp_path, misdated(sketch, ahead_s))
+    assert not log.caught() and min(trust for _, trust in log.trusts("v0")) > 0.8
 
 
 @both_lies
