@@ -109,7 +109,7 @@ void Associator::match(std::span<const Claim> claims, VehicleId vehicle, const T
          slack_m);
     const auto claims_near = [&](Slot slot) { return columns_[column_of_[slot]] & rows_[row_of_[slot]]; };
     const auto has_any = [&](Slot slot) { return claims_near(slot) != 0; };
-    tracks.select(tracks.every_slot(), has_any, near_);
+    tracks.select(has_any, near_);
     for (const Slot slot : near_) {
       const Track& track = tracks[slot];
       const Vec2 place = forecast.standpoint + forecast.offset(slot);

@@ -98,8 +98,9 @@ HARBORLINE_VECTORISED void project(Cover::Outlines& boxes, float sensor_height_m
     const float centred = turns_of(kRoughWidening * widened.half_span_m, range);
     boxes.first_rough_bin[lane] = bin_of(bearing + std::min(widened.first_turns, -centred));
     boxes.last_rough_bin[lane] = bin_of(bearing + std::max(widened.last_turns, centred));
-    boxes.margin_bins[lane] =
-        static_cast<std::int32_t>(boxes.margin_m[lane] * kTurnsPerRadian * Cover::kBins / near + 0.5F);
+    const float margin_bins = boxes.margin_m[lane] * kTurnsPerRadian * Cover::kBins / near;
+    // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative, and lround doesn't vectorise.
+    boxes.margin_bins[lane] = static_cast<std::int32_t>(margin_bins + 0.5F);
     // A box hides most at its near edge if it stands above the sensor, and at its far edge if below.
     const float shadow = boxes.height[lane] + kHeightMarginM - sensor_height_m;
     boxes.shadow_slope[lane] = slope_of(shadow, shadow > 0 ? near : 2 * range - near);
@@ -179,7 +180,7 @@ bool casts_shadow(const Track& track, bool reported) {
 void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& forecast) {
   const float radius_m = std::clamp(reach.range_m, 0.0F, kBandEdgesM.back()) + kOverhangM;
   const auto in_range = [&](Slot slot) { return norm_squared(forecast.offset(slot)) < square(radius_m); };
-  tracks.select(tracks.every_slot(), in_range, near_);
+  tracks.select(in_range, near_);
   const std::size_t count = near_.size();
   outlines_.resize(std::max(outlines_.size(), (count + kBatch - 1) / kBatch));
   for (std::size_t index = 0; index < count; ++index) {

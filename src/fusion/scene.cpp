@@ -44,7 +44,7 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
   const float since_epoch_s = tracks.since_epoch_s(now);
   const auto inside = [&](Slot slot) { return area.contains(tracks.position(slot, since_epoch_s)); };
   thread_local std::vector<Slot> selected;
-  tracks.select(tracks.in_id_order(), inside, selected);
+  tracks.select_in_id_order(inside, selected);
   for (const Slot slot : selected) {
     if (!shows(tracks[slot], now)) continue;
     const Track& track = tracks[slot];

@@ -1,7 +1,7 @@
 // The objects that a region knows of.
 #pragma once
 
-#include <ranges>
+#include <functional>
 #include <span>
 
 #include "base/prefetch.h"
@@ -92,17 +92,11 @@ class Tracks {
   void prefetch(Slot slot) const { harborline::prefetch(std::span(&tracks_[slot], 1)); }
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }
-  auto every_slot() const { return std::views::iota(Slot{0}, static_cast<Slot>(slots())); }
   // Picks out, with no branch to mispredict, the slots that pass a test, and starts to fetch their tracks.
-  void select(const auto& among, auto test, std::vector<Slot>& out) const {
-    out.resize(among.size());
-    Slot* end = out.data();
-    for (const Slot slot : among) {
-      *end = slot;
-      end += test(slot);
-    }
-    out.resize(end - out.data());
-    for (const Slot slot : out) prefetch(slot);
+  void select(auto test, std::vector<Slot>& out) const { pick(slots(), std::identity{}, test, out); }
+  void select_in_id_order(auto test, std::vector<Slot>& out) const {
+    const auto slot_at = [order = order_.data()](std::size_t index) { return order[index]; };
+    pick(order_.size(), slot_at, test, out);
   }
 
   float since_epoch_s(Instant time) const { return static_cast<float>(seconds(time - epoch_)); }
@@ -134,6 +128,18 @@ class Tracks {
   void set_next_id(std::uint32_t id) { next_id_ = id; }
 
  private:
+  void pick(std::size_t count, auto slot_at, auto test, std::vector<Slot>& out) const {
+    out.resize(count);
+    Slot* end = out.data();
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto slot = static_cast<Slot>(slot_at(index));
+      *end = slot;
+      end += test(slot);
+    }
+    out.resize(end - out.data());
+    for (const Slot slot : out) prefetch(slot);
+  }
+
   void place(Slot slot, Vec2 position, Vec2 motion) {
     x_[slot] = position.x;
     y_[slot] = position.y;

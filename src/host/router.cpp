@@ -35,7 +35,8 @@ Router::Known& Router::known(RegionId region) {
 Route Router::route(RegionId region) {
   const Route& remembered = known(region).route;
   auto own = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
-  return own && own->leader && own->epoch >= remembered.epoch ? std::move(*own) : remembered;
+  if (own && own->leader && own->epoch >= remembered.epoch) return std::move(*own);
+  return remembered;
 }
 
 void Router::send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now) {
