@@ -32,6 +32,7 @@ harborline_add_each(src)
 add_subdirectory(packaging)
 if(HARBORLINE_TESTS)
   enable_testing()
+  add_custom_target(unit-tests)  # All that ctest runs.
   find_package(GTest REQUIRED)
   include(GoogleTest)
   harborline_add_each(tests)

@@ -3,6 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(fault-simulator ${sources})
 target_include_directories(fault-simulator PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(fault-simulator PRIVATE hl_host hl_client CLI11::CLI11)
+add_dependencies(unit-tests fault-simulator)
 
 # A seed takes fifteen times as long under the sanitizers.
 foreach(first 0 200 400 600 800 1000)

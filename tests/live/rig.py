@@ -9,7 +9,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = ROOT / "build" / "harborline"
-BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000"))
+# Tests that run side by side get a hundred ports each.
+WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER
 
 
 def harborline(*arguments, check=True, timeout=120, stdin=None):
