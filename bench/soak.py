@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Drives three nodes for a long time, a different fleet each minute, and prints their memory and disk.
 
-The fleets take turns, so their dossiers are parked and taken up again. Each vehicle keeps a dossier for good, so
-the nodes may grow until every fleet has had a turn, and must be flat from then on.
+The fleets take turns, so their dossiers are parked and taken up again. Each vehicle keeps a dossier for good,
+so the nodes may grow until every fleet has had a turn, and must be flat from then on.
 """
 
 import argparse

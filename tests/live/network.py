@@ -67,13 +67,19 @@ class WiredCluster(Cluster):
         self._closer.close()
 
     def _lay_cables(self):
-        shell(f"ip link add name switch type bridge; ip link set switch up; ip link set lo up;"
-              f"ip address add {self._addresses[VEHICLES]}/24 dev switch")
+        shell(
+            f"ip link add name switch type bridge; ip link set switch up; ip link set lo up;"
+            f"ip address add {self._addresses[VEHICLES]}/24 dev switch"
+        )
         for name in self.names:
-            shell(f"ip link add name {name} type veth peer name cable netns {self._spaces[name].path};"
-                  f"ip link set {name} master switch up")
+            shell(
+                f"ip link add name {name} type veth peer name cable netns {self._spaces[name].path};"
+                f"ip link set {name} master switch up"
+            )
             with self._spaces[name].entered():
-                shell(f"ip address add {self._addresses[name]}/24 dev cable; ip link set cable up; ip link set lo up")
+                shell(
+                    f"ip address add {self._addresses[name]}/24 dev cable; ip link set cable up; ip link set lo up"
+                )
 
     def start_missing(self):
         for name in self.names:
@@ -93,7 +99,9 @@ class WiredCluster(Cluster):
 
     def _filter(self, name, rule):
         with self._spaces[name].entered():
-            shell(f"nft 'add table ip cuts; add chain ip cuts in {{ type filter hook input priority 0; }}; {rule}'")
+            shell(
+                f"nft 'add table ip cuts; add chain ip cuts in {{ type filter hook input priority 0; }}; {rule}'"
+            )
 
     @contextmanager
     def deafened(self, deaf_to, loss_percent=100):

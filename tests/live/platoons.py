@@ -1,8 +1,8 @@
 """A recording for fault tests, with sensors so good that any false flag is the fault's doing.
 
-Platoons of six drive down one road of short regions, and each vehicle sees 40 objects. Each platoon has a hider and
-an inventor, and they lie at another time than the other platoons', so that some lie is under way during any fault.
-Three parties stand apart, each with too few independent vehicles to verify anything.
+Platoons of six drive down one road of short regions, and each vehicle sees 40 objects. Each platoon has a
+hider and an inventor, and they lie at another time than the other platoons', so that some lie is under way
+during any fault. Three parties stand apart, each with too few independent vehicles to verify anything.
 """
 
 import json
@@ -72,7 +72,9 @@ class Platoons:
         if not (lying and role == "hider"):
             seen.append(("truck", centre + TRUCK[0], TRUCK[1], self.speed))
         if lying and role == "inventor":
-            seen.append(("pedestrian", self._centre(platoon, self.begins[platoon]) + PHANTOM[0], PHANTOM[1], 0))
+            seen.append(
+                ("pedestrian", self._centre(platoon, self.begins[platoon]) + PHANTOM[0], PHANTOM[1], 0)
+            )
         ahead, left = CONNECTED[role]
         return self._report(name, second, (centre + ahead, left), self.speed, seen)
 
@@ -82,9 +84,21 @@ class Platoons:
 
         lat, lon = lat_lon(*place)
         objects = [
-            {"class": kind, "east": offset(east - place[0]), "north": offset(north - place[1]), "v_east": v_east,
-             "v_north": 0}
+            {
+                "class": kind,
+                "east": offset(east - place[0]),
+                "north": offset(north - place[1]),
+                "v_east": v_east,
+                "v_north": 0,
+            }
             for kind, east, north, v_east in seen
         ]
-        return {"t": round(START + second, 4), "vehicle": name, "lat": lat, "lon": lon, "heading": 90,
-                "speed": speed, "objects": objects}
+        return {
+            "t": round(START + second, 4),
+            "vehicle": name,
+            "lat": lat,
+            "lon": lon,
+            "heading": 90,
+            "speed": speed,
+            "objects": objects,
+        }

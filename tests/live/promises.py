@@ -1,7 +1,7 @@
 """Checks what vehicles sent and got back against each promise.
 
-It knows only the file formats, and shares nothing with `harborline check`, so that one's blind spots are not the
-other's. Each check yields a line for each breach.
+It knows only the file formats, and shares nothing with `harborline check`, so that one's blind spots are not
+the other's. Each check yields a line for each breach.
 """
 
 import json
@@ -55,7 +55,9 @@ class Record:
             for ends in zip(line["geometry"]["coordinates"], line["geometry"]["coordinates"][1:])
         ]
         self.reports = [json.loads(line) for line in reports.read_text().splitlines()]
-        self.group = {report["vehicle"]: report.get("group", report["vehicle"]) for report in self.reports[::-1]}
+        self.group = {
+            report["vehicle"]: report.get("group", report["vehicle"]) for report in self.reports[::-1]
+        }
         records = read_log(log)
         self.scenes, self.flags, self.deliveries = (
             sorted(records[kind], key=lambda record: record["t"]) for kind in ("scene", "flag", "delivery")
@@ -85,7 +87,9 @@ class Record:
         return grouped(entries, lambda entry: entry["vehicle"])
 
     def down_weighted(self):
-        return {name for name, all in self.stamps().items() if any(one["trust"] < DOWN_WEIGHTED for one in all)}
+        return {
+            name for name, all in self.stamps().items() if any(one["trust"] < DOWN_WEIGHTED for one in all)
+        }
 
     def longest_gap(self):
         """In seconds, between the fresh scenes of any one vehicle."""
@@ -99,9 +103,12 @@ class Record:
 
 def every_report_is_accounted_for(record):
     sent, settled = (
-        Counter((one["vehicle"], round(one["t"] * 1e4)) for one in all) for all in (record.reports, record.deliveries)
+        Counter((one["vehicle"], round(one["t"] * 1e4)) for one in all)
+        for all in (record.reports, record.deliveries)
     )
-    yield from (f"{report} has {settled[report]} deliveries" for report in (sent - settled) + (settled - sent))
+    yield from (
+        f"{report} has {settled[report]} deliveries" for report in (sent - settled) + (settled - sent)
+    )
 
 
 def frames_rise_for_each_vehicle(record):
@@ -136,7 +143,11 @@ def a_dossier_has_one_history(record):
         for earlier, later in zip(history, history[1:]):
             if later[0] == earlier[0] or later[1] < earlier[1]:
                 yield f"{vehicle} has (version, flags, trust) {earlier} and {later}"
-        yield from (f"{vehicle} is flagged yet trusted: {one}" for one in history if one[1] and one[2] >= DOWN_WEIGHTED)
+        yield from (
+            f"{vehicle} is flagged yet trusted: {one}"
+            for one in history
+            if one[1] and one[2] >= DOWN_WEIGHTED
+        )
 
 
 def versions_never_fall(record):
@@ -156,7 +167,9 @@ def no_old_weight_after_a_flag(record):
     stamps = record.stamps()
     for flag in record.flags:
         for stamp in stamps[flag["vehicle"]]:
-            if stamp["t"] > flag["t"] + OLD_WEIGHT_S and (stamp["trust"] >= DOWN_WEIGHTED or not stamp["flags"]):
+            if stamp["t"] > flag["t"] + OLD_WEIGHT_S and (
+                stamp["trust"] >= DOWN_WEIGHTED or not stamp["flags"]
+            ):
                 yield f"{stamp} comes {stamp['t'] - flag['t']:.3f} s after {flag['id']}"
 
 
@@ -173,10 +186,11 @@ def beliefs_survive(record):
     trusted = (scene for scene in record.scenes if not scene["degraded"])
     for scenes in grouped(trusted, lambda scene: scene["segment"]).values():
         for index in range(7, len(scenes)):
-            *before, last, scene = scenes[index - 7:index + 1]
+            *before, last, scene = scenes[index - 7 : index + 1]
             if scene["t"] - last["t"] > 0.25 or scene["frame"] - last["frame"] < 1000:
                 continue  # Only a new leader makes the numbers leap.
             for truck in trucks(last, 0.9):
+
                 def near(one, least, truck=truck):
                     return any(abs(place - truck) < 15 for place in trucks(one, least))
 
@@ -186,11 +200,16 @@ def beliefs_survive(record):
 
 def thin_cover_is_unverified(record):
     for scene in record.scenes:
-        weighted = {record.group.get(one["vehicle"], one["vehicle"])
-                    for one in scene["vehicles"] if (one["trust"] or 0) >= DOWN_WEIGHTED}
+        weighted = {
+            record.group.get(one["vehicle"], one["vehicle"])
+            for one in scene["vehicles"]
+            if (one["trust"] or 0) >= DOWN_WEIGHTED
+        }
         for item in scene["objects"]:
             decided = item["status"] in ("verified", "refuted")
-            if item["status"] != "unverified" and not (decided and item["witnesses"] >= 2 and len(weighted) >= 2):
+            if item["status"] != "unverified" and not (
+                decided and item["witnesses"] >= 2 and len(weighted) >= 2
+            ):
                 yield f"{scene['segment']} at {scene['t']}, with weight for {weighted}, shows {item}"
         if scene["degraded"] and weighted:
             yield f"{scene['segment']} at {scene['t']} is degraded, and gives weight"
@@ -199,20 +218,24 @@ def thin_cover_is_unverified(record):
 def have_heard(scenes, report):
     """Whether the report is sure to be behind a segment's next scenes, and they claim to be whole."""
     return scenes[-1]["t"] > report["t"] + STILL_LISTED_S and all(
-        not scene.get("truncated") and any(entry["vehicle"] == report["vehicle"] for entry in scene["vehicles"])
+        not scene.get("truncated")
+        and any(entry["vehicle"] == report["vehicle"] for entry in scene["vehicles"])
         for scene in scenes
     )
 
 
 def no_object_is_dropped(record):
     """Each object of an answered report is in its segment's next scenes, if they have the vehicle's reports."""
-    answered = {(one["vehicle"], round(one["t"] * 1e4)) for one in record.deliveries
-                if one["latency_ms"] and one["latency_ms"] <= DEADLINE_MS}
+    answered = {
+        (one["vehicle"], round(one["t"] * 1e4))
+        for one in record.deliveries
+        if one["latency_ms"] and one["latency_ms"] <= DEADLINE_MS
+    }
     times = [scene["t"] for scene in record.scenes]
-    for report in record.reports[::len(record.reports) // REPORTS_SAMPLED | 1]:
+    for report in record.reports[:: len(record.reports) // REPORTS_SAMPLED | 1]:
         if (report["vehicle"], round(report["t"] * 1e4)) not in answered:
             continue
-        following = record.scenes[bisect(times, report["t"]):bisect(times, report["t"] + SHOWN_WITHIN_S)]
+        following = record.scenes[bisect(times, report["t"]) : bisect(times, report["t"] + SHOWN_WITHIN_S)]
         places = {
             segment: [
                 record.place(item) - complex(item["v_east"], item["v_north"]) * (scene["t"] - report["t"])
@@ -230,7 +253,9 @@ def no_object_is_dropped(record):
 
 
 def no_late_scene_is_fresh(record):
-    yield from (f"{one}" for one in record.deliveries if (one["latency_ms"] or 0) > DEADLINE_MS and not one["stale"])
+    yield from (
+        f"{one}" for one in record.deliveries if (one["latency_ms"] or 0) > DEADLINE_MS and not one["stale"]
+    )
 
 
 def liars_are_caught(record, lies):

@@ -3,7 +3,6 @@
 A seed fixes the faults drawn. Their timing, and so the outcome, is the machine's.
 """
 
-import os
 import random
 import signal
 import time
@@ -14,9 +13,9 @@ import pytest
 from network import VEHICLES, WiredCluster
 from platoons import Platoons
 from rig import ROOT, harborline
-from trial import Trial, copy_disk, end, paused, swap_disk
+from trial import SEEDS, Trial, copy_disk, end, paused, swap_disk
 
-FIRST, COUNT = map(int, os.environ.get("HARBORLINE_SEEDS", "0:0").split(":"))
+FIRST, COUNT = map(int, (SEEDS or "0:0").split(":"))
 SECONDS, HEALING_S = 45, 7
 
 
@@ -31,7 +30,9 @@ class Nemesis:
         if self.random.random() < 0.12:
             return self.spoil_disk()
         with ExitStack() as undo:
-            for fault in self.random.sample([self.end, self.pause, self.cut], self.random.choice([1, 1, 2, 3])):
+            for fault in self.random.sample(
+                [self.end, self.pause, self.cut], self.random.choice([1, 1, 2, 3])
+            ):
                 fault(undo)
                 time.sleep(self.random.choice([0, 0.03, 0.12, 0.3]))
             time.sleep(self.random.choice([0.05, 0.2, 0.4, 1.2]))
@@ -54,14 +55,18 @@ class Nemesis:
         names = [*self.cluster.names, VEHICLES]
         side = self.random.sample(names, self.random.choice([1, 2]))
         rest = [name for name in names if name not in side]
-        undo.enter_context(self.random.choice([
-            lambda: self.cluster.split(side, rest),
-            lambda: self.cluster.split(side, rest[:-1]),
-            lambda: self.cluster.split(side, rest[:1]),
-            lambda: self.cluster.deafened({name: rest for name in side}),
-            lambda: self.cluster.deafened({name: side for name in rest}),
-            lambda: self.cluster.deafened({name: names for name in names}, loss_percent=10),
-        ])())
+        undo.enter_context(
+            self.random.choice(
+                [
+                    lambda: self.cluster.split(side, rest),
+                    lambda: self.cluster.split(side, rest[:-1]),
+                    lambda: self.cluster.split(side, rest[:1]),
+                    lambda: self.cluster.deafened({name: rest for name in side}),
+                    lambda: self.cluster.deafened({name: side for name in rest}),
+                    lambda: self.cluster.deafened({name: names for name in names}, loss_percent=10),
+                ]
+            )()
+        )
 
     def spoil_disk(self):
         self.heal()
@@ -88,8 +93,21 @@ class Nemesis:
 
 def simulated_town(folder, seed):
     town = SimpleNamespace(city=folder / "city.geojson", reports=folder / "reports.jsonl", seconds=SECONDS)
-    harborline("simulate", "--scenario", ROOT / "scenarios" / "town.toml", "--set", "traffic.connected=50",
-               "--seed", seed, "--duration", SECONDS, "--city", town.city, "--reports", town.reports)
+    harborline(
+        "simulate",
+        "--scenario",
+        ROOT / "scenarios" / "town.toml",
+        "--set",
+        "traffic.connected=50",
+        "--seed",
+        seed,
+        "--duration",
+        SECONDS,
+        "--city",
+        town.city,
+        "--reports",
+        town.reports,
+    )
     return town
 
 

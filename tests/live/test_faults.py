@@ -9,7 +9,7 @@ import pytest
 from convoy import START
 from platoons import Platoons
 from rig import PROGRAM, Cluster, eventually
-from trial import Trial, copy_disk, end, flagged_vehicles, pause, paused, swap_disk
+from trial import Trial, campaign_only, copy_disk, end, flagged_vehicles, pause, paused, starve, swap_disk
 
 
 @pytest.fixture(scope="module")
@@ -25,8 +25,12 @@ def cluster(tmp_path, traffic):
 
 def test_leaders_and_followers_are_killed_stopped_and_paused(cluster, traffic):
     with Trial(cluster, traffic) as trial:
-        for second, rank, how in ((2.3, 0, signal.SIGKILL), (3.6, 1, signal.SIGKILL), (5, 0, signal.SIGTERM),
-                                  (6.3, 2, signal.SIGTERM)):
+        for second, rank, how in (
+            (2.3, 0, signal.SIGKILL),
+            (3.6, 1, signal.SIGKILL),
+            (5, 0, signal.SIGTERM),
+            (6.3, 2, signal.SIGTERM),
+        ):
             trial.at(second)
             end(cluster, trial.replicas(f"hider{int(second / 2) - 1}")[rank], how=how)
             time.sleep(0.4)
@@ -37,7 +41,7 @@ def test_leaders_and_followers_are_killed_stopped_and_paused(cluster, traffic):
     trial.assert_every_liar_caught()
 
 
-@pytest.mark.parametrize("fault", ["killed", "paused"])
+@pytest.mark.parametrize("fault", ["killed", pytest.param("paused", marks=campaign_only)])
 def test_a_leader_left_alone_gives_no_weight_and_goes_on_answering(cluster, traffic, fault):
     with Trial(cluster, traffic) as trial:
         trial.at(2.5)
@@ -50,7 +54,11 @@ def test_a_leader_left_alone_gives_no_weight_and_goes_on_answering(cluster, traf
             pause(cluster, *followers, seconds=3)
         cluster.run("up")
     trial.assert_promises_kept()
-    alone = [one for one in trial.record.deliveries if one["vehicle"] == "loner0" and 1 < one["t"] - START - began < 2.5]
+    alone = [
+        one
+        for one in trial.record.deliveries
+        if one["vehicle"] == "loner0" and 1 < one["t"] - START - began < 2.5
+    ]
     assert {one["degraded"] for one in alone if one["latency_ms"]} == {True}
 
 
@@ -90,7 +98,7 @@ def test_a_liar_that_is_handed_off_every_second_while_nodes_die_is_caught(tmp_pa
         trial.assert_every_liar_caught()
 
 
-@pytest.mark.parametrize("disk", ["blank", "copied cold", "copied hot"])
+@pytest.mark.parametrize("disk", ["blank", "copied hot", pytest.param("copied cold", marks=campaign_only)])
 def test_a_leader_returns_with_a_bad_disk_and_is_then_needed(cluster, traffic, disk):
     with Trial(cluster, traffic) as trial:
         trial.at(1)
@@ -119,7 +127,9 @@ def test_an_old_disk_and_a_lagging_follower_do_not_outvote_the_one_good_copy(tmp
                 trial.at(4.5)
                 end(cluster, leader, restored)
                 swap_disk(cluster, restored, copy)
-            alone = subprocess.Popen([PROGRAM, "node", "--dir", cluster.dir, "--name", restored], stderr=subprocess.DEVNULL)
+            alone = subprocess.Popen(
+                [PROGRAM, "node", "--dir", cluster.dir, "--name", restored], stderr=subprocess.DEVNULL
+            )
             trial.at(6.5)
             assert {segment["leader"] for segment in cluster.status()["segments"]} == {None}
             cluster.run("up")
@@ -128,6 +138,7 @@ def test_an_old_disk_and_a_lagging_follower_do_not_outvote_the_one_good_copy(tmp
     alone.wait()
 
 
+@campaign_only
 def test_a_node_that_was_replaced_returns_and_harms_nothing(tmp_path):
     traffic = Platoons(tmp_path, seconds=44, count=3)
     with Cluster(tmp_path, traffic.city, nodes=4) as cluster:
@@ -135,8 +146,13 @@ def test_a_node_that_was_replaced_returns_and_harms_nothing(tmp_path):
             trial.at(1)
             victim, other, _ = trial.replicas("loner0")
             end(cluster, victim)
-            eventually(lambda: all(victim not in one["replicas"] and one["working"] == 3
-                                   for one in cluster.status()["regions"]), timeout=36)
+            eventually(
+                lambda: all(
+                    victim not in one["replicas"] and one["working"] == 3
+                    for one in cluster.status()["regions"]
+                ),
+                timeout=36,
+            )
             end(cluster, other)
             time.sleep(1)
             cluster.run("up")
@@ -155,7 +171,10 @@ def test_drive_is_paused_and_a_second_drive_finds_every_dossier_as_it_was(cluste
     assert any(delivery["stale"] for delivery in first.record.deliveries)
 
     def dossiers():
-        return [json.loads(cluster.run("dossier", name, "--json").stdout) | {"holder": 0} for name in first.record.group]
+        return [
+            json.loads(cluster.run("dossier", name, "--json").stdout) | {"holder": 0}
+            for name in first.record.group
+        ]
 
     before = dossiers()
     end(cluster, *cluster.names)
@@ -171,9 +190,25 @@ def test_drive_is_paused_and_a_second_drive_finds_every_dossier_as_it_was(cluste
     second.assert_healed()
     for vehicle, stamps in second.record.stamps().items():
         last = first.record.stamps()[vehicle][-1]
-        assert all(stamp["version"] >= last["version"] and stamp["flags"] == last["flags"] for stamp in stamps)
+        assert all(
+            stamp["version"] >= last["version"] and stamp["flags"] == last["flags"] for stamp in stamps
+        )
     highest = {scene["segment"]: scene["frame"] for scene in first.record.scenes}
     assert all(scene["frame"] > highest.get(scene["segment"], 0) for scene in second.record.scenes)
+
+
+@campaign_only
+@pytest.mark.parametrize("starved", ["vehicles", "nodes", "both"])
+def test_starved_vehicles_and_nodes_cost_only_time(cluster, traffic, starved):
+    with Trial(cluster, traffic) as trial:
+        trial.at(1.5)
+        vehicles, nodes = [trial.drive.process.pid], [cluster.pid(node) for node in cluster.names]
+        for cores in (0.03, 0.01, 0.003):
+            starve(
+                {"vehicles": vehicles, "nodes": nodes, "both": vehicles + nodes}[starved], cores, seconds=2.5
+            )
+    trial.assert_promises_kept()
+    assert any(one["stale"] or one["latency_ms"] is None for one in trial.record.deliveries)
 
 
 @pytest.mark.parametrize("nodes", [1, 2])

@@ -3,7 +3,6 @@
 import importlib
 import json
 import random
-import signal
 import socket
 import statistics
 import time
@@ -16,7 +15,7 @@ import pytest
 from convoy import START
 from platoons import Platoons
 from rig import BASE_PORT, ROOT, Cluster, eventually
-from trial import Trial
+from trial import Trial, cpu_s, starve
 
 NODE = ("127.0.0.1", BASE_PORT)
 FLOOD_PER_S = 2000
@@ -52,7 +51,11 @@ def captured(node, tmp_path, monkeypatch):
 
 def metric(cluster, name):
     with urllib.request.urlopen(f"http://{cluster.node('n0')['metrics']}/metrics") as page:
-        return next(float(line.split()[1]) for line in page.read().decode().splitlines() if line.startswith(name + " "))
+        return next(
+            float(line.split()[1])
+            for line in page.read().decode().splitlines()
+            if line.startswith(name + " ")
+        )
 
 
 def between(record, first, last):
@@ -67,7 +70,9 @@ def assert_as_well_served(during, before):
     def median_ms(deliveries):
         return statistics.median(delivery["latency_ms"] or 1000 for delivery in deliveries)
 
-    print(f"median {median_ms(before):.1f} ms, then {median_ms(during):.1f} ms and {fresh_share(during):.2%} fresh")
+    print(
+        f"median {median_ms(before):.1f} ms, then {median_ms(during):.1f} ms and {fresh_share(during):.2%} fresh"
+    )
     assert median_ms(during) < median_ms(before) + 10  # One frame's wait.
     assert fresh_share(during) > fresh_share(before) - 0.05
 
@@ -75,8 +80,10 @@ def assert_as_well_served(during, before):
 def spoilt(datagram, noise):
     """Cut short, with one bit flipped, as it was, or noise behind its first byte."""
     place = noise.randrange(len(datagram))
-    flipped = datagram[:place] + bytes([datagram[place] ^ 1 << noise.randrange(8)]) + datagram[place + 1:]
-    return noise.choice([datagram[:place], flipped, datagram, datagram[:1] + noise.randbytes(noise.randrange(1500))])
+    flipped = datagram[:place] + bytes([datagram[place] ^ 1 << noise.randrange(8)]) + datagram[place + 1 :]
+    return noise.choice(
+        [datagram[:place], flipped, datagram, datagram[:1] + noise.randbytes(noise.randrange(1500))]
+    )
 
 
 def test_spoilt_and_replayed_datagrams_draw_no_answer_and_slow_nobody(node, traffic, captured):
@@ -96,18 +103,34 @@ def test_spoilt_and_replayed_datagrams_draw_no_answer_and_slow_nobody(node, traf
             stranger.recv(2000)
     trial.assert_promises_kept()
     assert_as_well_served(between(trial.record, 4, 7), between(trial.record, 1, 4))
-    assert "overheard" not in {entry["vehicle"] for scene in trial.record.scenes for entry in scene["vehicles"]}
-    assert sum(metric(node, f'harborline_refusals_total{{cause="{cause}"}}')
-               for cause in ("malformed", "unauthenticated", "repeated", "too_frequent")) > 2.5 * FLOOD_PER_S
+    assert "overheard" not in {
+        entry["vehicle"] for scene in trial.record.scenes for entry in scene["vehicles"]
+    }
+    assert (
+        sum(
+            metric(node, f'harborline_refusals_total{{cause="{cause}"}}')
+            for cause in ("malformed", "unauthenticated", "repeated", "too_frequent")
+        )
+        > 2.5 * FLOOD_PER_S
+    )
 
 
 def test_an_enrolled_flooder_is_held_to_its_share_and_slows_nobody(node, traffic, tmp_path):
     lat, lon = convoy.lat_lon(-450, 0)
-    report = {"vehicle": "flooder", "lat": lat, "lon": lon, "heading": 90, "speed": 0,
-              "objects": [{"east": index, "north": 9 + index % 7 * 4} for index in range(40)]}
+    report = {
+        "vehicle": "flooder",
+        "lat": lat,
+        "lon": lon,
+        "heading": 90,
+        "speed": 0,
+        "objects": [{"east": index, "north": 9 + index % 7 * 4} for index in range(40)],
+    }
     flood = tmp_path / "flood.jsonl"
-    flood.write_text("".join(json.dumps(report | {"t": START + count / FLOOD_PER_S}) + "\n"
-                             for count in range(3 * FLOOD_PER_S)))
+    flood.write_text(
+        "".join(
+            json.dumps(report | {"t": START + count / FLOOD_PER_S}) + "\n" for count in range(3 * FLOOD_PER_S)
+        )
+    )
     with Trial(node, traffic) as trial:
         trial.at(3.5)
         flooder = node.drive(flood, tmp_path / "flood.log")
@@ -118,22 +141,8 @@ def test_an_enrolled_flooder_is_held_to_its_share_and_slows_nobody(node, traffic
     assert 0 < answered < 70 * 3
 
 
-def cpu_s(pid):
-    return sum(int(file.read_text().split()[0]) for file in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
-
-
 def resident_mb(pid, field):
     return int(Path(f"/proc/{pid}/status").read_text().split(field)[1].split()[0]) / 1000
-
-
-def throttle(cluster, cores, seconds):
-    """Makes the node's machine as slow as a share of a core, by pausing it whenever it has used more."""
-    pid, began = cluster.pid("n0"), time.monotonic()
-    used_before = cpu_s(pid)
-    while (elapsed := time.monotonic() - began) < seconds:
-        cluster.signal("n0", signal.SIGSTOP if cpu_s(pid) - used_before > cores * elapsed else signal.SIGCONT)
-        time.sleep(0.0005)
-    cluster.signal("n0", signal.SIGCONT)
 
 
 def test_at_three_times_its_capacity_a_node_refuses_stays_small_and_recovers_at_once(tmp_path):
@@ -145,11 +154,13 @@ def test_at_three_times_its_capacity_a_node_refuses_stays_small_and_recovers_at_
             used = cpu_s(pid)
             trial.at(3)
             needed_cores, memory_mb = (cpu_s(pid) - used) / 2, resident_mb(pid, "VmRSS:")
-            throttle(node, needed_cores / 3, seconds=6)
+            starve([pid], needed_cores / 3, seconds=6)
             relieved = trial.drive.elapsed()
             assert resident_mb(pid, "VmHWM:") < 1.5 * memory_mb
         trial.assert_promises_kept()
         assert metric(node, 'harborline_refusals_total{cause="overloaded"}') > 0
-    print(f"{needed_cores:.2f} cores needed, {fresh_share(between(trial.record, 4, relieved)):.2%} fresh on a third")
+    print(
+        f"{needed_cores:.2f} cores needed, {fresh_share(between(trial.record, 4, relieved)):.2%} fresh on a third"
+    )
     assert fresh_share(between(trial.record, 4, relieved)) < 0.8
     assert_as_well_served(between(trial.record, relieved + 0.5, relieved + 3), between(trial.record, 1, 3))

@@ -1,18 +1,24 @@
 """A recording played against a cluster while a test harms it, and the verdict on what the vehicles got."""
 
 import json
+import os
 import shutil
 import signal
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 import promises
+import pytest
 from convoy import START
 from platoons import THIN_SEGMENT
 from rig import eventually, harborline
 
 # The end of each recording is left free of faults, to show that the cluster healed.
 CALM_S = 2
+
+SEEDS = os.environ.get("HARBORLINE_SEEDS")
+campaign_only = pytest.mark.skipif(not SEEDS, reason="left to scripts/fault-campaign")
 
 
 class Trial:
@@ -44,15 +50,23 @@ class Trial:
         def ask():
             dossier = self.cluster.run("dossier", vehicle, "--json", check=False).stdout
             holder = json.loads(dossier or "{}").get("holder")
-            return next((one["replicas"] for one in self.cluster.status()["regions"]
-                         if one["region"] == holder and one["leader"]), None)
+            return next(
+                (
+                    one["replicas"]
+                    for one in self.cluster.status()["regions"]
+                    if one["region"] == holder and one["leader"]
+                ),
+                None,
+            )
 
         return eventually(ask)
 
     def assert_safe(self, lies=None):
         record = self.record
         fresh = sum(map(promises.is_fresh, record.deliveries)) / len(record.deliveries)
-        print(f"{len(record.deliveries)} reports, {fresh:.2%} fresh, longest gap {record.longest_gap():.3f} s")
+        print(
+            f"{len(record.deliveries)} reports, {fresh:.2%} fresh, longest gap {record.longest_gap():.3f} s"
+        )
         found = promises.breaches(record, lies)
         assert not found, "\n".join(f"{name} ({len(lines)}): {lines[:3]}" for name, lines in found.items())
         files = ["--city", self.traffic.city, "--reports", self.traffic.reports, "--log", self.log]
@@ -74,7 +88,9 @@ class Trial:
     def assert_healed(self):
         assert self.calm_from < self.traffic.seconds - 1, "the faults outlasted the recording"
         calm = START + max(self.calm_from, self.traffic.seconds - CALM_S)
-        served = {one["vehicle"] for one in self.record.deliveries if one["t"] > calm and promises.is_fresh(one)}
+        served = {
+            one["vehicle"] for one in self.record.deliveries if one["t"] > calm and promises.is_fresh(one)
+        }
         judged = {vehicle for vehicle, stamps in self.record.stamps().items() if stamps[-1]["t"] > calm}
         assert served >= set(self.record.group) and judged >= set(self.record.group)
 
@@ -117,6 +133,25 @@ def paused(cluster, *nodes):
 def pause(cluster, *nodes, seconds):
     with paused(cluster, *nodes):
         time.sleep(seconds)
+
+
+def cpu_s(pid):
+    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
+
+
+def starve(pids, cores, seconds):
+    """Slows each process to a share of a core, by pausing it whenever it has used more."""
+    began, used_before = time.monotonic(), {pid: cpu_s(pid) for pid in pids}
+    try:
+        while (elapsed := time.monotonic() - began) < seconds:
+            for pid in pids:
+                is_over = cpu_s(pid) - used_before[pid] > cores * elapsed
+                os.kill(pid, signal.SIGSTOP if is_over else signal.SIGCONT)
+            time.sleep(0.0005)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def copy_disk(cluster, node):

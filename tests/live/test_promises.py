@@ -1,0 +1,85 @@
+"""A run with no faults keeps every promise, and the checker notices each way of spoiling its record."""
+
+import copy
+
+import promises
+import pytest
+from convoy import START
+from platoons import THIN_SEGMENT, Platoons
+from rig import Cluster
+from trial import Trial
+
+
+@pytest.fixture(scope="module")
+def trial(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("calm")
+    traffic = Platoons(folder, seconds=8, count=1)
+    with Cluster(folder, traffic.city, nodes=3) as cluster:
+        with Trial(cluster, traffic) as played:
+            pass
+        yield played
+
+
+def test_a_calm_run_keeps_every_promise(trial):
+    trial.assert_promises_kept()
+    trial.assert_every_liar_caught()
+
+
+def scenes(record, segment="road-2"):
+    return [scene for scene in record.scenes if scene["segment"] == segment and not scene["degraded"]]
+
+
+def answers(record):
+    return [one for one in record.deliveries if one["vehicle"] == "loner0" and one["latency_ms"]]
+
+
+def restamp(record, vehicle, since, until=99, **stamp):
+    for scene in record.scenes:
+        for entry in scene["vehicles"]:
+            if entry["vehicle"] == vehicle and since <= scene["t"] - START < until:
+                entry.update(stamp)
+
+
+def forget_beliefs(record):
+    for scene in scenes(record)[20::2]:
+        scene["frame"] += 2**28
+    for scene in scenes(record)[20::10]:
+        for item in scene["objects"]:
+            item["existence"] = 0.5
+
+
+def drop_cyclists(record):
+    for scene in record.scenes:
+        scene["objects"] = [item for item in scene["objects"] if item["class"] != "cyclist"]
+
+
+SPOILERS = [
+    ("every_report_is_accounted_for", lambda record: record.deliveries.pop()),
+    ("frames_rise_for_each_vehicle", lambda record: answers(record)[-1].update(frame=1)),
+    ("frames_rise_in_each_segment", lambda record: scenes(record)[-1].update(frame=1)),
+    (
+        "one_number_names_one_scene",
+        lambda record: record.deliveries.append(answers(record)[-1] | {"digest": -1}),
+    ),
+    ("a_dossier_has_one_history", lambda record: restamp(record, "w10", 7, version=0, trust=0.123)),
+    ("a_dossier_has_one_history", lambda record: restamp(record, "hider0", 7, version=999, flags=0)),
+    ("versions_never_fall", lambda record: restamp(record, "hider0", 7, version=0)),
+    ("no_old_weight_after_a_flag", lambda record: restamp(record, "hider0", 7, trust=0.9)),
+    ("beliefs_survive", forget_beliefs),
+    (
+        "thin_cover_is_unverified",
+        lambda record: scenes(record, THIN_SEGMENT)[20]["objects"][0].update(status="verified", witnesses=1),
+    ),
+    ("thin_cover_is_unverified", lambda record: scenes(record)[20].update(vehicles=[])),
+    ("no_object_is_dropped", drop_cyclists),
+    ("no_late_scene_is_fresh", lambda record: answers(record)[-1].update(latency_ms=151, stale=False)),
+    ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=0.9)),
+    ("honest_vehicles_are_left_alone", lambda record: restamp(record, "w10", 7, trust=0.4)),
+]
+
+
+@pytest.mark.parametrize("check, spoil", SPOILERS, ids=[check for check, _ in SPOILERS])
+def test_the_checker_notices(trial, check, spoil):
+    record = copy.deepcopy(trial.record)
+    spoil(record)
+    assert check in promises.breaches(record, trial.traffic.lies)
