@@ -78,7 +78,8 @@ class WiredCluster(Cluster):
             )
             with self._spaces[name].entered():
                 shell(
-                    f"ip address add {self._addresses[name]}/24 dev cable; ip link set cable up; ip link set lo up"
+                    f"ip address add {self._addresses[name]}/24 dev cable;"
+                    "ip link set cable up; ip link set lo up"
                 )
 
     def start_missing(self):
@@ -99,9 +100,8 @@ class WiredCluster(Cluster):
 
     def _filter(self, name, rule):
         with self._spaces[name].entered():
-            shell(
-                f"nft 'add table ip cuts; add chain ip cuts in {{ type filter hook input priority 0; }}; {rule}'"
-            )
+            chain = "add chain ip cuts in { type filter hook input priority 0; }"
+            shell(f"nft 'add table ip cuts; {chain}; {rule}'")
 
     @contextmanager
     def deafened(self, deaf_to, loss_percent=100):

@@ -125,7 +125,7 @@ def frames_rise_in_each_segment(record):
     for scenes in grouped(record.scenes, lambda scene: scene["segment"]).values():
         for earlier, later in zip(scenes, scenes[1:]):
             if later["frame"] < earlier["frame"]:
-                yield f"{later['segment']} fell from {earlier['frame']:x} to {later['frame']:x} at {later['t']}"
+                yield f"{later['segment']} has {later['frame']:x} after {earlier['frame']:x} at {later['t']}"
 
 
 def one_number_names_one_scene(record):
@@ -186,7 +186,7 @@ def beliefs_survive(record):
     trusted = (scene for scene in record.scenes if not scene["degraded"])
     for scenes in grouped(trusted, lambda scene: scene["segment"]).values():
         for index in range(7, len(scenes)):
-            *before, last, scene = scenes[index - 7 : index + 1]
+            *before, last, scene = scenes[index - 7:index + 1]
             if scene["t"] - last["t"] > 0.25 or scene["frame"] - last["frame"] < 1000:
                 continue  # Only a new leader makes the numbers leap.
             for truck in trucks(last, 0.9):
@@ -225,7 +225,7 @@ def have_heard(scenes, report):
 
 
 def no_object_is_dropped(record):
-    """Each object of an answered report is in its segment's next scenes, if they have the vehicle's reports."""
+    """Each object of an answered report is in its segment's next scenes."""
     answered = {
         (one["vehicle"], round(one["t"] * 1e4))
         for one in record.deliveries
@@ -235,7 +235,7 @@ def no_object_is_dropped(record):
     for report in record.reports[:: len(record.reports) // REPORTS_SAMPLED | 1]:
         if (report["vehicle"], round(report["t"] * 1e4)) not in answered:
             continue
-        following = record.scenes[bisect(times, report["t"]) : bisect(times, report["t"] + SHOWN_WITHIN_S)]
+        following = record.scenes[bisect(times, report["t"]):bisect(times, report["t"] + SHOWN_WITHIN_S)]
         places = {
             segment: [
                 record.place(item) - complex(item["v_east"], item["v_north"]) * (scene["t"] - report["t"])

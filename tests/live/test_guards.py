@@ -70,9 +70,7 @@ def assert_as_well_served(during, before):
     def median_ms(deliveries):
         return statistics.median(delivery["latency_ms"] or 1000 for delivery in deliveries)
 
-    print(
-        f"median {median_ms(before):.1f} ms, then {median_ms(during):.1f} ms and {fresh_share(during):.2%} fresh"
-    )
+    print(f"median {median_ms(before):.1f} ms, then {median_ms(during):.1f}, {fresh_share(during):.2%} fresh")
     assert median_ms(during) < median_ms(before) + 10  # One frame's wait.
     assert fresh_share(during) > fresh_share(before) - 0.05
 
@@ -80,7 +78,7 @@ def assert_as_well_served(during, before):
 def spoilt(datagram, noise):
     """Cut short, with one bit flipped, as it was, or noise behind its first byte."""
     place = noise.randrange(len(datagram))
-    flipped = datagram[:place] + bytes([datagram[place] ^ 1 << noise.randrange(8)]) + datagram[place + 1 :]
+    flipped = datagram[:place] + bytes([datagram[place] ^ 1 << noise.randrange(8)]) + datagram[place + 1:]
     return noise.choice(
         [datagram[:place], flipped, datagram, datagram[:1] + noise.randbytes(noise.randrange(1500))]
     )
@@ -159,8 +157,7 @@ def test_at_three_times_its_capacity_a_node_refuses_stays_small_and_recovers_at_
             assert resident_mb(pid, "VmHWM:") < 1.5 * memory_mb
         trial.assert_promises_kept()
         assert metric(node, 'harborline_refusals_total{cause="overloaded"}') > 0
-    print(
-        f"{needed_cores:.2f} cores needed, {fresh_share(between(trial.record, 4, relieved)):.2%} fresh on a third"
-    )
-    assert fresh_share(between(trial.record, 4, relieved)) < 0.8
+    served = fresh_share(between(trial.record, 4, relieved))
+    print(f"{needed_cores:.2f} cores needed, {served:.2%} fresh on a third")
+    assert served < 0.8
     assert_as_well_served(between(trial.record, relieved + 0.5, relieved + 3), between(trial.record, 1, 3))

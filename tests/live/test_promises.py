@@ -36,7 +36,7 @@ def answers(record):
 def restamp(record, vehicle, since, until=99, **stamp):
     for scene in record.scenes:
         for entry in scene["vehicles"]:
-            if entry["vehicle"] == vehicle and since <= scene["t"] - START < until:
+            if entry["vehicle"] == vehicle and entry["trust"] and since <= scene["t"] - START < until:
                 entry.update(stamp)
 
 
