@@ -46,7 +46,7 @@ class WiredCluster(Cluster):
     def __init__(self, folder, city, nodes):
         super().__init__(folder, city, nodes)
         self._city = city
-        self._addresses = {name: f"10.77.0.{index + 1}" for index, name in enumerate([*self.names, VEHICLES])}
+        self._addresses = {name: f"192.0.2.{index + 1}" for index, name in enumerate([*self.names, VEHICLES])}
         self._processes = {}
 
     def __enter__(self):
