@@ -22,6 +22,19 @@ trust::Pair* find_pair(const trust::Look& look, std::vector<trust::Pair>& pairs)
   return found != pairs.end() ? &*found : nullptr;
 }
 
+// What one more look of disagreement is worth, in nats. An error that drift could give counts in favour.
+float lengthen_run(const trust::Look& look, const trust::Weighed& weighed, float step_s, trust::Pair& pair) {
+  pair.kind = weighed.kind;
+  pair.leniency = weighed.leniency;
+  pair.jumped |= look.jumped;
+  const float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
+  const float before = trust::run_surprise(pair.run_s, weighed);
+  pair.run_s += step_s * clarity;
+  const bool may_drift = look.finding == trust::Finding::kMoved || look.finding == trust::Finding::kResized;
+  return (trust::run_surprise(pair.run_s, weighed) - before) * clarity -
+         (may_drift ? (1 - clarity) * weighed.leniency * step_s : 0);
+}
+
 }  // namespace
 
 void OneStage::hear(const trust::Examination& examination, const trust::Look& look,
@@ -40,14 +53,12 @@ void OneStage::hear(const trust::Examination& examination, const trust::Look& lo
   if (weighed.verdict == trust::Verdict::kUnwitnessed) return;
   const float step_s = trust::step_of(examination);
   if (disagrees) {
-    const float before = trust::run_surprise(pair.run_s, weighed);
-    pair.run_s += step_s * look.clarity;
-    pair.leniency = weighed.leniency;
-    pair.kind = weighed.kind;
-    pair.against += (trust::run_surprise(pair.run_s, weighed) - before) * look.clarity *
-                    (stage_ == Stage::kSums ? 1 : weighed.reference);
+    const float nats = lengthen_run(look, weighed, step_s, pair);
+    (nats > 0 ? pair.against : pair.credit) +=
+        std::abs(nats) * (stage_ == Stage::kSums ? 1 : weighed.reference);
   } else {
     pair.run_s = 0;
+    pair.jumped = false;
     pair.credit += pair.leniency * step_s;
   }
   if (stage_ == Stage::kSums) {
