@@ -19,7 +19,9 @@ constexpr Duration kMemory = 600ms;
 std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now now) {
   if (now.wall - report_measured > kOldestReport) return Refusal::kLate;
   if (now.mono - admitted >= kMemory) on_time = ahead = {};
-  const bool in_future = report_measured - now.wall > kClockTolerance || report_measured == ahead.measured;
+  // A repeat goes where its first copy went, whatever this node's clock has done since.
+  const bool in_future = report_measured > on_time.measured &&
+                         (report_measured - now.wall > kClockTolerance || report_measured == ahead.measured);
   Newest& newest = in_future ? ahead : on_time;
   if (report_measured < newest.measured) return Refusal::kLate;
   if (report_measured == newest.measured) {

@@ -17,5 +17,12 @@ TEST(Admission, AReportDatedFarAheadShutsOutNoOtherAndIsTakenOnce) {
   }
 }
 
+TEST(Admission, ARepeatIsRefusedAfterTheNodesClockIsSetBack) {
+  const Now now{Instant{1h}, from_unix_seconds(1799150000)};
+  Visitor visitor;
+  ASSERT_EQ(visitor.admit(now.wall, true, now), std::nullopt);
+  EXPECT_EQ(visitor.admit(now.wall, true, {now.mono + 50ms, now.wall - 1h}), Refusal::kRepeated);
+}
+
 }  // namespace
 }  // namespace harborline::region
