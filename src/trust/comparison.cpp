@@ -243,6 +243,7 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
     look.finding = Finding::kResized;
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.teaches() && detected) {
+conditions_.note_box(tracks_[look.slot].measured);
     if (squared_m < square(kUntaught * moved_m))
       conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
     conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));

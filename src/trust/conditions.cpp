@@ -32,6 +32,9 @@ constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 
                                                                     {0.5F, 4, 0.5F, 1, 0.04F, 1.25F, 0.08F},
                                                                     {0.5F, 6, 0, 1, 1, 0, 0}}};
 
+// Where boxes are guessed from classes, one odd van makes a poor view blind, so less blindness is tolerated.
+constexpr float kGuessworkStrictness = 4;
+
 // The smaller an object, the sooner an error in the shadows hides it whole, so the better its view must be.
 bool answerable(Family family, std::size_t band, Sight sight) {
   if (family == Family::kLarge) return sight < Sight::kPartial;
@@ -94,6 +97,8 @@ void Conditions::note_blindness(Family family, Sight sight, float samples) {
 
 void Conditions::note_connected(bool missed) { connected_.add(missed, kMemory); }
 
+void Conditions::note_box(bool measured) { unmeasured_.add(measured ? 0 : 1, kMemory); }
+
 void Conditions::note_offset(Family family, float squared_m) {
   offsets_[raw(family)].add(fourth_power(squared_m), kMemory);
 }
@@ -142,8 +147,8 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
   // The shape of shadows is the same for every object, and cars show it soonest.
   if (sight == Sight::kBeside && family == Family::kLarge) blindness += blind_[raw(Family::kCar)][raw(sight)];
   const float blind = blindness.mean(prior.blind_rate, prior.blind_samples);
-  worth.clarity = std::min(clarity_at(judged, prior.tolerated_misses * expected),
-                           clarity_at(blind, prior.tolerated_blindness * expected));
+  const float guesswork = sight < Sight::kBeside ? 0 : kGuessworkStrictness * unmeasured_.mean(0, 1);
+worth.clarity = std::min(clarity_at(judged, prior.tolerated_misses * expected), clarity_at(blind * (1 + guesswork), prior.tolerated_blindness * expected));
   return worth;
 }
 
