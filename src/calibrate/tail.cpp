@@ -14,7 +14,7 @@ constexpr double kTrimmedShare = 0.04;
 constexpr double kLeastLongRuns = 20;
 constexpr double kLongRunsPerVehicle = 0.15;
 // The shorter is reached by at least this many times as many.
-constexpr double kSpread = 6;
+constexpr double kSpread = 25;
 
 // How many standard deviations a normal variable exceeds with this chance.
 double deviations_for(double chance) {

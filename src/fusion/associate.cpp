@@ -59,7 +59,8 @@ float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant 
     if (!same_box) return kUnlikeGateM;
   }
   const float gate = kGateM[raw(family_of(claim.kind))];
-  const bool unknown_motion = !claim.has_velocity && track.rounds < 4 && !is_small(family_of(claim.kind));
+  const bool unknown_motion = !claim.has_velocity && track.strides < 2 && track.tally.velocities == 0 &&
+                              !is_small(family_of(claim.kind));
   return unknown_motion ? gate + kUnknownMotionM : gate;
 }
 

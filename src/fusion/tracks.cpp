@@ -8,12 +8,14 @@ namespace {
 constexpr Vec2 kNowhere{1e9F, 1e9F};
 // Below this speed a velocity says little of the way that an object faces.
 constexpr float kHeadingFromSpeedMps = 2;
-// A derived velocity is too noisy to give a heading before this many rounds.
-constexpr int kRoundsToDerive = 4;
-// The share of each round's drift that goes into a derived velocity. More follows a turn sooner, with more
+// A derived velocity is too noisy to give a heading before this many strides.
+constexpr int kStridesToDerive = 4;
+// The share of each round's strides that goes into a derived velocity. More follows a turn sooner, with more
 // jitter.
 constexpr float kVelocityGain = 0.25F;
 constexpr float kWalkingGain = 0.12F;
+// A settled velocity takes no stride as farther off than this: such a one joins two different objects.
+constexpr float kWildestStrideMps = 8;
 
 // More forgives the last vehicle that still sees a hard object, and one that goes on claiming what has gone.
 constexpr Duration kCorroboration = 4s;
@@ -88,6 +90,20 @@ void Tracks::observe(const Vote& vote, Instant measured) {
   track.has_heading = true;
 }
 
+void Tracks::derive_velocity(Slot slot, Vec2 stride_mps) {
+  Track& track = tracks_[slot];
+  track.strides += track.strides < 255;
+  const bool walks = track.kind == ObjectClass::kPedestrian;
+  const float steady =
+      (walks ? kWalkingGain : kVelocityGain) / static_cast<float>(1 + track.tally.reporters / 2);
+  // The first strides are averaged. A pedestrian starts from rest, which is nearer the truth than one stride.
+  const float gain = std::max(steady, 1 / static_cast<float>(track.strides + (walks ? kStridesToDerive : 0)));
+  const Vec2 surprise = stride_mps - track.derived_velocity;
+  const float share =
+      track.strides > kStridesToDerive ? std::min(kWildestStrideMps / (norm(surprise) + 0.01F), 1.0F) : 1;
+  track.derived_velocity += surprise * (gain * share);
+}
+
 void Tracks::advance(Slot slot, Duration step) {
   const auto step_s = static_cast<float>(seconds(step));
   Track& track = tracks_[slot];
@@ -96,15 +112,9 @@ void Tracks::advance(Slot slot, Duration step) {
   tally.y += tally.vy * seconds(step);
   const Vec2 here = position(slot, step_s);
   const Vec2 motion = velocity(slot);
-  if (tally.reporters > 0 && tally.velocities == 0 && track.rounds > 0 && step_s > 0.02F) {
-    const bool walks = track.kind == ObjectClass::kPedestrian;
-    const float gain = walks ? kWalkingGain : std::max(kVelocityGain, 1 / static_cast<float>(track.rounds));
-    track.derived_velocity += ((here - track.round_position) * (1 / step_s) - track.derived_velocity) * gain;
-  } else if (tally.velocities > 0) {
-    track.derived_velocity = motion;
-  }
+  if (tally.reporters > 0 && tally.velocities == tally.reporters) track.derived_velocity = motion;
   place(slot, here, motion);
-  track.round_position = here;
+
   if (tally.ballot.seen >= 3 && tally.ballot.seen > tally.ballot.missed)
     track.corroborated_until = epoch_ + kCorroboration;
   track.rounds += track.rounds < 255;
@@ -113,7 +123,7 @@ void Tracks::advance(Slot slot, Duration step) {
     track.measured = true;
   }
   if (norm_squared(motion) > square(kHeadingFromSpeedMps) && tally.reporters > 0 &&
-      (tally.velocities > 0 || track.rounds > kRoundsToDerive)) {
+      (tally.velocities > 0 || track.strides > kStridesToDerive)) {
     track.heading = heading_along(motion);
     track.has_heading = true;
   }

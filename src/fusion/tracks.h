@@ -52,15 +52,16 @@ struct alignas(kCacheLineBytes) Track {
   ObjectClass kind{};
   Heading heading = 0;
   bool has_heading = false;
-  bool measured = false;    // Its size comes from boxes, and not from its class.
-  bool echo = false;        // It stands for a sighting as reported, which was fused farther off.
-  bool named = false;       // Its class is a detector's, and not a guess from a vehicle's own size.
-  std::uint8_t rounds = 0;  // Since birth. It saturates.
+  bool measured = false;     // Its size comes from boxes, and not from its class.
+  bool echo = false;         // It stands for a sighting as reported, which was fused farther off.
+  bool named = false;        // Its class is a detector's, and not a guess from a vehicle's own size.
+  std::uint8_t strides = 0;  // The steps from which its velocity has been derived. It saturates.
+  std::uint8_t rounds = 0;   // Since birth. It saturates.
   Size size;
   Existence existence;
   float pending_existence = 0.5F;
   float committed_existence = 0.5F;
-  Vec2 round_position;    // At the last round's end.
+
   Vec2 derived_velocity;  // Stands in for the velocity that a sighting lacks.
   VehicleId occupant{};   // The connected vehicle that this object is, while occupied().
   Instant occupied_until;
@@ -119,6 +120,8 @@ class Tracks {
   }
   // Lets a counted sighting shape the track's class and heading.
   void observe(const Vote& vote, Instant measured);
+  // Learns from one vehicle's step between two sightings, in which that vehicle's lasting errors cancel.
+  void derive_velocity(Slot slot, Vec2 stride_mps);
 
   // Moves the epoch to `now`, ends tracks that nobody has seen for long, and refreshes boxes and velocities.
   void end_round(Instant now);

@@ -37,7 +37,8 @@ constexpr float kGuessworkStrictness = 4;
 
 // The smaller an object, the sooner an error in the shadows hides it whole, so the better its view must be.
 bool answerable(Family family, std::size_t band, Sight sight) {
-  if (family == Family::kLarge) return sight < Sight::kPartial;
+  if (family == Family::kLarge)
+    return sight < (band + 1 < fusion::kBandCount ? Sight::kPartial : Sight::kMiddle);
   return sight == Sight::kOpen ||
          (family == Family::kCar && band < 2 && (sight == Sight::kMostly || sight == Sight::kOver));
 }
@@ -139,6 +140,8 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
                                                              fusion::kStrengthPerNat),
                   .clear = rate < kWitnessBelowMissRate && sight != Sight::kPartial};
   if (!answerable(family, glimpse.band, sight)) return worth;
+  // Close by, a few metres of a guessed length hide a whole truck.
+  if (sight == Sight::kBeside && glimpse.band == 0 && unmeasured_.mean(0, 1) > 0.5F) return worth;
 
   // The rarer kinds of sight have too few samples to be judged band by band.
   const float judged =
@@ -148,7 +151,8 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
   if (sight == Sight::kBeside && family == Family::kLarge) blindness += blind_[raw(Family::kCar)][raw(sight)];
   const float blind = blindness.mean(prior.blind_rate, prior.blind_samples);
   const float guesswork = sight < Sight::kBeside ? 0 : kGuessworkStrictness * unmeasured_.mean(0, 1);
-worth.clarity = std::min(clarity_at(judged, prior.tolerated_misses * expected), clarity_at(blind * (1 + guesswork), prior.tolerated_blindness * expected));
+  worth.clarity = std::min(clarity_at(judged, prior.tolerated_misses * expected),
+                           clarity_at(blind * (1 + guesswork), prior.tolerated_blindness * expected));
   return worth;
 }
 

@@ -43,7 +43,7 @@ class Conditions {
   // Some of the looks already noted, in samples, turn out to have been deep in a run of misses.
   void note_blindness(fusion::Family family, fusion::Sight sight, float samples);
   void note_connected(bool missed);
-void note_box(bool measured);
+  void note_box(bool measured);
   void note_offset(fusion::Family family, float squared_m);
   void note_size(fusion::Family family, float error);
   void note_label(fusion::Family family, bool wrong);
@@ -95,7 +95,7 @@ void note_box(bool measured);
   // sometimes no sight at all.
   ByFamily<std::array<Rate, fusion::kSightCount>> blind_{};
   Rate connected_;
-Rate unmeasured_;  // The share of objects whose box nobody gives.
+  Rate unmeasured_;  // The share of objects whose box nobody gives.
   ByFamily<Rate> offsets_{};
   ByFamily<Rate> sizes_{};
   ByFamily<Rate> labels_{};

@@ -272,7 +272,8 @@ class Hearing {
 
   void forgive(Pair& pair, const Look& look) {
     // A phantom that moves on leaves its last track behind, and not claiming that is no agreement.
-if (pair.tier == Tier::kFlagged || pair.quiet_s == 0) return; pair.run_s = 0;
+    if (pair.tier == Tier::kFlagged || pair.quiet_s == 0) return;
+    pair.run_s = 0;
     pair.jumped = false;
     const float nats =
         step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw ? kVindicatedNatsPerS : 0);

@@ -1,0 +1,231 @@
+// Sightings of an object that the others see too: its place, size and class.
+#include "trust/comparison.h"
+#include "trust/weighing.h"
+
+namespace harborline::trust {
+namespace {
+
+using fusion::Claim;
+using fusion::Family;
+using fusion::Slot;
+using fusion::square;
+using fusion::Stance;
+using fusion::Track;
+
+// A sighting starts to count as moved this many sigmas from its reference, and counts in full kFullyWrong
+// times as far. Fewer catches smaller shifts, and blames more honest drift.
+constexpr float kMovedSigmas = 3.6F;
+constexpr float kFullyWrong = 1.5F;
+// Both distances are this many times greater unless the error came in a step, of this share of the first.
+constexpr float kDriftAllowance = 1.45F;
+constexpr float kJumpShare = 0.9F;
+// The sigma that a sighting claims for itself, once clamped, excuses this many of itself.
+constexpr float kClaimedSigmas = 1.6F;
+// A sighting within this share of the moved distance fits well.
+constexpr float kCloseShare = 0.75F;
+// A lone sighting this near an unreported object may be that object, moved.
+constexpr float kFarthestMoveM = 8;
+// Offsets teach the region its sigma up to this many times the moved distance, so that no liar teaches much.
+constexpr float kTailClip = 1.15F;
+// From this many times, they teach nothing.
+constexpr float kUntaught = 1.7F;
+// Within this many times the moved distance, it is taken to be, with no further proof.
+constexpr float kSurelySame = 1.55F;
+
+// A lone sighting this near an unreported object may be that object, badly placed.
+constexpr float kCrowdM = 4;
+// How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
+constexpr float kMaybeGhostLikeness = 0.9F;
+
+constexpr float kResizedSigmas = 4.6F;
+// A smaller dimension is measured no better than one this large.
+constexpr float kLeastDimensionM = 2;
+constexpr float kWidestVehicleM = 3.3F;
+constexpr float kNarrowestVehicleM = 1.15F;
+// The share of witnesses that must give one family for it to be the reference.
+constexpr float kFamilyMajority = 0.7F;
+
+// Errors grow with range and with the object's length. This is 1 for a car at 30 m.
+float error_growth(float range_m, float length_m) {
+  return (0.82F + range_m / 165) * (0.92F + length_m / 56);
+}
+
+// From 0 at the error where blame starts, to 1.
+float blame(float error, float start) {
+  return std::clamp((error / start - 1) / (kFullyWrong - 1), 0.0F, 1.0F);
+}
+
+// The greatest difference in any dimension, as a share of the mean of the two boxes.
+float size_error(const Claim& claim, const fusion::Tally& others) {
+  if (claim.size.length == 0 || others.boxes < 2) return 0;
+  const Size claimed = claim.size.value();
+  const Size reference = others.size();
+  const auto error = [](float a, float b) {
+    return 2 * std::abs(a - b) / std::max(a + b, 2 * kLeastDimensionM);
+  };
+  return std::max({error(claimed.length, reference.length), error(claimed.width, reference.width),
+                   error(claimed.height, reference.height)});
+}
+
+// Where the others give no box, a vehicle's is held only against the sizes that its class comes in.
+bool implausible(const Claim& claim) {
+  if (claim.size.length == 0 || claim.kind == ObjectClass::kUnknown) return false;
+  const Size size = claim.size.value();
+  const Size typical = typical_size(claim.kind);
+  if (is_small(fusion::family_of(claim.kind))) return size.length > typical.length + kLeastDimensionM;
+  // A van or a lorry may be called a car, or the reverse, but none is as wide or as narrow as this.
+  return size.width > kWidestVehicleM || size.width < kNarrowestVehicleM;
+}
+
+// Honest detectors call a van a truck, or a cyclist a pedestrian, for as long as they see it.
+bool reclassified(ObjectClass called, ObjectClass kind, const fusion::Tally& others) {
+  if (fusion::confusable(called, kind)) return false;
+  const bool small = is_small(fusion::family_of(kind));
+  int agreeing = 0;
+  int all = 0;
+  for (std::size_t index = 1; index < kObjectClassCount; ++index) {
+    all += others.classes[index];
+    if (is_small(fusion::family_of(static_cast<ObjectClass>(index))) == small)
+      agreeing += others.classes[index];
+  }
+  return agreeing >= 2 && static_cast<float>(agreeing) >= kFamilyMajority * static_cast<float>(all);
+}
+
+// Whether a box of the track's size at this offset from it would lie well inside it.
+bool overlaps(const Track& track, Vec2 offset) {
+  const Vec2 axis = fusion::kDirections[track.heading];
+  return track.has_heading && std::abs(dot(offset, axis)) < 0.8F * track.size.length &&
+         std::abs(cross(offset, axis)) < 0.6F * track.size.width;
+}
+
+}  // namespace
+
+float Comparison::moved_distance_m(const Matched& matched, std::size_t claim, Family family,
+                                   float growth) const {
+  const float sigma_m = claim == 0 ? matched.report.sigma_m : matched.report.objects[claim - 1].sigma_m;
+  return std::max(kMovedSigmas * conditions_.position_sigma_m(family) * growth,
+                  kClaimedSigmas * std::min(sigma_m, matched.profile.max_sigma_m));
+}
+
+void Comparison::blame_move(const Matched& matched, const Claim& claim, float moved_m, float likeness,
+                            Look& look) const {
+  const float offset_m = norm(claim.position - look.position);
+  if (offset_m <= moved_m) return;
+  look.finding = Finding::kMoved;
+  look.clarity = likeness * blame(offset_m, kDriftAllowance * moved_m);
+  look.clarity_after_jump = likeness * blame(offset_m, moved_m);
+  const auto last = std::ranges::find(matched.voter.votes, look.track, &fusion::Vote::object);
+  if (last == matched.voter.votes.end() || !affirms(last->claim.stance)) return;
+  const float since_s = matched.forecast.since_epoch_s - tracks_.since_epoch_s(matched.voter.measured);
+  const Vec2 expected = last->claim.position + tracks_.velocity(look.slot) * since_s;
+  look.jumped =
+      norm(claim.position - expected) > kJumpShare * moved_m && norm(look.position - expected) < moved_m;
+}
+
+void Comparison::check_details(const Matched& matched, const fusion::Tally& others, Claim& claim, Look& look,
+                               Fit& fit) {
+  const Family family = fusion::family_of(look.object);
+  const Family called = fusion::family_of(claim.kind);
+  look.position = others.position_at(matched.forecast.since_epoch_s);
+  const float squared_m = norm_squared(claim.position - look.position);
+  const float growth =
+      error_growth(norm(claim.position - matched.forecast.standpoint), tracks_[look.slot].size.length);
+  const float moved_m = moved_distance_m(matched, look.claim, family, growth);
+  ++(squared_m < square(kCloseShare * moved_m) ? fit.close : fit.astray);
+  const bool detected = claim.stance == Stance::kSaw;
+  // A cyclist taken for a pedestrian gets a pedestrian's box.
+  const float wrong_size =
+      is_small(called) && is_small(family) && called != family ? 0 : size_error(claim, others);
+  const float resized_at = kResizedSigmas * conditions_.size_sigma(family);
+  if (squared_m > square(moved_m)) {
+    blame_move(matched, claim, moved_m, 1, look);
+  } else if (detected && reclassified(claim.kind, look.object, others)) {
+    look.finding = Finding::kReclassified;
+    look.clarity = conditions_.reclassify_clarity(family);
+  } else if (detected && wrong_size > resized_at) {
+    look.finding = Finding::kResized;
+    look.clarity = blame(wrong_size, resized_at);
+  }
+  if (look.finding == Finding::kSaw && detected && others.boxes < 2 && implausible(claim))
+    look.finding = Finding::kResized;
+  claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
+  if (matched.teaches() && detected) {
+    conditions_.note_box(tracks_[look.slot].measured);
+    if (squared_m < square(kUntaught * moved_m))
+      conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
+    conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));
+    if (wrong_size > 0 && wrong_size < resized_at) conditions_.note_size(family, wrong_size);
+  }
+}
+
+Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) const {
+  const Vec2 offset = claim.position - matched.forecast.standpoint;
+  Slot nearest = fusion::kNoSlot;
+  float least = square(kFarthestMoveM);
+  for (std::size_t slot = 0; slot < tracks_.slots(); ++slot) {
+    const float squared_m = norm_squared(matched.forecast.offset(slot) - offset);
+    if (squared_m >= least || matched.matches.claim_on(slot) >= 0) continue;
+    const Track& track = tracks_[slot];
+    if (track.tally.ballot.seen == 0 || !fusion::confusable(track.kind, claim.kind)) continue;
+    least = squared_m;
+    nearest = static_cast<Slot>(slot);
+  }
+  return nearest;
+}
+
+// An object moved beyond its gate shows as a lone sighting and an unreported track. They are one disagreement
+// if they can't be two objects, if one turned into the other, or if the miss or the sighting is itself to
+// blame.
+void Comparison::join_moved(const Matched& matched, const fusion::View& view, Look& lone) {
+  const Claim& claim = view.claims[lone.claim];
+  const Slot nearest = nearest_unreported(matched, claim);
+  if (nearest == fusion::kNoSlot) return;
+  const Track& track = tracks_[nearest];
+  Track& copy = tracks_[lone.slot];
+  const Family family = fusion::family_of(track.kind);
+  const bool alike = family == fusion::family_of(claim.kind) && track.tally.ballot.seen >= 2;
+  const auto saw_it = [&](const fusion::Vote& vote) {
+    return vote.object == track.id && affirms(vote.claim.stance);
+  };
+  if (alike && copy.rounds == 0 && std::ranges::any_of(matched.voter.votes, saw_it))
+    copy.split_from = track.id;
+
+  const Vec2 place = matched.forecast.standpoint + matched.forecast.offset(nearest);
+  const float apart_m = norm(place - claim.position);
+  const float moved_m =
+      moved_distance_m(matched, lone.claim, family, error_growth(lone.range_m, track.size.length));
+  const auto miss = std::ranges::find(looks_, track.id, &Look::track);
+  const float missed = miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity : 0;
+  const bool denied = refuted(lone.others) && lone.clarity > 0;
+  float likeness = 0;
+  if (apart_m < kSurelySame * moved_m ||
+      (alike && copy.split_from == track.id && matched.now > copy.corroborated_until)) {
+    likeness = 1;
+  } else if (alike && is_small(family)) {
+    likeness = denied ? missed : 0;
+  } else if (alike) {
+    likeness = std::max(missed, denied || overlaps(track, place - claim.position) ? kMaybeGhostLikeness : 0);
+    // With sensors whose ghosts and misses are long, the two meet by chance.
+    likeness *=
+        std::min(kTimelyLimitS / (model_.of(family).ghost_limit_s * conditions_.ghost_stretch()), 1.0F);
+  }
+  if (likeness == 0) {
+    lone.crowded = apart_m < kCrowdM;
+    return;
+  }
+  if (miss != looks_.end()) miss->slot = fusion::kNoSlot;
+  for (Look& look : looks_) {
+    if (look.track == lone.track && look.claim < 0) look.slot = fusion::kNoSlot;
+  }
+  lone = {.track = track.id,
+          .slot = nearest,
+          .finding = Finding::kSaw,
+          .object = track.kind,
+          .claim = lone.claim,
+
+          .position = place,
+          .others = voters_.others(matched.voter, nearest).ballot};
+  if (!is_small(family) || !in_crowd(matched, nearest)) blame_move(matched, claim, moved_m, likeness, lone);
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,125 @@
+// Objects in sight that a report leaves out, and what they teach the region.
+#include <utility>
+
+#include "trust/comparison.h"
+
+namespace harborline::trust {
+namespace {
+
+using fusion::Family;
+using fusion::Slot;
+using fusion::square;
+using fusion::Stance;
+using fusion::Track;
+
+// A miss is blind from this far into its run, in reports.
+constexpr int kBlindAfterMisses = 7;
+constexpr int kMissesPastConviction = 32;
+constexpr int kLeastGrossMisses = 3;
+constexpr float kShoulderToShoulderM = 2.2F;
+
+// An object that as many go on missing in the open as see it may be an invention of colluders. Learning from
+// it would turn the honest witnesses' misses into no votes at all.
+bool long_disputed(const MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse,
+                   const fusion::Ballot& others) {
+  if (glimpse.sight > fusion::Sight::kMostly || others.missed + 1 < others.seen) return false;
+  const auto run = std::ranges::find(runs, track.id, &MissRun::track);
+  return run != runs.end() && run->reports + 1 >= kBlindAfterMisses;
+}
+
+void extend_run(MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse, bool counts) {
+  const auto known = std::ranges::find(runs, track.id, &MissRun::track);
+  MissRun& run =
+      known != runs.end() ? *known : runs.emplace_back(MissRun{track.id, fusion::family_of(track.kind)});
+  run.goes_on = true;
+  // Small objects fade with range, which is no fault of the view.
+  const bool faint = is_small(run.family) && glimpse.band + 1U == fusion::kBandCount;
+  if (counts && ++run.reports >= kBlindAfterMisses && !faint) ++run.blind[raw(glimpse.sight)];
+}
+
+}  // namespace
+
+// A vehicle that misses most of what all the others see says nothing of the weather. If it taught the region,
+// the grosser its lie, the sooner that would excuse it.
+bool Comparison::blind_alone(const Matched& matched, const Fit& fit) const {
+  const auto blamed = std::ranges::count_if(matched.glimpses, [&](const fusion::Glimpse& glimpse) {
+    if (matched.matches.claim_on(glimpse.slot) >= 0) return false;
+    const Track& track = tracks_[glimpse.slot];
+    return track.tally.ballot.seen >= 2 && track.tally.ballot.missed == 0 &&
+           conditions_.miss_worth(fusion::family_of(track.kind), glimpse).clarity > 0 &&
+           (!track.occupied(matched.now) || conditions_.connected_are_listed());
+  });
+  return blamed >= std::max(kLeastGrossMisses, fit.close);
+}
+
+// Among small objects this close, nobody can say which of them a vehicle missed.
+bool Comparison::in_crowd(const Matched& matched, Slot subject) const {
+  const Vec2 offset = matched.forecast.offset(subject);
+  for (std::size_t slot = 0; slot < tracks_.slots(); ++slot) {
+    if (norm_squared(matched.forecast.offset(slot) - offset) < square(kShoulderToShoulderM) &&
+        slot != subject && tracks_[slot].tally.ballot.seen >= 2 &&
+        is_small(fusion::family_of(tracks_[slot].kind)))
+      return true;
+  }
+  return false;
+}
+
+void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
+                                 std::vector<Slot>& slots) {
+  const Track& track = tracks_[glimpse.slot];
+  const Family family = fusion::family_of(track.kind);
+  const fusion::Ballot& others = voters_.others(matched.voter, glimpse.slot).ballot;
+  const bool missed = matched.matches.claim_on(glimpse.slot) < 0;
+  const bool connected = track.occupied(matched.now);
+  if (connected && matched.sampled && glimpse.sight == fusion::Sight::kOpen)
+    conditions_.note_connected(missed);
+  if (connected && !conditions_.connected_are_listed()) return;
+  const bool disputed = missed && long_disputed(matched.miss_runs, track, glimpse, others);
+  if (others.seen >= 2 && matched.teaches() && !disputed) conditions_.note_look(family, glimpse, missed);
+  if (!missed) return;
+  if (others.seen >= 2) extend_run(matched.miss_runs, track, glimpse, matched.paced && !disputed);
+
+  const MissWorth& worth = conditions_.miss_worth(family, glimpse);
+  plainly_missed_ += others.seen >= 2 && worth.clear;
+  if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
+  const Vec2 position = matched.forecast.standpoint + matched.forecast.offset(glimpse.slot);
+  view.claims.push_back({.position = position,
+                         .kind = track.kind,
+                         .stance = worth.clear ? Stance::kMissed : Stance::kDoubted,
+                         .strength = worth.surprise});
+  slots.push_back(glimpse.slot);
+  looks_.push_back(
+      {.track = track.id,
+       .slot = glimpse.slot,
+       .finding = Finding::kMissed,
+       .object = track.kind,
+       .band = glimpse.band,
+       .sight = glimpse.sight,
+       .clarity = worth.clarity > 0 && is_small(family) && others.seen >= 2 && in_crowd(matched, glimpse.slot)
+                      ? 0
+                      : worth.clarity,
+       .miss_rate = worth.miss_rate,
+       .position = position,
+       .others = others});
+}
+
+void Comparison::settle_runs(const Matched& matched) {
+  std::erase_if(matched.miss_runs, [&](MissRun& run) {
+    const bool ended = !std::exchange(run.goes_on, false);
+    if (run.reports >= kBlindAfterMisses && (ended || run.reports % kMissesPastConviction == 0)) {
+      // A flag raised in a poor view may have been the view's fault, so that run teaches too, once.
+      const bool flagged = matched.trust < kDownWeightedBelow;
+      const std::size_t first = !flagged                               ? 0
+                                : run.reports <= kMissesPastConviction ? raw(fusion::Sight::kBeside)
+                                                                       : fusion::kSightCount;
+      for (std::size_t sight = first; sight < fusion::kSightCount; ++sight) {
+        conditions_.note_blindness(run.family, static_cast<fusion::Sight>(sight),
+                                   static_cast<float>(run.blind[sight]) / kSampleEvery);
+      }
+      run.blind = {};
+    }
+    return ended;
+  });
+}
+
+}  // namespace harborline::trust

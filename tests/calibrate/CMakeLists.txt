@@ -1,0 +1,1 @@
+harborline_test(calibrate hl_calibrate hl_sim)

@@ -1,0 +1,1 @@
+harborline_test(fusion hl_fusion)

@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "fusion/cover.h"
+#include "fusion/voters.h"
+
+namespace harborline::fusion {
+namespace {
+
+constexpr Instant kNow{1h};
+
+Claim claim_of(ObjectClass kind, Vec2 place, Vec2 velocity = {}) {
+  return {.position = place,
+          .velocity = velocity,
+          .size = PackedSize::of(typical_size(kind)),
+          .kind = kind,
+          .heading = heading_from_degrees(90),
+          .has_velocity = true,
+          .has_heading = true,
+          .strength = 60};
+}
+
+// A table of tracks, seen from the origin.
+class FusionTest : public testing::Test {
+ protected:
+  Slot add(ObjectClass kind, Vec2 place, int witnesses = 3) {
+    const Claim claim = claim_of(kind, place);
+    const Slot slot = tracks.start(claim, kNow);
+    for (int witness = 0; witness < witnesses; ++witness)
+      tracks.count({claim, tracks[slot].id, slot, 200}, 0, 1);
+    return slot;
+  }
+
+  void match(const std::vector<Claim>& claims) {
+    tracks.forecast({}, kNow, forecast);
+    matches.match(claims, VehicleId{1}, tracks, forecast, 0, kNow);
+  }
+
+  // For a vehicle that faces east and reports nothing.
+  Sight sight_of(Slot slot, float sensor_height_m = 1.7F, float half_fov_turns = 0.5F) {
+    match({});
+    const Reach reach{80, {1, 0}, half_fov_turns, sensor_height_m};
+    for (const Glimpse& glimpse : cover.survey(city, reach, matches, tracks, forecast, false)) {
+      if (glimpse.slot == slot) return glimpse.sight;
+    }
+    return Sight::kBlocked;
+  }
+
+  City city{
+      {53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}, {{{{{-30, 10}, {-10, 10}, {-10, 20}, {-30, 20}}}}}};
+  Tracks tracks;
+  Forecast forecast;
+  Associator matches;
+  Cover cover;
+};
+
+TEST(Compass, BearingsAreWithinATenthOfADegree) {
+  for (int degrees = -179; degrees < 180; ++degrees) {
+    const Vec2 direction = direction_of(static_cast<float>(degrees));
+    EXPECT_NEAR(360 * turns_of(direction.x, direction.y), degrees, 0.1);
+  }
+}
+
+TEST_F(FusionTest, ASightingPrefersTheWellSupportedTrackToANearerDuplicate) {
+  const Slot supported = add(ObjectClass::kCar, {20, 0});
+  const Slot duplicate = add(ObjectClass::kCar, {21.5F, 0}, 0);
+  match({claim_of(ObjectClass::kCar, {21.4F, 0})});
+  EXPECT_EQ(matches.slot_of(0), supported);
+  EXPECT_EQ(matches.claim_on(duplicate), Associator::kExcused);
+}
+
+TEST_F(FusionTest, APedestrianBesideACarIsNotThatCar) {
+  add(ObjectClass::kCar, {20, 0});
+  match({claim_of(ObjectClass::kPedestrian, {20, 1.3F})});
+  EXPECT_EQ(matches.slot_of(0), kNoSlot);
+}
+
+TEST_F(FusionTest, EachSightingOfALongReportFindsItsOwnTrackHoweverFar) {
+  std::vector<Claim> claims;
+  std::vector<Slot> slots;
+  for (int index = 0; index < 255; ++index) {
+    const Vec2 place{static_cast<float>(4 * index - 500), static_cast<float>(index % 7 * 60 - 200)};
+    slots.push_back(add(ObjectClass::kCar, place));
+    claims.push_back(claim_of(ObjectClass::kCar, place + Vec2{0.9F, -0.9F}));
+  }
+  match(claims);
+  for (std::size_t index = 0; index < slots.size(); ++index) EXPECT_EQ(matches.slot_of(index), slots[index]);
+}
+
+TEST_F(FusionTest, AFullTableSaysSo) {
+  for (std::size_t index = 0; index < kMaxTracks; ++index) add(ObjectClass::kCar, {500, 500}, 0);
+  const std::vector claims{claim_of(ObjectClass::kCar, {20, 0})};
+  match(claims);
+  EXPECT_FALSE(matches.start_tracks(claims, kNow, tracks, forecast));
+}
+
+TEST_F(FusionTest, VotesLeaveTheSumsAsTheyFoundThemThoughRoundsPass) {
+  const Slot slot = add(ObjectClass::kCar, {20, 5}, 1);
+  std::mt19937 random(1);
+  std::normal_distribution<float> noise(0, 5);
+  for (Instant now = kNow; now < kNow + 1h;) {
+    const Vote vote{
+        claim_of(ObjectClass::kCar, {noise(random), noise(random)}, {noise(random), noise(random)}),
+        tracks[slot].id, slot, 255};
+    const Instant cast = now;
+    tracks.count(vote, tracks.age_s(cast), 1);
+    tracks.end_round(now += 100ms);
+    tracks.count(vote, tracks.age_s(cast), -1);
+  }
+  EXPECT_LT(norm(tracks.position(slot, 0) - Vec2{20, 5}), 0.01F);
+}
+
+TEST_F(FusionTest, ATruckIsSeenInTheOpenAndOverACarButNotThroughABus) {
+  const Slot truck = add(ObjectClass::kTruck, {35, 0});
+  EXPECT_EQ(sight_of(truck), Sight::kOpen);
+  add(ObjectClass::kCar, {10, 0});
+  EXPECT_EQ(sight_of(truck), Sight::kHalf);
+  EXPECT_EQ(sight_of(truck, 3.7F), Sight::kOver);
+  add(ObjectClass::kBus, {20, 0});
+  EXPECT_EQ(sight_of(truck), Sight::kBlocked);
+}
+
+TEST_F(FusionTest, ABusAlongsideHidesWhatIsBehindItsFarEnd) {
+  add(ObjectClass::kBus, {3, -3});
+  EXPECT_EQ(sight_of(add(ObjectClass::kCar, {-14, -14})), Sight::kBlocked);
+}
+
+TEST_F(FusionTest, ARefutedBoxCastsNoShadow) {
+  const Slot car = add(ObjectClass::kCar, {35, 0});
+  const Slot invented = add(ObjectClass::kBus, {15, 0}, 1);
+  ASSERT_EQ(sight_of(car), Sight::kBlocked);
+  for (int witness = 0; witness < 3; ++witness)
+    tracks.count({{.stance = Stance::kMissed}, tracks[invented].id, invented, 200}, 0, 1);
+  EXPECT_EQ(sight_of(car), Sight::kOpen);
+}
+
+TEST_F(FusionTest, ABuildingBlocksTheView) {
+  EXPECT_EQ(sight_of(add(ObjectClass::kTruck, {-30, 25})), Sight::kBlocked);
+}
+
+TEST_F(FusionTest, NothingBehindANarrowFieldOfViewIsInSight) {
+  const Slot behind = add(ObjectClass::kTruck, {-25, 0});
+  EXPECT_EQ(sight_of(behind), Sight::kOpen);
+  EXPECT_EQ(sight_of(behind, 1.7F, 0.2F), Sight::kBlocked);
+}
+
+}  // namespace
+}  // namespace harborline::fusion

@@ -1,0 +1,1 @@
+harborline_test(trust hl_trust)

@@ -1,0 +1,288 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/codec.h"
+#include "tests/trust/junction.h"
+
+namespace harborline::trust {
+namespace {
+
+using testing::Field;
+using testing::Le;
+using testing::Optional;
+
+constexpr Vec2 kTruck = Junction::kTruck;
+constexpr Vec2 kEmptyPlace = Junction::kEmptyPlace;
+
+auto in_time() { return Optional(Le(Duration{3s})); }
+auto has_status(Status status) { return Optional(Field(&SceneObject::status, status)); }
+
+class EngineTest : public testing::Test, protected Junction {
+ protected:
+  using Junction::Junction;
+
+  void SetUp() override { run(1s); }
+  void TearDown() override {
+    for (const char* honest : {"b", "c"}) {
+      if (drivers.contains(honest)) {
+        EXPECT_FALSE(drivers.at(honest).dossier.stamp().down_weighted()) << honest;
+      }
+    }
+  }
+
+  // The liar leaves out the truck, and makes whatever excuse.
+  void hide_truck(const std::function<void(Report&)>& excuse = {}) {
+    liar().tamper = [this, excuse](Report& report, int) {
+      hide(report, kTruck);
+      if (excuse) excuse(report);
+    };
+  }
+  void invent_pedestrian(const std::string& name, int every = 1) {
+    drivers.at(name).tamper = [this, name, every](Report& report, int round) {
+      if (round % every == 0) report.objects.push_back(phantom(kEmptyPlace, name));
+    };
+  }
+  void alter_truck(const std::function<void(Detection&)>& change) {
+    liar().tamper = [this, change](Report& report, int) { change(at(report, kTruck)); };
+  }
+};
+
+TEST_F(EngineTest, AnObjectThatFourSeeIsOneVerifiedObjectWithThreeWitnesses) {
+  EXPECT_EQ(scene().size(), things.size() + drivers.size());
+  EXPECT_THAT(object_at(kTruck), has_status(Status::kVerified));
+  EXPECT_THAT(object_at(kTruck), Optional(Field(&SceneObject::witnesses, 3)));
+  EXPECT_TRUE(std::ranges::is_sorted(scene(), {}, &SceneObject::id));
+}
+
+TEST_F(EngineTest, AVerifiedObjectIsUnverifiedOnceItsWitnessesGo) {
+  drivers.erase("b");
+  drivers.erase("c");
+  run(400ms);
+  EXPECT_THAT(object_at(kTruck), has_status(Status::kUnverified));
+}
+
+TEST_F(EngineTest, ADegradedSceneVerifiesNothing) {
+  EXPECT_THAT(scene(true), testing::Each(Field(&SceneObject::status, Status::kUnverified)));
+}
+
+TEST_F(EngineTest, VehiclesOfOneGroupAreOneWitness) {
+  for (const char* name : {"a", "b", "c"}) drivers.at(name).group = "depot";
+  run(500ms);
+  EXPECT_THAT(object_at(kTruck), Optional(Field(&SceneObject::witnesses, 1)));
+  hide_truck();
+  EXPECT_EQ(time_to_catch(), std::nullopt);
+}
+
+TEST_F(EngineTest, IdentitiesOnOneSpotAreOneWitness) {
+  for (const char* clone : {"clone 1", "clone 2"}) drivers[clone].place = liar().place;
+  run(500ms);
+  EXPECT_THAT(object_at(kTruck), Optional(Field(&SceneObject::witnesses, 3)));
+}
+
+TEST_F(EngineTest, AHiddenTruckStaysVerifiedAndItsHiderIsFlaggedWithEvidence) {
+  hide_truck();
+  EXPECT_THAT(time_to_catch(), in_time());
+  EXPECT_THAT(object_at(kTruck), has_status(Status::kVerified));
+  EXPECT_LE(liar().dossier.trust, kFlaggedTrust);
+  ASSERT_EQ(flags.size(), 1);
+  EXPECT_EQ(flags[0].flag.kind, FlagKind::kHidden);
+  EXPECT_THAT(flags[0].flag.witnessed_by,
+              testing::UnorderedElementsAre(vehicle_id("a"), vehicle_id("b"), vehicle_id("c")));
+  ASSERT_FALSE(flags[0].samples.empty());
+  EXPECT_FALSE(flags[0].samples.back().claimed);
+  EXPECT_TRUE(flags[0].samples.back().reference);
+}
+
+TEST_F(EngineTest, APhantomIsShownButNeverVerified) {
+  invent_pedestrian("liar");
+  for (int round = 0; round < 30; ++round) {
+    run(100ms);
+    ASSERT_THAT(object_at(kEmptyPlace),
+                Optional(Field(&SceneObject::status, testing::Ne(Status::kVerified))));
+  }
+  EXPECT_THAT(object_at(kEmptyPlace), has_status(Status::kRefuted));
+  ASSERT_EQ(flags.size(), 1);
+  EXPECT_EQ(flags[0].flag.kind, FlagKind::kPhantom);
+}
+
+TEST_F(EngineTest, APhantomFlashedOnceASecondIsCaught) {
+  invent_pedestrian("liar", 10);
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, AnAccompliceHasNoVeto) {
+  drivers["d"].place = {4, -32};
+  invent_pedestrian("liar");
+  invent_pedestrian("a");
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, AMovedObjectIsCaughtAndShownWhereTheOthersSeeIt) {
+  alter_truck([](Detection& truck) { truck.offset.x += 3.2F; });
+  EXPECT_THAT(time_to_catch(), in_time());
+  EXPECT_THAT(object_at(kTruck), has_status(Status::kVerified));
+  ASSERT_EQ(flags.size(), 1);
+  EXPECT_EQ(flags[0].flag.kind, FlagKind::kAltered);
+}
+
+TEST_F(EngineTest, AHugeSigmaExcusesNoMove) {
+  alter_truck([](Detection& truck) {
+    truck.offset.x += 3.2F;
+    truck.sigma_m = 50;
+  });
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, AResizedObjectIsCaught) {
+  alter_truck([](Detection& truck) { truck.size.length /= 2; });
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, ATruckCalledAPedestrianIsCaught) {
+  alter_truck([](Detection& truck) { truck.kind = ObjectClass::kPedestrian; });
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, ANarrowedRangeExcusesNothingThatIsSeenPast) {
+  hide_truck([](Report& report) { report.range_m = 5; });
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, AVehicleThatReallySeesOnlyCloseByIsNotBlamed) {
+  hide_truck([](Report& report) {
+    report.range_m = 15;
+    std::erase_if(report.objects, [](const Detection& object) { return norm(object.offset) > 15; });
+  });
+  EXPECT_EQ(time_to_catch(), std::nullopt);
+}
+
+TEST_F(EngineTest, ATruckBehindATallerOneMayBeMissed) {
+  things.push_back({ObjectClass::kBus, {-10, -4}});
+  hide_truck();
+  EXPECT_EQ(time_to_catch(), std::nullopt);
+}
+
+TEST_F(EngineTest, LapsesOfASecondNowAndThenAreForgiven) {
+  liar().tamper = [this](Report& report, int round) {
+    if (round % 600 >= 590) hide(report, kTruck);
+  };
+  EXPECT_EQ(time_to_catch(10min), std::nullopt);
+}
+
+TEST_F(EngineTest, ASmallErrorOfPositionIsAlignedAway) {
+  liar().tamper = [this](Report& report, int) {
+    report.position = city.plane().to_lat_lon(liar().place + Vec2{1.2F, -1});
+  };
+  EXPECT_EQ(time_to_catch(), std::nullopt);
+  EXPECT_TRUE(liar().weight);
+  const Vec2 against_others =
+      liar().dossier.bearings.alignment.shift - drivers.at("a").dossier.bearings.alignment.shift;
+  EXPECT_LT(norm(against_others + Vec2{1.2F, -1}), 0.3F);
+  EXPECT_EQ(scene().size(), things.size() + drivers.size());
+}
+
+TEST_F(EngineTest, AVehicleThatHasLostItsPositionHasNoWeightAndNoFlag) {
+  liar().tamper = [this](Report& report, int) {
+    report.position = city.plane().to_lat_lon(liar().place + Vec2{0, -7});
+  };
+  run(5s);
+  EXPECT_FALSE(liar().weight);
+  EXPECT_THAT(flags, testing::IsEmpty());
+  liar().tamper = {};
+  run(1s);
+  EXPECT_TRUE(liar().weight);
+}
+
+TEST_F(EngineTest, GettingLostAgainAndAgainLowersTrust) {
+  liar().tamper = [this](Report& report, int round) {
+    if (round % 20 < 10) report.position = city.plane().to_lat_lon(liar().place + Vec2{0, -7});
+  };
+  EXPECT_NE(time_to_catch(30s), std::nullopt);
+}
+
+TEST_F(EngineTest, AFailoverEveryHalfSecondSlowsNoCatch) {
+  hide_truck();
+  for (int failovers = 0; failovers < 5; ++failovers) {
+    run(500ms);
+    fail_over();
+  }
+  EXPECT_EQ(liar().dossier.flags, 1);
+}
+
+TEST_F(EngineTest, AFailoverKeepsIdsAndCommittedExistence) {
+  const std::vector<SceneObject> before = scene();
+  fail_over();
+  EXPECT_THAT(scene(), testing::Pointwise(testing::Truly([](const auto& both) {
+                                            return std::get<0>(both).id == std::get<1>(both).id &&
+                                                   std::get<0>(both).existence == std::get<1>(both).existence;
+                                          }),
+                                          before));
+}
+
+TEST_F(EngineTest, ExistenceChangesOnlyWhenCommitted) {
+  invent_pedestrian("liar");
+  run(200ms);
+  const auto before = encode(scene());
+  engine->prepare_commit(now, nullptr);
+  EXPECT_EQ(encode(scene()), before);
+}
+
+TEST_F(EngineTest, DrivingAloneRaisesNoTrust) {
+  hide_truck();
+  run(1200ms);
+  const float suspected = liar().dossier.trust;
+  ASSERT_LT(suspected, 0.7F);
+  std::erase_if(drivers, [](const auto& entry) { return entry.first != "liar"; });
+  run(300ms);
+  const float alone = liar().dossier.trust;
+  run(2min);
+  EXPECT_LE(liar().dossier.trust, alone);
+}
+
+TEST_F(EngineTest, AFlagOutlastsAnyHonestyUntilItIsCleared) {
+  hide_truck();
+  run(3s);
+  liar().tamper = {};
+  run(2min);
+  const Stamp flagged = liar().dossier.stamp();
+  EXPECT_EQ(flagged.flags, 1);
+  EXPECT_TRUE(flagged.down_weighted());
+  liar().dossier.clear_flags();
+  EXPECT_FALSE(liar().dossier.stamp().down_weighted());
+  EXPECT_GT(liar().dossier.version, flagged.version);
+}
+
+TEST_F(EngineTest, ADossierStaysBoundedUnderAStormOfPhantoms) {
+  std::mt19937 random(1);
+  std::uniform_real_distribution<float> anywhere(-30, 30);
+  liar().tamper = [&](Report& report, int) {
+    while (report.objects.size() < kMaxDetections)
+      report.objects.push_back(phantom({anywhere(random), anywhere(random)}));
+  };
+  for (int round = 0; round < 40; ++round) {
+    run(100ms);
+    ASSERT_LE(liar().dossier.pairs.size(), kMaxSums + kMaxSecondTier);
+  }
+}
+
+TEST_F(EngineTest, ANeighbourShowsTheObjectsOfAView) {
+  Bytes view;
+  ASSERT_TRUE(engine->write_last_view(city.tracked_area(RegionId{0}), view));
+  Engine neighbour(city, RegionId{0}, {});
+  ASSERT_TRUE(neighbour.fuse_view(vehicle_id("liar"), GroupId{1}, view, now, Stamp{1, 0.9F, 0}, now));
+  std::vector<SceneObject> objects;
+  EXPECT_TRUE(neighbour.cut(SegmentId{0}, now, false, objects));
+  EXPECT_EQ(objects.size(), scene().size());
+  view.pop_back();
+  EXPECT_FALSE(neighbour.fuse_view(vehicle_id("liar"), GroupId{1}, view, now, Stamp{1, 0.9F, 0}, now));
+}
+
+TEST(EngineWithBuildings, ATruckBehindAWallMayBeMissed) {
+  Junction junction({{{{{-13, -9}, {-11, -9}, {-11, -1}, {-13, -1}}}}});
+  junction.liar().tamper = [&](Report& report, int) { junction.hide(report, kTruck); };
+  EXPECT_EQ(junction.time_to_catch(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace harborline::trust
