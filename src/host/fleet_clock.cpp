@@ -53,7 +53,9 @@ void FleetClock::decide(Instant now) {
   last_quorum_ = now;
   const auto median = ages.begin() + std::ssize(ages) / 2;
   std::nth_element(ages.begin(), median, ages.end());
-  if (plausible(*median - offset_)) {
+  // Going back to the node's clock takes a margin, or one on the edge of plausible would be left and resumed
+  // in turn.
+  if (const Duration own = *median - offset_; plausible(own) && plausible(own + kLeastAge)) {
     offset_ = {};
   } else if (!plausible(*median)) {
     offset_ += kTypicalAge - *median;

@@ -47,7 +47,9 @@ void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& ou
   scene.truncated = !engine.cut(reel.segment, now.mono, marks.degraded, scene.objects) || marks.truncated;
   scene.segment = reel.segment;
   scene.frame = frame_number(epoch_, ++reel.counter);
-  scene.time = now.wall;
+  // A small correction of the clock must not put a segment's frames out of order in time.
+  const bool stepped_back = now.wall <= reel.last_time && reel.last_time - now.wall < kDeadline;
+  scene.time = reel.last_time = stepped_back ? reel.last_time + 1ms : now.wall;
   scene.degraded = marks.degraded;
   frame.stale = marks.stale;
   nearly_exhausted_ |= reel.counter > kCounterLimit / 8 * 7;

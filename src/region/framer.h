@@ -33,6 +33,7 @@ class Framer {
     SegmentId segment{};
     std::uint32_t counter = 0;
     std::vector<Waiter> waiters;
+    WallTime last_time;
     Instant next_cut;
     Instant next_publication;
 

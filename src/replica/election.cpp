@@ -8,6 +8,7 @@ namespace harborline::replica {
 void Replica::stand(Epoch above, std::string_view why) {
   if (context_.retiring || !membership_.is_voter(context_.self)) return;
   promise_ = Epoch{raw(above) + 1};
+  tolerance_.deposed();
   store();
   leader_.reset();
   note(fmt::format("stands for epoch {}: {}", raw(promise_), why));
@@ -36,6 +37,7 @@ void Replica::on_prepare(NodeId from, const Prepare& prepare) {
   if (!membership_.is_voter(from) || !membership_.is_voter(context_.self)) return;
   if (prepare.epoch > promise_) {
     promise_ = prepare.epoch;
+    tolerance_.deposed();
     store();
     follow(from, prepare.epoch);
   } else if (!granted_ || std::tie(granted_->to, granted_->nonce, granted_->epoch) !=

@@ -36,8 +36,9 @@ void Replica::plan(Leading& leading) {
   std::vector<Peer> peers = leading.peers;
   if (slow && !context_.retiring)
     std::erase_if(peers, [](const Peer& peer) { return peer.fitness != Fitness::kFit; });
-  if (const auto successor =
-          choose_successor(context_.self, slow || context_.retiring, peers, preferred_, context_.now)) {
+  const bool must_go = slow || context_.retiring;
+  const auto successor = choose_successor(context_.self, must_go, peers, preferred_, context_.now);
+  if (successor && (must_go || !tolerance_.wants_calm(context_.now))) {
     leading.handing = {*successor, context_.now + kHandover};
     return;
   }

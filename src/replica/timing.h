@@ -19,6 +19,13 @@ inline constexpr int kMostProbes = 10;
 inline constexpr Duration kWarmUp = 300ms;
 // How long a slow answer is remembered. Longer spares more takeovers, and slows more of the needed ones.
 inline constexpr Duration kDelayMemory = 3s;
+// A deposed leader that is heard from this soon after its first probe was only busy.
+inline constexpr Duration kLongestBusySpell = 700ms;
+// For this long after that, the region stays where it is and allows its leader this many probes. A takeover
+// costs the next leader more than its steady load, so without a calm an overloaded region is passed round for
+// ever.
+inline constexpr Duration kCalm = 15s;
+inline constexpr int kProbesInCalm = 20;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
 // The longest wait between a stuck recovery's questions, and after a failed candidacy.

@@ -117,6 +117,21 @@ TEST(Takeover, ALoadThatKeepsAnyLeaderBusyCostsFewEpochs) {
   EXPECT_LE(rig.epoch(), 3);
 }
 
+TEST(Takeover, ARegionStaysPutAfterANeedlessTakeoverAndThenReturnsToBalance) {
+  Rig rig;
+  rig.clients_complain = true;
+  rig.run(1s);
+  for (int burst = 0; burst < 10; ++burst) {
+    const int leader = rig.leader().value();
+    rig.pause(leader);
+    rig.run(160ms);
+    rig.resume(leader);
+    rig.run(1s);
+  }
+  EXPECT_EQ(rig.epoch(), 2);
+  EXPECT_LT(rig.run_until_led_by(0), 10s);
+}
+
 TEST(Takeover, ALeaderThatCanSendButNotHearIsDeposed) {
   Rig rig;
   rig.block(1, 0);
