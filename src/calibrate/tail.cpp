@@ -12,7 +12,7 @@ constexpr double kTrimmedShare = 0.04;
 // The longer of the two lengths is one that this many runs reach, and this many for each vehicle. More is
 // steadier against liars, and extrapolates farther.
 constexpr double kLeastLongRuns = 20;
-constexpr double kLongRunsPerVehicle = 0.15;
+constexpr double kLongRunsPerVehicle = 0.3;
 // The shorter is reached by at least this many times as many.
 constexpr double kSpread = 25;
 

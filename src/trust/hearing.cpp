@@ -103,7 +103,13 @@ class Hearing {
   // A phantom stays where it was last claimed, since the motion claimed for it may be false too.
   void follow(Pair& pair) const {
     pair.quiet_s += step_s_;
-    if (pair.kind == FlagKind::kPhantom) return;
+    if (pair.kind == FlagKind::kPhantom) {
+      // The time in which no report was judged is no absence of the phantom.
+      const float unjudged_s = pair.quiet_s - step_s_ < kReturnAfterS ? examination_.elapsed_s - step_s_ : 0;
+      pair.position += pair.velocity.value() * unjudged_s;
+      pair.adrift_s += unjudged_s;
+      return;
+    }
     if (tracked(pair)) {
       pair.position = examination_.tracks.position(pair.slot, examination_.since_epoch_s);
       pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(pair.slot));
