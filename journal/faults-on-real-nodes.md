@@ -1,0 +1,29 @@
+# What a second checker found on real nodes
+
+**The problem.** The fault simulator and `harborline check` were written beside the service, and share its reading of the
+promises. Both passed. A checker written from the file formats alone (`tests/live/promises.py`), on records from real
+processes, failed all of its first fourteen runs.
+
+| what the record showed | cause | fix |
+| --- | --- | --- |
+| A liar at trust 0.60 was back at 0.93 in one segment, for a round | A region that had been down for 3 s used the stamp that it last committed. Only a flag or a fall below 0.5 discredited an old stamp | A stamp overtaken while the region heard nothing gives no weight |
+| A segment's numbers fell in the log | A leader that woke from a pause published under its old epoch. Vehicles dropped those frames, and the log didn't | The log drops them too |
+| A verified object in a scene that listed no vehicle | Vehicles were listed by where their objects had been, and objects shown by where they are | Both by where they are |
+| Objects of answered reports missing, in unmarked scenes | They were first seen after a dead leader's last commit, or their views were behind a cut | Those scenes are marked truncated |
+
+**Telling a cut from a quiet neighbour.** Views stop both when the last vehicle leaves and when a cable is cut. Sequence
+numbers show a loss only once the cut heals. A heartbeat between all neighbours would cost every idle region. One empty
+batch after the last views costs one message, and makes silence without it a fault. Only that was built.
+
+**Where the checkers were wrong.** Both took a scene's listing of a vehicle as proof that a given report had reached it. A
+vehicle stays listed for 260 ms, so most of the 256 objects missing in the first eight random runs were in reports that died
+with a node. They now ask for the report's answer. The new checker also counted time towards a catch while every witness
+had `null` trust, which the definition of that time leaves out.
+
+**A wrong guess.** The fault simulator excuses a lost belief in a track that its leader had shown for under 250 ms, which
+looked too kind. Without the excuse 6 seeds of 8,000 failed. In the three that were traced, a leader died moments after
+taking over, and the next found the saved track about 1.3 s old, which is its lifetime. The excuse stays, and the limit is in
+`docs/promises.md`.
+
+**Overload on any machine.** Three times a real node's capacity takes several cores of vehicles, and a different number on
+each machine. The test measures what the node uses, and then pauses it whenever it is over a third of that.
