@@ -102,11 +102,12 @@ std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
   const std::string text = file.read_all(kMaxNodesFileBytes);
   std::vector<cluster::Node> nodes;
   int line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) try {
-      ++line_number;
-      const std::vector<std::string> words =
-          absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r,"), absl::SkipEmpty());
-      if (words.empty()) continue;
+  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
+    ++line_number;
+    const std::vector<std::string> words =
+        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r,"), absl::SkipEmpty());
+    if (words.empty()) continue;
+    try {
       if (nodes.size() == kMaxNodes) throw Error("over the limit of {} nodes", kMaxNodes);
       cluster::Node node = node_in(words, nodes.size());
       require_distinct(node, nodes);
@@ -114,6 +115,7 @@ std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
     } catch (const Error& error) {
       throw Error("{}:{}: {}", file.name(), line_number, error.what());
     }
+  }
   if (nodes.empty()) throw Error("{}: it lists no node", file.name());
   return nodes;
 }

@@ -14,9 +14,7 @@ void write_genesis(const cluster::Directory& directory, const cluster::Cluster& 
                    const cluster::Node& node) {
   std::vector<replica::DiskWrite> writes;
   for (const RegionId region : cluster.regions_of(node.id)) {
-    std::vector<NodeId> members = cluster.preferred_nodes(region);
-    members.resize(std::min(members.size(), cluster::kReplicasPerRegion));
-    replica::StoredReplica founding = replica::genesis(region, members);
+    replica::StoredReplica founding = replica::genesis(region, cluster.members_of(region));
     const auto changes = std::make_shared<Changes>();
     for (auto& [key, value] : founding.state) changes->push_back({key, std::move(value)});
     writes.push_back({.region = region, .header = std::move(founding.header), .changes = changes});
@@ -77,13 +75,12 @@ cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
 std::string_view lack_of_protection(const cluster::Cluster& cluster) {
   switch (cluster.active_nodes().size()) {
     case 1:
-      return "One node keeps one copy of each region, so it is not protected against a failure. While the "
-             "node "
-             "is down nothing is served. If its disk is lost, or put back to an older copy, so are the "
-             "flags.";
+      return "One node keeps one copy of each region, so it is not protected against a failure. "
+             "While the node is down nothing is served. "
+             "If its disk is lost, or put back to an older copy, so are the flags.";
     case 2:
-      return "Two nodes keep two copies of each region and need both, so it is not protected against a "
-             "failure. "
+      return "Two nodes keep two copies of each region and need both, "
+             "so it is not protected against a failure. "
              "While either is down, scenes are degraded or not served. Flags survive the loss of one disk.";
     default:
       return {};

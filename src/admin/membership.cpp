@@ -3,6 +3,7 @@
 #include "admin/addresses.h"
 #include "admin/founding.h"
 #include "admin/processes.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "node/node.h"
 
@@ -17,12 +18,11 @@ cluster::Node& node_named(Publication& next, const std::string& name) {
 void require_dispensable(const Survey& survey, const cluster::Node& node) {
   for (std::size_t index = 0; index < survey.regions.size(); ++index) {
     const RegionView& region = survey.regions[index];
-    if (std::ranges::count(region.replicas, node.id) == 0) continue;
+    if (!contains(region.replicas, node.id)) continue;
     if (region.working.size() - std::ranges::count(region.working, node.id) >= 2) continue;
     throw Error(
-        "without {}, region r{} would have fewer than two working replicas, and would stop until you vouch "
-        "for "
-        "what is left. Mend its other replicas or drain {} first, or give --force",
+        "without {}, region r{} would have fewer than two working replicas, and would stop until you "
+        "vouch for what is left. Mend its other replicas or drain {} first, or give --force",
         node.name, index, node.name);
   }
 }
@@ -94,7 +94,7 @@ Survey add_operator(const cluster::Directory& directory, const std::string& name
   require_plain_name(name);
   Publication next(directory);
   cluster::Cluster& draft = next.draft();
-  if (std::ranges::count(draft.operators, name, &cluster::Operator::name) > 0)
+  if (contains(draft.operators, name, &cluster::Operator::name))
     throw Error("there is an operator named {} already", name);
   if (home.has_cluster() && home.operator_key().authority != draft.authority)
     throw Error("{}: it is another cluster's directory", home.root().string());

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "base/contains.h"
+
 namespace harborline::admin {
 namespace {
 
@@ -18,8 +20,6 @@ struct Testimony {
   bool serving;
 };
 
-bool contains(const auto& items, auto item) { return std::ranges::find(items, item) != items.end(); }
-
 RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::vector<Testimony>& heard) {
   RegionView view;
   if (!heard.empty()) {
@@ -30,9 +30,7 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
     view.replicas = best.status->route.members;
     if (best.serving) view.leader = best.node;
   }
-  if (view.replicas.empty()) {
-    for (const wire::Contact& contact : cluster.contacts_of(region)) view.replicas.push_back(contact.node);
-  }
+  if (view.replicas.empty()) view.replicas = cluster.members_of(region);
   std::stable_partition(view.replicas.begin(), view.replicas.end(),
                         [&](NodeId node) { return node == view.leader; });
   for (const auto& [node, status, serving] : heard) {
@@ -56,8 +54,8 @@ std::size_t Survey::regions_served() const {
 bool Survey::is_settled() const {
   for (std::size_t region = 0; region < regions.size(); ++region) {
     const RegionView& view = regions[region];
-    const auto wanted = cluster->contacts_of(static_cast<RegionId>(region));
-    const auto works = [&](const wire::Contact& contact) { return contains(view.working, contact.node); };
+    const auto wanted = cluster->members_of(static_cast<RegionId>(region));
+    const auto works = [&](NodeId node) { return contains(view.working, node); };
     if (!view.is_whole() || !std::ranges::all_of(wanted, works)) return false;
   }
   return true;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/founding.h"
+#include "base/contains.h"
 
 namespace harborline::admin {
 namespace {
@@ -13,12 +14,10 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kMaxNamesInALine = 12;
 
-std::string region_name(std::size_t region) { return fmt::format("r{}", region); }
-
 std::string_view state_of(const NodeView& view) {
   if (!view.status) return "silent";
   const auto any_is = [&](replica::Role role) {
-    return std::ranges::count(view.status->replicas, role, &replica::ReplicaStatus::role) > 0;
+    return contains(view.status->replicas, role, &replica::ReplicaStatus::role);
   };
   if (any_is(replica::Role::kOut)) return "out";
   if (view.node.standing == cluster::Standing::kDrained)
@@ -96,7 +95,7 @@ std::string troubles_text(const Survey& survey) {
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {
     const RegionView& view = survey.regions[region];
     if (!view.is_whole() || !view.troubles.empty())
-      alike[{view.leader.has_value(), view.troubles}].push_back(region_name(region));
+      alike[{view.leader.has_value(), view.troubles}].push_back(region_name(static_cast<RegionId>(region)));
   }
   for (const auto& [condition, regions] : alike) {
     text += fmt::format("{}: {}\n", condition.first ? "Served, but short of a sound replica" : "Not served",
@@ -129,13 +128,13 @@ std::string status_json(const Survey& survey) {
             {"settled", survey.is_settled()}};
   for (const Segment& segment : cluster.city->segments()) {
     if (segment.retired()) continue;
-    Json entry{{"segment", segment.name}, {"region", region_name(raw(segment.region))}};
+    Json entry{{"segment", segment.name}, {"region", region_name(segment.region)}};
     entry.update(leadership_json(cluster, survey.regions[raw(segment.region)]));
     json["segments"].push_back(std::move(entry));
   }
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {
     const RegionView& view = survey.regions[region];
-    Json entry{{"region", region_name(region)}};
+    Json entry{{"region", region_name(static_cast<RegionId>(region))}};
     entry.update(leadership_json(cluster, view));
     entry.update({{"epoch", raw(view.epoch)}, {"working", view.working.size()}, {"troubles", view.troubles}});
     json["regions"].push_back(std::move(entry));

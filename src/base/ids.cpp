@@ -21,6 +21,8 @@ std::uint64_t hash_name(std::string_view domain, std::string_view name) {
 
 }  // namespace
 
+std::string region_name(RegionId region) { return "r" + std::to_string(raw(region)); }
+
 VehicleId vehicle_id(std::string_view name) { return VehicleId{hash_name("vehicle:", name)}; }
 
 GroupId group_id(std::string_view group, std::string_view vehicle) {

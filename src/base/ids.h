@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <type_traits>
 
@@ -20,6 +21,9 @@ inline constexpr RegionId kNoRegion{0xFFFF};
 template <class Id>
 requires std::is_enum_v<Id>
 constexpr std::underlying_type_t<Id> raw(Id id) { return static_cast<std::underlying_type_t<Id>>(id); }
+
+// As operators see it: r0, r1 and so on.
+std::string region_name(RegionId region);
 
 VehicleId vehicle_id(std::string_view name);
 

@@ -102,17 +102,12 @@ trust::SensorModel calibrate_file(const City& city, const std::filesystem::path&
   Calibration calibration(city);
   Progress progress;
   std::uint64_t fed = 0;
-  std::uint64_t broken_lines = 0;
-  for (RecordedReport report;;) {
-    try {
-      if (!reader.next(report)) break;
-      calibration.feed(report);
-      progress.show("read {} reports", ++fed);
-    } catch (const records::BrokenLine& broken) {
-      if (broken_lines++ == 0) fmt::print(stderr, "skipped {}\n", broken.what());
-    }
+  records::BrokenLines broken;
+  for (RecordedReport report; reader.next(report, broken);) {
+    calibration.feed(report);
+    progress.show("read {} reports", ++fed);
   }
-  fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", fed, broken_lines);
+  fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", fed, broken.count());
   return calibration.finish();
 }
 

@@ -47,20 +47,17 @@ class Companions {
 
   void read_reports() {
     while (reports_ && waiting_.size() < 2) {
-      try {
-        if (RecordedReport report; reports_->next(report)) {
-          waiting_.push_back(std::move(report));
-        } else {
-          reports_.reset();
-        }
-      } catch (const records::BrokenLine&) {
-        continue;
+      if (RecordedReport report; reports_->next(report, broken_lines_)) {
+        waiting_.push_back(std::move(report));
+      } else {
+        reports_.reset();
       }
     }
   }
 
   std::optional<records::TruthReader> truth_;
   std::optional<records::ReportReader> reports_;
+  records::BrokenLines broken_lines_;
   TruthFrame frame_;
   std::deque<RecordedReport> waiting_;
 };

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include "base/contains.h"
+
 namespace harborline::check {
 namespace {
 
@@ -56,7 +58,7 @@ void CoverCheck::check_thin_cover(const SceneRecord& record) {
     for (const Standpoint& standpoint : weighted) {
       if (groups.size() == kLeastWitnesses) break;
       if (norm(standpoint.position - object.position) <= standpoint.reach_m + kReachSlackM &&
-          std::ranges::count(groups, standpoint.group) == 0)
+          !contains(groups, standpoint.group))
         groups.push_back(standpoint.group);
     }
     // The witnesses of an object at the edge of the scene's margin need not be among its vehicles.

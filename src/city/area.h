@@ -23,7 +23,6 @@ class Area {
   }
 
   // At a city's edge this reaches far from the road, as the places that belong to it do.
-  const Bounds& bounds() const { return bounds_; }
 
  private:
   Vec2 cell_of(Vec2 place) const { return (place - bounds_.low) * cells_per_m_ + Vec2{1, 1}; }

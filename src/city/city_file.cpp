@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "city/geojson.h"
@@ -72,8 +73,7 @@ City city_of(const FeatureCollection& collection) {
     append_buildings(feature, plane, plan.buildings);
   }
   number_repeated_names(plan.segments);
-  if (std::ranges::count(plan.segments, kNoRegion, &Segment::region) == 0)
-    return with_given_regions(std::move(plan));
+  if (!contains(plan.segments, kNoRegion, &Segment::region)) return with_given_regions(std::move(plan));
   return {plan.origin, std::move(plan.segments), std::move(plan.buildings)};
 }
 

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/counted.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "city/city_file.h"
@@ -27,8 +28,9 @@ importer::SourceText read_source(const std::string& path) {
 std::string summary_of(const City& city) {
   double length_m = 0;
   for (const Segment& segment : city.segments()) length_m += length_of(segment.line);
-  return fmt::format("{:.1f} km of road in {} segments and {} regions, and {} buildings\n", length_m / 1000,
-                     city.segments().size(), city.region_count(), city.buildings().size());
+  return fmt::format("{:.1f} km of road in {} and {}, and {}\n", length_m / 1000,
+                     counted(city.segments().size(), "segment"), counted(city.region_count(), "region"),
+                     counted(city.buildings().size(), "building"));
 }
 
 void run_import(Arguments& arguments) {

@@ -11,22 +11,16 @@ namespace {
 
 using console::Json;
 
-constexpr std::size_t kBrokenLinesShown = 10;
-
 // Returns the number of broken lines.
 std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path) {
   records::ReportReader reader(path);
   Progress progress;
-  std::size_t broken = 0;
-  for (RecordedReport recorded;;) {
-    try {
-      if (!reader.next(recorded)) return broken;
-      diagnosis.add(recorded);
-    } catch (const records::BrokenLine& error) {
-      if (++broken <= kBrokenLinesShown) fmt::print(stderr, "{}\n", error.what());
-    }
+  records::BrokenLines broken;
+  for (RecordedReport recorded; reader.next(recorded, broken);) {
+    diagnosis.add(recorded);
     progress.show("read {} MiB", reader.bytes_read() >> 20);
   }
+  return broken.count();
 }
 
 int diagnose(const std::string& path, bool as_json) {

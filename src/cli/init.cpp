@@ -1,3 +1,4 @@
+#include "base/counted.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 
@@ -17,8 +18,8 @@ int run(const Options& options) {
   const cluster::Cluster cluster = founding.found(
       directory, options.nodes_file.empty() ? admin::local_nodes(founding.node_count, founding.base_port)
                                             : admin::read_nodes_file(options.nodes_file));
-  fmt::print("Founded a cluster of {} nodes and {} regions in {}.\n", cluster.nodes.size(),
-             cluster.city->region_count(), directory.root().string());
+  fmt::print("Founded a cluster of {} and {} in {}.\n", counted(cluster.nodes.size(), "node"),
+             counted(cluster.city->region_count(), "region"), directory.root().string());
   if (!options.nodes_file.empty())
     fmt::print(
         "Each node's machine needs the file `cluster` and its own folder under `nodes`, and no more.\n");

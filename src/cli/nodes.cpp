@@ -1,4 +1,5 @@
 #include "admin/membership.h"
+#include "base/counted.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
 
@@ -28,7 +29,7 @@ int restart(Options& options) {
     admin::restart_node(directory, name, options.start);
   }
   options.outcome["restarted"] = options.names;
-  options.outcome.say(fmt::format("Restarted {} nodes.", options.names.size()));
+  options.outcome.say(fmt::format("Restarted {}.", counted(options.names.size(), "node")));
   return options.outcome.print();
 }
 

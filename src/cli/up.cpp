@@ -1,4 +1,5 @@
 #include "admin/survey_text.h"
+#include "base/counted.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 
@@ -16,8 +17,8 @@ struct Options {
 void require_same(const cluster::Cluster& cluster, const FoundingOptions& founding) {
   if (cluster.version > 1) return;
   if (founding.node_count > 0 && founding.node_count != cluster.nodes.size())
-    throw Error("this cluster has {} nodes: use `harborline nodes add`, or another --dir",
-                cluster.nodes.size());
+    throw Error("this cluster has {}: use `harborline nodes add`, or another --dir",
+                counted(cluster.nodes.size(), "node"));
   if (!founding.city.empty() && read_city(founding.city).plan() != cluster.city->plan())
     throw Error("this cluster has another map: use `harborline publish --city`, or another --dir");
 }
@@ -49,7 +50,7 @@ Action declare_down(CLI::App& app) {
   auto directory = std::make_shared<std::filesystem::path>();
   add_directory(app, *directory);
   return [directory] {
-    fmt::print("Stopped {} nodes.\n", admin::bring_down(cluster::Directory(*directory)));
+    fmt::print("Stopped {}.\n", counted(admin::bring_down(cluster::Directory(*directory)), "node"));
     return 0;
   };
 }

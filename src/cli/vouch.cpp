@@ -23,7 +23,7 @@ int run(Options& options) {
   options.outcome["regions"] = nlohmann::json::array();
   if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");
   for (const auto& [region, served, refusal] : outcomes) {
-    const std::string name = fmt::format("r{}", raw(region));
+    const std::string name = region_name(region);
     options.outcome["regions"].push_back(
         {{"region", name}, {"vouched", refusal.empty()}, {"served", served}, {"refusal", refusal}});
     const char* result =

@@ -1,5 +1,6 @@
 #include "client/core.h"
 
+#include "base/contains.h"
 #include "wire/report_codec.h"
 
 namespace harborline::client {
@@ -116,7 +117,7 @@ void Core::resend(Pending& pending, Instant now) {
   if (pending.attempts.size() >= kMaxAttempts || now + round_trip_.slow() / 2 > pending.due + kDeadline)
     return;
   // Steering may have named a new leader since the report first left.
-  const bool first_tried = std::ranges::count(pending.attempts, itinerary_.first().node, &Attempt::node) > 0;
+  const bool first_tried = contains(pending.attempts, itinerary_.first().node, &Attempt::node);
   send(pending, first_tried ? itinerary_.next_fallback() : itinerary_.first(), now);
   // The last try that can be answered in time goes twice.
   const Instant last_chance = pending.due + kDeadline - round_trip_.slow();

@@ -23,9 +23,8 @@ std::string describe(const FleetCounters& counters) {
     return static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(counters.reports, 1));
   };
   std::string text = fmt::format(
-      "per report: {:.2f} datagrams and {:.0f} bytes up, {:.2f} and {:.0f} down; {} resends; {} sent over {} "
-      "ms "
-      "late, by at most {:.1f} ms",
+      "per report: {:.2f} datagrams and {:.0f} bytes up, {:.2f} and {:.0f} down; {} resends; "
+      "{} sent over {} ms late, by at most {:.1f} ms",
       each(counters.datagrams_sent), each(counters.bytes_sent), each(counters.datagrams_received),
       each(counters.bytes_received), counters.resends, counters.late_sends, FleetCounters::kLateSend / 1ms,
       1000 * seconds(counters.latest_send));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "base/error.h"
 
 namespace harborline::cluster {
@@ -11,10 +12,6 @@ template <class Item>
 const Item* first_of(const std::vector<Item>& items, const auto& matches) {
   const auto found = std::ranges::find_if(items, matches);
   return found == items.end() ? nullptr : &*found;
-}
-
-std::span<const NodeId> members_in(const std::vector<NodeId>& preferred) {
-  return std::span(preferred).first(std::min(kReplicasPerRegion, preferred.size()));
 }
 
 }  // namespace
@@ -69,17 +66,22 @@ std::vector<NodeId> Cluster::preferred_nodes(RegionId region) const {
 
 std::vector<RegionId> Cluster::regions_of(NodeId node) const {
   std::vector<RegionId> regions;
-  for (std::size_t region = 0; region < placement.size(); ++region) {
-    if (std::ranges::count(members_in(placement[region]), node) > 0)
-      regions.push_back(static_cast<RegionId>(region));
+  for (std::size_t index = 0; index < placement.size(); ++index) {
+    const auto region = static_cast<RegionId>(index);
+    if (contains(members_of(region), node)) regions.push_back(region);
   }
   return regions;
 }
 
+std::vector<NodeId> Cluster::members_of(RegionId region) const {
+  std::vector<NodeId> members = preferred_nodes(region);
+  members.resize(std::min(members.size(), kReplicasPerRegion));
+  return members;
+}
+
 std::vector<wire::Contact> Cluster::contacts_of(RegionId region) const {
-  const std::vector<NodeId> preferred = preferred_nodes(region);
   std::vector<wire::Contact> contacts;
-  for (const NodeId member : members_in(preferred)) contacts.push_back(find(member)->contact());
+  for (const NodeId member : members_of(region)) contacts.push_back(find(member)->contact());
   return contacts;
 }
 

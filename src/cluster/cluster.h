@@ -74,6 +74,7 @@ struct Cluster {
   // The regions that the node should lead or follow, in rising order.
   std::vector<RegionId> regions_of(NodeId node) const;
   // The region's preferred leader and followers.
+  std::vector<NodeId> members_of(RegionId region) const;
   std::vector<wire::Contact> contacts_of(RegionId region) const;
   bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;
 };

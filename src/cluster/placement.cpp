@@ -4,14 +4,11 @@
 #include <map>
 #include <tuple>
 
+#include "base/contains.h"
 #include "base/error.h"
 
 namespace harborline::cluster {
 namespace {
-
-bool contains(const std::vector<NodeId>& nodes, NodeId node) {
-  return std::ranges::find(nodes, node) != nodes.end();
-}
 
 // A fixed shuffle of the nodes for each region, by SplitMix64's finaliser.
 std::uint64_t lot(std::size_t region, NodeId node) {

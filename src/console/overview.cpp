@@ -1,5 +1,7 @@
 #include "console/overview.h"
 
+#include "base/contains.h"
+
 namespace harborline::console {
 namespace {
 
@@ -8,7 +10,7 @@ Json region_of(const admin::Survey& survey, RegionId region, const LoadRecord& l
   Json replicas = Json::array();
   for (const NodeId member : view.replicas) {
     replicas.push_back(
-        {{"node", survey.cluster->name_of(member)}, {"ready", std::ranges::count(view.working, member) > 0}});
+        {{"node", survey.cluster->name_of(member)}, {"ready", contains(view.working, member)}});
   }
   return {{"region", region_name(region)},
           {"health", view.is_whole() ? "healthy"

@@ -24,8 +24,6 @@ std::string text_of(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
-std::string region_name(RegionId region) { return fmt::format("r{}", raw(region)); }
-
 void Presenter::learn_name(VehicleId vehicle) {
   if (const auto enrolment = registry_.find(vehicle)) names_.add(enrolment->name);
 }

@@ -13,8 +13,6 @@ using Json = nlohmann::ordered_json;
 // Bytes that aren't UTF-8 are replaced.
 std::string text_of(const Json& json, int indent = -1);
 
-std::string region_name(RegionId region);
-
 class Presenter {
  public:
   Presenter(City city, cluster::Registry& registry) : registry_(registry), format_{std::move(city), names_} {}

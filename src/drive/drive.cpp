@@ -17,11 +17,7 @@ constexpr Duration kReadAhead = 1s;
 constexpr std::size_t kMaxOpeningReports = 40'000;
 // Also lets the nodes finish checking the opening vehicles' certificates.
 constexpr Duration kCountdown = 300ms;
-// The last reports' round is committed, and its flags are on the feed, within this.
-constexpr Duration kFeedTail = 400ms;
 constexpr Duration kLogEvery = 20ms;
-constexpr Duration kReachNodesWithin = 3s;
-constexpr std::uint64_t kMostLinesNamed = 20;
 
 struct Tally {
   std::uint64_t deliveries = 0;
@@ -44,7 +40,7 @@ class Run {
 
   void play() {
     std::vector<RecordedReport> opening = read_opening();
-    if (opening.empty() && broken_lines_ > 0)
+    if (opening.empty() && broken_lines_.count() > 0)
       throw Error("{}: no line is a report", options_.reports.string());
     if (!opening.empty()) {
       play_with_feed(std::move(opening));
@@ -56,14 +52,8 @@ class Run {
 
  private:
   std::optional<RecordedReport> read() {
-    for (RecordedReport report;;) {
-      try {
-        if (!reader_.next(report)) return std::nullopt;
-        return report;
-      } catch (const records::BrokenLine& broken) {
-        if (broken_lines_++ < kMostLinesNamed) fmt::print(stderr, "refused {}\n", broken.what());
-      }
-    }
+    RecordedReport report;
+    return reader_.next(report, broken_lines_) ? std::optional(std::move(report)) : std::nullopt;
   }
 
   std::vector<RecordedReport> read_opening() {
@@ -79,8 +69,7 @@ class Run {
 
   void play_with_feed(std::vector<RecordedReport> opening) {
     link::OperatorClient operators(directory_);
-    if (!operators.ask_any(host::AskStatus{}, kReachNodesWithin))
-      throw Error("{0}: no node answers. `harborline up --dir {0}` starts them", options_.directory.string());
+    operators.require_any_node();
     operators.subscribe({}, [this](NodeId, Record&& record) { log_.on_feed(record); });
     fleet_.wait();
 
@@ -126,15 +115,13 @@ class Run {
     const std::vector<DeliveryRecord> deliveries = fleet_.take_deliveries();
     log_.write(deliveries);
     tally_.deliveries += deliveries.size();
-    tally_.fresh += std::ranges::count_if(deliveries, [](const DeliveryRecord& delivery) {
-      return delivery.latency && !delivery.stale && !delivery.degraded;
-    });
+    tally_.fresh += std::ranges::count_if(deliveries, &DeliveryRecord::is_fresh);
   }
 
   void sum_up() const {
     fmt::print(stderr,
                "drove {} vehicles: {} reports, {:.2f}% answered fresh, {} flags, {} broken lines\n{}\n",
-               garage_.size(), tally_.deliveries, tally_.fresh_percent(), log_.flags(), broken_lines_,
+               garage_.size(), tally_.deliveries, tally_.fresh_percent(), log_.flags(), broken_lines_.count(),
                describe(fleet_.counters()));
   }
 
@@ -150,7 +137,7 @@ class Run {
   Instant start_;
   WallTime first_arrival_;
   Duration shift_{};  // From the recording's time of day to this machine's.
-  std::uint64_t broken_lines_ = 0;
+  records::BrokenLines broken_lines_;
   Tally tally_;
 };
 

@@ -11,6 +11,9 @@
 
 namespace harborline::drive {
 
+// The last reports' round is committed, and its flags are on the feed, within this.
+inline constexpr Duration kFeedTail = 400ms;
+
 // A live run's log: the operator feed from the run's start, with each flag once and each segment's frames in
 // order, and the deliveries.
 class FeedLog {

@@ -18,9 +18,6 @@ namespace {
 constexpr Duration kLookAhead = 400ms;
 // Lets the nodes finish checking the opening vehicles' certificates.
 constexpr Duration kCountdown = 500ms;
-// The last reports' round is committed, and its flags are on the feed, within this.
-constexpr Duration kSettling = 400ms;
-constexpr Duration kNodesAnswerWithin = 5s;
 
 rusage own_usage() {
   rusage usage{};
@@ -65,10 +62,7 @@ class Run {
     {
       const std::vector<RegionId> regions = regions_of(options_.world.shard, *cluster_->city);
       link::OperatorClient operators(directory_, nodes_to_ask(regions));
-      if (!operators.ask_any(host::AskStatus{}, kNodesAnswerWithin)) {
-        throw Error("{0}: no node answers. `harborline up --dir {0}` starts them",
-                    options_.directory.string());
-      }
+      operators.require_any_node();
       // An empty list would ask for all.
       if (!regions.empty()) {
         operators.subscribe({.regions = regions, .objects = log_.has_value()},
@@ -115,7 +109,7 @@ class Run {
     effort_.cpu_s = own_cpu_s() - cpu_before_s;
     collector = {};
     collect();
-    std::this_thread::sleep_for(kSettling);
+    std::this_thread::sleep_for(drive::kFeedTail);
   }
 
   // Enrolling takes far longer than reporting, so the first vehicles are enrolled before the clock starts.

@@ -35,7 +35,7 @@ void Scorer::add(std::span<const DeliveryRecord> deliveries) {
   for (TruthFrame& frame : truth) checker_.add(std::move(frame));
   for (const DeliveryRecord& delivery : deliveries) {
     if (delivery.time < warm_from_) continue;
-    fresh_.add(delivery.latency && !delivery.stale && !delivery.degraded);
+    fresh_.add(delivery.is_fresh());
     checker_.add(Record(delivery));
   }
 }

@@ -45,7 +45,7 @@ std::string Host::node_name(NodeId node) {
 }
 
 void Host::note(RegionId region, std::string_view event) {
-  context_.driver.log(fmt::format("r{}: {}", raw(region), event));
+  context_.driver.log(fmt::format("{}: {}", region_name(region), event));
 }
 
 void Host::on_link_lost(NodeId peer, Now now) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
@@ -17,18 +18,14 @@ constexpr Duration kInterest = 1s;
 constexpr float kNeighbourhoodM = 100;
 
 void add_missing(std::vector<NodeId>& nodes, NodeId node) {
-  if (std::find(nodes.begin(), nodes.end(), node) == nodes.end()) nodes.push_back(node);
+  if (!contains(nodes, node)) nodes.push_back(node);
 }
 
 }  // namespace
 
 Router::Known& Router::known(RegionId region) {
   const auto [entry, added] = known_.try_emplace(region);
-  if (added) {
-    std::vector<NodeId> members = context_.cluster->preferred_nodes(region);
-    members.resize(std::min(members.size(), cluster::kReplicasPerRegion));
-    entry->second.route = {.region = region, .members = std::move(members)};
-  }
+  if (added) entry->second.route = {.region = region, .members = context_.cluster->members_of(region)};
   return entry->second;
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "city/geojson.h"
 
 namespace harborline::importer {
@@ -16,7 +17,7 @@ std::string tag(const Feature& feature, const char* key) {
 }
 
 bool tag_is(const Feature& feature, const char* key, std::initializer_list<std::string_view> values) {
-  return std::ranges::count(values, absl::AsciiStrToLower(tag(feature, key))) > 0;
+  return contains(values, absl::AsciiStrToLower(tag(feature, key)));
 }
 
 bool is_road(const Feature& feature) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <pugixml.hpp>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "city/geojson.h"
 
@@ -74,12 +75,12 @@ class Location {
     const std::vector<std::string> words = words_of(node.attribute("projParameter").value());
     const auto zone =
         std::ranges::find_if(words, [](const std::string& word) { return word.starts_with("+zone="); });
-    if (std::ranges::count(words, "+proj=utm") == 0 || zone == words.end() ||
+    if (!contains(words, "+proj=utm") || zone == words.end() ||
         !absl::SimpleAtoi(zone->substr(zone->find('=') + 1), &zone_)) {
       throw file.fault(node,
                        "the network is not in UTM. Say where its point (0, 0) is, with --origin LAT,LON");
     }
-    north_ = std::ranges::count(words, "+south") == 0;
+    north_ = !contains(words, "+south");
     offset_ = file.point(node, node.attribute("netOffset").value());
   }
 
@@ -107,10 +108,10 @@ class Location {
 bool carries_motor_traffic(pugi::xml_node lane) {
   const pugi::xml_attribute allow = lane.attribute("allow");
   const std::vector<std::string> listed = words_of((allow ? allow : lane.attribute("disallow")).value());
-  return std::ranges::any_of(
-      std::array{"passenger", "bus", "taxi", "truck", "delivery"}, [&](const char* kind) {
-        return (std::ranges::count(listed, kind) + std::ranges::count(listed, "all") > 0) == !allow.empty();
-      });
+  return std::ranges::any_of(std::array{"passenger", "bus", "taxi", "truck", "delivery"},
+                             [&](const char* kind) {
+                               return (contains(listed, kind) || contains(listed, "all")) == !allow.empty();
+                             });
 }
 
 // Edges with a function are the insides of junctions, crossings and the like.

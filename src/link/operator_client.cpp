@@ -19,6 +19,8 @@ using Answers = std::map<NodeId, std::vector<Reply>>;
 constexpr std::uint64_t kSubscriptionId = 0;
 // How long ask_any gives each node. Less gets past a paused node sooner, and repeats more questions.
 constexpr Duration kTurn = 700ms;
+// Long enough to get past several nodes that are paused.
+constexpr Duration kReachAnyWithin = 5s;
 
 }  // namespace
 
@@ -164,7 +166,7 @@ class OperatorClient::Worker final : public Mesh::Events {
 };
 
 OperatorClient::OperatorClient(const cluster::Directory& directory, std::vector<NodeId> only)
-    : worker_(std::make_unique<Worker>(directory, std::move(only))) {
+    : directory_(directory.root()), worker_(std::make_unique<Worker>(directory, std::move(only))) {
   allow_many_sockets();
 }
 
@@ -196,6 +198,11 @@ std::optional<Reply> OperatorClient::ask_any(const Question& question, Duration 
     if (!replies.empty()) return std::move(replies.front());
   }
   return std::nullopt;
+}
+
+void OperatorClient::require_any_node() {
+  if (!ask_any(host::AskStatus{}, kReachAnyWithin))
+    throw Error("{0}: no node answers. `harborline up --dir {0}` starts them", directory_.string());
 }
 
 std::map<NodeId, host::StatusReply> OperatorClient::statuses(Duration timeout) {

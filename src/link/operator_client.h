@@ -39,6 +39,8 @@ class OperatorClient {
   std::map<NodeId, std::vector<Reply>> ask_all(const Question& question, Duration timeout);
   // Asks one node after another until one replies. The question must be safe to repeat.
   std::optional<Reply> ask_any(const Question& question, Duration timeout);
+  // Throws Error unless some node answers within a few seconds.
+  void require_any_node();
   // ask_all(AskStatus), with each node's lanes joined.
   std::map<NodeId, host::StatusReply> statuses(Duration timeout);
   // Why the link to the node failed. Empty if it has not.
@@ -46,6 +48,7 @@ class OperatorClient {
 
  private:
   class Worker;
+  std::filesystem::path directory_;
   std::unique_ptr<Worker> worker_;
 };
 

@@ -87,6 +87,7 @@ struct DeliveryRecord {
   bool stale = false;
   bool degraded = false;
 
+  bool is_fresh() const { return latency && !stale && !degraded; }
   void fields(auto& io) { io(vehicle, time, latency, segment, frame, digest, stale, degraded); }
 };
 

@@ -81,4 +81,14 @@ bool ReportReader::next(RecordedReport& out) {
   return line.has_value();
 }
 
+bool ReportReader::next(RecordedReport& out, BrokenLines& broken) {
+  while (true) {
+    try {
+      return next(out);
+    } catch (const BrokenLine& line) {
+      broken.add(line.what());
+    }
+  }
+}
+
 }  // namespace harborline::records

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/report.h"
+#include "records/broken_lines.h"
 #include "records/line_reader.h"
 
 namespace harborline::records {
@@ -17,6 +18,8 @@ class ReportReader {
 
   // False at the end. Throws BrokenLine, after which the caller may count it and call again, or Error.
   bool next(RecordedReport& out);
+  // The same, but it passes over broken lines, and adds them to `broken`.
+  bool next(RecordedReport& out, BrokenLines& broken);
 
   std::uint64_t bytes_read() const { return lines_.bytes_read(); }
 

@@ -11,9 +11,6 @@
 namespace harborline::replay {
 namespace {
 
-// A file of nothing but broken lines must not bury the terminal.
-constexpr std::uint64_t kMostLinesNamed = 20;
-
 // A stretch of the recording on its way down the pipeline.
 struct Batch {
   records::LineBlock block;
@@ -24,7 +21,7 @@ struct Batch {
 
 struct Tally {
   std::uint64_t reports = 0;
-  std::uint64_t broken_lines = 0;
+  records::BrokenLines broken_lines;
   std::uint64_t flags = 0;
   WallTime first_arrival;
   Progress progress;
@@ -59,8 +56,7 @@ void play(Batch& batch, Replay& replay, Tally& tally) {
       replay.feed(std::move(*report));
     } else {
       replay.count_malformed();
-      if (tally.broken_lines++ < kMostLinesNamed)
-        fmt::print(stderr, "refused {}\n", std::get<std::string>(line));
+      tally.broken_lines.add(std::get<std::string>(line));
     }
   }
   take_records(batch, replay, tally);
@@ -122,7 +118,8 @@ void replay_file(const City& city, const trust::SensorModel& model, const std::f
   format(last, writer.format());
   writer.write_lines(last.text);
   writer.flush();
-  if (tally.reports == 0 && tally.broken_lines > 0) throw Error("{}: no line is a report", reports.string());
+  if (tally.reports == 0 && tally.broken_lines.count() > 0)
+    throw Error("{}: no line is a report", reports.string());
   sum_up(tally, replay);
 }
 

@@ -1,4 +1,5 @@
 // What a leader does between the host's proposals: handovers, and changes of membership.
+#include "base/contains.h"
 #include "base/error.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
@@ -24,7 +25,7 @@ void Replica::govern(Leading& leading) {
     }
   } else if (const std::optional<NodeId> joining = leading.accepted; joining && !leading.pending) {
     const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
-    const bool still_wanted = move && std::ranges::count(move->candidates, *joining) > 0;
+    const bool still_wanted = move && contains(move->candidates, *joining);
     if (!still_wanted || try_replacement(leading, {move->leaving, joining})) leading.accepted.reset();
   }
 }

@@ -1,4 +1,5 @@
 // Commits. The leader syncs, then sends, and one follower's answer makes a majority.
+#include "base/contains.h"
 #include "base/error.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
@@ -18,7 +19,7 @@ Leading& Replica::lead(Changes first_changes) {
 void Replica::seat_peers(Leading& leading) {
   std::erase_if(leading.peers, [this](const Peer& peer) { return !membership_.is_voter(peer.node); });
   for (const NodeId voter : membership_.voters_besides(context_.self)) {
-    if (std::ranges::count(leading.peers, voter, &Peer::node) == 0) {
+    if (!contains(leading.peers, voter, &Peer::node)) {
       leading.peers.push_back({.node = voter, .last_well = context_.now});
     }
   }
@@ -47,8 +48,7 @@ void Replica::progress(Leading& leading) {
   if (!is_synced()) return;
   for (Peer& peer : leading.peers) replicate(leading, peer);
 
-  const bool has_majority =
-      leading.peers.empty() || std::ranges::count(leading.peers, leading.beat, &Peer::beat) > 0;
+  const bool has_majority = leading.peers.empty() || contains(leading.peers, leading.beat, &Peer::beat);
   if (leading.pending && has_majority) {
     if (!leading.last_commit_started) note(fmt::format("leads, in epoch {}", raw(promise_)));
     leading.last_commit_started = leading.pending->started;

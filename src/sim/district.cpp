@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/contains.h"
 #include "sim/floating_cars.h"
 #include "sim/grid_city.h"
 
@@ -88,7 +89,7 @@ void District::enrol(BodyId vehicle, std::vector<TrueVehicle>& joined) {
     return;
   }
   const Plot& plot = *std::ranges::find_if(
-      plots_, [&](const Plot& other) { return std::ranges::count(other.ring().members, vehicle) > 0; });
+      plots_, [&](const Plot& other) { return contains(other.ring().members, vehicle); });
   const BodyId leader = plot.ring().members.front();
   const std::string group = plot.spec().one_group ? "ring-" + name_of(leader) : "";
   add({name_of(vehicle), group, true}, &plot);

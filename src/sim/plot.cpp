@@ -1,5 +1,7 @@
 #include "sim/plot.h"
 
+#include "base/contains.h"
+
 namespace harborline::sim {
 namespace {
 
@@ -62,7 +64,7 @@ bool Plot::suits(const Body& body, const Body& leader) const {
   const bool cued = spec().cue == Cue::kTurnLane          ? body.in_left_turn_lane
                     : spec().cue == Cue::kConnectedTarget ? body.connected && witnesses_->is_honest(body.id)
                                                           : true;
-  return body.kind == spec().target && cued && std::ranges::count(ring_.members, body.id) == 0 &&
+  return body.kind == spec().target && cued && !contains(ring_.members, body.id) &&
          std::max(apart_after(body, leader, 0), apart_after(body, leader, kStaysNearS)) <= spec().within_m;
 }
 
