@@ -1,16 +1,6 @@
 #include "host/door.h"
 
 namespace harborline::host {
-namespace {
-
-// After a stall, whatever can still be answered in time is. In lasting overload a standing queue would make
-// every answer that late, so the limit drops, and those that are answered stay fresh.
-constexpr Duration kLongestWait = kDeadline - 20ms;
-constexpr Duration kLongestWaitInOverload = 30ms;
-constexpr Duration kShortQueue = 10ms;
-constexpr Duration kOverloadAfter = 300ms;
-
-}  // namespace
 
 Door::Door(Context& context, Router& router, const wire::SecretKey& key)
     : context_(context),
@@ -21,11 +11,6 @@ Door::Door(Context& context, Router& router, const wire::SecretKey& key)
             return context.cluster->is_revoked(vehicle, held);
           },
           [&context] { return context.driver.random(); }) {}
-
-bool Door::should_shed(Duration waited, Instant now) {
-  if (waited < kShortQueue) queue_last_short_ = now;
-  return waited > (now - queue_last_short_ > kOverloadAfter ? kLongestWaitInOverload : kLongestWait);
-}
 
 std::optional<wire::Steering> Door::steering_to(RegionId region, std::uint32_t client_digest) {
   Route route = router_.route(region);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/router.h"
+#include "host/shedder.h"
 #include "wire/gateway.h"
 
 namespace harborline::host {
@@ -18,7 +19,7 @@ class Door {
   Door(Context& context, Router& router, const wire::SecretKey& key);
 
   // Whether a datagram is too old to be worth opening.
-  bool should_shed(Duration waited, Instant now);
+  bool should_shed(Duration waited, Instant now) { return shedder_.should_shed(waited, now); }
   wire::Gateway& gateway() { return gateway_; }
 
   // Nothing if the client's steering, with this digest, is already right.
@@ -32,7 +33,7 @@ class Door {
   Context& context_;
   Router& router_;
   wire::Gateway gateway_;
-  Instant queue_last_short_;
+  Shedder shedder_;
   Bytes datagrams_;
 };
 

@@ -89,8 +89,9 @@ Instant Host::work(Now now) {
   if (now.mono >= registers_.next_deadline()) registers_.tick(now.mono);
   follow_registers(now);
   if (now.mono >= next_sweep_) sweep(now);
+  serve_slice_of_backlog(now);
 
-  Instant next = next_sweep_;
+  Instant next = backlog_.empty() ? next_sweep_ : now.mono;
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
@@ -128,11 +129,10 @@ void Host::follow_register(RegionId region, Now now) {
     }
     ++context_.counters.takeovers;
     router_.announce(region);
-  }
-  if (const auto route = registers_.route(region); route && route->leader) {
-    for (const Relays::Kept& kept : relays_.take_unsent(region, *route->leader, now.mono)) {
-      dispatch(kept.request, region, kept.caller, now);
+    for (const NodeId member : router_.route(region).members) {
+      if (member != context_.self) context_.send(member, region, Serving{*epoch}, Delivery::kOrdered);
     }
+    release_kept(region, context_.self, now);
   }
 }
 
@@ -140,6 +140,7 @@ void Host::sweep(Now now) {
   next_sweep_ = region::next_beat(now.mono, 1s);
   door_.gateway().sweep(now.mono);
   relays_.drop_old(now.mono);
+  backlog_.sweep(now.mono);
 
   Counters& counters = context_.counters;
   counters.replicas_recovering = counters.regions_degraded = counters.dossiers_held =

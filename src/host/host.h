@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "host/backlog.h"
 #include "host/fleet_clock.h"
 #include "host/leadership.h"
 #include "host/relays.h"
@@ -54,6 +55,9 @@ class Host : private replica::Environment {
 
   // host_traffic.cpp
   void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
+  void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
+  void serve_slice_of_backlog(Now now);
+  void release_kept(RegionId region, NodeId leader, Now now);
   void take_mail(NodeId from, RegionId region, Mail mail, Now now);
   void refuse(RegionId region, Refusal cause);
 
@@ -70,6 +74,7 @@ class Host : private replica::Environment {
   Door door_;
   Feed feed_;
   Relays relays_;
+  Backlog backlog_;
   FleetClock clock_;
   Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;

@@ -7,6 +7,9 @@ namespace {
 
 // A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
 constexpr std::uint8_t kMostRelays = 5;
+// Reports served from the backlog in one turn. More spend less on turns, and keep frames and followers
+// waiting.
+constexpr int kSlice = 32;
 
 RegionId region_hint(ByteView datagram) {
   Reader reader(datagram);
@@ -43,12 +46,39 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
 }
 
 void Host::dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
+  if (!leaderships_.contains(region) || !backlog_.must_wait(caller, now.mono)) {
+    serve_or_relay(request, region, caller, now);
+  } else if (!backlog_.add({request, region, caller}, now.mono)) {
+    refuse(region, Refusal::kOverloaded);
+  }
+}
+
+void Host::serve_slice_of_backlog(Now now) {
+  for (int served = 0; served < kSlice && !backlog_.empty();) {
+    const auto [entry, dropped] = backlog_.take(now.mono);
+    if (dropped) {
+      refuse(entry.region, *dropped);
+    } else {
+      serve_or_relay(entry.request, entry.region, entry.caller, now);
+      ++served;
+    }
+  }
+}
+
+void Host::release_kept(RegionId region, NodeId leader, Now now) {
+  for (const Relays::Kept& kept : relays_.take_unsent(region, leader, now.mono))
+    dispatch(kept.request, region, kept.caller, now);
+}
+
+void Host::serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   if (caller.hops > kMostRelays || now.mono - caller.arrived > kDeadline)
     return refuse(region, Refusal::kUnserved);
   if (Leadership* leadership = leadership_of(region)) {
     if (const auto elsewhere = leadership->serve(request, caller, now)) {
-      dispatch(request, *elsewhere, {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)},
-               now);
+      serve_or_relay(request, *elsewhere,
+                     {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)}, now);
+    } else {
+      backlog_.note_served(request, now.mono);
     }
     return;
   }
@@ -107,6 +137,10 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
               context_.send(from, locate.lane, *route, Delivery::kFleeting);
           },
           [&](const Route& route) { router_.learn(from, route); },
+          [&](const Serving& serving) {
+            const auto route = registers_.route(region);
+            if (route && route->epoch <= serving.epoch) release_kept(region, from, now);
+          },
       },
       *decoded);
   follow_registers(now);

@@ -79,7 +79,15 @@ struct Locate {
   void fields(auto& io) { io(lane); }
 };
 
+// A new leader's word to its followers that the takeover is over. The reports that they kept would have held
+// up its steps, on the link and on the processor.
+struct Serving {
+  Epoch epoch{};
+
+  void fields(auto& io) { io(epoch); }
+};
+
 using PeerMessage =
-    std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate, Route>;
+    std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate, Route, Serving>;
 
 }  // namespace harborline::host

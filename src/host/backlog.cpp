@@ -1,0 +1,56 @@
+#include "host/backlog.h"
+
+#include "region/rhythm.h"
+
+namespace harborline::host {
+namespace {
+
+// A report that has waited this long shows that the lane is behind. Less would queue, and so copy, the
+// reports of a lane that is only busy.
+constexpr Duration kBehindAfter = 2 * region::kFrameGap;
+// A deadline's worth of reports for a lane that is at its limit, at about 3 KB each.
+constexpr std::size_t kMostWaiting = 4096;
+// About how much of its deadline a report has lost when it is resent.
+constexpr Duration kLostByResend = 35ms;
+
+}  // namespace
+
+bool Backlog::must_wait(const Caller& caller, Instant now) const {
+  return !waiting_.empty() || now - caller.arrived > kBehindAfter;
+}
+
+bool Backlog::add(Entry entry, Instant now) {
+  if (waiting_.size() == kMostWaiting) return false;
+  if (waiting_.empty()) shedder_.note_short_queue(now);
+  const Instant began = entry.caller.arrived - (entry.request.resent ? kLostByResend : Duration{});
+  waiting_.emplace(began, std::move(entry));
+  return true;
+}
+
+Backlog::Turn Backlog::take(Instant now) {
+  auto first = waiting_.extract(waiting_.begin());
+  Turn turn{std::move(first.mapped())};
+  if (crossed_its_answer(turn.entry)) {
+    turn.dropped = Refusal::kRepeated;
+  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now) || now - first.key() > kDeadline) {
+    turn.dropped = Refusal::kOverloaded;
+  }
+  return turn;
+}
+
+// A copy that came after the answer left may mean that the answer was lost, and is answered again.
+bool Backlog::crossed_its_answer(const Entry& entry) const {
+  const auto served = served_.find(entry.request.sender.vehicle);
+  return served != served_.end() && entry.request.report.measured <= served->second.measured &&
+         entry.caller.arrived < served->second.at + region::kFrameGap;
+}
+
+void Backlog::note_served(const wire::Request& request, Instant now) {
+  served_[request.sender.vehicle] = {request.report.measured, now};
+}
+
+void Backlog::sweep(Instant now) {
+  absl::erase_if(served_, [now](const auto& entry) { return now - entry.second.at > kDeadline; });
+}
+
+}  // namespace harborline::host
