@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kMaxPending = 64;
 // More tries can ride out a longer takeover, and multiply the load on a region that is already slow.
 constexpr std::size_t kMaxAttempts = 4;
+// These reach each of a region's nodes. If none answers, the region is behind or changing leaders and has the
+// report already, so the next try waits twice as long.
+constexpr std::size_t kQuickAttempts = 3;
 // With no service for this long, a seed is asked too. Sooner finds a moved region faster, and costs relays.
 constexpr Duration kAskSeedEvery = 300ms;
 // Fallbacks hear of a vehicle at a random time within this of its being steered, so that vehicles steered
@@ -109,7 +112,7 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   writer.append(pending.report.data(), pending.report.size());
   transmit(to, message);
   pending.attempts.push_back({to.node, steering.region, now});
-  pending.resend_at = now + round_trip_.patience();
+  pending.resend_at = now + round_trip_.patience() * (pending.attempts.size() < kQuickAttempts ? 1 : 2);
 }
 
 void Core::resend(Pending& pending, Instant now) {
@@ -119,6 +122,7 @@ void Core::resend(Pending& pending, Instant now) {
   // Steering may have named a new leader since the report first left.
   const bool first_tried = contains(pending.attempts, itinerary_.first().node, &Attempt::node);
   send(pending, first_tried ? itinerary_.next_fallback() : itinerary_.first(), now);
+  if (pending.attempts.size() >= kQuickAttempts) return;
   // The last try that can be answered in time goes twice.
   const Instant last_chance = pending.due + kDeadline - round_trip_.slow();
   if (now > last_chance || pending.resend_at <= last_chance) return;
