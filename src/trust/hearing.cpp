@@ -254,6 +254,7 @@ class Hearing {
       make_room(false, kMaxSecondTier);
       pair.tier = Tier::kSecond;
       pair.against = std::max(pair.against * weight, kTraceNats);
+      pair.run_s *= health_;  // A run earns most at its start, which a passing sickness must not use up.
     }
     const float before = std::max(net(pair), kPromotionNats);
     fade(pair);
