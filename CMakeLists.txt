@@ -21,6 +21,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -g1
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-array-bounds;-Wno-restrict>")
 if(HARBORLINE_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # Falsely, inside Asio.
   add_link_options(-fsanitize=address,undefined)
 endif()
 

@@ -31,7 +31,7 @@ int run(int argc, char** argv) {
   CLI::App app("Fuses vehicles' reports into trust-weighted scenes, and catches the ones that lie.",
                "harborline");
   app.set_version_flag("--version", HARBORLINE_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
 
   auto commands = Command::all();
   std::sort(commands.begin(), commands.end(),
@@ -45,6 +45,10 @@ int run(int argc, char** argv) {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kFailed;
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return kFailed;
   }
   return actions.at(app.get_subcommands().front())();
 }

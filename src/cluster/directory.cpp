@@ -43,7 +43,10 @@ void Directory::require_cluster() const {
 
 wire::SigningKey Directory::authority() const {
   require_cluster();
-  return wire::SigningKey(wire::read_key_file<wire::Seed>(root_ / "authority.key", "authority"));
+  const std::filesystem::path path = root_ / "authority.key";
+  if (!std::filesystem::exists(path))
+    throw Error("{}: it has no authority.key: run this where the cluster was founded", root_.string());
+  return wire::SigningKey(wire::read_key_file<wire::Seed>(path, "authority"));
 }
 
 void Directory::write_authority(const wire::SigningKey& authority) const {

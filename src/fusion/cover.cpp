@@ -121,7 +121,7 @@ HARBORLINE_VECTORISED void draw(std::int16_t* horizon, int first_bin, int last_b
     const auto first = static_cast<std::int16_t>(first_bin - start);
     const auto last = static_cast<std::int16_t>(last_bin - start);
     for (std::int16_t bin = 0; bin < kChunk; ++bin) {
-      bins[bin] = std::max(bins[bin], (bin >= first) & (bin <= last) ? slope : kNoShadow);
+      bins[bin] = std::max(bins[bin], ((bin >= first) & (bin <= last)) ? slope : kNoShadow);
     }
   }
 }
