@@ -64,6 +64,13 @@ void Engine::State::start_tracks(Instant measured, Instant now) {
 
 void Engine::State::try_slow_clock(const Arrival& arrival, fusion::Alignment& alignment, Instant now) {
   const auto age_s = static_cast<float>(seconds(now - arrival.measured));
+  if (age_s + alignment.lead_s < -kMaybeSlowClockS / 2) {
+    // This lag would date the report in the future, so the clock that seemed slow no longer is.
+    fusion::Alignment punctual = alignment;
+    punctual.lead_s = 0;
+    fusion::realign(alignment, punctual, *view);
+    alignment = punctual;
+  }
   if (age_s + alignment.lead_s < kMaybeSlowClockS) return;
   const auto fitting = [&] {
     match(arrival.sender.vehicle, arrival.measured, 0, now);
