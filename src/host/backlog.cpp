@@ -13,6 +13,10 @@ constexpr std::size_t kMostWaiting = 4096;
 // About how much of its deadline a report has lost when it is resent.
 constexpr Duration kLostByResend = 35ms;
 
+Instant deadline_began(const Backlog::Entry& entry) {
+  return entry.caller.arrived - (entry.request.resent ? kLostByResend : Duration{});
+}
+
 }  // namespace
 
 bool Backlog::must_wait(const Caller& caller, Instant now) const {
@@ -22,20 +26,37 @@ bool Backlog::must_wait(const Caller& caller, Instant now) const {
 bool Backlog::add(Entry entry, Instant now) {
   if (waiting_.size() == kMostWaiting) return false;
   if (waiting_.empty()) shedder_.note_short_queue(now);
-  const Instant began = entry.caller.arrived - (entry.request.resent ? kLostByResend : Duration{});
-  waiting_.emplace(began, std::move(entry));
+  const Instant began = deadline_began(entry);
+  const auto added = waiting_.emplace(began, std::move(entry));
+  const wire::Request& request = added->second.request;
+  auto& newest = newest_.try_emplace(request.sender.vehicle, added).first->second;
+  if (request.report.measured > newest->second.request.report.measured) newest = added;
   return true;
 }
 
 Backlog::Turn Backlog::take(Instant now) {
+  const auto newest = newest_.find(waiting_.begin()->second.request.sender.vehicle);
+  if (newest != newest_.end() && newest->second == waiting_.begin()) newest_.erase(newest);
   auto first = waiting_.extract(waiting_.begin());
   Turn turn{std::move(first.mapped())};
   if (crossed_its_answer(turn.entry)) {
     turn.dropped = Refusal::kRepeated;
-  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now) || now - first.key() > kDeadline) {
+  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now) ||
+             now - deadline_began(turn.entry) > kDeadline) {
     turn.dropped = Refusal::kOverloaded;
+    bring_forward_next_report(turn.entry.request, first.key());
   }
   return turn;
+}
+
+// So that the vehicle doesn't wait through the whole queue a second time.
+void Backlog::bring_forward_next_report(const wire::Request& missed, Instant place) {
+  const auto newest = newest_.find(missed.sender.vehicle);
+  if (newest == newest_.end() || newest->second->second.request.report.measured <= missed.report.measured)
+    return;
+  auto next = waiting_.extract(newest->second);
+  next.key() = place;
+  newest->second = waiting_.insert(std::move(next));
 }
 
 // A copy that came after the answer left may mean that the answer was lost, and is answered again.

@@ -41,9 +41,13 @@ class Backlog {
     Instant at;
   };
 
-  bool crossed_its_answer(const Entry& entry) const;
+  using Queue = std::multimap<Instant, Entry>;
 
-  std::multimap<Instant, Entry> waiting_;  // By when the vehicle's deadline began.
+  bool crossed_its_answer(const Entry& entry) const;
+  void bring_forward_next_report(const wire::Request& missed, Instant place);
+
+  Queue waiting_;  // By when the vehicle's deadline began.
+  absl::flat_hash_map<VehicleId, Queue::iterator> newest_;
   absl::flat_hash_map<VehicleId, Served> served_;
   Shedder shedder_;
 };

@@ -72,6 +72,21 @@ TEST(Backlog, DropsWhatCanNoLongerBeFresh) {
   EXPECT_FALSE(backlog.take(now).dropped);
 }
 
+TEST(Backlog, AVehicleThatMissedAnAnswerIsServedNext) {
+  Backlog backlog;
+  const Instant now = kStart + 140ms;
+  Backlog::Entry next = report_of(1, 100ms);
+  next.request.report.measured += 100ms;
+  backlog.add(report_of(1, 0ms), now);
+  backlog.add(report_of(2, 50ms), now);
+  backlog.add(next, now);
+  EXPECT_EQ(backlog.take(now).dropped, Refusal::kOverloaded);
+  const Backlog::Turn turn = backlog.take(now);
+  EXPECT_EQ(turn.entry.caller.arrived, next.caller.arrived);
+  EXPECT_FALSE(turn.dropped);
+  EXPECT_EQ(backlog.take(now).entry.request.sender.vehicle, VehicleId{2});
+}
+
 TEST(Backlog, AStandingQueueIsCutShort) {
   Backlog backlog;
   backlog.add(report_of(1, 350ms), kStart);
