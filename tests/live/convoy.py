@@ -1,6 +1,6 @@
 """A recording written without the simulator: a convoy on one straight road, with two liars in it.
 
-Each of six connected vehicles sees 40 objects. "hider" leaves out the truck, and "inventor" adds a pedestrian.
+Each of six connected vehicles sees 40 objects. "hider" omits the truck, and "inventor" adds a pedestrian.
 """
 
 import json
@@ -16,7 +16,8 @@ SPEED = 8.0
 LIES = (3.0, 8.0)
 
 # Metres ahead of, and to the left of, the convoy's centre.
-CONNECTED = {"hider": (-14, 0), "inventor": (14, 0), "w1": (-14, 7), "w2": (14, 7), "w3": (-9, -7), "w4": (9, -7)}
+CONNECTED = {"hider": (-14, 0), "inventor": (14, 0),
+             "w1": (-14, 7), "w2": (14, 7), "w3": (-9, -7), "w4": (9, -7)}
 TRUCK = (0, 3.5)
 TRAFFIC = [(-48 + 6 * step, side) for step in range(17) for side in (-24, 24)]
 PHANTOM = (470.0, -13.0)  # Beside the road, and standing still.
@@ -47,19 +48,20 @@ def write_city(path):
         geometry = {"type": "LineString", "coordinates": ends}
         return {"type": "Feature", "properties": {"id": f"road-{index}"}, "geometry": geometry}
 
-    path.write_text(json.dumps({"type": "FeatureCollection", "features": [line(index) for index in range(6)]}))
+    roads = [line(index) for index in range(6)]
+    path.write_text(json.dumps({"type": "FeatureCollection", "features": roads}))
     return path
 
 
 def _report(name, second, place, speed, seen, noise):
     lat, lon = lat_lon(*place)
     objects = [
-        {"class": kind, "east": east - place[0] + noise.gauss(0, 0.1), "north": north - place[1] + noise.gauss(0, 0.1),
-         "v_east": v_east, "v_north": 0}
+        {"class": kind, "east": east - place[0] + noise.gauss(0, 0.1),
+         "north": north - place[1] + noise.gauss(0, 0.1), "v_east": v_east, "v_north": 0}
         for kind, east, north, v_east in seen
     ]
-    return {"t": round(START + second, 3), "vehicle": name, "lat": lat, "lon": lon, "heading": 90, "speed": speed,
-            "objects": objects}
+    return {"t": round(START + second, 3), "vehicle": name, "lat": lat, "lon": lon, "heading": 90,
+            "speed": speed, "objects": objects}
 
 
 def _seen_by(name, second):
@@ -81,7 +83,8 @@ def write_reports(path, *spans):
             for index, (name, (ahead, left)) in enumerate(CONNECTED.items()):
                 second = tick / 10 + index * 0.013
                 place = (centre(second) + ahead, left)
-                print(json.dumps(_report(name, second, place, SPEED, _seen_by(name, second), noise)), file=out)
+                report = _report(name, second, place, SPEED, _seen_by(name, second), noise)
+                print(json.dumps(report), file=out)
             lone_objects = [("cyclist", LONER[0] + 15, 3, 0), ("car", LONER[0] - 20, -3, 0)]
             print(json.dumps(_report("loner", tick / 10 + 0.09, LONER, 0, lone_objects, noise)), file=out)
     return path

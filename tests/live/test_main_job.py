@@ -75,14 +75,16 @@ def test_the_hidden_truck_stays_in_the_scene(run):
     assert len(during) >= 45
     for scene in during:
         place = (convoy.centre(scene["t"] - START) + convoy.TRUCK[0], convoy.TRUCK[1])
-        trucks = [item for item in scene["objects"] if item["class"] == "truck" and convoy.distance(item, place) < 2]
+        trucks = [item for item in scene["objects"]
+                  if item["class"] == "truck" and convoy.distance(item, place) < 2]
         assert len(trucks) == 1
         assert trucks[0]["status"] == "verified" or scene.get("degraded")
 
 
 def test_the_phantom_is_shown_and_never_verified(run):
     log, _ = run
-    statuses = {item["status"] for scene in log["scene"] for item in scene["objects"] if item["class"] == "pedestrian"}
+    statuses = {item["status"] for scene in log["scene"] for item in scene["objects"]
+                if item["class"] == "pedestrian"}
     assert statuses and "verified" not in statuses
 
 

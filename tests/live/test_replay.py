@@ -31,7 +31,8 @@ def test_liars_are_flagged_and_stay_so_across_town(files, tmp_path):
     city, reports = files
     (tmp_path / "log.jsonl").write_text(replay(city, reports).stdout)
     log = read_log(tmp_path / "log.jsonl")
-    assert {(flag["vehicle"], flag["kind"]) for flag in log["flag"]} == {("hider", "hidden"), ("inventor", "phantom")}
+    flagged = {(flag["vehicle"], flag["kind"]) for flag in log["flag"]}
+    assert flagged == {("hider", "hidden"), ("inventor", "phantom")}
     last = [scene for scene in log["scene"] if scene["segment"] == "road-5"][-3]
     assert {entry["vehicle"] for entry in last["vehicles"] if entry["trust"] < 0.5} == {"hider", "inventor"}
 
@@ -42,7 +43,9 @@ def test_every_tenth_of_a_second_has_a_scene(files):
     assert tenths >= set(range(2, 160))
 
 
-@pytest.mark.parametrize("spoilt", ['{"t": 1799150001, "vehic', '{"t": NaN}', '{"t": 1799150001, "vehicle": "x"}'])
+@pytest.mark.parametrize(
+    "spoilt", ['{"t": 1799150001, "vehic', '{"t": NaN}', '{"t": 1799150001, "vehicle": "x"}']
+)
 def test_a_broken_line_is_named_and_counted_and_changes_no_scene(files, spoilt):
     city, reports = files
     lines = reports.splitlines()
