@@ -14,6 +14,7 @@ inline constexpr int kSampleEvery = 4;
 struct MissRun {
   ObjectId track{};
   fusion::Family family{};
+  bool abrupt = false;  // It began in good view, straight after a sighting.
   bool goes_on = false;
   std::uint16_t reports = 0;
   // The late looks in the run, by sight. They teach the region only once the run has ended or outlasted a

@@ -25,6 +25,7 @@ constexpr float kClaimedSigmas = 1.6F;
 constexpr float kCloseShare = 0.75F;
 // A lone sighting this near an unreported object may be that object, moved.
 constexpr float kFarthestMoveM = 8;
+constexpr float kFarthestUnprovenMoveM = 5.5F;  // Where the one didn't turn into the other.
 // Offsets teach the region its sigma up to this many times the moved distance, so that no liar teaches much.
 constexpr float kTailClip = 1.15F;
 // From this many times, they teach nothing.
@@ -195,7 +196,8 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   const float moved_m =
       moved_distance_m(matched, lone.claim, family, error_growth(lone.range_m, track.size.length));
   const auto miss = std::ranges::find(looks_, track.id, &Look::track);
-  const float missed = miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity : 0;
+  const float missed =
+      miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity_after_jump : 0;
   const bool denied = refuted(lone.others) && lone.clarity > 0;
   float likeness = 0;
   if (apart_m < kSurelySame * moved_m ||
@@ -203,7 +205,7 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
     likeness = 1;
   } else if (alike && is_small(family)) {
     likeness = denied ? missed : 0;
-  } else if (alike) {
+  } else if (alike && apart_m < kFarthestUnprovenMoveM) {
     likeness = std::max(missed, denied || overlaps(track, place - claim.position) ? kMaybeGhostLikeness : 0);
     // With sensors whose ghosts and misses are long, the two meet by chance.
     likeness *=

@@ -27,10 +27,24 @@ bool long_disputed(const MissRuns& runs, const Track& track, const fusion::Glimp
   return run != runs.end() && run->reports + 1 >= kBlindAfterMisses;
 }
 
-void extend_run(MissRuns& runs, const Track& track, const fusion::Glimpse& glimpse, bool counts) {
-  const auto known = std::ranges::find(runs, track.id, &MissRun::track);
-  MissRun& run =
-      known != runs.end() ? *known : runs.emplace_back(MissRun{track.id, fusion::family_of(track.kind)});
+MissRun& run_on(const Matched& matched, const Track& track, bool good_view) {
+  const auto known = std::ranges::find(matched.miss_runs, track.id, &MissRun::track);
+  if (known != matched.miss_runs.end()) return *known;
+  const auto saw_it = [&](const fusion::Vote& vote) {
+    return vote.object == track.id && affirms(vote.claim.stance);
+  };
+  return matched.miss_runs.emplace_back(
+      MissRun{track.id, fusion::family_of(track.kind),
+              good_view && std::ranges::any_of(matched.voter.votes, saw_it)});
+}
+
+// An object that a vehicle never saw in this view may stand behind something that nobody knows of. Only a
+// large one with nothing near the line of sight can't.
+bool needs_no_earlier_sighting(Family family, fusion::Sight sight) {
+  return family == Family::kLarge && sight <= fusion::Sight::kMostly;
+}
+
+void extend(MissRun& run, const fusion::Glimpse& glimpse, bool counts) {
   run.goes_on = true;
   // Small objects fade with range, which is no fault of the view.
   const bool faint = is_small(run.family) && glimpse.band + 1U == fusion::kBandCount;
@@ -77,9 +91,14 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   const bool disputed = missed && long_disputed(matched.miss_runs, track, glimpse, others);
   if (others.seen >= 2 && matched.teaches() && !disputed) conditions_.note_look(family, glimpse, missed);
   if (!missed) return;
-  if (others.seen >= 2) extend_run(matched.miss_runs, track, glimpse, matched.paced && !disputed);
 
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
+  bool abrupt = false;
+  if (others.seen > 0) {
+    MissRun& run = run_on(matched, track, worth.clarity > 0);
+    extend(run, glimpse, others.seen >= 2 && matched.paced && !disputed);
+    abrupt = run.abrupt;
+  }
   plainly_missed_ += others.seen >= 2 && worth.clear;
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
   const Vec2 position = matched.forecast.standpoint + matched.forecast.offset(glimpse.slot);
@@ -88,19 +107,21 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
                          .stance = worth.clear ? Stance::kMissed : Stance::kDoubted,
                          .strength = worth.surprise});
   slots.push_back(glimpse.slot);
-  looks_.push_back(
-      {.track = track.id,
-       .slot = glimpse.slot,
-       .finding = Finding::kMissed,
-       .object = track.kind,
-       .band = glimpse.band,
-       .sight = glimpse.sight,
-       .clarity = worth.clarity > 0 && is_small(family) && others.seen >= 2 && in_crowd(matched, glimpse.slot)
-                      ? 0
-                      : worth.clarity,
-       .miss_rate = worth.miss_rate,
-       .position = position,
-       .others = others});
+  const bool crowded =
+      worth.clarity > 0 && is_small(family) && others.seen >= 2 && in_crowd(matched, glimpse.slot);
+  const float clarity = crowded ? 0 : worth.clarity;
+  looks_.push_back({.track = track.id,
+                    .slot = glimpse.slot,
+                    .finding = Finding::kMissed,
+                    .object = track.kind,
+                    .band = glimpse.band,
+                    .sight = glimpse.sight,
+                    .clarity = needs_no_earlier_sighting(family, glimpse.sight) ? clarity : 0,
+                    .jumped = abrupt,
+                    .clarity_after_jump = clarity,
+                    .miss_rate = worth.miss_rate,
+                    .position = position,
+                    .others = others});
 }
 
 void Comparison::settle_runs(const Matched& matched) {

@@ -32,6 +32,9 @@ constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 
                                                                     {0.5F, 4, 0.5F, 1, 0.04F, 1.25F, 0.08F},
                                                                     {0.5F, 6, 0, 1, 1, 0, 0}}};
 
+// Some cars flicker even in the open, so only large objects get no allowance for it.
+constexpr float kLeastFlickerOfSmaller = 0.045F;
+
 // Where boxes are guessed from classes, one odd van makes a poor view blind, so less blindness is tolerated.
 constexpr float kGuessworkStrictness = 4;
 
@@ -52,6 +55,8 @@ constexpr float kEverydayMislabelRate = 0.004F;
 constexpr float kLabelPriorSamples = 1000;
 // The same for misses of vehicles in open view: one blind look in a thousand calls for a limit of 2.4 s.
 constexpr float kMissLimitPerRootBlindS = 75;
+constexpr float kTimelyMissLimitS = 2.5F;
+constexpr float kMissLimitPerBlindS = 900;
 constexpr float kLongMissPriorSamples = 1500;
 constexpr float kGhostPriorSamples = 200;
 // A ghost is long from this share of its limit. Where long ones are commoner than tolerated, limits grow:
@@ -135,7 +140,8 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
   const float prior_rate = std::max(prior.miss_rate, expected);
   const float rate =
       std::clamp(misses_[cell(family, glimpse)].mean(prior_rate, prior.miss_samples), expected, 1.0F);
-  MissWorth worth{.miss_rate = std::max(rate, prior.least_flicker),
+  MissWorth worth{.miss_rate = std::max(
+                      {rate, prior.least_flicker, family == Family::kLarge ? 0 : kLeastFlickerOfSmaller}),
                   .surprise = fusion::quantise<std::uint8_t>(rate < kVoteBelowMissRate ? -ln(rate) : 0,
                                                              fusion::kStrengthPerNat),
                   .clear = rate < kWitnessBelowMissRate && sight != Sight::kPartial};
@@ -160,7 +166,9 @@ void Conditions::refresh() {
   if (long_ghosts_.samples > kGhostMemoryS) long_ghosts_ = {long_ghosts_.samples / 2, long_ghosts_.total / 2};
   Rate long_misses = blind_[raw(Family::kCar)][raw(Sight::kOpen)];
   long_misses += blind_[raw(Family::kLarge)][raw(Sight::kOpen)];
-  least_miss_limit_s_ = kMissLimitPerRootBlindS * std::sqrt(long_misses.mean(0, kLongMissPriorSamples));
+  const float blind = long_misses.mean(0, kLongMissPriorSamples);
+  least_miss_limit_s_ = std::max(std::min(kMissLimitPerRootBlindS * std::sqrt(blind), kTimelyMissLimitS),
+                                 kMissLimitPerBlindS * blind);
   const float excess = long_ghosts_.mean(0, kGhostPriorS) / kToleratedLongGhostsPerS;
   ghost_stretch_ =
       std::max(std::clamp(std::sqrt(excess), 1.0F, kTimelyGhostStretch), excess / kGhostExcessPerStretch);

@@ -26,7 +26,7 @@ struct Pair {
   FlagKind kind{};  // Of the latest disagreement.
   ObjectClass object{};
   std::uint8_t returns = 0;  // How often a phantom has come back to this place.
-  bool jumped = false;       // The object was moved in a single step.
+  bool jumped = false;       // The object was moved, or vanished from good view, in a single step.
   bool lingered = false;     // The phantom has had a run too long to be a flash.
   Vec2 position;             // At the vehicle's last judged report.
   fusion::PackedVec2 velocity;

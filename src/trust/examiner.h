@@ -27,7 +27,8 @@ struct Look {
   // From 0 to 1: how far the vehicle's view, or the size of its error, allows a disagreement to be held
   // against it.
   float clarity = 1;
-  // For a moved object. Honest errors of place drift, so one that came in a single step counts for more.
+  // For a moved or a missed object. Honest errors of place drift, and most lasting honest misses begin in a
+  // shadow, so an error that came in a single step counts for more.
   bool jumped = false;
   float clarity_after_jump = 0;
   float miss_rate = 0;  // For a miss: how often honest sensors miss such an object with such a view.

@@ -207,7 +207,8 @@ class Hearing {
   }
 
   static bool comes_back(const Pair& pair, const Look& look) {
-    return look.object == pair.object && !pair.lingered && look.range_m < kFarthestReturnM &&
+    return look.object == pair.object && look.object != ObjectClass::kUnknown && !pair.lingered &&
+           look.range_m < kFarthestReturnM &&
            squared_distance_m(pair, look.position) < fusion::square(kReturnM);
   }
 

@@ -28,7 +28,8 @@ Agreement agreement_of(std::span<const Look> looks) {
     const Verdict verdict = verdict_of(look);
     // Agreeing that a ghost isn't there shows nothing of a sensor.
     if (verdict == Verdict::kAgrees && look.finding == Finding::kSaw) agreement.agreeing += 1;
-    if (verdict == Verdict::kDisagrees) agreement.disagreeing += look.clarity;
+    if (verdict == Verdict::kDisagrees)
+      agreement.disagreeing += look.finding == Finding::kMissed ? look.clarity_after_jump : look.clarity;
   }
   return agreement;
 }

@@ -163,6 +163,19 @@ TEST_F(EngineTest, ATruckBehindATallerOneMayBeMissed) {
   EXPECT_EQ(time_to_catch(), std::nullopt);
 }
 
+TEST_F(EngineTest, ACarThatAVehicleNeverSawMayBeBehindSomethingUnknown) {
+  things.push_back({ObjectClass::kCar, kEmptyPlace});
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  EXPECT_EQ(time_to_catch(), std::nullopt);
+}
+
+TEST_F(EngineTest, ACarThatVanishesFromOpenViewIsCaught) {
+  things.push_back({ObjectClass::kCar, kEmptyPlace});
+  run(1s);
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
 TEST_F(EngineTest, LapsesOfASecondNowAndThenAreForgiven) {
   liar().tamper = [this](Report& report, int round) {
     if (round % 600 >= 590) hide(report, kTruck);
