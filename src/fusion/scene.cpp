@@ -66,12 +66,18 @@ void list_contributors(const Voters& voters, const Tracks& tracks, const Area& a
                        std::vector<Contributor>& out) {
   out.clear();
   const float since_epoch_s = tracks.since_epoch_s(now);
-  const auto inside = [&](const Vote& vote) {
-    return area.contains(tracks.position(vote.slot, since_epoch_s)) && tracks.holds(vote.slot, vote.object);
+  std::array<bool, kMaxTracks> inside;
+  for (std::size_t slot = 0; slot < tracks.slots(); ++slot)
+    inside[slot] = area.contains(tracks.position(slot, since_epoch_s));
+  const auto votes_inside = [&](const Voter& voter) {
+    for (std::size_t index = 0; index < voter.slots.size(); ++index) {
+      const Slot slot = voter.slots[index];
+      if (inside[slot] && tracks.holds(slot, voter.votes[index].object)) return true;
+    }
+    return false;
   };
   for (const Voter& voter : voters.all()) {
-    if (now - voter.heard <= kVoteLifetime &&
-        (area.contains(voter.standpoint) || std::ranges::any_of(voter.votes, inside))) {
+    if (now - voter.heard <= kVoteLifetime && (area.contains(voter.standpoint) || votes_inside(voter))) {
       out.push_back({voter.vehicle, voter.stamp, voter.standpoint});
     }
   }

@@ -42,6 +42,8 @@ void Voters::leave(const Voter& voter) {
 
 void Voters::cast(Voter& voter, Instant now) {
   voter.heard = now;
+  voter.slots.resize(voter.votes.size());
+  std::ranges::transform(voter.votes, voter.slots.begin(), &Vote::slot);
   const auto own =
       std::ranges::find(voter.votes, Stance::kIs, [](const Vote& vote) { return vote.claim.stance; });
   if (own != voter.votes.end()) {
@@ -85,7 +87,7 @@ void Voters::count(Voter& voter) {
 void Voters::withdraw(Voter& voter) {
   if (!voter.counted) return;
   prefetch(std::span(voter.votes));
-  for (const Vote& vote : voter.votes) tracks_.prefetch(vote.slot);
+  for (const Slot slot : voter.slots) tracks_.prefetch(slot);
   const double age_s = tracks_.age_s(voter.measured);
   for (Vote& vote : voter.votes) {
     if (voter.grouped && vote.weight > 0) seats_.erase({voter.group, vote.object});

@@ -23,6 +23,7 @@ struct Voter {
   bool counted = false;  // Its votes are in the tallies.
   bool grouped = false;  // Another voter here is of its group.
   std::vector<Vote> votes;
+  std::vector<Slot> slots;  // Those of its votes, where a search for one has a twentieth as much to fetch.
 
   // Zero if it is no witness.
   std::uint8_t weight() const {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
 #include "wire/packing.h"
 
 namespace harborline::wire {
@@ -130,6 +131,8 @@ std::size_t read_edits(Reader& reader, std::size_t base_rows, std::vector<Edit>&
 }  // namespace
 
 void write_delta(const Frame& base, const Frame& frame, Bytes& out) {
+  prefetch(std::span(base.ids));
+  prefetch(base.columns.values());
   Script& script = scratch();
   match(base.ids, frame.ids, script.edits);
   size_columns(script);
