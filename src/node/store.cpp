@@ -17,16 +17,16 @@ constexpr const char* kFileName = "replicas.db";
 constexpr const char* kLogName = "replicas.db-wal";
 
 // Locking comes first, or the log gets a shared-memory file.
-// Bigger pages save CPU on big values, and write more for small ones. The cache holds what each round
+// Bigger pages write a quarter more, and save no CPU at a round's size. The cache holds what each round
 // rewrites. The log is folded back at 8 MiB. More means fewer syncs, and a slower start.
 constexpr const char* kSetUp = R"(
   PRAGMA locking_mode = EXCLUSIVE;
-  PRAGMA page_size = 8192;
+  PRAGMA page_size = 4096;
   PRAGMA cache_size = -4096;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   PRAGMA secure_delete = OFF;
-  PRAGMA wal_autocheckpoint = 1024;
+  PRAGMA wal_autocheckpoint = 2048;
   PRAGMA journal_size_limit = 16777216;
   BEGIN;
   CREATE TABLE IF NOT EXISTS label(format INTEGER, owner BLOB, checksum INTEGER);
