@@ -117,6 +117,7 @@ void Host::follow_register(RegionId region, Now now) {
     if (epoch == leadership->epoch()) return leadership->follow_register(now);
     leaderships_.erase(region);
   }
+  unservable_.erase(region);
   if (epoch) {
     try {
       auto leadership =
@@ -125,6 +126,7 @@ void Host::follow_register(RegionId region, Now now) {
       leadership->publish_stored_flags(std::nullopt);
       leaderships_[region] = std::move(leadership);
     } catch (const Error& error) {
+      unservable_[region] = error.what();
       return note(region, fmt::format("not served: {}", error.what()));
     }
     ++context_.counters.takeovers;

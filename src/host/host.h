@@ -78,6 +78,7 @@ class Host : private replica::Environment {
   FleetClock clock_;
   Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
+  std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   Instant next_sweep_;
 };
 

@@ -49,6 +49,10 @@ void Host::report_status(const Asker& asker, Instant now) {
   for (const auto& [region, leadership] : leaderships_) {
     if (leadership->region().trusted(now)) status.serving.push_back(region);
   }
+  for (replica::ReplicaStatus& replica : status.replicas) {
+    if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
+      replica.trouble = cause->second;
+  }
   feed_.reply(asker, std::move(status));
 }
 
