@@ -1,0 +1,60 @@
+# What the fault simulator is, and what it found
+
+## The problem
+
+The register and custody each have a model and tests of their own. But the promises are about their sum with the region,
+the trust engine and the client, and a live test tries a few dozen interleavings a minute. The aim was 100,000 seeds in
+a quarter of an hour, of the real code, with every rule checked at every step.
+
+## Choices
+
+- **A convoy on a ring, not the traffic simulator.** Five cars with six objects keep a seed near 25 ms of CPU, and
+  a lie always has witnesses, so "the liar is caught" can be demanded of every run.
+- **What is committed** could be read from the disks: whatever two of them hold. That is wrong here, as a recovering
+  replica may copy a state that a deposed leader never committed. So the ledger takes each leader's word, and tests
+  it twice: the state must be on two disks, and must build on the last one. That needs nothing of the protocol, and one
+  read-only accessor on the host.
+- **A few kinds of fault a run**, since all at once mostly keeps everything down.
+- **A process for each seed**, so that a failed invariant names its seed.
+
+## What it found
+
+The register and custody never failed in it. Every bug was in the code round them.
+
+| bug | how often | mended in |
+| --- | --- | --- |
+| a view held up on a link kept a liar's old weight for up to 440 ms after its flag | a few in 8,000 | ff56207 |
+| a new holder passed on its stamp from an earlier visit, so a neighbour showed a version going down | 1 in 8,000 | ff56207 |
+| after 1.8 s without a leader on a bend, a pair didn't find its truck again, and the liar's sum began anew | 1 in 80, with a slow catch | 453b54d |
+| a report resent across a takeover was judged twice | 1 in 900 | 453b54d, 3a82c2d |
+| after long delays, a client never doubted a restarted node, and lost three reports in four for 6 s | 1 in 50,000 | 8c717ec |
+| a stale hint of the holder sent every report round a loop, so the vehicle was never judged again | 1 in 12,000 | 3a82c2d |
+| one report dated in the future shut its vehicle out for a second | 3 in 100,000 | 8a7db61, 3f0d869 |
+| a node refused reports for 5 s by an offset learnt from wrong clocks | 1 in 100,000 | 8a7db61 |
+| a node's clock set back made a repeat look new. The mend of the future dates caused this | 1 in 100,000 | 48e1b39 |
+
+Later runs, on a changed engine, found two more. A moving phantom's pair was not carried over a gap in judging (12f1edb).
+And while a node's clock was 400 ms fast, two honest vehicles were taken to have slow clocks, bore each other out, and got
+a third flagged. That caused 11 of 17 failures in 100,000 seeds, and is mended in 9b3a7f5.
+
+Nearly every rare failure needed a wrong time of day. Reports are told apart by their dates, and each mend of that left a
+rarer case. The client's sequence number, kept in the dossier, would end them all, and has not been tried.
+
+For the late view, the simple mend was to compare times of day, but a wrong clock must never cost trust. Instead each batch
+carries a reading of its sender's monotonic clock, and the holder says when its stamps lapse on the receiver's own.
+In a 40 s replay of 500 vehicles, that moved the time with `null` trust from 0.53% to 0.54%.
+
+## Where the simulator was wrong
+
+- It counted a weight as old after an operator had cleared the flag.
+- It demanded empty outboxes, which a convoy that changes region every second never has. It now demands that the
+  transfers under way when the faults end are finished.
+- It demanded that beliefs survive every takeover. They can't where the tracks' committed positions are long out of date,
+  or where a wrong time of day hides their age. The check is narrower now, and the second case is a stated limit.
+- Its first 300 seeds never parked a dossier, since each takeover restarts the 10 s wait. The tally of what runs did showed
+  it. Faults in that story now wait for the parking.
+- A planted bug, the late view again, went unfound in 12,000 seeds once the engine flagged sooner, before most faults
+  began. With the ambush story (a5028c5) it takes 68. Another was found only through a side effect, which showed that the
+  250 ms lease had no check of its own.
+- Two planted bugs that were found within 6,000 seeds at 3a82c2d were not within 20,000 at 3f0d869. Both need a
+  region's knowledge of a dossier to be long out of date, which the convoy seldom brings about.
