@@ -1,6 +1,7 @@
 #include "host/fleet_clock.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace harborline::host {
@@ -15,6 +16,10 @@ constexpr std::size_t kMostVotes = 256;
 constexpr Duration kLeastAge = -20ms;
 constexpr Duration kMostAge = 400ms;  // A slow radio network must not pass for a wrong clock.
 constexpr Duration kTypicalAge = 20ms;
+// A link that stalls and drains delivers one burst of old reports, which may straddle two windows. A clock
+// that is ahead makes them look old in every window. More is slower to correct such a clock.
+constexpr int kLateWindowsToGoBack = 3;
+constexpr Duration kLongestStall = 60s;  // Anything older is a wrong clock at once.
 // The two clocks are read one after the other, so their difference wavers by less than this.
 constexpr Duration kJump = 20ms;
 // With no quorum for this long, the node's own clock is the best there is.
@@ -43,6 +48,7 @@ void FleetClock::decide(Instant now) {
   ages.reserve(ages_.size());
   for (const auto& [group, age] : ages_) ages.push_back(age);
   ages_.clear();
+  const int late_before = std::exchange(late_windows_, 0);
   if (ages.size() < kQuorum) {
     // Too few to move the clock may still bear out the node's own.
     const auto fits_node = [this](Duration age) { return plausible(age - offset_); };
@@ -57,6 +63,8 @@ void FleetClock::decide(Instant now) {
   // in turn.
   if (const Duration own = *median - offset_; plausible(own) && plausible(own + kLeastAge)) {
     offset_ = {};
+  } else if (*median > kMostAge && *median < kLongestStall && late_before + 1 < kLateWindowsToGoBack) {
+    late_windows_ = late_before + 1;
   } else if (!plausible(*median)) {
     offset_ += kTypicalAge - *median;
   }

@@ -29,6 +29,7 @@ class FleetClock {
       node_origin_;  // The node's time of day less its monotonic time, which a jump changes.
   absl::flat_hash_map<GroupId, Duration> ages_;  // One vote a group, so that sending more buys no more say.
   Instant next_decision_;
+  int late_windows_ = 0;  // In a row, in which most reports came too long after they were sent.
   Instant last_quorum_{-1h};
 };
 

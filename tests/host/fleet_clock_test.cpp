@@ -38,6 +38,16 @@ TEST_F(FleetClockTest, ANodeThatIsAnHourOutFollowsTheFleet) {
   EXPECT_EQ(clock.offset(), -1h);
 }
 
+TEST_F(FleetClockTest, ABurstFromAStalledLinkDoesNotMoveItAndAClockAsFarAheadDoes) {
+  const std::vector<Duration> late(4, -1200ms);
+  run(1s, honest);
+  run(200ms, late);
+  run(1s, {});
+  EXPECT_EQ(clock.offset(), 0ms);
+  run(650ms, late);
+  EXPECT_EQ(clock.offset(), -1200ms);
+}
+
 TEST_F(FleetClockTest, AJumpOfTheNodesClockDoesNotReachTheTimeLine) {
   run(1s, honest);
   node_error = -7s;
