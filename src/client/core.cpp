@@ -12,6 +12,11 @@ constexpr std::size_t kMaxAttempts = 4;
 // These reach each of a region's nodes. If none answers, the region is behind or changing leaders and has the
 // report already, so the next try waits twice as long.
 constexpr std::size_t kQuickAttempts = 3;
+// Once the leader has answered a report that was resent, it is slow and not gone, and resends would only slow
+// it more. So for a while a report gets a single second try, late. Longer ends a storm more surely, and
+// leaves more lost datagrams unrepaired.
+constexpr Duration kRestraint = 2s;
+constexpr Duration kPatienceInRestraint = 120ms;
 // With no service for this long, a seed is asked too. Sooner finds a moved region faster, and costs relays.
 constexpr Duration kAskSeedEvery = 300ms;
 // Fallbacks hear of a vehicle at a random time within this of its being steered, so that vehicles steered
@@ -112,7 +117,8 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   writer.append(pending.report.data(), pending.report.size());
   transmit(to, message);
   pending.attempts.push_back({to.node, steering.region, now});
-  pending.resend_at = now + round_trip_.patience() * (pending.attempts.size() < kQuickAttempts ? 1 : 2);
+  const Duration patience = round_trip_.patience() * (pending.attempts.size() < kQuickAttempts ? 1 : 2);
+  pending.resend_at = now + (now < restrained_until_ ? std::max(patience, kPatienceInRestraint) : patience);
 }
 
 void Core::resend(Pending& pending, Instant now) {
@@ -154,7 +160,12 @@ void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Ins
   if (std::ranges::count(pending.attempts, opened.node, &Attempt::node) != 1) return;
   const Attempt& attempt = *std::ranges::find(pending.attempts, opened.node, &Attempt::node);
   sealer_.keep_ticket(opened.node, attempt.region, opened.ticket);
-  if (!opened.answer.refusal) round_trip_.add(now - attempt.sent);
+  if (opened.answer.refusal) return;
+  const Duration taken = now - attempt.sent;
+  const bool only_slow = &attempt == pending.attempts.data() && opened.node == itinerary_.first().node &&
+                         round_trip_.is_unusual(taken);
+  if (only_slow) restrained_until_ = now + kRestraint;
+  round_trip_.add(taken);
 }
 
 void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now) {

@@ -95,6 +95,7 @@ class Core {
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
   Instant ask_seed_at_ = Instant::max();
+  Instant restrained_until_ = Instant::min();
 };
 
 }  // namespace harborline::client

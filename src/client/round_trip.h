@@ -15,6 +15,9 @@ class RoundTrip {
   Duration patience() const;
   // The second longest of the recent ones, so that a single stall moves nothing.
   Duration slow() const { return slow_; }
+  // Whether an answer took longer than the recent ones give reason to wait. False until there are enough of
+  // those.
+  bool is_unusual(Duration sample) const { return next_ >= samples_.size() && sample > patience(); }
 
  private:
   static constexpr Duration kFirstGuess = 30ms;
