@@ -94,8 +94,8 @@ void Tracks::derive_velocity(Slot slot, Vec2 stride_mps) {
   Track& track = tracks_[slot];
   track.strides += track.strides < 255;
   const bool walks = track.kind == ObjectClass::kPedestrian;
-  const float steady =
-      (walks ? kWalkingGain : kVelocityGain) / static_cast<float>(1 + track.tally.reporters / 2);
+  const int sharers = 1 + track.tally.reporters / 2;
+  const float steady = (walks ? kWalkingGain : kVelocityGain) / static_cast<float>(sharers);
   // The first strides are averaged. A pedestrian starts from rest, which is nearer the truth than one stride.
   const float gain = std::max(steady, 1 / static_cast<float>(track.strides + (walks ? kStridesToDerive : 0)));
   const Vec2 surprise = stride_mps - track.derived_velocity;

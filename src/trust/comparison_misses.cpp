@@ -38,10 +38,12 @@ MissRun& run_on(const Matched& matched, const Track& track, bool good_view) {
               good_view && std::ranges::any_of(matched.voter.votes, saw_it)});
 }
 
-// An object that a vehicle never saw in this view may stand behind something that nobody knows of. Only a
-// large one with nothing near the line of sight can't.
-bool needs_no_earlier_sighting(Family family, fusion::Sight sight) {
-  return family == Family::kLarge && sight <= fusion::Sight::kMostly;
+// An object that a vehicle never saw may stand behind something that nobody knows of. That is least likely
+// for a large one that mostly shows, and for a small one close by, which counts only in open view and after
+// long.
+bool needs_no_earlier_sighting(Family family, const fusion::Glimpse& glimpse) {
+  return family == Family::kLarge ? glimpse.sight <= fusion::Sight::kHalf
+                                  : is_small(family) && glimpse.band < 2;
 }
 
 void extend(MissRun& run, const fusion::Glimpse& glimpse, bool counts) {
@@ -95,7 +97,8 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
   bool abrupt = false;
   if (others.seen > 0) {
-    MissRun& run = run_on(matched, track, worth.clarity > 0);
+    MissRun& run =
+        run_on(matched, track, worth.clarity > 0 || (worth.clear && glimpse.sight <= fusion::Sight::kOver));
     extend(run, glimpse, others.seen >= 2 && matched.paced && !disputed);
     abrupt = run.abrupt;
   }
@@ -116,7 +119,7 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
                     .object = track.kind,
                     .band = glimpse.band,
                     .sight = glimpse.sight,
-                    .clarity = needs_no_earlier_sighting(family, glimpse.sight) ? clarity : 0,
+                    .clarity = needs_no_earlier_sighting(family, glimpse) ? clarity : 0,
                     .jumped = abrupt,
                     .clarity_after_jump = clarity,
                     .miss_rate = worth.miss_rate,

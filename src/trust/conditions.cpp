@@ -33,7 +33,7 @@ constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 
                                                                     {0.5F, 6, 0, 1, 1, 0, 0}}};
 
 // Some cars flicker even in the open, so only large objects get no allowance for it.
-constexpr float kLeastFlickerOfSmaller = 0.045F;
+constexpr float kLeastFlickerOfSmaller = 0.033F;
 
 // Where boxes are guessed from classes, one odd van makes a poor view blind, so less blindness is tolerated.
 constexpr float kGuessworkStrictness = 4;

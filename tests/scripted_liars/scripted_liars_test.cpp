@@ -13,9 +13,8 @@ namespace harborline {
 namespace {
 
 // These are not reliably caught within so short a run. The object that they lie about must stay verified.
-constexpr std::array<std::string_view, 6> kTooFaint{"hidden-a-quarter", "hidden-once-a-second",
-                                                    "on-off-slowly",    "reclassified-truck",
-                                                    "resized-car",      "slow-drift"};
+constexpr std::array<std::string_view, 5> kTooFaint{"hidden-a-quarter", "hidden-once-a-second",
+                                                    "on-off-slowly", "reclassified-truck", "slow-drift"};
 
 std::filesystem::path scripts_folder() { return HARBORLINE_SOURCE_DIR "/scenarios/liars"; }
 
