@@ -21,10 +21,11 @@ inline constexpr Duration kWarmUp = 300ms;
 inline constexpr Duration kDelayMemory = 3s;
 // A deposed leader that is heard from this soon after its first probe was only busy.
 inline constexpr Duration kLongestBusySpell = 700ms;
-// For this long after that, the region stays where it is and allows its leader this many probes. A takeover
-// costs the next leader more than its steady load, so without a calm an overloaded region is passed round for
-// ever.
+// For this long after that, the region is not handed back. A takeover costs the next leader more than its
+// steady load, so without a calm an overloaded region is passed round for ever.
 inline constexpr Duration kCalm = 15s;
+// After a second one in the same calm, a leader is allowed this many probes, although the gap then exceeds
+// 300 ms.
 inline constexpr int kProbesInCalm = 20;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;

@@ -10,7 +10,10 @@ void Tolerance::leader_changed(Instant now) { warming_until_ = now + kWarmUp; }
 
 void Tolerance::heard(NodeId node, Instant now) {
   if (deposed_ && deposed_->leader == node) {
-    if (now - deposed_->sent < kLongestBusySpell) calm_until_ = now + kCalm;
+    if (now - deposed_->sent < kLongestBusySpell) {
+      needless_again_ = wants_calm(now);
+      calm_until_ = now + kCalm;
+    }
     deposed_.reset();
   }
   if (!unanswered_ || unanswered_->leader != node) return;
@@ -26,7 +29,7 @@ void Tolerance::heard(NodeId node, Instant now) {
 }
 
 int Tolerance::probes(Instant now) const {
-  if (wants_calm(now)) return kProbesInCalm;
+  if (wants_calm(now)) return needless_again_ ? kProbesInCalm : kMostProbes;
   if (now < warming_until_) return kMostProbes;
   if (now >= remembered_until_) return kFewestProbes;
   return std::clamp(static_cast<int>(2 * longest_delay_ / kProbeInterval), kFewestProbes, kMostProbes);

@@ -42,6 +42,7 @@ class Tolerance {
   Instant remembered_until_;
   Instant warming_until_;
   Instant calm_until_;
+  bool needless_again_ = false;  // This calm has had a second needless takeover.
 };
 
 }  // namespace harborline::replica

@@ -73,6 +73,16 @@ TEST_F(ClientCore, StopsAskingFallbacksOnceTheLeaderAnswersAgain) {
   EXPECT_THAT(requests(), ElementsAre(5, 2, 0, 0));
 }
 
+TEST_F(ClientCore, DoesNotPileResendsOnALeaderThatIsSlowAndAnswering) {
+  rig_.drive(16);
+  for (Rig::Node& node : rig_.nodes) node.delay = 90ms;
+  rig_.drive(3);
+  const std::vector<std::size_t> before = requests();
+  for (Rig::Node& node : rig_.nodes) node.delay = 115ms;
+  rig_.drive(5);
+  EXPECT_THAT(requests(), ElementsAre(before[0] + 5, before[1], before[2], before[3]));
+}
+
 TEST_F(ClientCore, MeetsTheDeadlineWithTwoOfThreeContactsDead) {
   rig_.nodes[0].alive = rig_.nodes[1].alive = false;
   rig_.drive(2);

@@ -117,7 +117,7 @@ TEST(Takeover, ALoadThatKeepsAnyLeaderBusyCostsFewEpochs) {
   EXPECT_LE(rig.epoch(), 3);
 }
 
-TEST(Takeover, ARegionStaysPutAfterANeedlessTakeoverAndThenReturnsToBalance) {
+TEST(Takeover, ARegionStaysPutAfterTwoNeedlessTakeovers) {
   Rig rig;
   rig.clients_complain = true;
   rig.run(1s);
@@ -128,7 +128,7 @@ TEST(Takeover, ARegionStaysPutAfterANeedlessTakeoverAndThenReturnsToBalance) {
     rig.resume(leader);
     rig.run(1s);
   }
-  EXPECT_EQ(rig.epoch(), 2);
+  EXPECT_EQ(rig.epoch(), 3);
   EXPECT_LT(rig.run_until_led_by(0), 10s);
 }
 
