@@ -27,3 +27,7 @@ taking over, and the next found the saved track about 1.3 s old, which is its li
 
 **Overload on any machine.** Three times a real node's capacity takes several cores of vehicles, and a different number on
 each machine. The test measures what the node uses, and then pauses it whenever it is over a third of that.
+
+**A late find.** One run with a starved fleet showed an old weight 1.1 s after a flag. The weight was right and the
+flag's date was wrong: a burst of datagrams held up for 1.2 s had passed for a clock that was ahead. A node now needs three
+late windows in a row before it sets its time back.
