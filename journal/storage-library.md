@@ -25,7 +25,7 @@ mapped file unchecked. RocksDB writes least, and costs the most CPU, 15 MB more 
 SQLite is near the best on every count, and reports damage as an error.
 
 Real values were nearer 30 KB. At six a sync, pages of 4, 8, 16 and 32 KiB cost 137, 115, 109 and 100 us. Alone, they wrote
-1.5, 1.8, 2.4 and 1.6 times the value. The store uses 8 KiB.
+1.5, 1.8, 2.4 and 1.6 times the value. The store used 8 KiB until a round [shrank to 15 KB](cpu-per-report.md), and now uses 4.
 
 ## One checksum for a replica
 
