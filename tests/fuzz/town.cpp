@@ -48,9 +48,7 @@ struct Town::Vehicle final : client::Driver {
 
   void send(const Endpoint& to, ByteView datagram) override;
   std::uint64_t random() override { return ++town.random_ * 0x9E3779B97F4A7C15; }
-  void settle(const DeliveryRecord& record) override {
-    town.fresh_deliveries_ += record.is_fresh() ? 1 : 0;
-  }
+  void settle(const DeliveryRecord& record) override { town.fresh_deliveries_ += record.is_fresh() ? 1 : 0; }
 
   Town& town;
   Endpoint address;
