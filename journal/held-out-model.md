@@ -41,8 +41,13 @@ Honest vehicles flagged in ten minutes:
 | 5239299 | | 47 of 321 |
 | 453b54d | | 93 of 363 |
 | 853c7ed | 3 of 375 | 52 of 416 |
+| 3b92404 | | 27 of 339 |
+| 3bbec41 | 15 of 1,500 | 168 of 1,540 |
+| 6e51f2c | 13 of 1,500 | 124 of 1,659 |
 
-So the prototype's failure came back, at the same size: 0.8% against 12.5%. Nearly all were flags for hiding.
+So the prototype's failure came back, at the same size, and is not cured: 0.9% against 7.5% at 6e51f2c. Nearly all are flags for
+hiding. Making every limit 1.4 times as long removed under half of them, so they are long spells, most likely of a view that the
+detector takes to be clear and that isn't.
 
 ## Finding a cause without looking
 
@@ -52,6 +57,9 @@ The sealed model could say that something was wrong, and not what. Two open expe
   no boxes, 7 with no velocities, 4 with no sigma or confidence, and 3 with no ids. The simulator had always sent them all.
 - **A throwaway third generator**, of platoons on one straight road with flat, two-dimensional shadows. At 453b54d it drew
   2 to 5 false flags a driving hour, for trucks behind cars among others. At 853c7ed it drew 0 to 1.3.
+
+Later, no single change to the simulator brought the gap back: a dense grid, narrow fields of view, lists cut to 40 objects, or 30%
+trucks with no boxes each gave 2 to 4 flagged drives of 125.
 
 A wrong guess: that the held-out model had a bug that dropped objects in plain sight. An audit with exact geometry and no
 detector found, in 32 hours, no vehicle in wholly open view that was missed for 2.5 s.
