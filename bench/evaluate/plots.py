@@ -30,7 +30,7 @@ def draw_catches(studies: Studies) -> Figure:
                 axes.plot(steps, caught, label=script)
         axes.axvline(3, color="grey", linestyle=":")
         axes.set(title=source, xlabel="witnessed seconds", ylabel="liars down-weighted, %")
-        axes.legend(fontsize="small", loc="lower right")
+        axes.legend(fontsize="x-small", loc="upper left")
     return figure
 
 
