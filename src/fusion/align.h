@@ -20,6 +20,11 @@ struct Alignment {
   float turn_rad = 0;  // Clockwise.
   float lead_s = 0;    // How far to carry each object along its velocity.
 
+  // False only for damaged state, since a fit keeps well inside this.
+  bool is_possible() const {
+    return norm(shift) < 2 * kMostShiftM && std::abs(turn_rad) < 2 * kMostTurnRad &&
+           std::abs(lead_s) < 2 * kMostLagS;
+  }
   void fields(auto& io) { io(shift, turn_rad, lead_s); }
 };
 

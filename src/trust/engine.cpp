@@ -50,6 +50,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
 
   fusion::Voter& voter = state.voters.enter(arrival.sender.vehicle, arrival.sender.group);
   const bool was_lost = dossier.bearings.lost();
+  if (!dossier.bearings.alignment.is_possible()) dossier.bearings.alignment = {};
   state.locate(arrival, voter, dossier.bearings.alignment, was_lost || elapsed_s > 1, now);
   const bool paced = arrival.measured - file.paced >= kLeastLessonGap;
   if (paced) file.paced = arrival.measured;
