@@ -1,4 +1,4 @@
-"""What a scene says of each object, on recordings small enough to work out by hand."""
+"""What a scene says of each object, on recordings small enough to work out on paper."""
 
 import math
 from dataclasses import replace

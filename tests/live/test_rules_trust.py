@@ -1,4 +1,4 @@
-"""Who is blamed and who is not, on recordings small enough to work out by hand."""
+"""Who is blamed and who is not, on recordings small enough to work out on paper."""
 
 import math
 from dataclasses import replace
