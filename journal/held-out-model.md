@@ -44,8 +44,9 @@ Honest vehicles flagged in ten minutes:
 | 3b92404 | | 27 of 339 |
 | 3bbec41 | 15 of 1,500 | 168 of 1,540 |
 | 6e51f2c | 13 of 1,500 | 124 of 1,659 |
+| 50ac70a | 14 of 1,500 | 158 of 1,580 |
 
-So the prototype's failure came back, at the same size, and is not cured: 0.9% against 7.5% at 6e51f2c. Nearly all are flags for
+So the prototype's failure came back, at the same size, and is not cured: 0.9% against 7.5 to 11% in the last three runs. Nearly all are flags for
 hiding. Making every limit 1.4 times as long removed under half of them, so they are long spells, most likely of a view that the
 detector takes to be clear and that isn't.
 
