@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 
 #include "base/ids.h"
@@ -24,6 +25,8 @@ struct Visitor {
   // Reports dated in the future are kept in order apart, so that one can't shut out those dated rightly.
   Newest on_time;
   Newest ahead;
+  // The dates that `ahead` last held. A late repeat of one may no longer be in the future.
+  std::array<WallTime, 8> once_ahead{};
   Instant admitted{-1h};
   Instant credit_from{-1h};          // A token bucket, as the instant from which its credit has been growing.
   std::optional<SegmentId> segment;  // That last answered it.

@@ -43,8 +43,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const Duration elapsed = fresh ? report.measured - dossier.judged : arrival.measured - file.measured;
   const float elapsed_s = std::clamp(static_cast<float>(seconds(elapsed)), 0.0F, kLongestAbsenceS);
   if (fresh) forget_tracks(dossier);
-  // A report resent across a takeover or handoff has already been judged.
-  const bool resent = fresh && report.measured == dossier.judged;
+  // A resent report may have been judged by another leader or holder.
+  const bool resent = report.measured == dossier.judged;
   file.measured = arrival.measured;
   dossier.judged = report.measured;
 

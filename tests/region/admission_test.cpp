@@ -17,6 +17,15 @@ TEST(Admission, AReportDatedFarAheadShutsOutNoOtherAndIsTakenOnce) {
   }
 }
 
+TEST(Admission, AReportDatedAheadIsNotTakenAgainOnceItsTimeHasCome) {
+  const Now now{Instant{1h}, from_unix_seconds(1799150000)};
+  const WallTime misdated = now.wall + 375ms;
+  Visitor visitor;
+  ASSERT_EQ(visitor.admit(misdated, true, now), std::nullopt);
+  ASSERT_EQ(visitor.admit(misdated + 100ms, true, {now.mono + 100ms, now.wall + 100ms}), std::nullopt);
+  EXPECT_EQ(visitor.admit(misdated, true, {now.mono + 200ms, now.wall + 200ms}), Refusal::kRepeated);
+}
+
 TEST(Admission, ARepeatIsRefusedAfterTheNodesClockIsSetBack) {
   const Now now{Instant{1h}, from_unix_seconds(1799150000)};
   Visitor visitor;
