@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+#include "region/rhythm.h"
 #include "tests/region/street.h"
 
 namespace harborline::region {
@@ -137,6 +139,34 @@ TEST_F(RegionTest, TheFlagFollowsTheLiarToAnotherRegionAndOutlastsParking) {
   EXPECT_TRUE(east.region->holdings().all().empty());
   gather(-250, 500ms);
   EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+}
+
+ViewHeader last_view_sent(const Street::Site& site) {
+  ViewHeader header;
+  for (Reader views(std::get<ViewBatch>(site.outbox.at(0).second).views); !views.rest().empty();) {
+    views(header);
+    views.take(views.varint());
+  }
+  return header;
+}
+
+// Trust is still rising, so at some of these moments it changes in the last round before the handoff.
+TEST(Handoff, ANewHolderPassesOnNoStampOlderThanTheOneItsDossierCameWith) {
+  for (Duration before = 500ms; before <= 1500ms; before += 100ms) {
+    Street street;
+    Street::Site& east = street.sites[1];
+    street.gather(14.9F, before);
+    street.gather(15.1F, 100ms);
+    const auto& held = east.region->holdings().all();
+    for (int step = 0; step < 40 && !held.contains(vehicle_id("liar")); ++step) street.wait(5ms);
+    const std::uint64_t came_with = held.at(vehicle_id("liar")).dossier.version;
+
+    street.send(1, "liar", street.report_at({0.1F, -6}));
+    east.region->work({street.now.mono + kViewGap, street.now.wall + kViewGap});
+    const std::optional<Stamp> passed_on = last_view_sent(east).stamp;
+    ASSERT_TRUE(passed_on) << before / 1ms;
+    EXPECT_GE(passed_on.value().version, came_with) << before / 1ms;
+  }
 }
 
 TEST_F(RegionTest, WitnessesOverABoundaryConvictAndTheNeighbourLearnsOfIt) {
