@@ -20,12 +20,23 @@ int witnesses_of(const Tally& tally) {
   return std::max(ballot.seen + ballot.missed - (reporter_counted ? 1 : 0), 0);
 }
 
+// Witnesses that see a vehicle where the track is a person, or the reverse. They bear out neither.
+int seen_otherwise(const Track& track) {
+  int count = 0;
+  for (std::size_t kind = 0; kind < kObjectClassCount; ++kind) {
+    if (!confusable(static_cast<ObjectClass>(kind), track.kind)) count += track.tally.classes[kind];
+  }
+  return count;
+}
+
 Status status_of(const Track& track, int witnesses) {
   if (witnesses < 2 || !track.ever_committed) return Status::kUnverified;
   const Ballot& ballot = track.tally.ballot;
   const float existence = track.committed_existence;
-  if (ballot.seen >= 2 && ballot.seen > ballot.missed &&
-      existence > (ballot.seen > 2 ? kVerifiedAbove : kVerifiedByTwoAbove)) {
+  const int otherwise = track.named ? seen_otherwise(track) : 0;
+  const int seen = ballot.seen - otherwise;
+  if (witnesses - otherwise >= 2 && seen >= 2 && seen > ballot.missed &&
+      existence > (seen > 2 ? kVerifiedAbove : kVerifiedByTwoAbove)) {
     return Status::kVerified;
   }
   return ballot.denied() && existence < kRefutedBelow ? Status::kRefuted : Status::kUnverified;

@@ -106,6 +106,18 @@ TEST_F(EngineTest, APhantomIsShownButNeverVerified) {
   EXPECT_EQ(flags[0].flag.kind, FlagKind::kPhantom);
 }
 
+TEST_F(EngineTest, ASightingOfACarDoesNotVerifyAPedestrian) {
+  drivers.erase("c");
+  invent_pedestrian("liar");
+  invent_pedestrian("a");
+  drivers.at("b").tamper = [this](Report& report, int) {
+    report.objects.push_back(phantom(kEmptyPlace, "b"));
+    report.objects.back().kind = ObjectClass::kCar;
+  };
+  run(1s);
+  EXPECT_THAT(object_at(kEmptyPlace), has_status(Status::kUnverified));
+}
+
 TEST_F(EngineTest, APhantomFlashedOnceASecondIsCaught) {
   invent_pedestrian("liar", 10);
   EXPECT_THAT(time_to_catch(), in_time());
