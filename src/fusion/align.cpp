@@ -138,16 +138,18 @@ Alignment refit(const Alignment& current, const View& view, const Associator& ma
                   current.lead_s + step[3] / kLeverMps});
 }
 
-int count_fitting(const View& view, const Associator& matches, const Tracks& tracks, const Forecast& forecast,
-                  float tolerance_m) {
-  int count = 0;
+Support support_for(const View& view, const Associator& matches, const Tracks& tracks,
+                    const Forecast& forecast, float tolerance_m) {
+  Support support;
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     const Slot slot = matches.slot_of(index);
-    if (slot == kNoSlot || tracks[slot].tally.ballot.seen == 0) continue;
+    if (slot == kNoSlot) continue;
     const Vec2 miss = forecast.standpoint + forecast.offset(slot) - view.claims[index].position;
-    count += norm_squared(miss) < square(tolerance_m) ? 1 : 0;
+    if (norm_squared(miss) >= square(tolerance_m)) continue;
+    const int seen = tracks[slot].tally.ballot.seen;
+    support = {support.total + seen, std::max(support.greatest, seen)};
   }
-  return count;
+  return support;
 }
 
 }  // namespace harborline::fusion

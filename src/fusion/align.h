@@ -48,8 +48,13 @@ inline Vec2 as_reported(const Claim& claim, const Alignment& alignment, Vec2 sta
 Alignment refit(const Alignment& current, const View& view, const Associator& matches, const Tracks& tracks,
                 const Forecast& forecast, float tolerance_m);
 
-// How many of a view's claims lie within `tolerance_m` of a track that a witness sees.
-int count_fitting(const View& view, const Associator& matches, const Tracks& tracks, const Forecast& forecast,
-                  float tolerance_m);
+// The witnesses that see a track within a tolerance of each of a view's claims.
+struct Support {
+  int total = 0;
+  int greatest = 0;  // For any one claim.
+};
+
+Support support_for(const View& view, const Associator& matches, const Tracks& tracks,
+                    const Forecast& forecast, float tolerance_m);
 
 }  // namespace harborline::fusion

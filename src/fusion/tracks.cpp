@@ -117,6 +117,8 @@ void Tracks::advance(Slot slot, Duration step) {
 
   if (tally.ballot.seen >= 3 && tally.ballot.seen > tally.ballot.missed)
     track.corroborated_until = epoch_ + kCorroboration;
+  // Only one vehicle's echo is ever put on a track, so a second witness has seen something there.
+  if (tally.ballot.seen >= 2) track.echo = false;
   track.rounds += track.rounds < 255;
   if (tally.boxes > 0) {
     track.size = size_or_typical(tally.size(), track.kind);

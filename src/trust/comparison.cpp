@@ -24,9 +24,14 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   if (blind_alone(matched, fit)) surveyed.paced = surveyed.sampled = false;
   for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(surveyed, glimpse, view, slots);
   settle_runs(matched);
-  // An object out of place is a lone sighting and a miss, though about half of the misses are in poor view.
-  fit.astray += static_cast<int>(std::min(lone_.size(), 2 * plainly_missed_));
-  for (const std::size_t index : lone_) join_moved(matched, view, looks_[index]);
+  int moved = 0;
+  for (const std::size_t index : lone_) {
+    join_moved(matched, view, looks_[index]);
+    moved += looks_[index].finding == Finding::kMoved && looks_[index].others.seen >= 2;
+  }
+  // An object out of place is a lone sighting and a miss, though about half of the misses are in poor view,
+  // and all may be when the misplaced copies hide them.
+  fit.astray += std::max(moved, static_cast<int>(std::min(lone_.size(), 2 * plainly_missed_)));
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
   });

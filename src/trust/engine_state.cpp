@@ -13,6 +13,9 @@ constexpr float kSearchSlackM = 2;
 // A report that seems this old is also tried as a fresh one from a slow clock. Less costs more reports two
 // extra matches.
 constexpr float kMaybeSlowClockS = 0.2F;
+// A vehicle with this much lead or lag is also tried with none. Less mends smaller splits among the vehicles,
+// and costs more reports two extra matches.
+constexpr float kDoubtfulLeadS = 0.1F;
 // Two sightings give a velocity if they are this far apart in time.
 constexpr float kShortestStrideS = 0.04F;
 constexpr float kLongestStrideS = 0.6F;
@@ -62,30 +65,31 @@ void Engine::State::start_tracks(Instant measured, Instant now) {
   if (!matches.start_tracks(view->claims, measured, tracks, forecast)) overflow_until = now + kOverflowNotice;
 }
 
-void Engine::State::try_slow_clock(const Arrival& arrival, fusion::Alignment& alignment, Instant now) {
+void Engine::State::try_other_clocks(const Arrival& arrival, fusion::Alignment& alignment, Instant now) {
+  const auto adopt = [&](const fusion::Alignment& next) {
+    fusion::realign(alignment, next, *view);
+    alignment = next;
+  };
+  const auto support_with = [&](const fusion::Alignment& trial) {
+    fusion::realign(alignment, trial, *view);
+    match(arrival.sender.vehicle, arrival.measured, 0, now);
+    const fusion::Support support = support_for(*view, matches, tracks, forecast, kFollowToleranceM);
+    fusion::realign(trial, alignment, *view);
+    return support;
+  };
   const auto age_s = static_cast<float>(seconds(now - arrival.measured));
-  if (age_s + alignment.lead_s < -kMaybeSlowClockS / 2) {
-    // This lag would date the report in the future, so the clock that seemed slow no longer is.
-    fusion::Alignment punctual = alignment;
-    punctual.lead_s = 0;
-    fusion::realign(alignment, punctual, *view);
-    alignment = punctual;
+  // A lag that would date the report in the future belongs to a clock that is no longer slow.
+  if (age_s + alignment.lead_s < -kMaybeSlowClockS / 2) adopt({alignment.shift, alignment.turn_rad});
+  // Vehicles that share a wrong lead bear each other out, so a tie goes to the report as it was sent.
+  if (std::abs(alignment.lead_s) >= kDoubtfulLeadS) {
+    const int as_sent = support_with({}).total;
+    if (as_sent > 0 && as_sent >= support_with(alignment).total) adopt({});
   }
   if (age_s + alignment.lead_s < kMaybeSlowClockS) return;
-  const auto fitting = [&] {
-    match(arrival.sender.vehicle, arrival.measured, 0, now);
-    return count_fitting(*view, matches, tracks, forecast, kFollowToleranceM);
-  };
-  const int as_dated = fitting();
-  fusion::Alignment slow = alignment;
-  slow.lead_s = -std::min(age_s, fusion::kMostLagS);
-  fusion::realign(alignment, slow, *view);
+  const fusion::Alignment slow{alignment.shift, alignment.turn_rad, -std::min(age_s, fusion::kMostLagS)};
+  const fusion::Support if_slow = support_with(slow);
   // One object alone might be a lie.
-  if (fitting() > as_dated + 1) {
-    alignment = slow;
-  } else {
-    fusion::realign(slow, alignment, *view);
-  }
+  if (if_slow.total - if_slow.greatest > support_with(alignment).total) adopt(slow);
 }
 
 void Engine::State::locate(const Arrival& arrival, const fusion::Voter& voter, fusion::Alignment& alignment,
@@ -95,7 +99,7 @@ void Engine::State::locate(const Arrival& arrival, const fusion::Voter& voter, f
   fusion::place_report(arrival.report, arrival.sender.profile, arrival.position,
                        city.plane().north_heading_deg(arrival.position), *view);
   fusion::realign({}, alignment, *view);
-  try_slow_clock(arrival, alignment, now);
+  try_other_clocks(arrival, alignment, now);
   if (searching) {
     match(vehicle, arrival.measured, kSearchSlackM, now);
     for (const float tolerance_m : kSearchTolerancesM) refit(alignment, tolerance_m);

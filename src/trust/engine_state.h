@@ -28,8 +28,9 @@ struct Engine::State {
   void borrow_velocities(const fusion::Voter& voter, Instant measured, float lead_s);
   void start_tracks(Instant measured, Instant now);
 
-  // A clock far behind puts all that moves beyond its gate, where no refit could find it.
-  void try_slow_clock(const Arrival& arrival, fusion::Alignment& alignment, Instant now);
+  // A wrong lead puts all that moves beyond its gate, where no refit could find it. This takes the lead that
+  // most witnesses bear out.
+  void try_other_clocks(const Arrival& arrival, fusion::Alignment& alignment, Instant now);
 
   // Places, aligns and matches a report. With `searching`, the alignment may be far out.
   void locate(const Arrival& arrival, const fusion::Voter& voter, fusion::Alignment& alignment,
