@@ -36,3 +36,20 @@ vehicle's own steps (ad04ca9) gave 0.47 m, against 0.40 m with velocities, and m
 **Research-grade sensors** with default settings flagged 146 in 100 drives, even with the live stretch of limits. After `calibrate`
 (just before 3b92404) it was 5 in 376 drives, with limits near 10 s. Few liars were caught within their 15 s. Fitting each range band apart gave 17 in
 100, since far bands had too few runs, so a family's bands are now stretched together.
+
+**Other worlds' misses.** On the held-out model most false flags were `hidden`, and longer limits barely helped, so the misses there
+are long. We didn't look inside it. We gave a throwaway copy of the simulator eight other rules instead: two of crude shadows ordered by centre,
+a cliff in visibility, two of fading detection, 3% of small objects and cars that nobody reports but that still hide others, a true range of 38 to 50 m
+for a fifth of the fleet, and heavy-tailed gaps with lists cut at 16 to 32. Each row is the same 448 ten-minute drives' worth of 60 s runs,
+an eighth under each rule. The rules were written to break the method and the fixes chosen on them, so these are no estimate of a real rate.
+
+| change | `hidden` false flags | short range | unreported occluders | the other six |
+| --- | --- | --- | --- | --- |
+| before | 41 | 19 | 15 | 7 |
+| far misses need a proven range; flicker allowed in all but near, open views; a pair drains out of view; a view must settle | 19 | 1 | 13 | 5 |
+| shadows ordered by centre too; misses that share a bearing count for less | 14 | 1 | 10 | 3 |
+| a view settles once, and only for an object never seen (kept) | 15 | 1 | 11 | 3 |
+
+Making every view settle for three reports after each poor look cut hidden cars caught in 3 s from 88 to 75 of 111, and trucks from 122 to 116
+of 128. The kept rule catches 88 and 120. It still costs never-reported trucks: 68 of 94, against 75 with no settling. What remains is mostly a car
+that slips behind something that nobody reports. We found nothing in a report that tells that from hiding.

@@ -228,7 +228,30 @@ void Cover::sort_by_depth() {
     by_depth_[--ends[key(index)]] = static_cast<std::uint16_t>(index);
 }
 
-Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& forecast) {
+// A rough sensor orders objects by their centres, so a long one may be hidden by those that stand along it.
+// They come after it in by_depth_, and have cast no shadow yet.
+int Cover::bins_behind_nearer_centres(std::size_t rank) const {
+  const Outlines& subject = outlines_[by_depth_[rank] / kBatch];
+  const std::size_t own = by_depth_[rank] % kBatch;
+  if (subject.height[own] <= kTallM) return 0;
+  int bins = 0;
+  for (const std::size_t index : std::span(by_depth_).subspan(rank + 1)) {
+    const Outlines& boxes = outlines_[index / kBatch];
+    const std::size_t lane = index % kBatch;
+    if (boxes.depth_m[lane] > subject.range_m[own]) break;
+    if (boxes.range_m[lane] > subject.range_m[own]) continue;
+    for (const int turn : {-kBins, 0, kBins}) {
+      bins += std::max(std::min(boxes.last_rough_bin[lane] + turn, subject.last_bin[own]) -
+                           std::max(boxes.first_rough_bin[lane] + turn, subject.first_bin[own]),
+                       0);
+    }
+  }
+  return bins;
+}
+
+Sight Cover::sight_of(std::size_t rank, const Forecast& forecast) {
+  const Outlines& boxes = outlines_[by_depth_[rank] / kBatch];
+  const std::size_t lane = by_depth_[rank] % kBatch;
   const Exposure shown = expose(horizon_.data(), rough_.data(), boxes, lane);
   const auto width = static_cast<float>(boxes.last_bin[lane] - boxes.first_bin[lane] + 1);
 
@@ -238,7 +261,8 @@ Sight Cover::sight_of(const Outlines& boxes, std::size_t lane, const Forecast& f
                                    kWallMarginM + boxes.half_span_m[lane] * (2 * kMostlyShare - 1));
   if (cut > 0) return cut == 1 ? Sight::kPartial : Sight::kBlocked;
   const float most = kMostlyShare * width;
-  if (shown.roughly_free >= most) return shown.free >= kOpenShare * width ? Sight::kOpen : Sight::kMostly;
+  if (shown.roughly_free >= most && shown.roughly_free - bins_behind_nearer_centres(rank) >= most)
+    return shown.free >= kOpenShare * width ? Sight::kOpen : Sight::kMostly;
 
   if (shown.free >= most) return Sight::kBeside;
   if (shown.free_of_tall < most) return Sight::kPartial;
@@ -258,7 +282,8 @@ std::span<const Glimpse> Cover::survey(const City& city, const Reach& reach, con
   walls_gathered_ = false;
   glimpses_.clear();
   const float range_m = std::min(reach.range_m, kBandEdgesM.back());
-  for (const std::size_t index : by_depth_) {
+  for (std::size_t rank = 0; rank < by_depth_.size(); ++rank) {
+    const std::size_t index = by_depth_[rank];
     const Slot slot = near_[index];
     const Outlines& boxes = outlines_[index / kBatch];
     const std::size_t lane = index % kBatch;
@@ -271,8 +296,10 @@ std::span<const Glimpse> Cover::survey(const City& city, const Reach& reach, con
     if (wanted && boxes.range_m[lane] <= range_m &&
         reach.faces(forecast.offset(slot),
                     static_cast<float>(last - first) * (kMostlyShare - 0.5F) / kBins)) {
-      const Sight sight = sight_of(boxes, lane, forecast);
-      if (sight != Sight::kBlocked) glimpses_.push_back({slot, sight, band_of(boxes.range_m[lane])});
+      const Sight sight = sight_of(rank, forecast);
+      if (sight != Sight::kBlocked)
+        glimpses_.push_back(
+            {slot, sight, band_of(boxes.range_m[lane]), boxes.range_m[lane] <= reach.proven_m});
     }
     if (!casts_shadow(tracks[slot], claim > 0)) continue;
     const int margin = boxes.margin_bins[lane];

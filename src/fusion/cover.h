@@ -26,6 +26,7 @@ struct Glimpse {
   Slot slot = kNoSlot;
   Sight sight = Sight::kBlocked;
   std::uint8_t band = 0;
+  bool in_proven_range = false;
 };
 
 class Cover {
@@ -52,7 +53,8 @@ class Cover {
  private:
   void outline(const Reach& reach, const Tracks& tracks, const Forecast& forecast);
   void sort_by_depth();
-  Sight sight_of(const Outlines& outlines, std::size_t lane, const Forecast& forecast);
+  int bins_behind_nearer_centres(std::size_t rank) const;
+  Sight sight_of(std::size_t rank, const Forecast& forecast);
 
   const City* city_ = nullptr;
   Walls walls_;

@@ -62,6 +62,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, const View& v
     reach.range_m = std::min(reach.range_m, std::max(std::sqrt(listed.second), profile.min_range_m));
   }
   reach.range_m -= kRangeMarginM;
+  reach.proven_m = std::max(std::sqrt(confirmed.second) - kRangeMarginM, profile.min_range_m);
   if (widest.second > reach.half_fov_turns + kSeenPastTurns)
     reach.half_fov_turns = widest.second > kBehindTurns ? 0.5F : widest.second + kFovMarginTurns;
   return reach;

@@ -11,6 +11,7 @@ struct Reach {
   Vec2 ahead;
   float half_fov_turns = 0;
   float sensor_height_m = 0;
+  float proven_m = 0;  // As far as it reports objects that others see too, or its profile certifies.
 
   // Whether an object of this angular radius lies well inside the field of view.
   bool faces(Vec2 offset, float radius_turns) const;

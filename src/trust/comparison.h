@@ -17,6 +17,8 @@ struct MissRun {
   bool abrupt = false;  // It began in good view, straight after a sighting.
   bool goes_on = false;
   std::uint16_t reports = 0;
+  std::uint16_t plain_reports = 0;  // Those in which the view was clear.
+  Vec2 bearing;                     // A unit vector from the vehicle.
   // The late looks in the run, by sight. They teach the region only once the run has ended or outlasted a
   // conviction, so that a liar's own lie can't excuse it.
   std::array<std::uint8_t, fusion::kSightCount> blind{};

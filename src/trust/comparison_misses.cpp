@@ -15,6 +15,14 @@ using fusion::Track;
 // A miss is blind from this far into its run, in reports.
 constexpr int kBlindAfterMisses = 7;
 constexpr int kMissesPastConviction = 32;
+// A tracker takes this many reports to confirm an object that comes into view. More forgives a view that only
+// opens now and then, and slows the catch of an object that was never reported.
+constexpr int kConfirmationReports = 2;
+// Two lasting misses within 14 degrees of each other share a shadow. They count for this much, which still
+// convicts a vehicle that hides both, in about four times as long.
+constexpr float kSharedShadowCosine = 0.97F;
+constexpr int kLastingReports = 5;
+constexpr float kSharedShadowClarity = 0.6F;
 constexpr int kLeastGrossMisses = 3;
 constexpr float kShoulderToShoulderM = 2.2F;
 
@@ -46,11 +54,24 @@ bool needs_no_earlier_sighting(Family family, const fusion::Glimpse& glimpse) {
                                   : is_small(family) && glimpse.band < 2;
 }
 
-void extend(MissRun& run, const fusion::Glimpse& glimpse, bool counts) {
+// A sensor may reach less far than it claims, so far off it answers only as far as it is seen to reach.
+bool surely_in_range(Family family, const fusion::Glimpse& glimpse) {
+  return glimpse.in_proven_range || glimpse.band < (family == Family::kLarge ? 3 : 2);
+}
+
+// A blind sector, or something in the way that nobody reports, hides more than one object.
+bool shares_shadow(const MissRuns& runs, const Track& track, Vec2 bearing) {
+  return std::ranges::any_of(runs, [&](const MissRun& other) {
+    return other.track != track.id && std::min(other.reports, other.plain_reports) >= kLastingReports &&
+           dot(other.bearing, bearing) > kSharedShadowCosine;
+  });
+}
+
+// A miss that is `explained` by range or a shared shadow is no fault of the kind of view.
+void extend(MissRun& run, const fusion::Glimpse& glimpse, bool counts, bool explained) {
   run.goes_on = true;
-  // Small objects fade with range, which is no fault of the view.
   const bool faint = is_small(run.family) && glimpse.band + 1U == fusion::kBandCount;
-  if (counts && ++run.reports >= kBlindAfterMisses && !faint) ++run.blind[raw(glimpse.sight)];
+  if (counts && ++run.reports >= kBlindAfterMisses && !faint && !explained) ++run.blind[raw(glimpse.sight)];
 }
 
 }  // namespace
@@ -91,20 +112,29 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
     conditions_.note_connected(missed);
   if (connected && !conditions_.connected_are_listed()) return;
   const bool disputed = missed && long_disputed(matched.miss_runs, track, glimpse, others);
-  if (others.seen >= 2 && matched.teaches() && !disputed) conditions_.note_look(family, glimpse, missed);
+  const Vec2 offset = matched.forecast.offset(glimpse.slot);
+  const Vec2 bearing = offset * (1 / norm(offset));
+  const bool shadowed = missed && shares_shadow(matched.miss_runs, track, bearing);
+  if (others.seen >= 2 && matched.teaches() && !disputed && !shadowed)
+    conditions_.note_look(family, glimpse, missed);
   if (!missed) return;
 
   const MissWorth& worth = conditions_.miss_worth(family, glimpse);
+  const bool in_range = surely_in_range(family, glimpse);
   bool abrupt = false;
+  bool overdue = false;
   if (others.seen > 0) {
     MissRun& run =
         run_on(matched, track, worth.clarity > 0 || (worth.clear && glimpse.sight <= fusion::Sight::kOver));
-    extend(run, glimpse, others.seen >= 2 && matched.paced && !disputed);
+    extend(run, glimpse, others.seen >= 2 && matched.paced && !disputed, shadowed || !in_range);
+    run.bearing = bearing;
+    run.plain_reports += worth.clear && others.seen >= 2;
     abrupt = run.abrupt;
+    overdue = run.plain_reports > kConfirmationReports && needs_no_earlier_sighting(family, glimpse);
   }
   plainly_missed_ += others.seen >= 2 && worth.clear;
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
-  const Vec2 position = matched.forecast.standpoint + matched.forecast.offset(glimpse.slot);
+  const Vec2 position = matched.forecast.standpoint + offset;
   view.claims.push_back({.position = position,
                          .kind = track.kind,
                          .stance = worth.clear ? Stance::kMissed : Stance::kDoubted,
@@ -112,14 +142,14 @@ void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& 
   slots.push_back(glimpse.slot);
   const bool crowded =
       worth.clarity > 0 && is_small(family) && others.seen >= 2 && in_crowd(matched, glimpse.slot);
-  const float clarity = crowded ? 0 : worth.clarity;
+  const float clarity = crowded || !in_range ? 0 : worth.clarity * (shadowed ? kSharedShadowClarity : 1);
   looks_.push_back({.track = track.id,
                     .slot = glimpse.slot,
                     .finding = Finding::kMissed,
                     .object = track.kind,
                     .band = glimpse.band,
                     .sight = glimpse.sight,
-                    .clarity = needs_no_earlier_sighting(family, glimpse) ? clarity : 0,
+                    .clarity = overdue ? clarity : 0,
                     .jumped = abrupt,
                     .clarity_after_jump = clarity,
                     .miss_rate = worth.miss_rate,

@@ -24,24 +24,29 @@ struct SightPrior {
   float tolerated_blindness;
 };
 constexpr std::array<SightPrior, fusion::kSightCount> kSightPriors{{{0, 200, 0, 500, 0, 3.5F, 0.5F},
-                                                                    {0, 80, 0, 200, 0, 3.5F, 0.5F},
-                                                                    {0.05F, 10, 0.1F, 1, 0, 3.5F, 0.25F},
-                                                                    {0.2F, 2, 0.25F, 1, 0.03F, 3.5F, 0.4F},
-                                                                    {0.2F, 3, 0.3F, 1, 0.04F, 2, 0.3F},
-                                                                    {0.2F, 3, 0.3F, 1, 0.04F, 1.75F, 0.2F},
-                                                                    {0.5F, 4, 0.5F, 1, 0.04F, 1.25F, 0.08F},
+                                                                    {0, 80, 0, 200, 0.045F, 3.5F, 0.5F},
+                                                                    {0.05F, 10, 0.1F, 1, 0.05F, 3.5F, 0.25F},
+                                                                    {0.2F, 2, 0.25F, 1, 0.05F, 3.5F, 0.4F},
+                                                                    {0.2F, 3, 0.3F, 1, 0.06F, 2, 0.3F},
+                                                                    {0.2F, 3, 0.3F, 1, 0.06F, 1.75F, 0.2F},
+                                                                    {0.5F, 4, 0.5F, 1, 0.06F, 1.25F, 0.08F},
                                                                     {0.5F, 6, 0, 1, 1, 0, 0}}};
 
-// Some cars flicker even in the open, so only large objects get no allowance for it.
-constexpr float kLeastFlickerOfSmaller = 0.033F;
+// Some objects flicker even in the open, so only near, large ones get no allowance for it.
+float least_flicker(Family family, std::uint8_t band) {
+  constexpr std::array<float, fusion::kBandCount> kOfLarge{0, 0, 0.033F, 0.05F};
+  constexpr std::array<float, fusion::kBandCount> kOfSmaller{0.033F, 0.033F, 0.06F, 0.06F};
+  return (family == Family::kLarge ? kOfLarge : kOfSmaller)[band];
+}
 
 // Where boxes are guessed from classes, one odd van makes a poor view blind, so less blindness is tolerated.
 constexpr float kGuessworkStrictness = 4;
 
 // The smaller an object, the sooner an error in the shadows hides it whole, so the better its view must be.
 bool answerable(Family family, std::size_t band, Sight sight) {
-  if (family == Family::kLarge)
-    return sight < (band + 1 < fusion::kBandCount ? Sight::kPartial : Sight::kMiddle);
+  const bool farthest = band + 1 == fusion::kBandCount;
+  if (family == Family::kLarge) return sight < (farthest ? Sight::kMiddle : Sight::kPartial);
+  if (farthest) return false;
   return sight == Sight::kOpen ||
          (family == Family::kCar && band < 2 && (sight == Sight::kMostly || sight == Sight::kOver));
 }
@@ -140,8 +145,7 @@ MissWorth Conditions::worth_of(Family family, const fusion::Glimpse& glimpse) co
   const float prior_rate = std::max(prior.miss_rate, expected);
   const float rate =
       std::clamp(misses_[cell(family, glimpse)].mean(prior_rate, prior.miss_samples), expected, 1.0F);
-  MissWorth worth{.miss_rate = std::max(
-                      {rate, prior.least_flicker, family == Family::kLarge ? 0 : kLeastFlickerOfSmaller}),
+  MissWorth worth{.miss_rate = std::max({rate, prior.least_flicker, least_flicker(family, glimpse.band)}),
                   .surprise = fusion::quantise<std::uint8_t>(rate < kVoteBelowMissRate ? -ln(rate) : 0,
                                                              fusion::kStrengthPerNat),
                   .clear = rate < kWitnessBelowMissRate && sight != Sight::kPartial};

@@ -8,6 +8,10 @@ namespace {
 constexpr float kFirstLookS = 0.1F;
 // A sighting that the others share takes at least this much a second off its pair.
 constexpr float kVindicatedNatsPerS = 1.5F;
+// A missed object that has left good view for this long takes this much a second off its pair. More keeps a
+// view that is misjudged now and then from adding up, and slows the catch of a liar in broken view.
+constexpr float kOutOfViewAfterS = 0.5F;
+constexpr float kOutOfViewNatsPerS = 1.5F;
 // The least that an open pair holds. A pair with nothing against it is over.
 constexpr float kTraceNats = 0.001F;
 // A pair's Beta fades by a share of each second's witnessed evidence: this many seconds fade it by about e.
@@ -111,6 +115,7 @@ class Hearing {
       return;
     }
     if (tracked(pair)) {
+      if (pair.kind == FlagKind::kHidden && pair.quiet_s > kOutOfViewAfterS) doubt_view(pair);
       pair.position = examination_.tracks.position(pair.slot, examination_.since_epoch_s);
       pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(pair.slot));
     } else {
@@ -118,6 +123,17 @@ class Hearing {
       pair.adrift_s += examination_.elapsed_s;
     }
     if (pair.slot == fusion::kNoSlot) adopt_track(pair);
+  }
+
+  // Only while others still see the object, so that driving off alone forgives nothing.
+  void doubt_view(Pair& pair) const {
+    if (pair.tier == Tier::kFlagged || pair.run_s == 0 ||
+        !affirmed(examination_.tracks[pair.slot].tally.ballot))
+      return;
+    const float nats = std::min(kOutOfViewNatsPerS * step_s_, net(pair) - kDemotionNats);
+    if (nats <= 0) return;
+    pair.run_s *= 1 - nats / net(pair);
+    pair.against -= nats;
   }
 
   // The pair came from another region or leader. It takes only an object that is surely the same, since

@@ -14,6 +14,7 @@ using testing::Optional;
 
 constexpr Vec2 kTruck = Junction::kTruck;
 constexpr Vec2 kEmptyPlace = Junction::kEmptyPlace;
+constexpr Vec2 kFarTruck{28, -20};
 
 auto in_time() { return Optional(Le(Duration{3s})); }
 auto has_status(Status status) { return Optional(Field(&SceneObject::status, status)); }
@@ -186,6 +187,44 @@ TEST_F(EngineTest, ACarThatVanishesFromOpenViewIsCaught) {
   run(1s);
   liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
   EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, ASensorMayReachLessFarThanItClaims) {
+  things.push_back({ObjectClass::kTruck, kFarTruck});
+  liar().tamper = [](Report& report, int) {
+    std::erase_if(report.objects, [](const Detection& object) { return norm(object.offset) > 40; });
+  };
+  EXPECT_EQ(time_to_catch(), std::nullopt);
+}
+
+TEST_F(EngineTest, AFarTruckIsBlamedOnASensorThatSeesFarther) {
+  things.push_back({ObjectClass::kTruck, kFarTruck});
+  things.push_back({ObjectClass::kCar, {36, 14}});
+  things.push_back({ObjectClass::kCar, {24, -45}});
+  liar().tamper = [&](Report& report, int) { hide(report, kFarTruck); };
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, TwoMissesOnOneBearingMayShareAShadowButNotForEver) {
+  constexpr std::array<Vec2, 2> kSideBySide{{{-20, -31}, {-16, -31}}};
+  for (const Vec2 place : kSideBySide) things.push_back({ObjectClass::kCar, place});
+  run(1s);
+  liar().tamper = [&](Report& report, int) {
+    for (const Vec2 place : kSideBySide) hide(report, place);
+  };
+  EXPECT_EQ(time_to_catch(4s), std::nullopt);
+  EXPECT_NE(time_to_catch(30s), std::nullopt);
+}
+
+TEST_F(EngineTest, AViewThatOpensOnlyNowAndThenNeverAddsUp) {
+  hide_truck();
+  for (int opening = 0; opening < 6; ++opening) {
+    run(1s);
+    things.push_back({ObjectClass::kBus, {-10, -4}});
+    run(5s);
+    things.pop_back();
+  }
+  EXPECT_TRUE(flags.empty());
 }
 
 TEST_F(EngineTest, LapsesOfASecondNowAndThenAreForgiven) {
