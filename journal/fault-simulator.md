@@ -37,6 +37,18 @@ Later runs, on a changed engine, found two more. A moving phantom's pair was not
 And while a node's clock was 400 ms fast, two honest vehicles were taken to have slow clocks, bore each other out, and got
 a third flagged. That caused 11 of 17 failures in 100,000 seeds, and is mended in 9b3a7f5.
 
+Four seeds in 100,000 still failed at 9b3a7f5. All four pass there once 6f46178 and the changes of 7c94bb1 are applied.
+
+| seed | cause |
+| --- | --- |
+| 331564 | a report dated ahead was judged again as on time, after a newer one had replaced it and its date had come near |
+| 343615 | the truck's track began as an echo of a misdated sighting, and nobody was ever blamed for missing an echo. The first guess, that the region had learnt that the view was blind, was wrong |
+| 392459 | three vehicles shared a lead of 0.15 s and two had none, so each side bore itself out. An honest one reached 9.4 nats |
+| 376644 | the liar's whole report was out of place for a while, and its phantom's evidence then grew slowly. The mends change this run, so its passing proves little |
+
+A radio that stays 200 to 400 ms slow could keep such a split alive, and in `tests/trust/clock_test.cpp` that flagged honest
+vehicles. A report with a lead or lag is now also tried as sent, and the one that more witnesses bear out wins.
+
 Nearly every rare failure needed a wrong time of day. Reports are told apart by their dates, and each mend of that left a
 rarer case. The client's sequence number, kept in the dossier, would end them all, and has not been tried.
 
