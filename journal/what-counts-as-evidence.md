@@ -48,8 +48,14 @@ an eighth under each rule. The rules were written to break the method and the fi
 | before | 41 | 19 | 15 | 7 |
 | far misses need a proven range; flicker allowed in all but near, open views; a pair drains out of view; a view must settle | 19 | 1 | 13 | 5 |
 | shadows ordered by centre too; misses that share a bearing count for less | 14 | 1 | 10 | 3 |
-| a view settles once, and only for an object never seen (kept) | 15 | 1 | 11 | 3 |
+| a view settles once, and only for an object never seen | 15 | 1 | 11 | 3 |
+| misses put down to range or a shared shadow teach the region no blindness (c643e31) | 17 | 1 | 13 | 3 |
 
 Making every view settle for three reports after each poor look cut hidden cars caught in 3 s from 88 to 75 of 111, and trucks from 122 to 116
 of 128. The kept rule catches 88 and 120. It still costs never-reported trucks: 68 of 94, against 75 with no settling. What remains is mostly a car
 that slips behind something that nobody reports. We found nothing in a report that tells that from hiding.
+The last row gives a little back on purpose: without it, a vehicle that hid two neighbours taught the region to excuse it, and was never flagged.
+
+**It mostly didn't transfer.** We then ran the held-out model once ([figures](../docs/detection.md#since-the-full-evaluation)). False flags fell by a
+fifth, which is within chance, and a quarter fewer hidden trucks were caught in 3 s. Most of our gain was against short range, so that is
+probably not what goes wrong there. We changed nothing after seeing this.
