@@ -12,6 +12,10 @@ constexpr float kLongestStepS = 0.3F;
 constexpr float kLooksInFullReport = 6;
 // In reports. More makes the broad Beta steadier, and lets a good past hide a gross lie for longer.
 constexpr float kBroadMemory = 80;
+// A report that disagrees in this many looks, and this share of them, counts as wholly wrong. Many misses are
+// excused by a doubtful view, so a vehicle that hides nearly everything disagrees in under half of its looks.
+constexpr float kGrossLooks = 4;
+constexpr float kGrossShare = 0.35F;
 constexpr float kTrustRisePerS = 0.3F;
 // Trust moves in steps, so that a dossier's version doesn't change with every report.
 constexpr float kTrustSteps = 100;
@@ -39,8 +43,10 @@ void update_broad(const Agreement& agreement, float step_s, BroadBeta& broad) {
   if (looks <= 0) return;
   const float reports = fullness(agreement) * step_s / kReportS;
   const float kept = 1 - reports / kBroadMemory;
-  broad.agreed = broad.agreed * kept + reports * agreement.agreeing / looks;
-  broad.disagreed = broad.disagreed * kept + reports * agreement.disagreeing / looks;
+  const float share = agreement.disagreeing / looks;
+  const float wrong = agreement.disagreeing >= kGrossLooks && share >= kGrossShare ? 1 : share;
+  broad.agreed = broad.agreed * kept + reports * (1 - wrong);
+  broad.disagreed = broad.disagreed * kept + reports * wrong;
 }
 
 float step_of(const Examination& examination) { return std::min(examination.elapsed_s, kLongestStepS); }

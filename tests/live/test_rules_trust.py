@@ -159,3 +159,12 @@ def test_honest_newcomers_are_never_down_weighted_and_each_region_reports_its_lo
     assert log.trusts("v0") and not log.caught() and not log.flags
     loads = [(load["pairs"], load["sums"], load["second_tier"]) for load in log.loads if load["second"] == 2]
     assert sorted(loads) == [(0, 0, 0), (4 * 5, 0, 0)]
+
+
+@pytest.mark.parametrize("told", [4, 8])
+def test_a_vehicle_that_leaves_out_most_of_what_it_sees_is_down_weighted(tmp_path, told):
+    liar, *honest = ring(5)
+    cars = [Thing("car", vehicle.place) for vehicle in ring(20, radius=30)]
+    liar = replace(liar, tells=lambda second, seen: seen[:told])
+    log = Sketch([liar, *honest], cars, seconds=12).replay(tmp_path)
+    assert set(log.caught()) == {"v0"}
