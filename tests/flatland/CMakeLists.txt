@@ -1,0 +1,1 @@
+harborline_test(flatland hl_flatland)
