@@ -28,7 +28,9 @@ void DeliveryCheck::add(const DeliveryRecord& delivery) {
   (hot ? second.hot : second.city).add(latency);
   service.fresh.add(fresh);
   second.not_fresh += fresh ? 0 : 1;
-  if (const Duration gap = gap_at(delivery, fresh ? latency : std::nullopt); gap > service.longest_gap) {
+  const Duration gap = gap_at(delivery, fresh ? latency : std::nullopt);
+  second.longest_gap = std::max(second.longest_gap, gap);
+  if (gap > service.longest_gap) {
     service.longest_gap = gap;
     service.longest_gap_ended = delivery.time;
   }

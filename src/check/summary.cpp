@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 1;
+  static constexpr std::uint32_t kVersion = 2;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -62,6 +62,7 @@ void Second::merge(const Second& other) {
   city.merge(other.city);
   hot.merge(other.hot);
   not_fresh += other.not_fresh;
+  longest_gap = std::max(longest_gap, other.longest_gap);
 }
 
 void Accuracy::merge(const Accuracy& other) {

@@ -86,9 +86,10 @@ struct Second {
   Latencies<6> city;
   Latencies<6> hot;
   std::uint32_t not_fresh = 0;
+  Duration longest_gap{};  // Of those that these reports ended or drew out.
 
   void merge(const Second& other);
-  void fields(auto& io) { io(city, hot, not_fresh); }
+  void fields(auto& io) { io(city, hot, not_fresh, longest_gap); }
 };
 
 struct Accuracy {

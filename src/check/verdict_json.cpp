@@ -107,6 +107,7 @@ Json verdict_json(const Summary& summary) {
   for (const auto& [time, second] : summary.seconds)
     timeline.push_back({{"t", time},
                         {"not_fresh", second.not_fresh},
+                        {"gap_ms", 1000 * seconds(second.longest_gap)},
                         {"city", json_of(second.city)},
                         {"hot", json_of(second.hot)}});
   return {

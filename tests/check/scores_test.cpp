@@ -84,6 +84,9 @@ TEST_F(Scores, TheGapRunsFromOneFreshSceneToTheNext) {
   for (int step = 20; step < 23; ++step) run.delivery(step, 0).latency.reset();
   run.delivery(23, 0).latency = 50ms;
   EXPECT_EQ(run.summary().city.longest_gap, 430ms);
+  const Summary summary = run.summary();
+  EXPECT_EQ(summary.seconds.front().second.longest_gap, 100ms);
+  EXPECT_EQ(summary.seconds.at(2).second.longest_gap, 430ms);
 }
 
 TEST_F(Scores, AVehiclesOwnSilenceIsNoGap) {
