@@ -4,9 +4,13 @@
 
 #include "base/prefetch.h"
 #include "wire/packing.h"
+#include "wire/runs.h"
 
 namespace harborline::wire {
 namespace {
+
+// Stands where the first table's mask of planes would, and is no valid mask.
+constexpr std::array<std::uint8_t, 4> kRunsFollow{0xFF, 0xFF, 0xFF, 0xFF};
 
 // Walking both frames in order of id: objects that left, then objects that came, then objects in both.
 struct Edit {
@@ -128,9 +132,28 @@ std::size_t read_edits(Reader& reader, std::size_t base_rows, std::vector<Edit>&
   return rows;
 }
 
+void write_tables(const Script& script, std::size_t runs_above_bytes, Bytes& out) {
+  const std::size_t start = out.size();
+  pack(script.added, out);
+  pack(script.kept, out);
+  const std::size_t end = out.size();
+  if (end <= runs_above_bytes) return;
+  Writer{out}(kRunsFollow);
+  pack_runs(script.added, out);
+  pack_runs(script.kept, out);
+  if (out.size() - end >= end - start) return out.resize(end);
+  out.erase(out.begin() + static_cast<std::ptrdiff_t>(start), out.begin() + static_cast<std::ptrdiff_t>(end));
+}
+
+void read_tables(Reader& reader, Script& script) {
+  const bool runs = std::ranges::equal(reader.rest() | std::views::take(kRunsFollow.size()), kRunsFollow);
+  if (runs) reader.take(kRunsFollow.size());
+  for (Columns* table : {&script.added, &script.kept}) (runs ? unpack_runs : unpack)(reader, *table);
+}
+
 }  // namespace
 
-void write_delta(const Frame& base, const Frame& frame, Bytes& out) {
+void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t runs_above_bytes) {
   prefetch(std::span(base.ids));
   prefetch(base.columns.values());
   Script& script = scratch();
@@ -157,8 +180,7 @@ void write_delta(const Frame& base, const Frame& frame, Bytes& out) {
                                script.kept[column] + kept_row);
         }
       });
-  pack(script.added, out);
-  pack(script.kept, out);
+  write_tables(script, runs_above_bytes, out);
 }
 
 void read_delta(const Frame& base, Reader& reader, Frame& frame) {
@@ -175,8 +197,7 @@ void read_delta(const Frame& base, Reader& reader, Frame& frame) {
         std::copy_n(base.ids.data() + stretch.base_row, stretch.count, frame.ids.data() + stretch.row);
       });
   size_columns(script);
-  unpack(reader, script.added);
-  unpack(reader, script.kept);
+  read_tables(reader, script);
   frame.columns.reset(rows);
   std::array<std::uint16_t, kColumnCount> previous{};
   walk(

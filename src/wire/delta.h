@@ -6,7 +6,8 @@
 
 namespace harborline::wire {
 
-void write_delta(const Frame& base, const Frame& frame, Bytes& out);
+// If `out` would grow past `runs_above_bytes`, the tables are packed as runs, unless that saves nothing.
+void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t runs_above_bytes = SIZE_MAX);
 
 // Fills the objects of a frame whose head is already read. A fault fails the reader.
 void read_delta(const Frame& base, Reader& reader, Frame& frame);

@@ -61,6 +61,12 @@ class Columns {
   std::vector<std::uint16_t> values_;
 };
 
+// Takes a column's small signed values to small unsigned ones, and back.
+constexpr std::uint16_t zigzag(std::uint16_t value) {
+  return value << 1 ^ static_cast<std::int16_t>(value) >> 15;
+}
+constexpr std::uint16_t unzigzag(std::uint16_t code) { return code >> 1 ^ -(code & 1); }
+
 struct FrameHead {
   SegmentId segment{};
   FrameNumber number{};

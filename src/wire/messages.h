@@ -1,7 +1,7 @@
 // What vehicles and nodes say to each other, once opened.
 #pragma once
 
-#include "base/bytes.h"
+#include "base/codec.h"
 #include "base/endpoint.h"
 #include "model/refusal.h"
 #include "model/report.h"
@@ -14,8 +14,17 @@ namespace harborline::wire {
 struct Acknowledged {
   SegmentId segment{};
   FrameNumber frame{};
+  // Sent as the frame's top bit. To a node that knows no runs, that names no frame, so it sends a whole
+  // scene.
+  bool reads_runs = true;
 
-  void fields(auto& io) { io(segment, frame); }
+  void fields(auto& io) {
+    constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63;
+    std::uint64_t marked = raw(frame) | (reads_runs ? kTopBit : 0);
+    io(segment, marked);
+    if constexpr (std::is_same_v<decltype(io), Reader&>)
+      *this = {segment, FrameNumber{marked & ~kTopBit}, marked >= kTopBit};
+  }
 };
 
 // An authenticated, well-formed report, as a node gets it and may relay it.

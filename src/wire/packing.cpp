@@ -96,10 +96,10 @@ void pack(const Columns& columns, Bytes& out) {
     const std::uint16_t* values = columns[column];
     std::uint16_t any = 0;
     for (std::size_t row = 0; row < stride; ++row) {
-      const std::uint16_t zigzag = values[row] << 1 ^ static_cast<std::int16_t>(values[row]) >> 15;
-      low[row] = static_cast<std::uint8_t>(zigzag);
-      high[row] = zigzag >> 8;
-      any |= zigzag;
+      const std::uint16_t code = zigzag(values[row]);
+      low[row] = static_cast<std::uint8_t>(code);
+      high[row] = code >> 8;
+      any |= code;
     }
     if (any & 0x00FF) next = pack_plane(low, rows, next);
     if (any & 0xFF00) next = pack_plane(high, rows, next);
@@ -126,10 +126,7 @@ void unpack(Reader& reader, Columns& columns) {
     read_plane(low);
     read_plane(high);
     std::uint16_t* values = columns[column];
-    for (std::size_t row = 0; row < rows; ++row) {
-      const std::uint16_t zigzag = low[row] | high[row] << 8;
-      values[row] = zigzag >> 1 ^ -(zigzag & 1);
-    }
+    for (std::size_t row = 0; row < rows; ++row) values[row] = unzigzag(low[row] | high[row] << 8);
   }
 }
 

@@ -9,6 +9,8 @@ namespace {
 // A client whose base is older than either gets a whole scene. Each frame kept costs 32 bytes an object.
 constexpr Duration kOldestBase = 450ms;
 constexpr std::size_t kMaxBases = 48;
+// What one datagram holds of a scene. Runs cost CPU, and a small machine pays far more for a second datagram.
+constexpr std::size_t kRunsAboveBytes = 1140;
 
 // A whole scene says where it is, and a delta which frame it builds on.
 using Basis = std::variant<Setting, FrameNumber>;
@@ -46,16 +48,18 @@ ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged) {
     });
     if (held != frames_.rend()) base = &*held;
   }
+  const bool reads_runs = acknowledged && acknowledged->reads_runs;
   for (const Encoding& encoding : std::span(encodings_).first(encodings_used_)) {
-    if (encoding.base == base) return encoding.bytes;
+    if (encoding.base == base && encoding.may_have_runs == reads_runs) return encoding.bytes;
   }
 
   if (encodings_used_ == encodings_.size()) encodings_.emplace_back();
   Encoding& encoding = encodings_[encodings_used_++];
   encoding.base = base;
+  encoding.may_have_runs = reads_runs;
   encoding.bytes.clear();
   Writer{encoding.bytes}(latest.head, base == &kEmptyFrame ? Basis{setting_} : Basis{base->head.number});
-  write_delta(*base, latest, encoding.bytes);
+  write_delta(*base, latest, encoding.bytes, reads_runs ? kRunsAboveBytes : SIZE_MAX);
   return encoding.bytes;
 }
 

@@ -21,6 +21,7 @@ class SceneEncoder {
  private:
   struct Encoding {
     const Frame* base = nullptr;
+    bool may_have_runs = false;
     Bytes bytes;
   };
 

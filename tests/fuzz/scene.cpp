@@ -13,9 +13,9 @@ wire::Frame frame_after(Duration span) {
   return frame;
 }
 
-Bytes delta(const wire::Frame& base, const wire::Frame& frame) {
+Bytes delta(const wire::Frame& base, const wire::Frame& frame, std::size_t runs_above_bytes = 0) {
   Bytes bytes = encode(frame.head);
-  wire::write_delta(base, frame, bytes);
+  wire::write_delta(base, frame, bytes, runs_above_bytes);
   return bytes;
 }
 
@@ -31,7 +31,7 @@ std::optional<wire::Frame> rebuilt(const wire::Frame& base, ByteView bytes) {
 
 std::vector<Bytes> seeds() {
   return {delta({}, frame_after(0s)), delta(frame_after(0s), frame_after(100ms)),
-          delta(frame_after(0s), frame_after(3s))};
+          delta(frame_after(0s), frame_after(3s)), delta(frame_after(0s), frame_after(100ms), SIZE_MAX)};
 }
 
 void run(ByteView input) {

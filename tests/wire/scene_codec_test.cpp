@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/wire/samples.h"
+#include "wire/delta.h"
 
 namespace harborline::wire {
 namespace {
@@ -52,7 +53,7 @@ TEST_F(SceneCodec, AWholeSceneKeepsEveryFieldToItsStep) {
 }
 
 TEST_F(SceneCodec, AChainOfDeltasRebuildsExactlyWhatWholeScenesGive) {
-  for (const std::size_t objects : {0, 1, 7, 8, 9, 150}) {
+  for (const std::size_t objects : {0, 1, 7, 8, 9, 150, 900}) {
     samples::Street street(objects, objects, {1638, 0});
     street.scene().frame = FrameNumber{1000 * objects};
     street.scene().time += objects * 1min;
@@ -70,6 +71,31 @@ TEST_F(SceneCodec, ADeltaOfFiveHundredObjectsFitsTwoDatagrams) {
   const HeldFrame base = receive(street.advance(100ms));
   encoder_.push(street.advance(100ms));
   EXPECT_LT(encoded(&base).size(), 2 * (kMaxDatagramBytes - 60));
+}
+
+TEST_F(SceneCodec, OnlyAClientThatAsksGetsRunsAndOnlyPastOneDatagram) {
+  for (const std::size_t objects : {100, 600}) {
+    samples::Street street(objects, 8);
+    street.scene().frame = FrameNumber{1000 * objects};
+    const HeldFrame base = receive(street.advance(100ms));
+    encoder_.push(street.advance(100ms));
+    Bytes planes;
+    const ByteView asked = encoded(&base);
+    const ByteView unasked =
+        encoder_.encode(Acknowledged{base.frame.head.segment, base.frame.head.number, false});
+    write_delta(base.frame, decode_scene(asked, &base).value_or(HeldFrame{}).frame, planes);
+    ASSERT_GT(unasked.size(), planes.size());
+    EXPECT_TRUE(std::ranges::equal(unasked.last(planes.size()), planes));
+    EXPECT_EQ(asked.size() < unasked.size(), objects == 600);
+  }
+}
+
+TEST(Acknowledged, AsksForRunsOnlyByTheTopBitOfItsFrame) {
+  const Bytes plain = encode(std::tuple{SegmentId{3}, FrameNumber{77}});
+  EXPECT_EQ(encode(Acknowledged{SegmentId{3}, FrameNumber{77}, false}), plain);
+  EXPECT_FALSE(decode<Acknowledged>(plain).value_or(Acknowledged{}).reads_runs);
+  const auto marked = decode<Acknowledged>(encode(std::tuple{SegmentId{3}, std::uint64_t{1} << 63 | 77}));
+  EXPECT_TRUE(marked && marked->reads_runs && marked->frame == FrameNumber{77});
 }
 
 TEST_F(SceneCodec, EncodesOnceForEachBaseAndKeepsEarlierEncodingsValid) {
