@@ -1,0 +1,1 @@
+harborline_test(raycast hl_raycast)
