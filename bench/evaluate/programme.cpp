@@ -22,19 +22,19 @@ struct Cast {
   Scripts handoffs;
 };
 
-std::array<Cast, 2> casts() {
+std::array<Cast, 4> casts() {
+  const Scripts first{"hidden_truck", "phantom_pedestrian", "moved_car"};
+  const Scripts second{"flashed_phantom",  "hidden_near_car",        "hidden_near_pedestrian", "resized_car",
+                       "reclassified_car", "half_time_hidden_truck", "half_time_phantom"};
   return {{{Source::kSimulator,
             "simulator",
             {"hidden-truck", "phantom-pedestrian", "moved-car"},
             {"phantom-once-a-second", "hidden-car", "hidden-pedestrian", "resized-car", "reclassified-car",
              "on-off", "phantom-half"},
             {"across-boundary", "phantom-across-boundary"}},
-           {Source::kHeldOut,
-            "held-out",
-            {"hidden_truck", "phantom_pedestrian", "moved_car"},
-            {"flashed_phantom", "hidden_near_car", "hidden_near_pedestrian", "resized_car",
-             "reclassified_car", "half_time_hidden_truck", "half_time_phantom"},
-            {"hidden_truck_at_handoff", "phantom_at_handoff"}}}};
+           {Source::kHeldOut, "held-out", first, second, {"hidden_truck_at_handoff", "phantom_at_handoff"}},
+           {Source::kFlatland, "flatland", first, second, {}},
+           {Source::kRaycast, "raycast", first, second, {}}}};
 }
 
 class Planner {
@@ -58,6 +58,7 @@ class Planner {
     want(research_lies, cast.second, 30);
     want(research_lies, cast.first, 60);
 
+    if (cast.source == Source::kFlatland || cast.source == Source::kRaycast) return;
     Study& ablation_drives = add(cast, "ablation/drives", kShortDriveS);
     ablation_drives.contenders = variants::all_contenders();
     ablation_drives.vehicles = scaled(600);

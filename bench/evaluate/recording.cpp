@@ -4,7 +4,9 @@
 
 #include "base/error.h"
 #include "city/city_file.h"
+#include "flatland/world.h"
 #include "holdout/world.h"
+#include "raycast/world.h"
 #include "records/report_writer.h"
 #include "records/truth_file.h"
 #include "sim/world.h"
@@ -99,10 +101,30 @@ class HeldOut final : public Recording {
   holdout::World world_;
 };
 
+template <class World>
+class Explained final : public Recording {
+ public:
+  explicit Explained(const Order& order)
+      : world_({order.seed, order.make_seed, order.grade == holdout::Grade::kResearch, order.duration_s,
+                order.scripts, order.scripts.empty() ? 0 : order.liar_share}) {}
+
+  const City& city() const override { return world_.city(); }
+  bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) override {
+    return world_.advance(truth, reports);
+  }
+  std::string describe() const override { return world_.describe(); }
+  std::string explain(VehicleId vehicle, Vec2 place) const override { return world_.explain(vehicle, place); }
+
+ private:
+  World world_;
+};
+
 }  // namespace
 
 std::unique_ptr<Recording> make_recording(const Order& order) {
   if (order.source == Source::kSimulator) return std::make_unique<Simulated>(order);
+  if (order.source == Source::kFlatland) return std::make_unique<Explained<flatland::World>>(order);
+  if (order.source == Source::kRaycast) return std::make_unique<Explained<raycast::World>>(order);
   return std::make_unique<HeldOut>(order);
 }
 
@@ -110,6 +132,10 @@ std::vector<std::string> scripts_of(Source source) {
   std::vector<std::string> names;
   if (source == Source::kHeldOut) {
     for (const holdout::Script& script : holdout::kScripts) names.emplace_back(script.name);
+  } else if (source == Source::kFlatland) {
+    names.assign(flatland::kScriptNames.begin(), flatland::kScriptNames.end());
+  } else if (source == Source::kRaycast) {
+    names.assign(raycast::kScriptNames.begin(), raycast::kScriptNames.end());
   } else {
     for (const auto& file : std::filesystem::directory_iterator(scenarios() / "liars"))
       names.push_back(file.path().stem());

@@ -1,4 +1,4 @@
-// Reports and truth from either sensor model, made as they are read.
+// Reports and truth from any of the generators, made as they are read.
 #pragma once
 
 #include <filesystem>
@@ -9,13 +9,13 @@
 
 namespace harborline::evaluate {
 
-enum class Source : std::uint8_t { kSimulator, kHeldOut };
+enum class Source : std::uint8_t { kSimulator, kFlatland, kRaycast, kHeldOut };
 
 struct Order {
   Source source{};
   holdout::Grade grade{};
   std::uint64_t seed = 0;
-  std::uint64_t make_seed = 0;  // Held-out recordings with one of these have the same make of sensor.
+  std::uint64_t make_seed = 0;  // Recordings with one of these have the same make of sensor.
   double duration_s = 0;
   std::vector<std::string> scripts;  // With none, every vehicle is honest.
   float liar_share = 0;
@@ -29,6 +29,9 @@ class Recording {
   virtual const City& city() const = 0;
   // Plays 100 ms. False once it is over.
   virtual bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) = 0;
+  // For diagnosis, where the generator tells: what the seed drew, and what a vehicle now makes of a place.
+  virtual std::string describe() const { return {}; }
+  virtual std::string explain(VehicleId /*vehicle*/, Vec2 /*place*/) const { return {}; }
 };
 
 std::unique_ptr<Recording> make_recording(const Order& order);
