@@ -2,13 +2,14 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ip/udp.hpp>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/file.h"
 
@@ -23,6 +24,7 @@ constexpr std::size_t kMaxNodesFileBytes = 4 << 20;
 constexpr std::size_t kFirstPickedPort = 20'000;
 constexpr std::size_t kPickedPorts = 12'000;
 constexpr int kMaxPicks = 100;
+constexpr std::array<std::string_view, 4> kAddressHeadings{"address", "host", "hostname", "ip"};
 
 std::uint16_t port_in(std::string_view text) {
   std::uint32_t port = 0;
@@ -63,6 +65,10 @@ cluster::Node local_node(const std::string& name, std::size_t port, std::size_t 
   return node_at(name, fmt::format("{}:{}", kLoopback, port), metrics_port);
 }
 
+bool is_header(const std::vector<std::string>& words) {
+  return words.size() > 1 && contains(kAddressHeadings, absl::AsciiStrToLower(words[1]));
+}
+
 cluster::Node node_in(const std::vector<std::string>& words, std::size_t index) {
   if (words.size() > 3) throw Error("expected NAME ADDRESS [METRICS_PORT], and found {} words", words.size());
   if (words.size() == 1) return node_at(fmt::format("n{}", index), words[0]);
@@ -99,14 +105,15 @@ cluster::Node node_at(const std::string& name, std::string_view address,
 
 std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
   InputFile file(path);
-  const std::string text = file.read_all(kMaxNodesFileBytes);
+  const std::string text = absl::StrReplaceAll(file.read_all(kMaxNodesFileBytes),
+                                               {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
   std::vector<cluster::Node> nodes;
   int line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     ++line_number;
     const std::vector<std::string> words =
-        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r,"), absl::SkipEmpty());
-    if (words.empty()) continue;
+        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
+    if (words.empty() || (nodes.empty() && is_header(words))) continue;
     try {
       if (nodes.size() == kMaxNodes) throw Error("over the limit of {} nodes", kMaxNodes);
       cluster::Node node = node_in(words, nodes.size());

@@ -19,6 +19,12 @@ std::string file_name_of(std::string_view name) {
   return text + ".key";
 }
 
+Application as_enrolled(Application vehicle, cluster::Registry& registry) {
+  vehicle.name = registry.name_as_enrolled(vehicle.name);
+  if (vehicle.group) vehicle.group = registry.group_as_enrolled(*vehicle.group);
+  return vehicle;
+}
+
 // The record comes first, so that no credentials exist that `revoke` doesn't know of.
 std::vector<Issued> issue(cluster::Registry& registry, const cluster::Issuer& issuer,
                           const std::vector<cluster::Enrolment>& enrolments,
@@ -45,7 +51,8 @@ std::vector<Issued> enrol(const cluster::Directory& directory, const std::vector
   const cluster::Issuer issuer(directory.authority(), cluster);
   cluster::Registry registry(directory);
   std::vector<cluster::Enrolment> enrolments;
-  for (const Application& vehicle : vehicles) {
+  for (const Application& given : vehicles) {
+    const Application vehicle = as_enrolled(given, registry);
     const VehicleId id = vehicle_id(vehicle.name);
     const auto known = registry.find(id);
     enrolments.push_back(vehicle.applied_to(known.value_or(cluster::Enrolment{})));
@@ -66,7 +73,7 @@ std::vector<cluster::Enrolment> revoke_vehicles(Publication& next, const std::ve
   cluster::Registry registry(next.directory());
   std::vector<cluster::Enrolment> enrolments;
   for (const Application& vehicle : vehicles) {
-    const VehicleId id = vehicle_id(vehicle.name);
+    const VehicleId id = vehicle_id(registry.name_as_enrolled(vehicle.name));
     const auto known = registry.find(id);
     if (!known) throw Error("{}no vehicle named \"{}\" is enrolled", vehicle.origin, vehicle.name);
     next.draft().revoke(id, issuer.key_of(*known).public_key());
@@ -79,14 +86,14 @@ Rekeyed rekey(const cluster::Directory& directory, const std::vector<Application
               const std::filesystem::path& folder) {
   Publication next(directory);
   std::vector<cluster::Enrolment> enrolments = revoke_vehicles(next, vehicles);
+  cluster::Registry registry(directory);
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
-    enrolments[index] = vehicles[index].applied_to(enrolments[index]);
+    enrolments[index] = as_enrolled(vehicles[index], registry).applied_to(enrolments[index]);
     ++enrolments[index].key_number;
   }
   std::filesystem::create_directories(folder);
   // Before the registry moves on, so that an interrupted rekeying leaves no old key in force and forgotten.
   Survey survey = next.publish();
-  cluster::Registry registry(directory);
   const cluster::Issuer issuer(directory.authority(), survey.cluster);
   return {issue(registry, issuer, enrolments, folder), std::move(survey)};
 }

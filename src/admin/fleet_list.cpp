@@ -4,12 +4,15 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <map>
 
 #include "admin/table.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "cluster/composed.h"
 
 namespace harborline::admin {
 namespace {
@@ -17,6 +20,7 @@ namespace {
 // About a million vehicles.
 constexpr std::size_t kMaxFileBytes = 64 << 20;
 constexpr std::string_view kDelimiters = ",;\t";
+constexpr std::array<std::string_view, 5> kWordsForTotal{"total", "totals", "subtotal", "grand total", "sum"};
 
 // "Min range (m)" and "min_range_m" are one heading.
 std::string plain(std::string heading) {
@@ -84,7 +88,16 @@ Application application_in(TableRow row, const Columns& columns, std::string_vie
   return application;
 }
 
-// From the header on, so that a title above it does no harm.
+// A spreadsheet labels its sums in the first column, which may not be the names'.
+bool is_total(const TableRow& row, const Columns& columns) {
+  const auto says_total = [](const std::string& cell) {
+    return contains(kWordsForTotal, absl::AsciiStrToLower(absl::StripSuffix(cell, ":")));
+  };
+  const std::string name = *columns.name < row.cells.size() ? row.cells[*columns.name] : "";
+  return says_total(name) || (says_total(row.cells.front()) && name.empty());
+}
+
+// From the header on, so that a title above it does no harm, and up to any fence of a Markdown block.
 std::vector<TableRow> rows_of(const std::string& text, std::string_view source) {
   std::size_t line_number = 0;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
@@ -93,26 +106,33 @@ std::vector<TableRow> rows_of(const std::string& text, std::string_view source) 
     if (std::ranges::none_of(cells, heads_names)) continue;
     const char delimiter =
         std::ranges::max(kDelimiters, {}, [&](char each) { return std::ranges::count(line, each); });
-    return split_table(std::string_view(text).substr(line.data() - text.data()), delimiter, source,
-                       line_number);
+    const std::string_view table = std::string_view(text).substr(line.data() - text.data());
+    return split_table(table.substr(0, table.find("\n```")), delimiter, source, line_number);
   }
   throw Error("{}: no row has a column headed \"name\" or \"vehicle\"", source);
 }
 
-// Vehicles of two spellings of one group would count as independent witnesses.
 void require_no_repeats(const std::vector<Application>& vehicles) {
   std::map<std::string, const Application*> by_name;
-  std::map<std::string, std::string> spellings;
   for (const Application& vehicle : vehicles) {
-    if (const auto [first, is_new] = by_name.emplace(vehicle.name, &vehicle);
-        !is_new && !vehicle.name.empty())
+    const auto [first, is_new] = by_name.emplace(cluster::composed(vehicle.name), &vehicle);
+    if (!is_new && !vehicle.name.empty())
       throw Error("{}\"{}\" is listed twice. {}it is listed first", vehicle.origin, vehicle.name,
                   first->second->origin);
-    const std::string group = vehicle.group.value_or("");
-    if (const auto& earlier = spellings.emplace(absl::AsciiStrToLower(group), group).first->second;
-        earlier != group)
-      throw Error("{}the group \"{}\" is spelt \"{}\" above: use one spelling", vehicle.origin, group,
-                  earlier);
+  }
+}
+
+// Vehicles of two spellings of one group would count as independent witnesses.
+void spell_groups_alike(std::vector<Application>& vehicles) {
+  std::map<std::string, std::string> first_spellings;
+  for (Application& vehicle : vehicles) {
+    if (!vehicle.group) continue;
+    const std::string group = cluster::composed(*vehicle.group);
+    const std::string& first =
+        first_spellings.emplace(absl::AsciiStrToLower(group), *vehicle.group).first->second;
+    if (cluster::composed(first) != group)
+      throw Error("{}the group \"{}\" is spelt \"{}\" above: use one spelling", vehicle.origin, group, first);
+    vehicle.group = first;
   }
 }
 
@@ -127,10 +147,15 @@ FleetList parse_fleet_list(std::string_view text, std::string_view source) {
   const Columns columns(rows.front(), source);
   FleetList list{.ignored_columns = columns.ignored};
   for (const TableRow& row : std::span(rows).subspan(1)) {
-    if (row.cells != rows.front().cells) list.vehicles.push_back(application_in(row, columns, source));
+    if (is_total(row, columns)) {
+      list.lines_of_totals.push_back(row.line);
+    } else if (row.cells != rows.front().cells) {
+      list.vehicles.push_back(application_in(row, columns, source));
+    }
   }
   if (list.vehicles.empty()) throw Error("{}: it lists no vehicle", source);
   require_no_repeats(list.vehicles);
+  spell_groups_alike(list.vehicles);
   return list;
 }
 

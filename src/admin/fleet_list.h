@@ -8,6 +8,7 @@ namespace harborline::admin {
 struct FleetList {
   std::vector<Application> vehicles;
   std::vector<std::string> ignored_columns;
+  std::vector<std::size_t> lines_of_totals;  // These rows are no vehicles.
 };
 
 // The header is the first row with a `name` or `vehicle` column, and may also have `group` and any of

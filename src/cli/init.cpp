@@ -1,3 +1,4 @@
+#include "admin/survey_text.h"
 #include "base/counted.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
@@ -11,6 +12,15 @@ struct Options {
   FoundingOptions founding;
 };
 
+// A slip in the nodes file, or a title in it, passes for a host name.
+void warn_of_unknown_hosts(const cluster::Cluster& cluster) {
+  std::vector<std::string> hosts;
+  for (const cluster::Node& node : cluster.nodes) {
+    if (!node.is_resolved()) hosts.push_back(node.host);
+  }
+  if (!hosts.empty()) fmt::print(stderr, "These hosts don't resolve from here: {}.\n", admin::some_of(hosts));
+}
+
 int run(const Options& options) {
   const FoundingOptions& founding = options.founding;
   if (options.nodes_file.empty() && founding.node_count == 0) throw Error("give --nodes-file or --nodes");
@@ -23,6 +33,7 @@ int run(const Options& options) {
   if (!options.nodes_file.empty())
     fmt::print(
         "Each node's machine needs the file `cluster` and its own folder under `nodes`, and no more.\n");
+  warn_of_unknown_hosts(*directory.cluster_file().cluster);
   warn_if_unprotected(cluster);
   return 0;
 }

@@ -1,1 +1,3 @@
-harborline_library(cluster hl_city hl_wire)
+find_library(unistring_library unistring REQUIRED)
+
+harborline_library(cluster hl_city hl_wire ${unistring_library})

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/replace_file.h"
+#include "cluster/composed.h"
 
 namespace harborline {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorProfile, min_range_m, min_fov_deg, min_sigma_m, max_sigma_m,
@@ -51,7 +52,7 @@ void Registry::read_new_lines() {
   // A line with no end is still being written.
   for (std::string text; std::getline(file, text) && !file.eof();) {
     try {
-      if (auto enrolment = enrolment_in(text)) vehicles_[vehicle_id(enrolment->name)] = *enrolment;
+      if (auto enrolment = enrolment_in(text)) remember(*enrolment);
     } catch (const std::exception& error) {
       throw Error("{}:{}: {}", path_.string(), lines_read_ + 1, error.what());
     }
@@ -72,7 +73,13 @@ void Registry::record(const Enrolment& enrolment) {
   const int cause = errno;
   if (file >= 0) close(file);
   if (!written) throw Error("{}: can't be written: {}", path_.string(), std::strerror(cause));
-  vehicles_.insert_or_assign(id, enrolment);
+  remember(enrolment);
+}
+
+void Registry::remember(const Enrolment& enrolment) {
+  vehicles_.insert_or_assign(vehicle_id(enrolment.name), enrolment);
+  names_.try_emplace(composed(enrolment.name), enrolment.name);
+  groups_.try_emplace(composed(enrolment.group), enrolment.group);
 }
 
 Enrolment Registry::enrol(std::string_view name, std::string_view group) {
@@ -97,6 +104,19 @@ std::optional<Enrolment> Registry::find(VehicleId vehicle) {
 std::string Registry::name_of(VehicleId vehicle) {
   auto enrolment = find(vehicle);
   return enrolment ? std::move(enrolment->name) : fmt::format("{:016x}", raw(vehicle));
+}
+
+std::string Registry::name_as_enrolled(std::string_view name) {
+  if (find(vehicle_id(name))) return std::string(name);
+  const std::lock_guard lock(mutex_);
+  const auto found = names_.find(composed(name));
+  return found == names_.end() ? std::string(name) : found->second;
+}
+
+std::string Registry::group_as_enrolled(std::string_view group) {
+  const std::lock_guard lock(mutex_);
+  const auto found = groups_.find(composed(group));
+  return found == groups_.end() ? std::string(group) : found->second;
 }
 
 Issuer::Issuer(const wire::SigningKey& authority, std::shared_ptr<const Cluster> cluster)

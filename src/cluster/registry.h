@@ -40,12 +40,22 @@ class Registry {
   // The id in hexadecimal, if the vehicle was enrolled from another copy of the directory.
   std::string name_of(VehicleId vehicle);
 
+  // The text, unless it is enrolled only in another Unicode form. Ids are hashes of bytes, so the form that
+  // was enrolled first stands for the others.
+  std::string name_as_enrolled(std::string_view name);
+  std::string group_as_enrolled(std::string_view group);
+
  private:
+  using Spellings = absl::flat_hash_map<std::string, std::string>;  // By their composed form.
+
   void read_new_lines();
+  void remember(const Enrolment& enrolment);
 
   std::filesystem::path path_;
   std::mutex mutex_;
   absl::flat_hash_map<VehicleId, Enrolment> vehicles_;
+  Spellings names_;
+  Spellings groups_;
   std::uint64_t bytes_read_ = 0;
   std::uint64_t lines_read_ = 0;
 };

@@ -40,7 +40,8 @@ std::string Desk::operator_name() const {
 
 VehicleId Desk::vehicle_named(std::string_view name) {
   const auto id = name.size() == 2 * sizeof(VehicleId) ? whole_number<std::uint64_t>(name, 16) : std::nullopt;
-  return id && !registry_.find(vehicle_id(name)) ? VehicleId{*id} : vehicle_id(name);
+  return id && !registry_.find(vehicle_id(name)) ? VehicleId{*id}
+                                                 : vehicle_id(registry_.name_as_enrolled(name));
 }
 
 std::optional<FlagId> Desk::flag_named(std::string_view id) {

@@ -43,9 +43,20 @@ TEST(FleetList, ReadsTheSameHoweverItWasSaved) {
            "GROUP\tnotes\tMIN_RANGE_M\tVehicle\rNord\t\"two\rlines\"\t62.5\t007\r\t\t\tbüs",
            "Fleet of 5\" wheels\n\n\"name\", \"group\", \"min_range_m\",\n\"007\", \"Nord\", \"62.5\",\n büs "
            "\n",
+           "```csv\nname,group,min_range_m\n007,Nord,62.5\nbüs,,\n```\nThat's the \"fleet\".\n",
+           "name,group,min_range_m\n007,Nord,62.5\nSubtotal,,62.5\nbüs,,\nTOTAL:,,n/a\n",
+           "group,name,min_range_m\nNord,007,62.5\n,büs,\nGrand total,,62.5\n",
        }) {
     EXPECT_EQ(fleet_in(text), "007|Nord|62.5 büs||0 ") << text;
   }
+}
+
+TEST(FleetList, AVehicleOrGroupMayBeNamedMuchLikeATotal) {
+  EXPECT_EQ(fleet_in("group,name\nTotal,tanker\n,total-7\n"), "tanker|Total|0 total-7||0 ");
+}
+
+TEST(FleetList, TwoUnicodeFormsOfAGroupAreOneGroup) {
+  EXPECT_EQ(fleet_in("name,group\na,Su\u0308d\nb,S\u00FCd\n"), "a|Su\u0308d|0 b|Su\u0308d|0 ");
 }
 
 TEST(FleetList, NamesTheLineAndCauseOfAFault) {
@@ -54,6 +65,7 @@ TEST(FleetList, NamesTheLineAndCauseOfAFault) {
       {"name,min_range_m\na,nan\n", "f:2: min_range_m is nan"},
       {"name,min_range_m\na,62,5\n", "f:2: the row has 3 cells"},
       {"name,note\na,\"x\ny\"\na,\n", "f:4: \"a\" is listed twice"},
+      {"name\nb\u00FCs\nbu\u0308s\n", "is listed twice"},
       {"name,group\n,Nord\n", "f:2: the vehicle has no name"},
       {"name,group\na,Nord\nb,NORD\n", "f:3: the group \"NORD\" is spelt \"Nord\""},
       {"name\na\n\"b\nc\n", "f:3: a quote is never closed"},
@@ -70,6 +82,11 @@ TEST(NodesFile, TakesEachFormOfAddress) {
       nodes_in("\xEF\xBB\xBF# cabinets\r\nquay Quay.example\r\n\r\nbridge, 10.0.0.2:7500, 9100 # new\r\n"
                "[fd00::3]:7401\nfd00::4"),
       "quay|quay.example|7400|8400 bridge|10.0.0.2|7500|9100 n2|fd00::3|7401|8401 n3|fd00::4|7400|8400 ");
+}
+
+TEST(NodesFile, TakesASpreadsheetsHeaderAndSeparators) {
+  EXPECT_EQ(nodes_in("\"Name\";\"Address\";\"Metrics port\"\r\"quay\";\"10.0.0.1\";9100\rbridge;10.0.0.2;\r"),
+            "quay|10.0.0.1|7400|9100 bridge|10.0.0.2|7400|8400 ");
 }
 
 TEST(NodesFile, NamesTheLineAndCauseOfAFault) {

@@ -45,6 +45,19 @@ def test_a_group_changes_only_with_the_key(trio, tmp_path):
     assert issue("rekey", "west") == issue("enrol", "west") != first
 
 
+def test_a_name_is_one_vehicle_in_either_unicode_form(trio, tmp_path):
+    def issue(command, name, group):
+        result = trio.run(command, name, "--group", group, "--out", tmp_path / "keys", "--json")
+        [vehicle] = json.loads(result.stdout)["vehicles"]
+        return vehicle["vehicle"], vehicle["group"]
+
+    first = issue("enrol", "bu\u0308s", "Su\u0308d")
+    assert issue("enrol", "b\u00fcs", "S\u00fcd") == issue("rekey", "b\u00fcs", "S\u00fcd") == first
+    assert issue("enrol", "tram", "S\u00fcd")[1] == first[1]
+    trio.run("revoke", "--vehicle", "b\u00fcs")
+    assert "is revoked" in trio.run("enrol", "bu\u0308s", "--out", tmp_path, check=False).stderr
+
+
 def test_a_revoked_liar_is_shut_out_and_rekeying_keeps_its_flag(trio, tmp_path):
     convoy.catch_liars(trio)
     trio.run("revoke", "--vehicle", "hider")
