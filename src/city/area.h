@@ -14,17 +14,27 @@ class Area {
   // The union of boxes, whose corners all lie on one lattice of `cell_m`.
   Area(std::span<const Bounds> boxes, float cell_m);
 
-  // It has no branches: a place beyond the raster falls on its empty rim.
-  bool contains(Vec2 place) const {
+  bool contains(Vec2 place) const { return has_cell(words_.data(), cell_at(place)); }
+
+  // The two halves of contains(), for many places. The first vectorises, having no branches: a place beyond
+  // the raster falls on its empty rim.
+  [[gnu::always_inline]] std::int32_t cell_at(Vec2 place) const {
     const Vec2 cell = cell_of(place);
-    const auto column = static_cast<std::uint32_t>(std::min(last_cell_.x, std::max(0.0F, cell.x)));
-    const auto row = static_cast<std::uint32_t>(std::min(last_cell_.y, std::max(0.0F, cell.y)));
-    return (words_[row * words_per_row_ + column / 64] >> (column % 64) & 1) != 0;
+    const auto column = static_cast<std::int32_t>(std::min(std::max(0.0F, cell.x), float{last_cell_.x}));
+    const auto row = static_cast<std::int32_t>(std::min(std::max(0.0F, cell.y), float{last_cell_.y}));
+    return row * static_cast<std::int32_t>(64 * words_per_row_) + column;
+  }
+  void has_cells(std::span<const std::int32_t> cells, std::uint8_t* out) const {
+    const std::uint64_t* words = words_.data();
+    for (const std::int32_t cell : cells) *out++ = has_cell(words, cell);
   }
 
   // At a city's edge this reaches far from the road, as the places that belong to it do.
 
  private:
+  static bool has_cell(const std::uint64_t* words, std::uint32_t cell) {
+    return (words[cell / 64] >> cell % 64 & 1) != 0;
+  }
   Vec2 cell_of(Vec2 place) const { return (place - bounds_.low) * cells_per_m_ + Vec2{1, 1}; }
   void fill(const Bounds& box);
 

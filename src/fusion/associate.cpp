@@ -1,9 +1,6 @@
 #include "fusion/associate.h"
 
 #include <bit>
-#include <numeric>
-
-#include "fusion/vectorised.h"
 
 namespace harborline::fusion {
 namespace {
@@ -31,6 +28,9 @@ constexpr float kMostVelocityCost = 2;
 // By the count of witnesses that see the track. Preferring the well-supported one lets duplicates die.
 constexpr std::array<float, 4> kThinSupportCost{4, 0.8F, 0.2F, 0};
 
+// A search is this much wider than its gates, which covers rounding far from the plane's origin.
+constexpr float kRoundingM = 0.05F;
+
 constexpr float kStripsPerM = 0.5F;
 constexpr int kMiddleStrip = 64;
 
@@ -40,13 +40,8 @@ inline std::uint8_t strip_of(float offset_m) {
       std::min(std::max(offset_m * kStripsPerM + kMiddleStrip, 0.0F), 2 * kMiddleStrip - 1.0F)));
 }
 
-HARBORLINE_VECTORISED void strips_of(const float* __restrict offsets, std::uint8_t* __restrict strips,
-                                     std::size_t count) {
-  for (std::size_t index = 0; index < count; ++index) strips[index] = strip_of(offsets[index]);
-}
-
 // A report doesn't name its sender's class, so any that could carry a sensor will do.
-bool alike(const Claim& claim, const Track& track) {
+inline bool alike(const Claim& claim, const Track& track) {
   if (claim.stance == Stance::kIs) return track.kind != ObjectClass::kPedestrian;
   return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
 }
@@ -77,85 +72,113 @@ float mismatch_cost(const Claim& claim, const Track& track, Vec2 velocity) {
 
 }  // namespace
 
-void Associator::mark(std::span<const Claim> batch, Vec2 standpoint, float slack_m) {
+Bounds Associator::mark(std::span<const Claim> batch, Vec2 standpoint, float slack_m) {
   static_assert(kStrips == 2 * kMiddleStrip);
   columns_.fill(0);
   rows_.fill(0);
-  std::uint64_t bit = 1;
-  for (const Claim& claim : batch) {
-    const Vec2 offset = claim.position - standpoint;
+  Bounds box;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const Claim& claim = batch[index];
     const float reach =
         kGateM[raw(family_of(claim.kind))] + slack_m + (claim.has_velocity ? 0 : kUnknownMotionM);
-    columns_[strip_of(offset.x - reach)] ^= bit;
-    columns_[strip_of(offset.x + reach) + 1] ^= bit;
-    rows_[strip_of(offset.y - reach)] ^= bit;
-    rows_[strip_of(offset.y + reach) + 1] ^= bit;
-    bit <<= 1;
+    const Bounds gate = Bounds::around(claim.position - standpoint, reach);
+    const std::uint64_t bit = std::uint64_t{1} << index;
+    columns_[strip_of(gate.low.x)] ^= bit;
+    columns_[strip_of(gate.high.x) + 1] ^= bit;
+    rows_[strip_of(gate.low.y)] ^= bit;
+    rows_[strip_of(gate.high.y) + 1] ^= bit;
+    widest_gates_m_[index] = reach + kRoundingM;
+    box.add(gate);
   }
   // Each claim's bit was flipped where its gate begins and ends, so a running sum sets it between.
-  for (Strips* strips : {&columns_, &rows_})
-    std::partial_sum(strips->begin(), strips->end(), strips->begin(), std::bit_xor{});
+  std::uint64_t column = 0;
+  std::uint64_t row = 0;
+  for (int strip = 0; strip < kStrips; ++strip) {
+    columns_[strip] = column ^= columns_[strip];
+    rows_[strip] = row ^= rows_[strip];
+  }
+  return box;
+}
+
+void Associator::gather(std::span<const Claim> batch, std::size_t first, const Forecast& forecast,
+                        float slack_m) {
+  const Bounds box = mark(batch, forecast.standpoint, slack_m);
+  forecast.around(box.centre(), norm(box.extent()) / 2 + kRoundingM, near_);
+  leads_.resize(near_.size());
+  std::ranges::transform(near_, leads_.begin(), [&](Slot slot) {
+    return Lead{columns_[strip_of(forecast.x[slot])] & rows_[strip_of(forecast.y[slot])], slot};
+  });
+  // Each pass takes one claim from every lead. A loop over each lead's own would mispredict its end.
+  for (keep_if(leads_, [](Lead lead) { return lead.claims != 0; }); !leads_.empty();) {
+    const std::size_t found = candidates_.size();
+    candidates_.resize(found + leads_.size());
+    Candidate* end = &candidates_[found];
+    Lead* left = leads_.data();
+    for (const auto [claims, slot] : leads_) {
+      const int index = std::countr_zero(claims);
+      const float squared_m =
+          norm_squared(batch[index].position - (forecast.standpoint + forecast.offset(slot)));
+      *end = {squared_m, slot, static_cast<std::int16_t>(first + index)};
+      end += squared_m <= square(widest_gates_m_[index]);
+      *left = {claims & (claims - 1), slot};
+      left += left->claims != 0;
+    }
+    candidates_.resize(end - candidates_.data());
+    leads_.resize(left - leads_.data());
+  }
 }
 
 void Associator::match(std::span<const Claim> claims, VehicleId vehicle, const Tracks& tracks,
                        const Forecast& forecast, float slack_m, Instant now) {
-  const std::size_t slots = tracks.slots();
-  column_of_.resize(slots);
-  row_of_.resize(slots);
-  strips_of(forecast.x.data(), column_of_.data(), slots);
-  strips_of(forecast.y.data(), row_of_.data(), slots);
   candidates_.clear();
-  for (std::size_t first = 0; first < claims.size(); first += 64) {
-    mark(claims.subspan(first, std::min<std::size_t>(64, claims.size() - first)), forecast.standpoint,
-         slack_m);
-    const auto claims_near = [&](Slot slot) { return columns_[column_of_[slot]] & rows_[row_of_[slot]]; };
-    const auto has_any = [&](Slot slot) { return claims_near(slot) != 0; };
-    tracks.select(has_any, near_);
-    for (const Slot slot : near_) {
-      const Track& track = tracks[slot];
-      const Vec2 place = forecast.standpoint + forecast.offset(slot);
-      for (std::uint64_t bits = claims_near(slot); bits != 0; bits &= bits - 1) {
-        const std::size_t index = first + std::countr_zero(bits);
-        const Claim& claim = claims[index];
-        const float squared_m = norm_squared(claim.position - place);
-        if (squared_m > square(gate_m(claim, track, vehicle, now) + slack_m)) continue;
-        const bool excuses =
-            affirms(claim.stance) && (!is_small(family_of(track.kind)) || squared_m < square(kExcuseM));
-        candidates_.push_back({squared_m + mismatch_cost(claim, track, tracks.velocity(slot)), slot,
-                               static_cast<std::int16_t>(index), excuses});
-      }
-    }
-  }
+  for (std::size_t first = 0; first < claims.size(); first += 64)
+    gather(claims.subspan(first, std::min<std::size_t>(64, claims.size() - first)), first, forecast, slack_m);
+  for (const Candidate& candidate : candidates_) tracks.prefetch({&candidate.slot, 1});
+
   slot_of_.assign(claims.size(), kNoSlot);
-  claim_on_.assign(slots, kUnclaimed);
+  claim_on_.assign(tracks.slots(), kUnclaimed);
+  Candidate* end = candidates_.data();
+  for (const auto [squared_m, slot, index] : candidates_) {
+    const Claim& claim = claims[index];
+    const Track& track = tracks[slot];
+    if (squared_m > square(gate_m(claim, track, vehicle, now) + slack_m)) continue;
+    const bool excuses =
+        affirms(claim.stance) & (!is_small(family_of(track.kind)) | (squared_m < square(kExcuseM)));
+    // If no claim takes the track, each of these took another.
+    static_assert(kExcused == kUnclaimed - 1);
+    claim_on_[slot] = std::min<std::int16_t>(claim_on_[slot], kUnclaimed - excuses);
+    *end++ = {squared_m + mismatch_cost(claim, track, tracks.velocity(slot)), slot, index};
+  }
+  candidates_.resize(end - candidates_.data());
   assign();
 }
 
-// Cheapest first. Most candidates have no rival, and are taken without sorting.
+// Cheapest first. Most candidates are the best for both their claim and their track, and need no sorting.
 void Associator::assign() {
-  rivals_for_claim_.assign(slot_of_.size(), 0);
-  rivals_for_slot_.assign(claim_on_.size(), 0);
+  constexpr std::uint64_t kWorst = UINT64_MAX;
+  best_for_claim_.assign(slot_of_.size(), kWorst);
+  best_for_slot_.resize(std::max(best_for_slot_.size(), claim_on_.size()));
+  for (const Candidate& candidate : candidates_) best_for_slot_[candidate.slot] = kWorst;
   for (const Candidate& candidate : candidates_) {
-    ++rivals_for_claim_[candidate.claim];
-    ++rivals_for_slot_[candidate.slot];
+    for (std::uint64_t* best : {&best_for_claim_[candidate.claim], &best_for_slot_[candidate.slot]})
+      *best = std::min(*best, candidate.rank());
   }
   const auto take = [&](const Candidate& candidate) {
     slot_of_[candidate.claim] = candidate.slot;
     claim_on_[candidate.slot] = candidate.claim;
   };
-  std::erase_if(candidates_, [&](const Candidate& candidate) {
-    const bool unrivalled = rivals_for_claim_[candidate.claim] + rivals_for_slot_[candidate.slot] == 2;
-    if (unrivalled) take(candidate);
-    return unrivalled;
-  });
-  std::ranges::sort(candidates_, {}, [](const Candidate& candidate) { return candidate.rank(); });
+  const auto is_open = [&](const Candidate& candidate) {
+    return (slot_of_[candidate.claim] == kNoSlot) & (claim_on_[candidate.slot] < 0);
+  };
+  for (std::size_t claim = 0; claim < slot_of_.size(); ++claim) {
+    const std::uint64_t best = best_for_claim_[claim];
+    const auto slot = static_cast<Slot>(best >> 16);
+    if (best != kWorst && best_for_slot_[slot] == best) take({0, slot, static_cast<std::int16_t>(claim)});
+  }
+  keep_if(candidates_, is_open);
+  std::ranges::sort(candidates_, {}, &Candidate::rank);
   for (const Candidate& candidate : candidates_) {
-    if (claim_on_[candidate.slot] >= 0) continue;
-    if (slot_of_[candidate.claim] == kNoSlot) {
-      take(candidate);
-    } else if (candidate.excuses) {
-      claim_on_[candidate.slot] = kExcused;
-    }
+    if (is_open(candidate)) take(candidate);
   }
 }
 

@@ -25,33 +25,43 @@ class Associator {
   std::int16_t claim_on(Slot slot) const { return claim_on_[slot]; }
 
  private:
+  // A track and the claims of one batch that may be near enough to it, as bits.
+  struct Lead {
+    std::uint64_t claims;
+    Slot slot;
+  };
+
   struct Candidate {
     float cost;
     Slot slot;
     std::int16_t claim;
-    bool excuses;
 
     // By cost, and then slot and claim. A cost is never negative, so its bits are in its order.
     std::uint64_t rank() const {
       return std::uint64_t{std::bit_cast<std::uint32_t>(cost)} << 32 | std::uint32_t{slot} << 16 | claim;
     }
   };
+
   // The grid is separable: one bit for each of 64 claims, in the columns and the rows that its gate touches.
   // So the claims near a track are one AND away, and nothing is kept between reports.
   static constexpr int kStrips = 128;
   using Strips = std::array<std::uint64_t, kStrips + 1>;
 
-  void mark(std::span<const Claim> batch, Vec2 standpoint, float slack_m);
+  // Returns a box of offsets that holds all of the gates.
+  Bounds mark(std::span<const Claim> batch, Vec2 standpoint, float slack_m);
+  // Adds a candidate for each claim of the batch and track in its widest gate. The cost is the squared
+  // distance.
+  void gather(std::span<const Claim> batch, std::size_t first, const Forecast& forecast, float slack_m);
   void assign();
 
   Strips columns_{};
   Strips rows_{};
-  std::vector<std::uint8_t> column_of_;
-  std::vector<std::uint8_t> row_of_;
+  std::array<float, 64> widest_gates_m_{};
   std::vector<Slot> near_;
+  std::vector<Lead> leads_;
   std::vector<Candidate> candidates_;
-  std::vector<std::uint16_t> rivals_for_claim_;
-  std::vector<std::uint16_t> rivals_for_slot_;
+  std::vector<std::uint64_t> best_for_claim_;
+  std::vector<std::uint64_t> best_for_slot_;
   std::vector<Slot> slot_of_;
   std::vector<std::int16_t> claim_on_;
 };

@@ -179,8 +179,8 @@ bool casts_shadow(const Track& track, bool reported) {
 
 void Cover::outline(const Reach& reach, const Tracks& tracks, const Forecast& forecast) {
   const float radius_m = std::clamp(reach.range_m, 0.0F, kBandEdgesM.back()) + kOverhangM;
-  const auto in_range = [&](Slot slot) { return norm_squared(forecast.offset(slot)) < square(radius_m); };
-  tracks.select(in_range, near_);
+  forecast.around({}, radius_m, near_);
+  tracks.prefetch(near_);
   const std::size_t count = near_.size();
   outlines_.resize(std::max(outlines_.size(), (count + kBatch - 1) / kBatch));
   for (std::size_t index = 0; index < count; ++index) {

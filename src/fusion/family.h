@@ -12,21 +12,28 @@ namespace harborline::fusion {
 enum class Family : std::uint8_t { kPedestrian, kTwoWheeler, kCar, kLarge, kLast = kLarge };
 inline constexpr std::size_t kFamilyCount = raw(Family::kLast) + 1;
 
-// An object of unknown class is taken to be as hard to see as a pedestrian.
-constexpr Family family_of(ObjectClass kind) {
-  constexpr std::array<Family, kObjectClassCount> kFamilies{
-      Family::kPedestrian, Family::kCar,        Family::kLarge,     Family::kLarge,
-      Family::kTwoWheeler, Family::kTwoWheeler, Family::kPedestrian};
-  return kFamilies[raw(kind)];
-}
+// By class. An object of unknown class is taken to be as hard to see as a pedestrian.
+inline constexpr std::array<Family, kObjectClassCount> kFamilies{
+    Family::kPedestrian, Family::kCar,        Family::kLarge,     Family::kLarge,
+    Family::kTwoWheeler, Family::kTwoWheeler, Family::kPedestrian};
+
+constexpr Family family_of(ObjectClass kind) { return kFamilies[raw(kind)]; }
 
 constexpr bool is_small(Family family) { return family <= Family::kTwoWheeler; }
 
-// Whether two detectors could well give these two names to one object.
-constexpr bool confusable(ObjectClass a, ObjectClass b) {
-  return a == ObjectClass::kUnknown || b == ObjectClass::kUnknown ||
-         is_small(family_of(a)) == is_small(family_of(b));
-}
+// For each class, a bit for each class that a detector could well give to the same object.
+inline constexpr auto kConfusable = [] {
+  std::array<std::uint8_t, kObjectClassCount> classes{};
+  for (std::size_t a = 0; a < kObjectClassCount; ++a) {
+    for (std::size_t b = 0; b < kObjectClassCount; ++b) {
+      const bool unknown = a == raw(ObjectClass::kUnknown) || b == raw(ObjectClass::kUnknown);
+      classes[a] |= (unknown || is_small(kFamilies[a]) == is_small(kFamilies[b])) << b;
+    }
+  }
+  return classes;
+}();
+
+constexpr bool confusable(ObjectClass a, ObjectClass b) { return (kConfusable[raw(a)] >> raw(b) & 1) != 0; }
 
 // The far edges of the range bands. Nobody answers for what lies beyond the last.
 inline constexpr std::array<float, 4> kBandEdgesM{15, 27, 42, 53};

@@ -53,9 +53,12 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
                std::vector<SceneObject>& objects) {
   objects.clear();
   const float since_epoch_s = tracks.since_epoch_s(now);
-  const auto inside = [&](Slot slot) { return area.contains(tracks.position(slot, since_epoch_s)); };
+  thread_local Marks marks;
   thread_local std::vector<Slot> selected;
-  tracks.select_in_id_order(inside, selected);
+  tracks.mark_inside(area, since_epoch_s, marks);
+  selected.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
+  keep_if(selected, [inside = marks.data()](Slot slot) { return inside[slot]; });
+  tracks.prefetch(selected);
   for (const Slot slot : selected) {
     if (!shows(tracks[slot], now)) continue;
     const Track& track = tracks[slot];
@@ -76,10 +79,10 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
 void list_contributors(const Voters& voters, const Tracks& tracks, const Area& area, Instant now,
                        std::vector<Contributor>& out) {
   out.clear();
-  const float since_epoch_s = tracks.since_epoch_s(now);
-  std::array<bool, kMaxTracks> inside;
-  for (std::size_t slot = 0; slot < tracks.slots(); ++slot)
-    inside[slot] = area.contains(tracks.position(slot, since_epoch_s));
+  thread_local Marks marks;
+  tracks.mark_inside(area, tracks.since_epoch_s(now), marks);
+  const std::uint8_t* inside = marks.data();
+  for (const Voter& voter : voters.all()) prefetch(std::span(voter.slots));
   const auto votes_inside = [&](const Voter& voter) {
     for (std::size_t index = 0; index < voter.slots.size(); ++index) {
       const Slot slot = voter.slots[index];

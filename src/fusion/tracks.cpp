@@ -25,7 +25,33 @@ HARBORLINE_VECTORISED void extrapolate(const float* __restrict at, const float* 
   for (std::size_t index = 0; index < count; ++index) out[index] = at[index] - origin + speed[index] * time_s;
 }
 
+HARBORLINE_VECTORISED void mark_near(const float* __restrict x, const float* __restrict y,
+                                     std::uint8_t* __restrict marks, std::size_t count, Vec2 centre,
+                                     float radius_m) {
+  for (std::size_t index = 0; index < count; ++index)
+    marks[index] = norm_squared(Vec2{x[index], y[index]} - centre) < square(radius_m);
+}
+
+HARBORLINE_VECTORISED void find_cells(const float* x, const float* y, const float* vx, const float* vy,
+                                      std::int32_t* __restrict cells, std::size_t count, float time_s,
+                                      const Area& area) {
+  for (std::size_t index = 0; index < count; ++index)
+    cells[index] = area.cell_at(Vec2{x[index], y[index]} + Vec2{vx[index], vy[index]} * time_s);
+}
+
 }  // namespace
+
+void Forecast::around(Vec2 centre, float radius_m, std::vector<Slot>& out) const {
+  thread_local Marks marks;
+  mark_near(x.data(), y.data(), clear_marks(marks, x.size()), x.size(), centre, radius_m);
+  list_marked(marks, out);
+}
+
+void Tracks::mark_inside(const Area& area, float since_epoch, Marks& out) const {
+  std::array<std::int32_t, kMaxTracks> cells;
+  find_cells(x_.data(), y_.data(), vx_.data(), vy_.data(), cells.data(), slots(), since_epoch, area);
+  area.has_cells(std::span(cells).first(slots()), clear_marks(out, slots()));
+}
 
 void Tracks::forecast(Vec2 standpoint, Instant time, Forecast& out) const {
   out.standpoint = standpoint;

@@ -1,12 +1,12 @@
 // The objects that a region knows of.
 #pragma once
 
-#include <functional>
 #include <span>
 
 #include "base/prefetch.h"
 #include "base/time.h"
-#include "fusion/tally.h"
+#include "city/area.h"
+#include "fusion/slots.h"
 
 namespace harborline::fusion {
 
@@ -83,6 +83,8 @@ struct Forecast {
   std::vector<float> y;
 
   Vec2 offset(Slot slot) const { return {x[slot], y[slot]}; }
+  // The slots less than `radius_m` from the place at this offset, in rising order.
+  void around(Vec2 centre, float radius_m, std::vector<Slot>& out) const;
 };
 
 class Tracks {
@@ -90,15 +92,13 @@ class Tracks {
   Track& operator[](Slot slot) { return tracks_[slot]; }
   const Track& operator[](Slot slot) const { return tracks_[slot]; }
   bool holds(Slot slot, ObjectId id) const { return slot < tracks_.size() && tracks_[slot].id == id; }
-  void prefetch(Slot slot) const { harborline::prefetch(std::span(&tracks_[slot], 1)); }
+  void prefetch(std::span<const Slot> slots) const {
+    for (const Slot slot : slots) harborline::prefetch(std::span(&tracks_[slot], 1));
+  }
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }
-  // Picks out, with no branch to mispredict, the slots that pass a test, and starts to fetch their tracks.
-  void select(auto test, std::vector<Slot>& out) const { pick(slots(), std::identity{}, test, out); }
-  void select_in_id_order(auto test, std::vector<Slot>& out) const {
-    const auto slot_at = [order = order_.data()](std::size_t index) { return order[index]; };
-    pick(order_.size(), slot_at, test, out);
-  }
+  // Marks the slots whose tracks are in `area` at that time.
+  void mark_inside(const Area& area, float since_epoch, Marks& out) const;
 
   float since_epoch_s(Instant time) const { return static_cast<float>(seconds(time - epoch_)); }
   // Exact enough that a vote leaves the sums as it found them, though the epoch has moved.
@@ -131,18 +131,6 @@ class Tracks {
   void set_next_id(std::uint32_t id) { next_id_ = id; }
 
  private:
-  void pick(std::size_t count, auto slot_at, auto test, std::vector<Slot>& out) const {
-    out.resize(count);
-    Slot* end = out.data();
-    for (std::size_t index = 0; index < count; ++index) {
-      const auto slot = static_cast<Slot>(slot_at(index));
-      *end = slot;
-      end += test(slot);
-    }
-    out.resize(end - out.data());
-    for (const Slot slot : out) prefetch(slot);
-  }
-
   void place(Slot slot, Vec2 position, Vec2 motion) {
     x_[slot] = position.x;
     y_[slot] = position.y;

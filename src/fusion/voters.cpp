@@ -42,6 +42,7 @@ void Voters::leave(const Voter& voter) {
 
 void Voters::cast(Voter& voter, Instant now) {
   voter.heard = now;
+  earliest_heard_ = std::min(earliest_heard_, now);
   voter.slots.resize(voter.votes.size());
   std::ranges::transform(voter.votes, voter.slots.begin(), &Vote::slot);
   const auto own =
@@ -87,7 +88,7 @@ void Voters::count(Voter& voter) {
 void Voters::withdraw(Voter& voter) {
   if (!voter.counted) return;
   prefetch(std::span(voter.votes));
-  for (const Slot slot : voter.slots) tracks_.prefetch(slot);
+  tracks_.prefetch(voter.slots);
   const double age_s = tracks_.age_s(voter.measured);
   for (Vote& vote : voter.votes) {
     if (voter.grouped && vote.weight > 0) seats_.erase({voter.group, vote.object});
@@ -113,9 +114,17 @@ void Voters::clear() {
   seats_.clear();
 }
 
+void Voters::expire_by(Voter& voter, Instant latest) {
+  voter.heard = std::min(voter.heard, latest - kVoteLifetime);
+  earliest_heard_ = std::min(earliest_heard_, voter.heard);
+}
+
 void Voters::expire(Instant now) {
+  if (earliest_heard_ >= now - kVoteLifetime) return;
+  earliest_heard_ = Instant::max();
   for (Voter& voter : voters_) {
     if (now - voter.heard > kVoteLifetime) withdraw(voter);
+    if (voter.counted) earliest_heard_ = std::min(earliest_heard_, voter.heard);
   }
 }
 

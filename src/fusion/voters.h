@@ -52,6 +52,8 @@ class Voters {
     return voter.grouped ? without_group(voter.group, slot) : tracks_[slot].tally;
   }
 
+  // The voter's current votes are too old from this instant, if not before.
+  void expire_by(Voter& voter, Instant latest);
   // Takes out the votes that are too old.
   void expire(Instant now);
   // Forgets the vehicles that have long been silent.
@@ -79,6 +81,7 @@ class Voters {
   absl::flat_hash_map<GroupId, std::uint32_t> members_;
   absl::flat_hash_map<std::pair<GroupId, ObjectId>, Seat> seats_;
   Tally scratch_;
+  Instant earliest_heard_ = Instant::max();  // No counted voter was last heard before it.
 };
 
 }  // namespace harborline::fusion

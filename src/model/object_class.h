@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -25,25 +26,17 @@ std::string_view name_of(ObjectClass kind);
 // Ignores letter case.
 std::optional<ObjectClass> parse_object_class(std::string_view name);
 
-constexpr Size typical_size(ObjectClass kind) {
-  switch (kind) {
-    case ObjectClass::kCar:
-      return {4.5F, 1.8F, 1.5F};
-    case ObjectClass::kTruck:
-      return {10.0F, 2.5F, 3.5F};
-    case ObjectClass::kBus:
-      return {12.0F, 2.55F, 3.2F};
-    case ObjectClass::kMotorcycle:
-      return {2.1F, 0.8F, 1.5F};
-    case ObjectClass::kCyclist:
-      return {1.8F, 0.6F, 1.7F};
-    case ObjectClass::kPedestrian:
-      return {0.6F, 0.6F, 1.7F};
-    case ObjectClass::kUnknown:
-      break;
-  }
-  return {1.0F, 1.0F, 1.0F};
-}
+inline constexpr std::array<Size, kObjectClassCount> kTypicalSizes{{
+    {1.0F, 1.0F, 1.0F},    // Unknown
+    {4.5F, 1.8F, 1.5F},    // Car
+    {10.0F, 2.5F, 3.5F},   // Truck
+    {12.0F, 2.55F, 3.2F},  // Bus
+    {2.1F, 0.8F, 1.5F},    // Motorcycle
+    {1.8F, 0.6F, 1.7F},    // Cyclist
+    {0.6F, 0.6F, 1.7F},    // Pedestrian
+}};
+
+constexpr Size typical_size(ObjectClass kind) { return kTypicalSizes[static_cast<std::size_t>(kind)]; }
 
 // Fills each dimension that was not given.
 constexpr Size size_or_typical(Size given, ObjectClass kind) {

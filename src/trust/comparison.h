@@ -85,7 +85,8 @@ class Comparison {
   fusion::Voters& voters_;
   Conditions& conditions_;
   std::vector<Look> looks_;
-  std::size_t plainly_missed_ = 0;  // Well-seen objects in clear view that the report lacks.
+  mutable std::vector<fusion::Slot> nearby_;  // Scratch.
+  std::size_t plainly_missed_ = 0;            // Well-seen objects in clear view that the report lacks.
 
   std::vector<std::uint16_t> lone_;  // Indexes of the looks at sightings that no witness shares.
 };

@@ -163,13 +163,14 @@ Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) 
   const Vec2 offset = claim.position - matched.forecast.standpoint;
   Slot nearest = fusion::kNoSlot;
   float least = square(kFarthestMoveM);
-  for (std::size_t slot = 0; slot < tracks_.slots(); ++slot) {
+  matched.forecast.around(offset, kFarthestMoveM, nearby_);
+  for (const Slot slot : nearby_) {
     const float squared_m = norm_squared(matched.forecast.offset(slot) - offset);
     if (squared_m >= least || matched.matches.claim_on(slot) >= 0) continue;
     const Track& track = tracks_[slot];
     if (track.tally.ballot.seen == 0 || !fusion::confusable(track.kind, claim.kind)) continue;
     least = squared_m;
-    nearest = static_cast<Slot>(slot);
+    nearest = slot;
   }
   return nearest;
 }

@@ -8,7 +8,6 @@ namespace {
 
 using fusion::Family;
 using fusion::Slot;
-using fusion::square;
 using fusion::Stance;
 using fusion::Track;
 
@@ -91,14 +90,11 @@ bool Comparison::blind_alone(const Matched& matched, const Fit& fit) const {
 
 // Among small objects this close, nobody can say which of them a vehicle missed.
 bool Comparison::in_crowd(const Matched& matched, Slot subject) const {
-  const Vec2 offset = matched.forecast.offset(subject);
-  for (std::size_t slot = 0; slot < tracks_.slots(); ++slot) {
-    if (norm_squared(matched.forecast.offset(slot) - offset) < square(kShoulderToShoulderM) &&
-        slot != subject && tracks_[slot].tally.ballot.seen >= 2 &&
-        is_small(fusion::family_of(tracks_[slot].kind)))
-      return true;
-  }
-  return false;
+  matched.forecast.around(matched.forecast.offset(subject), kShoulderToShoulderM, nearby_);
+  return std::ranges::any_of(nearby_, [&](Slot slot) {
+    return slot != subject && tracks_[slot].tally.ballot.seen >= 2 &&
+           is_small(fusion::family_of(tracks_[slot].kind));
+  });
 }
 
 void Comparison::look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,

@@ -135,7 +135,7 @@ void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
 
 void Engine::expire_by(VehicleId vehicle, Instant latest) {
   fusion::Voter* voter = state_->voters.find(vehicle);
-  if (voter != nullptr) voter->heard = std::min(voter->heard, latest - fusion::kVoteLifetime);
+  if (voter != nullptr) state_->voters.expire_by(*voter, latest);
 }
 
 void Engine::close(VehicleId vehicle, Dossier& dossier, Instant /*now*/) {
