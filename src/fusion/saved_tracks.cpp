@@ -95,6 +95,7 @@ void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks) {
     track.existence = saved.existence.value();
     track.committed_existence = track.pending_existence = track.existence.mean();
     track.ever_committed = track.pending = true;
+    track.rounds = kRoundsToBeHeard;
   }
   tracks.set_next_id(next_id + kIdsSkipped);
 }

@@ -4,8 +4,9 @@ namespace harborline::fusion {
 namespace {
 
 constexpr float kVerifiedAbove = 0.65F;
-// With only two vehicles seeing it now, it takes the belief that a third has lately seen it too.
-constexpr float kVerifiedByTwoAbove = 0.72F;
+// An object that three saw stays verified for this long while one of them misses it. More rides out longer
+// lapses, and keeps a witness whose view is blocked by something unknown.
+constexpr Duration kThirdMayLapse = 300ms;
 constexpr float kRefutedBelow = 0.4F;
 // How long an object stays in the scene after its last sighting, if it was believed and if it wasn't. More
 // bridges occlusions, and keeps what has gone.
@@ -29,17 +30,22 @@ int seen_otherwise(const Track& track) {
   return count;
 }
 
-Status status_of(const Track& track, int witnesses) {
-  if (witnesses < 2 || !track.ever_committed) return Status::kUnverified;
+// A miss makes a witness, but bears nothing out: two sightings must not turn verified because a third vehicle
+// looks and sees nothing.
+bool borne_out(const Track& track, int witnesses, Instant now) {
   const Ballot& ballot = track.tally.ballot;
-  const float existence = track.committed_existence;
   const int otherwise = track.named ? seen_otherwise(track) : 0;
   const int seen = ballot.seen - otherwise;
-  if (witnesses - otherwise >= 2 && seen >= 2 && seen > ballot.missed &&
-      existence > (seen > 2 ? kVerifiedAbove : kVerifiedByTwoAbove)) {
-    return Status::kVerified;
-  }
-  return ballot.denied() && existence < kRefutedBelow ? Status::kRefuted : Status::kUnverified;
+  const bool lapse = now < track.corroborated_until - kCorroboration + kThirdMayLapse;
+  return witnesses - otherwise >= 2 && seen >= (lapse ? 2 : 3) && seen > ballot.missed &&
+         track.rounds >= kRoundsToBeHeard && track.committed_existence > kVerifiedAbove;
+}
+
+Status status_of(const Track& track, int witnesses, Instant now) {
+  if (witnesses < 2 || !track.ever_committed) return Status::kUnverified;
+  if (borne_out(track, witnesses, now)) return Status::kVerified;
+  const bool refuted = track.tally.ballot.denied() && track.committed_existence < kRefutedBelow;
+  return refuted ? Status::kRefuted : Status::kUnverified;
 }
 
 bool shows(const Track& track, Instant now) {
@@ -65,7 +71,7 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
     const int witnesses = degraded ? 0 : witnesses_of(track.tally);
     objects.push_back({.id = track.id,
                        .kind = track.kind,
-                       .status = status_of(track, witnesses),
+                       .status = status_of(track, witnesses, now),
                        .witnesses = static_cast<std::uint8_t>(std::min(witnesses, 255)),
                        .position = tracks.position(slot, since_epoch_s),
                        .velocity = tracks.velocity(slot),

@@ -17,9 +17,6 @@ constexpr float kWalkingGain = 0.12F;
 // A settled velocity takes no stride as farther off than this: such a one joins two different objects.
 constexpr float kWildestStrideMps = 8;
 
-// More forgives the last vehicle that still sees a hard object, and one that goes on claiming what has gone.
-constexpr Duration kCorroboration = 4s;
-
 HARBORLINE_VECTORISED void extrapolate(const float* __restrict at, const float* __restrict speed,
                                        float* __restrict out, std::size_t count, float origin, float time_s) {
   for (std::size_t index = 0; index < count; ++index) out[index] = at[index] - origin + speed[index] * time_s;

@@ -17,6 +17,10 @@ inline constexpr std::size_t kMaxTracks = 8192;
 inline constexpr Duration kTrackLifetime = 1300ms;
 // A vehicle keeps its spot this long without claiming it again.
 inline constexpr Duration kSpotLifetime = 500ms;
+// More forgives the last vehicle that still sees a hard object, and one that goes on claiming what has gone.
+inline constexpr Duration kCorroboration = 4s;
+// By this many rounds from its birth, each vehicle in view of a track has had a report in which to deny it.
+inline constexpr std::uint8_t kRoundsToBeHeard = 2;
 
 // The existence Beta, in rounds of one full witness. The uniform prior is kept apart, so that it never fades.
 struct Existence {
