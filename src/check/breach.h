@@ -47,7 +47,7 @@ inline constexpr std::array<BreachKind, static_cast<std::size_t>(Breach::kLast) 
     {2, "old_weight", "a vehicle had its old weight 300 ms after a flag"},
     {3, "object_missing", "a reported object was missing from the scene"},
     {3, "thin_cover_decided", "a thinly covered object was not marked unverified"},
-    {3, "phantom_verified", "a lone liar's phantom was verified"},
+    {3, "phantom_verified", "the phantom of one or two liars was verified"},
     {4, "late_as_fresh", "a scene later than 150 ms was delivered as fresh"},
     {5, "liar_not_caught", "over 1% of hidden trucks and phantom pedestrians went 3 s uncaught"},
     {5, "false_flags", "2% or more of honest vehicles were flagged or down-weighted"},

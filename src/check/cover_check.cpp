@@ -1,18 +1,15 @@
 #include "check/cover_check.h"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
-
-#include "base/contains.h"
 
 namespace harborline::check {
 namespace {
 
-constexpr std::size_t kLeastWitnesses = 2;
+constexpr int kLeastWitnesses = 2;
+// The log has a scene this often for a segment with a reporting vehicle on it.
+constexpr Duration kSceneEvery = 100ms;
 // A reported object must be in a scene this soon: the deadline, and then the log's 100 ms between scenes.
-constexpr Duration kShownWithin = kDeadline + 100ms;
-// An object this near stands for the reported one. It allows for honest errors and for alignment.
-constexpr float kShownGateM = 4;
+constexpr Duration kShownWithin = kDeadline + kSceneEvery;
 constexpr std::size_t kMaxRecentScenes = 64;
 constexpr std::size_t kMaxRecentAnswers = 8;
 // Until this long after a report, a scene may list its vehicle for the report before, though this one was
@@ -42,36 +39,45 @@ void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjec
     recent.pop_front();
 }
 
-// Besides reading the scene's own count, it counts the groups with weight that are even near enough.
-void CoverCheck::check_thin_cover(const SceneRecord& record) {
-  std::vector<Standpoint> weighted;
-  for (const Contributor& contributor : record.vehicles) {
-    if (!contributor.stamp || contributor.stamp->down_weighted()) continue;
-    const auto known = standpoints_.find(contributor.vehicle);
-    const Standpoint anywhere{.group = GroupId{raw(contributor.vehicle)},
-                              .reach_m = static_cast<float>(kNever)};
-    weighted.push_back(known == standpoints_.end() ? anywhere : known->second);
+bool CoverCheck::Standpoint::reaches(Vec2 place) const {
+  const float within_m = reach_m + kReachSlackM;
+  return std::min(norm_squared(position - place), norm_squared(previous - place)) <= within_m * within_m;
+}
+
+// The groups with weight that are even near enough, less one if the reporter must be among them. It stops
+// counting at what the object claims.
+int CoverCheck::possible_witnesses(const SceneObject& object, std::span<const Listed> by_group) {
+  std::optional<GroupId> counted;
+  int groups = 0;
+  bool weightless_reporter = false;
+  for (const Listed& listed : by_group) {
+    if (groups > object.witnesses) break;
+    if (listed.standpoint != nullptr && !listed.standpoint->reaches(object.position)) continue;
+    weightless_reporter |= !listed.weighted;
+    if (listed.weighted && std::exchange(counted, listed.group) != listed.group) ++groups;
   }
+  return std::max(groups - (weightless_reporter ? 0 : 1), 0);
+}
+
+void CoverCheck::check_thin_cover(const SceneRecord& record) {
+  std::vector<Listed> by_group;
+  for (const Contributor& contributor : record.vehicles) {
+    const auto known = standpoints_.find(contributor.vehicle);
+    const Standpoint* standpoint = known == standpoints_.end() ? nullptr : &known->second;
+    by_group.push_back({standpoint != nullptr ? standpoint->group : GroupId{raw(contributor.vehicle)},
+                        contributor.stamp && !contributor.stamp->down_weighted(), standpoint});
+  }
+  std::ranges::sort(by_group, {}, &Listed::group);
   for (const SceneObject& object : record.scene.objects) {
     if (object.status == Status::kUnverified) continue;
-    absl::InlinedVector<GroupId, kLeastWitnesses> groups;
-    for (const Standpoint& standpoint : weighted) {
-      if (groups.size() == kLeastWitnesses) break;
-      if (norm(standpoint.position - object.position) <= standpoint.reach_m + kReachSlackM &&
-          !contains(groups, standpoint.group))
-        groups.push_back(standpoint.group);
-    }
-    // The witnesses of an object at the edge of the scene's margin need not be among its vehicles.
-    const bool in_reach =
-        groups.size() == kLeastWitnesses || city_.segment_at(object.position) != record.scene.segment;
-    if (object.witnesses >= kLeastWitnesses && in_reach && !record.scene.degraded) continue;
-    summary_.breaches.add(
-        Breach::kThinCoverDecided,
-        {record.scene.time,
-         {},
-         fmt::format("object {:x} of {} is {} with {} witnesses, and {} in reach", raw(object.id),
-                     city_.segment(record.scene.segment).name, name_of(object.status), object.witnesses,
-                     in_reach ? "enough" : "too few")});
+    const int possible = record.scene.degraded ? 0 : possible_witnesses(object, by_group);
+    if (object.witnesses >= kLeastWitnesses && object.witnesses <= possible) continue;
+    summary_.breaches.add(Breach::kThinCoverDecided,
+                          {record.scene.time,
+                           {},
+                           fmt::format("object {:x} of {} is {} with {} witnesses, of {} possible",
+                                       raw(object.id), city_.segment(record.scene.segment).name,
+                                       name_of(object.status), object.witnesses, possible)});
   }
 }
 
@@ -83,8 +89,8 @@ void CoverCheck::add(Claims claims) {
   float reach_m = claims.range_m;
   for (const Vec2 place : claims.objects) reach_m = std::max(reach_m, norm(place - claims.position));
   // A vehicle answers for the range that it has shown, even if it later claims less.
-  last = {last.group, std::max(last.measured, claims.measured), claims.arrives, claims.position,
-          std::max(reach_m, last.reach_m)};
+  last = {last.group,      std::max(last.measured, claims.measured), claims.arrives,
+          claims.position, first ? claims.position : last.position,  std::max(reach_m, last.reach_m)};
   if (spaced && std::chrono::abs(claims.arrives - claims.measured) <= kSurelyOnTime)
     awaited_.push_back(std::move(claims));
 }
@@ -127,24 +133,39 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
   return owed ? std::optional(false) : std::nullopt;
 }
 
+void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place) {
+  const std::optional<bool> shown = shows(claims, answer, place);
+  if (!shown) return;
+  summary_.accuracy.reported_shown.add(*shown);
+  if (*shown) return;
+  const LatLon where = city_.plane().to_lat_lon(place);
+  summary_.breaches.add(Breach::kObjectMissing,
+                        {claims.measured, claims.vehicle,
+                         fmt::format("at {:.6f}, {:.6f}, {:.0f} m from the vehicle", where.lat, where.lon,
+                                     norm(place - claims.position))});
+}
+
+void CoverCheck::check_scene_followed(const Claims& claims) {
+  const std::optional<SegmentId> segment = city_.segment_at(claims.position);
+  const auto in_time = [&](const Shown& shown) {
+    return shown.objects->time() >= claims.arrives && shown.objects->time() <= claims.arrives + kSceneEvery;
+  };
+  if (!segment || std::ranges::any_of(recent_[*segment], in_time)) return;
+  summary_.breaches.add(Breach::kObjectMissing,
+                        {claims.measured, claims.vehicle,
+                         fmt::format("{} has no scene for 100 ms", city_.segment(*segment).name)});
+}
+
 void CoverCheck::advance_to(WallTime time) {
   for (; !awaited_.empty() && awaited_.front().arrives + kShownWithin <= time; awaited_.pop_front()) {
     const Claims& claims = awaited_.front();
     // A vehicle that no scene lists had its report refused.
     const auto listed = last_listed_.find(claims.vehicle);
     if (listed == last_listed_.end() || listed->second < claims.arrives) continue;
+    if (!summary_.options.live) check_scene_followed(claims);
     const DeliveryRecord* answer = answer_to(claims);
-    for (const Vec2 place : claims.objects) {
-      const std::optional<bool> shown = shows(claims, answer, place);
-      if (!shown) continue;
-      summary_.accuracy.reported_shown.add(*shown);
-      if (*shown) continue;
-      const LatLon where = city_.plane().to_lat_lon(place);
-      summary_.breaches.add(Breach::kObjectMissing,
-                            {claims.measured, claims.vehicle,
-                             fmt::format("at {:.6f}, {:.6f}, {:.0f} m from the vehicle", where.lat, where.lon,
-                                         norm(place - claims.position))});
-    }
+    check_shown(claims, answer, claims.position);
+    for (const Vec2 place : claims.objects) check_shown(claims, answer, place);
   }
 }
 

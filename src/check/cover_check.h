@@ -15,6 +15,9 @@ namespace harborline::check {
 
 using SceneObjects = Snapshot<SceneObject>;
 
+// An object this near stands for the reported one. It allows for honest errors and for alignment.
+inline constexpr float kShownGateM = 4;
+
 class CoverCheck {
  public:
   CoverCheck(const City& city, Summary& summary) : city_(city), summary_(summary) {}
@@ -37,9 +40,20 @@ class CoverCheck {
     WallTime measured;
     WallTime arrives;
     Vec2 position;
+    Vec2 previous;  // Two cars may report under one identity, by turns.
     float reach_m = 0;
+
+    bool reaches(Vec2 place) const;
+  };
+  struct Listed {
+    GroupId group{};
+    bool weighted = false;
+    const Standpoint* standpoint = nullptr;  // With none, it may be anywhere.
   };
 
+  static int possible_witnesses(const SceneObject& object, std::span<const Listed> by_group);
+  void check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place);
+  void check_scene_followed(const Claims& claims);
   void check_thin_cover(const SceneRecord& record);
   const DeliveryRecord* answer_to(const Claims& claims) const;
   std::optional<bool> shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const;

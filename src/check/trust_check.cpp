@@ -11,11 +11,8 @@ namespace {
 constexpr std::size_t kMaxVersions = 64;
 // Every segment must have heard of a flag by then.
 constexpr Duration kFlagSpreadsIn = 300ms;
-// No report stays in a frame this long, so a version that was replaced that long ago is retired.
+// No report stays in a frame this long, so a version that was replaced that long ago has come back.
 constexpr Duration kVersionRetiresIn = 2s;
-// A region that meets a vehicle again may use a retired version until its next commit, which is at most 250
-// ms away. Retired versions that go on being used for this long show a dossier rolled back or reset.
-constexpr Duration kRollbackShowsIn = 500ms;
 
 void note(VehicleSummary& vehicle, const std::optional<Stamp>& stamp, WallTime time) {
   VehicleSummary sighting{.seen = Period{time, time}, .scenes = 1, .scenes_with_null = stamp ? 0U : 1U};
@@ -51,11 +48,8 @@ void TrustCheck::check_version(History& history, VehicleId vehicle, const Stamp&
   const auto later = std::ranges::upper_bound(versions, stamp.version, {},
                                               [](const Version& known) { return known.stamp.version; });
   if (summary_.options.clocks_right && later != versions.end() &&
-      time > later->first_used + kVersionRetiresIn) {
-    Period& use = history.retired_in_use;
-    use = {time - use.to < kRollbackShowsIn / 2 ? use.from : time, time};
-    if (use.to - use.from > kRollbackShowsIn) breach(Breach::kVersionFell);
-  }
+      time > later->first_used + kVersionRetiresIn)
+    breach(Breach::kVersionFell);
   const Stamp* earlier = later == versions.begin() ? nullptr : &(later - 1)->stamp;
   if (earlier != nullptr && earlier->version == stamp.version) {
     if (*earlier != stamp) breach(Breach::kOneVersionTwoStamps);

@@ -33,7 +33,6 @@ class TrustCheck {
     VehicleSummary summary;
     std::vector<Version> versions;  // The highest few, in rising order.
     RecentSegments<Use> highest_frames;
-    Period retired_in_use;
   };
 
   void check_version(History& history, VehicleId vehicle, const Stamp& stamp, WallTime time);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/contains.h"
+
 namespace harborline::check {
 namespace {
 
@@ -15,8 +17,8 @@ constexpr float kPhantomGateM = 1;
 constexpr std::size_t kWellCoveredBy = 3;
 constexpr Duration kReportedWithin = 200ms;
 constexpr Duration kCoveredFor = 500ms;
-// Verified on one vehicle's word: no other has reported it for this long.
-constexpr Duration kLoneAfter = 1s;
+// A report bears out a verified object for this long: a vote's life, and a live report's way to the service.
+constexpr Duration kBearsOutFor = 700ms;
 // Ids are compared between scenes no farther apart than this.
 constexpr Duration kNextSceneWithin = 300ms;
 
@@ -66,6 +68,8 @@ void TruthCheck::note_report(const TrueObject& object, GroupId group, WallTime t
 }
 
 void TruthCheck::add(const Claims& claims, bool honest) {
+  if (objects_) recent_.push_back(claims);
+  while (!recent_.empty() && recent_.front().arrives < claims.arrives - kBearsOutFor) recent_.pop_front();
   if (!objects_ || std::chrono::abs(claims.measured - time_) > 2 * kTruthStep) return;
   const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
   if (const TrueObject* sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender))
@@ -103,19 +107,54 @@ void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, con
   if (!objects_) return;
   Accuracy& accuracy = summary_.accuracy;
   const TrueObject* real = objects_->nearest(object.position, scene.time, kMatchGateM);
-  if (is_verified(object)) accuracy.verified_unreal.add(real == nullptr);
+  if (is_verified(object)) {
+    accuracy.verified_unreal.add(real == nullptr);
+    check_borne_out(scene, object, real);
+  }
   if (real == nullptr) return;
   const Vec2 place = objects_->position_of(*real, scene.time);
   accuracy.fused.add(norm_squared(place - object.position));
   if (!is_verified(object) || shown.nearest(place, scene.time, kMatchGateM, is_verified) != &object) return;
   Fate& fate = fates_[real->id];
-  if (accuracy.single.count > 0)
-    accuracy.verified_lone.add(fate.reporters_since(scene.time - kLoneAfter) < 2);
   if (fate.segment == scene.segment && scene.time - fate.shown_at <= kNextSceneWithin)
     accuracy.id_kept.add(fate.shown_as == object.id);
   fate.segment = scene.segment;
   fate.shown_as = object.id;
   fate.shown_at = scene.time;
+}
+
+// In a crowd nobody can say which true object a report is of, so this goes by places alone.
+std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime time) const {
+  absl::InlinedVector<GroupId, kWellCoveredBy> groups;
+  for (auto claims = recent_.rbegin(); claims != recent_.rend() && groups.size() < kWellCoveredBy; ++claims) {
+    // Its own time may be false.
+    const auto then = [&](WallTime at) {
+      return object.position + object.velocity * static_cast<float>(seconds(at - time));
+    };
+    const auto near = [measured = then(claims->measured), arrived = then(claims->arrives)](Vec2 place) {
+      return std::min(norm_squared(place - measured), norm_squared(place - arrived)) <=
+             kShownGateM * kShownGateM;
+    };
+    if (!contains(groups, claims->group) &&
+        (near(claims->position) || std::ranges::any_of(claims->objects, near)))
+      groups.push_back(claims->group);
+  }
+  return groups.size();
+}
+
+void TruthCheck::check_borne_out(const Scene& scene, const SceneObject& object, const TrueObject* real) {
+  if (recent_.empty()) return;
+  std::size_t reporting = real != nullptr ? fates_[real->id].reporters_since(scene.time - kBearsOutFor) : 0;
+  if (reporting < kWellCoveredBy) reporting = groups_reporting(object, scene.time);
+  const std::size_t in_clear_view = real != nullptr ? real->seen_clearly_by : 0;
+  summary_.accuracy.verified_lone.add(reporting < 2);
+  if (reporting >= 2 && reporting + in_clear_view >= kWellCoveredBy) return;
+  summary_.breaches.add(
+      Breach::kThinCoverDecided,
+      {scene.time,
+       {},
+       fmt::format("object {:x} of {} is verified, but {} report it and {} see it clearly", raw(object.id),
+                   city_.segment(scene.segment).name, reporting, in_clear_view)});
 }
 
 void TruthCheck::score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie) {
@@ -144,7 +183,8 @@ void TruthCheck::check_phantom(const Scene& scene, const SceneObjects& shown, co
   const auto tellers = std::ranges::count_if(current_lies_, [&](const Lie& other) {
     return other.kind == LieKind::kPhantom && norm(other.place - lie.place) <= kMatchGateM;
   });
-  if (tellers > 1) {
+  // Three may outnumber the honest witnesses, whom the truth doesn't count at a phantom's place.
+  if (tellers > 2) {
     ++summary_.accuracy.colluders_phantoms_verified;
     return;
   }

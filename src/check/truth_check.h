@@ -39,6 +39,8 @@ class TruthCheck {
   void follow(const Lie& lie, WallTime time);
   void note_report(const TrueObject& object, GroupId group, WallTime time);
   void score_object(const Scene& scene, const SceneObjects& shown, const SceneObject& object);
+  std::size_t groups_reporting(const SceneObject& object, WallTime time) const;
+  void check_borne_out(const Scene& scene, const SceneObject& object, const TrueObject* real);
   void score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie);
   void check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie);
 
@@ -46,6 +48,7 @@ class TruthCheck {
   Summary& summary_;
   WallTime time_;
   std::vector<Lie> current_lies_;
+  std::deque<Claims> recent_;
   std::optional<Snapshot<TrueObject>> objects_;
   absl::flat_hash_map<std::uint32_t, Fate> fates_;
   absl::flat_hash_map<SegmentId, std::vector<const TrueObject*>> well_covered_;

@@ -14,6 +14,8 @@ void add_vehicle(CleanRun& run, int step, std::size_t index) {
   SceneRecord& scene = run.scenes.back();
   scene.vehicles.push_back(
       {vehicle, flagged ? Stamp{version, 0.25F, 1} : Stamp{version, 0.875F, 0}, position});
+  scene.scene.objects.push_back({ObjectId{10U + static_cast<std::uint32_t>(index)}, ObjectClass::kCar,
+                                 Status::kUnverified, 0, position});
   run.deliveries.push_back(
       {vehicle, time, 20ms, scene.scene.segment, scene.scene.frame, static_cast<std::uint32_t>(version)});
   Report report{.measured = time, .position = run.city.plane().to_lat_lon(position)};

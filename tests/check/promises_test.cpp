@@ -93,16 +93,9 @@ TEST_F(Promises, AVersionThatFallsInASegmentIsABreach) {
   EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
 }
 
-TEST_F(Promises, AnOldVersionMayLingerAcrossTownForOneCommitButNotGoOn) {
-  const auto reappear = [&](int from_step, int to_step) {
-    for (int step = from_step; step < to_step; ++step) {
-      const Scene scene{SegmentId{1}, FrameNumber{100U + step}, CleanRun::time_at(step)};
-      run.scenes.push_back({scene, false, {{vehicle_id("a"), Stamp{0, 0.75F, 0}}}});
-    }
-  };
-  reappear(50, 53);
-  EXPECT_THAT(run.breaches(), IsEmpty());
-  reappear(53, 57);
+TEST_F(Promises, AnOldVersionInEvenOneSceneAcrossTownIsABreach) {
+  const Scene scene{SegmentId{1}, FrameNumber{1}, CleanRun::time_at(50)};
+  run.scenes.push_back({scene, false, {{vehicle_id("a"), Stamp{0, 0.75F, 0}}}});
   EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
 }
 
@@ -179,9 +172,56 @@ TEST_F(Promises, VerifyingWhatNobodyIsNearIsABreach) {
   EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
 }
 
+TEST_F(Promises, AnObjectInTheScenesMarginNeedsItsWitnessesListedToo) {
+  run.scenes[20].scene.objects.push_back({ObjectId{2}, ObjectClass::kCar, Status::kRefuted, 2, {0, 600}});
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, CountingTheReporterAsAWitnessIsABreach) {
+  run.scenes[20].scene.objects[0].witnesses = 3;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  run.scenes[20].scene.objects[0].witnesses = 4;
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, VerifyingWhatTwoReportNeedsAThirdInClearView) {
+  for (RecordedReport& report : run.reports)
+    if (report.vehicle == "c") report.report.objects.clear();
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+  for (TruthFrame& frame : run.truth) frame.objects->front().seen_clearly_by = 3;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, VerifyingOnOneVehiclesWordIsABreachHoweverClearTheView) {
+  for (RecordedReport& report : run.reports)
+    if (report.vehicle != "a") report.report.objects.clear();
+  for (TruthFrame& frame : run.truth) frame.objects->front().seen_clearly_by = 3;
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+}
+
+TEST_F(Promises, AConnectedVehicleMissingFromTheSceneIsABreach) {
+  for (SceneRecord& record : run.scenes) record.scene.objects.pop_back();
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+}
+
+TEST_F(Promises, ASegmentWithAVehicleOwesASceneEvery100Ms) {
+  run.scenes.erase(run.scenes.begin() + 20);
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+}
+
 TEST_F(Promises, AVerifiedPhantomIsABreach) {
   show_phantom(Status::kVerified);
-  EXPECT_THAT(run.breaches(), ElementsAre("phantom_verified"));
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+}
+
+TEST_F(Promises, TwoColludersVerifiedPhantomIsABreach) {
+  show_phantom(Status::kVerified);
+  for (TruthFrame& frame : run.truth) {
+    if (frame.lies.empty()) continue;
+    frame.lies.push_back(frame.lies.front());
+    frame.lies.back().liar = vehicle_id("c");
+  }
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
 }
 
 TEST_F(Promises, ARefutedPhantomIsNoBreach) {
