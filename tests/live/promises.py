@@ -43,9 +43,10 @@ def is_fresh(delivery):
 
 
 class Record:
-    """One run: the map, the reports sent, and the log."""
+    """One run: the map, the reports sent, the log, and the time from which no fault excuses anything."""
 
-    def __init__(self, city, reports, log):
+    def __init__(self, city, reports, log, healed=0):
+        self.healed = healed
         features = json.loads(city.read_text())["features"]
         lines = [feature for feature in features if feature["geometry"]["type"] == "LineString"]
         self._lon, self._lat = lines[0]["geometry"]["coordinates"][0]
@@ -259,16 +260,17 @@ def no_late_scene_is_fresh(record):
 
 
 def liars_are_caught(record, lies):
-    """Within three seconds in which they and two honest vehicles have weight. Faults stop that clock."""
-    liars = {lie.vehicle for lie in lies}
+    """Within 3 s. Null trust is no catch, and stops the clock only if a fault may have caused it."""
+    liars, stamps = {lie.vehicle for lie in lies}, record.stamps()
     for lie in lies:
-        tenths = set()
+        caught = [stamp["t"] for stamp in stamps[lie.vehicle] if stamp["trust"] < DOWN_WEIGHTED]
+        tenths = set(range(round(10 * max(lie.begins, record.healed)), round(10 * min([*caught, lie.ends]))))
         for scene in (scene for scene in record.scenes if lie.begins <= scene["t"] < lie.ends):
             weighted = {one["vehicle"] for one in scene["vehicles"] if (one["trust"] or 0) >= DOWN_WEIGHTED}
             if lie.vehicle in weighted and len(weighted - liars) >= 2:
                 tenths.add(round(scene["t"] * 10))
         if len(tenths) > 10 * CATCH_S:
-            yield f"{lie} kept its weight for {len(tenths) / 10} s"
+            yield f"{lie} went uncaught for {len(tenths) / 10} s"
 
 
 def honest_vehicles_are_left_alone(record, lies):

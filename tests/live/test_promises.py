@@ -74,6 +74,7 @@ SPOILERS = [
     ("no_object_is_dropped", drop_cyclists),
     ("no_late_scene_is_fresh", lambda record: answers(record)[-1].update(latency_ms=151, stale=False)),
     ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=0.9)),
+    ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=None)),
     ("honest_vehicles_are_left_alone", lambda record: restamp(record, "w10", 7, trust=0.4)),
 ]
 

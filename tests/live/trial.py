@@ -16,6 +16,8 @@ from rig import eventually, harborline
 
 # The end of each recording is left free of faults, to show that the cluster healed.
 CALM_S = 2
+# For this long after the last fault, a want of trust may still be its doing.
+HEALS_IN_S = 1
 
 SEEDS = os.environ.get("HARBORLINE_SEEDS")
 campaign_only = pytest.mark.skipif(not SEEDS, reason="left to scripts/fault-campaign")
@@ -39,7 +41,8 @@ class Trial:
         _, said = self.drive.process.communicate()
         if not failure:
             assert self.drive.process.returncode == 0, said
-            self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log)
+            healed = START + self.calm_from + HEALS_IN_S
+            self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log, healed)
 
     def at(self, second):
         self.drive.wait_until(second)
