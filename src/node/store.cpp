@@ -12,7 +12,9 @@
 namespace harborline::node {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
+// In format 1 a replica's row has its header alone, and Table::kRound is among the entries.
+constexpr std::int64_t kFirstFormat = 1;
+constexpr std::int64_t kFormat = 2;
 constexpr const char* kFileName = "replicas.db";
 constexpr const char* kLogName = "replicas.db-wal";
 
@@ -34,6 +36,37 @@ constexpr const char* kSetUp = R"(
   CREATE TABLE IF NOT EXISTS entry(row INTEGER PRIMARY KEY, region INTEGER, key BLOB, value BLOB);
   COMMIT;
 )";
+
+// By SQLite's file format, a row with a blob of this size fills one page, and this much more fills each
+// other.
+constexpr std::size_t kFirstPageBytes = 4040;
+constexpr std::size_t kLaterPageBytes = 4092;
+// A row shrinks only by more than this. Resizing it writes twice the pages, and its padding is never
+// rewritten.
+constexpr std::size_t kMostSpareBytes = 4 * kLaterPageBytes;
+
+std::size_t padded_size(std::size_t bytes, std::size_t last_size) {
+  if (bytes <= last_size && last_size - bytes <= kMostSpareBytes) return last_size;
+  const std::size_t later_pages = (bytes + kLaterPageBytes - 1 - kFirstPageBytes) / kLaterPageBytes;
+  return kFirstPageBytes + later_pages * kLaterPageBytes;
+}
+
+void write_head(const Bytes& header, const State& round, Bytes& out) {
+  Writer writer(out);
+  writer(header, static_cast<std::uint32_t>(round.size()));
+  for (const auto& [key, value] : round) writer(key, value);
+}
+
+bool read_head(ByteView head, Bytes& header, State& round) {
+  Reader reader(head);
+  std::uint32_t count = 0;
+  for (reader(header, count); count > 0 && reader.ok(); --count) {
+    Key key;
+    reader(key);
+    reader(round[key]);
+  }
+  return reader.ok();
+}
 
 std::uint64_t hash_of(ByteView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -63,33 +96,42 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
     : database_(open_database(folder)),
       put_entry_(database_, "REPLACE INTO entry VALUES(?, ?, ?, ?)"),
       erase_entry_(database_, "DELETE FROM entry WHERE row = ?"),
-      put_replica_(database_, "REPLACE INTO replica VALUES(?, ?, ?)"),
+      put_replica_(
+          database_,
+          "INSERT INTO replica VALUES(?1, ?2, ?3) ON CONFLICT DO UPDATE SET header = ?2, checksum = ?3"),
       erase_replica_(database_, "DELETE FROM replica WHERE region = ?") {
   Statement check(database_, "PRAGMA quick_check(1)");
   while (check.next_row()) {
     const std::string verdict(check.bytes(0).begin(), check.bytes(0).end());
     if (verdict != "ok") throw Corruption("its pages don't add up");
   }
-  claim(owner);
-  load();
+  const std::int64_t format = claim(owner);
+  load(format);
+  if (format != kFormat) migrate(owner);
   // What was read may have been written just before a crash, and never synced.
   database_.execute("PRAGMA wal_checkpoint(FULL)");
 }
 
-void Store::claim(const wire::PublicKey& owner) {
-  Statement label(database_, "SELECT format, owner, checksum FROM label");
-  if (!label.next_row()) {
-    return Statement(database_, "INSERT INTO label VALUES(?, ?, ?)")
-        .run(kFormat, ByteView(owner), checksum_of(owner, kFormat));
+std::int64_t Store::claim(const wire::PublicKey& owner) {
+  Statement row(database_, "SELECT format, owner, checksum FROM label");
+  if (!row.next_row()) {
+    label(owner);
+    return kFormat;
   }
-  if (label.number(2) != checksum_of(label.bytes(1), label.number(0)))
-    throw Corruption("its label is damaged");
-  if (label.number(0) != kFormat)
-    throw LaterFormat("the data is of format {}, and this program reads {}", label.number(0), kFormat);
-  if (!std::ranges::equal(label.bytes(1), owner)) throw Corruption("it is another node's");
+  const std::int64_t format = row.number(0);
+  if (row.number(2) != checksum_of(row.bytes(1), format)) throw Corruption("its label is damaged");
+  if (format < kFirstFormat || format > kFormat)
+    throw LaterFormat("the data is of format {}, and this program reads up to {}", format, kFormat);
+  if (!std::ranges::equal(row.bytes(1), owner)) throw Corruption("it is another node's");
+  return format;
 }
 
-void Store::load() {
+void Store::label(const wire::PublicKey& owner) {
+  Statement(database_, "INSERT INTO label VALUES(?, ?, ?)")
+      .run(kFormat, ByteView(owner), checksum_of(owner, kFormat));
+}
+
+void Store::load(std::int64_t format) {
   std::map<RegionId, State> states;
   for (Statement rows(database_, "SELECT row, region, key, value FROM entry"); rows.next_row();) {
     const auto region = static_cast<RegionId>(rows.number(1));
@@ -104,12 +146,35 @@ void Store::load() {
   }
   for (Statement rows(database_, "SELECT region, header, checksum FROM replica"); rows.next_row();) {
     const auto region = static_cast<RegionId>(rows.number(0));
-    const ByteView header = rows.bytes(1);
-    if (rows.number(2) != checksum_of(header, indexes_[region].hash_sum + raw(region)))
+    const ByteView head = rows.bytes(1);
+    Index& index = indexes_[region];
+    if (rows.number(2) != checksum_of(head, index.hash_sum + raw(region)))
       throw Corruption("region r{} does not match its checksum", raw(region));
-    loaded_.push_back({region, {header.begin(), header.end()}, std::move(states[region])});
+    replica::StoredReplica& stored =
+        loaded_.emplace_back(replica::StoredReplica{region, {}, std::move(states[region])});
+    if (format == kFirstFormat) {
+      stored.header.assign(head.begin(), head.end());
+    } else if (!read_head(head, stored.header, index.round)) {
+      throw Corruption("region r{} can't be read", raw(region));
+    }
+    stored.state.insert(index.round.begin(), index.round.end());
   }
   if (loaded_.size() != indexes_.size()) throw Corruption("a region has entries and no header");
+}
+
+// All or nothing, so a crash leaves the old format whole.
+void Store::migrate(const wire::PublicKey& owner) {
+  database_.execute("BEGIN; DELETE FROM label");
+  label(owner);
+  for (const auto& [region, header, state] : loaded_) {
+    Changes whole;
+    for (const auto& [key, value] : state) whole.push_back({key, value});
+    apply({.region = region,
+           .wipe = true,
+           .header = header,
+           .changes = std::make_shared<Changes>(std::move(whole))});
+  }
+  database_.execute("COMMIT");
 }
 
 void Store::commit(std::span<const replica::DiskWrite> writes) {
@@ -127,11 +192,22 @@ void Store::apply(const replica::DiskWrite& write) {
   if (write.changes) {
     for (const Change& change : *write.changes) apply(write.region, change, index);
   }
-  put_replica_.run(raw(write.region), write.header,
-                   checksum_of(write.header, index.hash_sum + raw(write.region)));
+  head_.clear();
+  write_head(write.header, index.round, head_);
+  index.head_bytes = padded_size(head_.size(), index.head_bytes);
+  head_.resize(index.head_bytes);
+  put_replica_.run(raw(write.region), head_, checksum_of(head_, index.hash_sum + raw(write.region)));
 }
 
 void Store::apply(RegionId region, const Change& change, Index& index) {
+  if (change.key.table == Table::kRound) {
+    if (change.value) {
+      index.round[change.key] = *change.value;
+    } else {
+      index.round.erase(change.key);
+    }
+    return;
+  }
   const auto [found, is_new] = index.entries.try_emplace(change.key);
   Entry& entry = found->second;
   index.hash_sum -= entry.hash;

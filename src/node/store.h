@@ -13,6 +13,9 @@ class LaterFormat : public Error {
 
 // A node's replicas, in one SQLite database. Each replica has one checksum over its header and all its
 // entries, so damage shows, and so does a copy that mixes two moments.
+//
+// What every round rewrites, the header and Table::kRound, is one row that fills whole pages. SQLite
+// overwrites a row in place if its size is the same, so a round writes those pages and no others.
 class Store {
  public:
   // Opens the store in `folder`, or makes an empty one, and reads it whole. Throws Corruption if it is
@@ -35,10 +38,15 @@ class Store {
   struct Index {
     std::map<Key, Entry> entries;
     std::uint64_t hash_sum = 0;
+    State round;
+    std::size_t head_bytes = 0;
   };
 
-  void claim(const wire::PublicKey& owner);
-  void load();
+  // Returns the format of the data.
+  std::int64_t claim(const wire::PublicKey& owner);
+  void label(const wire::PublicKey& owner);
+  void load(std::int64_t format);
+  void migrate(const wire::PublicKey& owner);
   void apply(const replica::DiskWrite& write);
   void apply(RegionId region, const Change& change, Index& index);
 
@@ -49,6 +57,7 @@ class Store {
   Statement erase_replica_;
   std::map<RegionId, Index> indexes_;
   std::int64_t last_row_ = 0;
+  Bytes head_;
   std::vector<replica::StoredReplica> loaded_;
 };
 

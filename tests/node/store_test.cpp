@@ -6,6 +6,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/codec.h"
 #include "base/file.h"
 #include "node/disk_thread.h"
 #include "tests/cluster/sample.h"
@@ -31,9 +32,9 @@ class StoreTest : public testing::Test {
  protected:
   void commit(const std::vector<replica::DiskWrite>& writes) { Store(folder, kOwner).commit(writes); }
 
-  static Contents contents_of(const std::filesystem::path& path) {
+  static Contents contents_of(const std::filesystem::path& path, const wire::PublicKey& owner = kOwner) {
     Contents contents;
-    for (auto& [region, header, state] : Store(path, kOwner).take_replicas())
+    for (auto& [region, header, state] : Store(path, owner).take_replicas())
       contents[region] = {header, state};
     return contents;
   }
@@ -71,7 +72,7 @@ TEST_F(StoreTest, HoldsEveryCommitInACopyTakenWhileItIsOpen) {
 TEST_F(StoreTest, NoticesAnEntryThatIsMissingOrOfAnotherMoment) {
   for (const char* harm :
        {"DELETE FROM entry WHERE row = 1", "UPDATE entry SET value = x'09'",
-        "UPDATE replica SET header = x'09'", "DELETE FROM replica", "UPDATE label SET format = 2"}) {
+        "UPDATE replica SET header = x'09'", "DELETE FROM replica", "UPDATE label SET format = 1"}) {
     std::filesystem::remove_all(folder);
     commit({write_of(0, {1}, {{kFirst, Bytes{2}}, {kSecond, Bytes{3}}})});
     tamper(harm);
@@ -112,10 +113,44 @@ TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
 
 TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
   commit({write_of(0, {1}, {})});
-  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 2));
-  tamper(fmt::format("UPDATE label SET format = 2, checksum = {}", checksum).c_str());
+  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 3));
+  tamper(fmt::format("UPDATE label SET format = 3, checksum = {}", checksum).c_str());
   EXPECT_THROW(DiskThread(folder, kOwner), Error);
   EXPECT_THROW(contents_of(folder), LaterFormat);
+}
+
+TEST_F(StoreTest, MigratesTheFirstFormatWhole) {
+  std::filesystem::copy(HARBORLINE_SOURCE_DIR "/tests/live/format-1/nodes/n0/data", folder);
+  wire::PublicKey owner{};
+  Contents stored;
+  {
+    const Database database(folder / "replicas.db");
+    for (Statement row(database, "SELECT owner FROM label"); row.next_row();)
+      std::ranges::copy(row.bytes(0), owner.begin());
+    for (Statement row(database, "SELECT region, header FROM replica"); row.next_row();)
+      stored[static_cast<RegionId>(row.number(0))].first.assign(row.bytes(1).begin(), row.bytes(1).end());
+    for (Statement row(database, "SELECT region, key, value FROM entry"); row.next_row();) {
+      State& state = stored[static_cast<RegionId>(row.number(0))].second;
+      state[decode<Key>(row.bytes(1)).value()].assign(row.bytes(2).begin(), row.bytes(2).end());
+    }
+  }
+  ASSERT_EQ(stored.size(), 6);
+  EXPECT_EQ(contents_of(folder, owner), stored);
+
+  Store(folder, owner).commit({{write_of(0, {1}, {{kFirst, Bytes{2}}})}});
+  stored[RegionId{0}].first = {1};
+  stored[RegionId{0}].second[kFirst] = {2};
+  EXPECT_EQ(contents_of(folder, owner), stored);
+}
+
+TEST_F(StoreTest, WritesOnlyThePagesThatARoundFills) {
+  Store store(folder, kOwner);
+  const auto log_bytes_after = [&](std::size_t round_bytes, std::uint8_t filling) {
+    store.commit({{write_of(0, {filling}, {{kFirst, Bytes(round_bytes, filling)}})}});
+    return std::filesystem::file_size(folder / "replicas.db-wal");
+  };
+  const std::uintmax_t before = log_bytes_after(11'000, 1);
+  EXPECT_EQ((log_bytes_after(10'000, 2) - before) / 4096, 3);
 }
 
 TEST_F(StoreTest, TellsEachLaneOfItsOwnWritesOnceTheyAreStored) {
