@@ -149,6 +149,7 @@ TEST_F(StoreTest, WritesOnlyThePagesThatARoundFills) {
     store.commit({{write_of(0, {filling}, {{kFirst, Bytes(round_bytes, filling)}})}});
     return std::filesystem::file_size(folder / "replicas.db-wal");
   };
+  log_bytes_after(11'000, 0);  // The log starts over, and must outgrow its old length.
   const std::uintmax_t before = log_bytes_after(11'000, 1);
   EXPECT_EQ((log_bytes_after(10'000, 2) - before) / 4096, 3);
 }
