@@ -19,6 +19,8 @@ constexpr int kMaxRoundsOfOwnMail = 4;
 constexpr Duration kNap = region::kFrameGap / 2;
 // A takeover is a chain of steps that each wait for the last, so after a sign of one the lane takes no naps.
 constexpr Duration kVigil = 100ms;
+// A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
+constexpr Duration kFeedBatchGap = 4 * kNap;
 
 }  // namespace
 
@@ -57,12 +59,14 @@ void Lane::run(const std::stop_token& stop) {
     const Intake intake = take_input();
     const Instant due = work();
     flush();
+    if (began >= feed_due_) flush_replies(began);
     const Instant ended = read_clocks().mono;
     counters_.turn_time.add(ended - began);
     if (intake.more_waiting || due <= ended) continue;
     if (busy && intake.count > 0 && ended >= awake_until_) {
       std::this_thread::sleep_until(std::min(region::next_beat(began, kNap), due));
     } else {
+      flush_replies(ended);
       wait_for_input(due);
       busy = read_clocks().mono - ended < kNap / 2;
     }
@@ -101,8 +105,12 @@ void Lane::flush() {
   for (std::size_t other = 0; other < to_lanes_.size(); ++other) {
     if (other != lane_.index) to_lanes_[other].flush();
   }
-  to_sessions_.flush();
   leads_any_.store(host_->leads_any(), std::memory_order_relaxed);
+}
+
+void Lane::flush_replies(Instant now) {
+  to_sessions_.flush();
+  feed_due_ = now + kFeedBatchGap;
 }
 
 void Lane::wait_for_input(Instant due) {
@@ -172,6 +180,7 @@ void Lane::send_message(NodeId to, RegionId region, ByteView message, host::Deli
 }
 
 void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) {
+  if (delivery == host::Delivery::kOrdered) feed_due_ = Instant::min();
   if (to_sessions_.add({session, delivery}, reply, delivery)) return;
   ++counters_.messages_dropped;
   if (delivery == host::Delivery::kOrdered) shared_.sessions.abort(session);

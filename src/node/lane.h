@@ -62,6 +62,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   Intake take_input();
   Instant work();
   void flush();
+  void flush_replies(Instant now);
   void wait_for_input(Instant due);
   void pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery);
 
@@ -83,6 +84,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   asio::steady_timer alarm_{io_};
   std::optional<Instant> alarm_due_;
   Instant awake_until_;
+  Instant feed_due_;
   VehicleSocket socket_;
   link::Mesh mesh_;
   Mailbox<MessageLabel> mailbox_;

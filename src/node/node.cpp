@@ -15,9 +15,11 @@ namespace harborline::node {
 namespace {
 
 // Each lane costs wake-ups, links and syncs, so a node takes no more than its regions are likely to need.
-// Even a few regions may be busy enough for two.
-constexpr std::size_t kRegionsPerLane = 8;
-constexpr std::size_t kLeastLanesWanted = 2;
+// This many of the pilot's keep one lane half busy.
+constexpr std::size_t kRegionsPerLane = 16;
+// Traffic gathers in a few places, so a node that leads over one in this many of a city's regions takes two.
+constexpr std::size_t kLargeShare = 6;
+
 // A link that is unused for one to two of these is closed. Less costs handshakes, and more costs memory.
 constexpr Duration kIdleLinkInterval = 60s;
 constexpr Duration kResolveInterval = 5s;
@@ -274,7 +276,8 @@ std::size_t available_cores() {
 std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::size_t cores) {
   const std::size_t led = std::ranges::count_if(
       cluster.placement, [node](const auto& preferred) { return preferred.front() == node; });
-  const std::size_t wanted = std::max(kLeastLanesWanted, (led + kRegionsPerLane - 1) / kRegionsPerLane);
+  const std::size_t least = led * kLargeShare > cluster.placement.size() ? 2 : 1;
+  const std::size_t wanted = std::max(least, (led + kRegionsPerLane - 1) / kRegionsPerLane);
   return std::clamp<std::size_t>(std::min({wanted, led, cores}), 1, kMaxLanes);
 }
 
