@@ -18,7 +18,8 @@ std::string_view name_of(ObjectClass kind) { return kNames.at(raw(kind)); }
 
 std::optional<ObjectClass> parse_object_class(std::string_view name) {
   for (std::size_t index = 0; index < kNames.size(); ++index) {
-    if (absl::EqualsIgnoreCase({name.data(), name.size()}, kNames[index].data()))
+    if (name.size() != kNames[index].size()) continue;
+    if (name == kNames[index] || absl::EqualsIgnoreCase({name.data(), name.size()}, kNames[index].data()))
       return static_cast<ObjectClass>(index);
   }
   return std::nullopt;

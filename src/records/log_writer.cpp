@@ -3,17 +3,19 @@
 #include <fmt/format.h>
 
 #include "records/json_text.h"
+#include "records/local_chart.h"
 
 namespace harborline::records {
 namespace {
 
+constexpr std::size_t kUsualItemBytes = 240;
+
 // Seven decimals are about a centimetre.
-void put_place(Vec2 position, const Plane& plane, JsonText& json) {
-  const LatLon place = plane.to_lat_lon(position);
+void put_place(LatLon place, JsonText& json) {
   json.fixed<7>(R"(,"lat":)", place.lat).fixed<7>(R"(,"lon":)", place.lon);
 }
 
-void put(const SceneObject& object, const Plane& plane, JsonText& json) {
+void put(const SceneObject& object, const Plane& plane, const LocalChart& chart, JsonText& json) {
   const float north_deg = plane.north_heading_deg(object.position);
   const Vec2 velocity = turned_clockwise(object.velocity, -north_deg);
   const float heading_deg = object.heading_deg - north_deg;
@@ -22,7 +24,7 @@ void put(const SceneObject& object, const Plane& plane, JsonText& json) {
       .raw(R"(","class":")")
       .raw(name_of(object.kind))
       .raw("\"");
-  put_place(object.position, plane, json);
+  put_place(chart.to_lat_lon(object.position), json);
   json.raw(R"(,"status":")").raw(name_of(object.status));
   json.fixed<3>(R"(","existence":)", object.existence).integer(R"(,"witnesses":)", object.witnesses);
   json.fixed<2>(R"(,"v_east":)", velocity.x).fixed<2>(R"(,"v_north":)", velocity.y);
@@ -51,18 +53,20 @@ void LogFormat::append(const Record& record, std::string& out) const {
 void LogFormat::append(const SceneRecord& record, std::string& out) const {
   const Scene& scene = record.scene;
   const Plane& plane = city.plane();
+  const LocalChart chart(plane, scene.objects.empty() ? Vec2{} : scene.objects.front().position);
+  out.reserve(out.size() + (scene.objects.size() + record.vehicles.size()) * kUsualItemBytes);
   JsonText json(out);
   json.text(R"({"type":"scene","segment":)", city.segment(scene.segment).name);
   json.integer(R"(,"frame":)", raw(scene.frame)).time(R"(,"t":)", scene.time + time_shift);
   json.boolean(R"(,"stale":)", record.stale).boolean(R"(,"degraded":)", scene.degraded);
   if (scene.truncated) json.raw(R"(,"truncated":true)");
   json.raw(R"(,"objects":[)");
-  for (const SceneObject& object : scene.objects) put(object, plane, json);
+  for (const SceneObject& object : scene.objects) put(object, plane, chart, json);
   json.raw(R"(],"vehicles":[)");
   for (const Contributor& contributor : record.vehicles) {
     json.item().text(R"({"vehicle":)", names.name_of(contributor.vehicle));
     put(contributor.stamp, json);
-    put_place(contributor.position, plane, json);
+    put_place(chart.to_lat_lon(contributor.position), json);
     json.raw("}");
   }
   json.raw("]}\n");
@@ -74,7 +78,7 @@ void LogFormat::append(const FlagRecord& flag, std::string& out) const {
   json.text(R"({"type":"flag","id":)", fmt::format("{}-{}", vehicle, flag.serial));
   json.time(R"(,"t":)", flag.time + time_shift).text(R"(,"vehicle":)", vehicle);
   json.text(R"(,"kind":)", name_of(flag.kind)).text(R"(,"class":)", name_of(flag.object));
-  put_place(flag.position, city.plane(), json);
+  put_place(city.plane().to_lat_lon(flag.position), json);
   json.raw(R"(,"witnessed_by":[)");
   for (const VehicleId witness : flag.witnessed_by) json.item().text("", names.name_of(witness));
   json.raw("]}\n");

@@ -1,7 +1,9 @@
 #include "replay/replay.h"
 
-#include <tbb/parallel_for_each.h>
+#include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
+
+#include <atomic>
 
 #include "region/rhythm.h"
 
@@ -17,6 +19,8 @@ constexpr Duration kRunOut = 2 * region::kRound;
 // A report that arrives this long after the one that follows it has a wrong date, and must not move the
 // clock.
 constexpr Duration kMisdated = region::kOldestReport / 2;
+// A step wakes a thread for each this many reports. Fewer would cost more than they save.
+constexpr std::size_t kReportsPerWorker = 4;
 // Bounds memory when a recording puts very many reports in one step.
 constexpr std::size_t kMostQueued = 1 << 15;
 
@@ -86,14 +90,23 @@ void Replay::advance_to(WallTime time) {
 }
 
 void Replay::step(WallTime until) {
-  queued_ = 0;
   busy_.clear();
   for (const auto& stage : stages_) {
     if (stage->has_work_by(until)) busy_.push_back(stage.get());
   }
+  // The step lasts at least as long as its busiest region takes, so that one starts first.
+  std::vector<Stage*> queue = busy_;
+  std::ranges::sort(queue, std::greater{}, [](const Stage* stage) { return stage->arrivals.size(); });
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&](std::size_t /*worker*/) {
+    for (std::size_t index = next++; index < queue.size(); index = next++) queue[index]->run(until);
+  };
+  const auto workers =
+      std::min<std::size_t>({queue.size(), 1 + queued_ / kReportsPerWorker,
+                             static_cast<std::size_t>(tbb::this_task_arena::max_concurrency())});
   // Isolated, or this thread would take up a caller's long task while it waits, and hold up every later step.
-  tbb::this_task_arena::isolate(
-      [&] { tbb::parallel_for_each(busy_, [until](Stage* stage) { stage->run(until); }); });
+  tbb::this_task_arena::isolate([&] { tbb::parallel_for(std::size_t{0}, workers, work); });
+  queued_ = 0;
   for (Stage* stage : busy_) collect(*stage);
 }
 

@@ -1,5 +1,6 @@
 #include "replay/replay_file.h"
 
+#include <tbb/parallel_for.h>
 #include <tbb/parallel_pipeline.h>
 #include <tbb/task_arena.h>
 
@@ -11,12 +12,18 @@
 namespace harborline::replay {
 namespace {
 
+// Larger blocks cost fewer hand-overs, and keep a thread from the next step for longer.
+constexpr std::size_t kBlockBytes = 256 << 10;
+// In flight. They ride out a burst of scenes to write.
+constexpr int kBatchesPerThread = 16;
+constexpr int kMostBatches = 192;
+
 // A stretch of the recording on its way down the pipeline.
 struct Batch {
   records::LineBlock block;
   std::vector<std::variant<RecordedReport, std::string>> parsed;  // A report, or why the line is none.
   std::vector<Record> records;
-  std::string text;
+  std::vector<std::string> lines;
 };
 
 struct Tally {
@@ -63,10 +70,17 @@ void play(Batch& batch, Replay& replay, Tally& tally) {
   tally.progress.show("replayed {:.0f} s, {} reports", seconds(reached - tally.first_arrival), tally.reports);
 }
 
+// Most segments publish in the same step, so one batch may have them all.
 void format(Batch& batch, const records::LogFormat& log_format) {
-  batch.text.clear();
-  for (const Record& record : batch.records) log_format.append(record, batch.text);
+  batch.lines.resize(batch.records.size());
+  tbb::parallel_for(std::size_t{0}, batch.records.size(),
+                    [&](std::size_t index) { log_format.append(batch.records[index], batch.lines[index]); });
   batch.records.clear();
+}
+
+void write(Batch& batch, records::LogWriter& writer) {
+  for (const std::string& line : batch.lines) writer.write_lines(line);
+  batch.lines.clear();
 }
 
 void sum_up(const Tally& tally, const Replay& replay) {
@@ -89,11 +103,12 @@ void replay_file(const City& city, const trust::SensorModel& model, const std::f
   Tally tally;
 
   // Batches finish in order, so one is free again by the time its turn comes round.
-  std::vector<Batch> batches(std::min(4 * tbb::this_task_arena::max_concurrency(), 48));
+  std::vector<Batch> batches(
+      std::min(kBatchesPerThread * tbb::this_task_arena::max_concurrency(), kMostBatches));
   std::size_t batches_read = 0;
   const auto read = [&](tbb::flow_control& control) {
     Batch* batch = &batches[batches_read++ % batches.size()];
-    if (!reader.next_block(batch->block)) control.stop();
+    if (!reader.next_block(batch->block, kBlockBytes)) control.stop();
     return batch;
   };
   const auto stage = [](tbb::filter_mode mode, auto work) {
@@ -110,13 +125,13 @@ void replay_file(const City& city, const trust::SensorModel& model, const std::f
           stage(kParallel, [&](Batch& batch) { parse(batch, names); }) &
           stage(kInOrder, [&](Batch& batch) { play(batch, replay, tally); }) &
           stage(kParallel, [&](Batch& batch) { format(batch, writer.format()); }) &
-          tbb::make_filter<Batch*, void>(kInOrder, [&](Batch* batch) { writer.write_lines(batch->text); }));
+          tbb::make_filter<Batch*, void>(kInOrder, [&](Batch* batch) { write(*batch, writer); }));
 
   Batch last;
   replay.finish();
   take_records(last, replay, tally);
   format(last, writer.format());
-  writer.write_lines(last.text);
+  write(last, writer);
   writer.flush();
   if (tally.reports == 0 && tally.broken_lines.count() > 0)
     throw Error("{}: no line is a report", reports.string());
