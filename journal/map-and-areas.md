@@ -32,6 +32,13 @@ paper. What is used bounds one distance below by its tangent plane, and the othe
 point. The difference is concave, so four corners decide a square. All 360 of the pilot's areas take 0.24 s, about
 0.7 ms each, and a node builds only its own.
 
+A real map showed what the pilot's grid had hidden. Central Helsinki from OpenStreetMap, tiled 36 times into 2,092
+regions, has thousands of stretches within 2 km of any street, and every area began by comparing with them all. One took
+about 30 ms, on a lane, so leaders missed heartbeats, and each takeover built more areas: three nodes answered 90.5% fresh.
+An area is now sought within 125 m first, then 350 m, then 1 km. A line's Voronoi cell is star-shaped about it, so a cell
+that doesn't touch the smaller limit is whole. The median region there takes 1.2 ms, and the slowest of 299 took 7 ms.
+The same run then answered 99.3% fresh, on a busier machine.
+
 `regions_near` needs no raster. A place within r of a vehicle that is d from a road belongs to a line within d + 2r of
 the vehicle. For an 80 m sensor that is hardly more than the 160 m that the tracking margin needs anyway. It takes 230 ns.
 

@@ -129,7 +129,9 @@ std::optional<SegmentId> City::serving_segment(Vec2 place, RegionId current) con
   const auto nearest = map_->roads.nearest(place, kOffMapM);
   if (!nearest) return std::nullopt;
   if (current == kNoRegion || nearest->region == current) return nearest->segment;
-  return map_->roads.nearest(place, nearest->distance_m + kHysteresisM, current).value_or(*nearest).segment;
+  // Far from any road, a region tracks nothing past its own edge, so it could not judge a vehicle kept there.
+  const float kept_within_m = std::min(nearest->distance_m + kHysteresisM, kTrackingMarginM);
+  return map_->roads.nearest(place, kept_within_m, current).value_or(*nearest).segment;
 }
 
 const Area& City::scene_area(SegmentId segment) const {

@@ -47,7 +47,8 @@ class City {
 
   // The segment whose line is nearest, or nothing off the map.
   std::optional<SegmentId> segment_at(Vec2 place) const;
-  // As segment_at, but the nearest of `current`'s own while that is within kHysteresisM of being nearest.
+  // As segment_at, but the nearest of `current`'s own while that is within kHysteresisM of being nearest,
+  // and within kTrackingMarginM.
   std::optional<SegmentId> serving_segment(Vec2 place, RegionId current) const;
 
   const Area& scene_area(SegmentId segment) const;

@@ -14,6 +14,9 @@ constexpr float kLeastCellM = 4;
 constexpr std::uint32_t kMostCellsASide = 2048;
 // Covers the rounding of distances in single precision.
 constexpr float kRoundingM = 0.05F;
+// How far from its lines a territory is sought, in turn. Among dense streets the first is enough, and spares
+// comparing with the thousands of stretches that the last would.
+constexpr std::array kReachesM{125.0F, 350.0F, kOffMapM};
 
 struct Square {
   Vec2 centre;
@@ -48,19 +51,25 @@ bool is_beaten_everywhere(const Candidate& candidate, const Candidate& best, con
 
 class Survey {
  public:
-  Survey(float margin_m, float cell_m) : margin_m_(margin_m), cell_m_(cell_m) {}
+  Survey(float margin_m, float reach_m, float cell_m)
+      : margin_m_(margin_m), reach_m_(reach_m), cell_m_(cell_m) {}
 
   void visit(const Square& square, Candidates candidates) {
+    if (fell_short_) return;
     narrow(square, candidates);
     if (std::ranges::none_of(candidates, &Candidate::own)) return;
     if (square.half_m * 2 <= cell_m_ || is_inside(square, candidates)) {
       inside_.push_back(Bounds::around(square.centre, square.half_m));
+      fell_short_ = reach_m_ < kOffMapM && !is_within(reach_m_, square, candidates);
       return;
     }
     for (const Vec2 centre : square.corners(0.5F)) visit({centre, square.half_m / 2}, candidates);
   }
 
-  Area area() const { return {inside_, cell_m_}; }
+  // What belongs to a line is star-shaped about it, so it can't pass the reach without touching it.
+  std::optional<Area> area() const {
+    return fell_short_ ? std::nullopt : std::optional(Area(inside_, cell_m_));
+  }
 
  private:
   void narrow(const Square& square, Candidates& candidates) const {
@@ -70,7 +79,7 @@ class Survey {
     }
     const Candidate best = std::ranges::min(candidates, {}, &Candidate::distance_m);
     for (Candidate& candidate : candidates) {
-      candidate.contends = candidate.contends && candidate.distance_m - square.radius_m() <= kOffMapM &&
+      candidate.contends = candidate.contends && candidate.distance_m - square.radius_m() <= reach_m_ &&
                            !is_beaten_everywhere(candidate, best, square);
     }
     std::erase_if(candidates, [&](const Candidate& candidate) {
@@ -79,16 +88,40 @@ class Survey {
   }
 
   bool is_inside(const Square& square, const Candidates& candidates) const {
-    const float reach_m = std::ranges::all_of(candidates, &Candidate::own) ? kOffMapM : margin_m_;
+    return is_within(std::ranges::all_of(candidates, &Candidate::own) ? reach_m_ : margin_m_, square,
+                     candidates);
+  }
+
+  static bool is_within(float reach_m, const Square& square, const Candidates& candidates) {
     return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
       return candidate.own && candidate.distance_m + square.radius_m() <= reach_m;
     });
   }
 
   float margin_m_;
+  float reach_m_;
   float cell_m_;
+  bool fell_short_ = false;
   std::vector<Bounds> inside_;
 };
+
+// Nothing if the territory may reach farther than `reach_m` from its lines.
+std::optional<Area> territory_within(float reach_m, std::span<const SegmentId> own, const Bounds& lines,
+                                     float margin_m, const RoadIndex& roads) {
+  Candidates candidates;
+  roads.stretches().each_in(lines.widened(2 * reach_m), [&](const Stretch& stretch) {
+    candidates.push_back({.stretch = &stretch, .own = std::ranges::binary_search(own, stretch.segment)});
+  });
+  const Vec2 extent = lines.widened(reach_m + kLeastCellM).extent();
+  const auto side_m =
+      static_cast<float>(std::bit_ceil(static_cast<std::uint32_t>(std::max(extent.x, extent.y))));
+  // Every usual area shares one lattice, so a region's holds all of its segments'.
+  const Vec2 cell = lines.centre() * (1 / kLeastCellM);
+  Survey survey(margin_m, reach_m, std::max(kLeastCellM, side_m / kMostCellsASide));
+  survey.visit({Vec2{std::round(cell.x), std::round(cell.y)} * kLeastCellM, side_m / 2},
+               std::move(candidates));
+  return survey.area();
+}
 
 }  // namespace
 
@@ -99,20 +132,10 @@ Area territory_of(std::span<const SegmentId> own, float margin_m, std::span<cons
     for (const Vec2 point : segments[raw(id)].line) lines.add(point);
   }
   if (lines.empty()) return {};
-
-  Candidates candidates;
-  roads.stretches().each_in(lines.widened(2 * kOffMapM), [&](const Stretch& stretch) {
-    candidates.push_back({.stretch = &stretch, .own = std::ranges::binary_search(own, stretch.segment)});
-  });
-  const Vec2 extent = lines.widened(kOffMapM + kLeastCellM).extent();
-  const auto side_m =
-      static_cast<float>(std::bit_ceil(static_cast<std::uint32_t>(std::max(extent.x, extent.y))));
-  // Every usual area shares one lattice, so a region's holds all of its segments'.
-  const Vec2 cell = lines.centre() * (1 / kLeastCellM);
-  Survey survey(margin_m, std::max(kLeastCellM, side_m / kMostCellsASide));
-  survey.visit({Vec2{std::round(cell.x), std::round(cell.y)} * kLeastCellM, side_m / 2},
-               std::move(candidates));
-  return survey.area();
+  for (const float reach_m : kReachesM) {
+    if (auto area = territory_within(reach_m, own, lines, margin_m, roads)) return std::move(*area);
+  }
+  return {};
 }
 
 }  // namespace harborline

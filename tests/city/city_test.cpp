@@ -164,6 +164,20 @@ TEST(City, ARegionKeepsAVehicleUntilAnotherIsClearlyNearer) {
   EXPECT_EQ(city.serving_segment({kHysteresisM + 1, 0}, west), SegmentId{1});
 }
 
+TEST(City, ARegionNeverKeepsAVehicleWhereItTracksNothing) {
+  const City city(kOrigin, {{"west", {{-500, 0}, {0, 0}}}, {"east", {{0, 0}, {500, 0}}}});
+  EXPECT_EQ(city.serving_segment({20, 300}, city.segment(SegmentId{0}).region), SegmentId{1});
+}
+
+TEST(City, AmongDenseStreetsAnAreaStillReachesAcrossAPark) {
+  std::vector<Segment> streets;
+  for (const float north_m : {-60.0F, 0.0F, 900.0F})
+    streets.push_back({std::to_string(north_m), {{-2000, north_m}, {2000, north_m}}});
+  const City city(kOrigin, streets);
+  EXPECT_TRUE(city.scene_area(SegmentId{1}).contains({0, 440}));
+  EXPECT_FALSE(city.scene_area(SegmentId{1}).contains({0, 460}));
+}
+
 TEST(City, OneWithNoRoadsIsRefused) { EXPECT_THROW(City(kOrigin, {}), Error); }
 
 TEST(City, ANameTooLongForAScenesHeaderIsRefused) {
