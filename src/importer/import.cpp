@@ -1,11 +1,28 @@
 #include "importer/import.h"
 
+#include <absl/strings/match.h>
+
 #include "base/error.h"
 #include "importer/open_street_map.h"
 
 namespace harborline::importer {
+namespace {
+
+// OpenStreetMap's own XML and PBF name themselves within this.
+constexpr std::size_t kHeadBytes = 200;
+
+void refuse_unconverted(const SourceText& source) {
+  const std::string head = source.text.substr(0, kHeadBytes);
+  if (absl::StrContains(head, "<osm") || absl::StrContains(head, "OSMHeader")) {
+    throw Error("{0}: make it GeoJSON first: osmium export --add-unique-id type_id {0} -o export.geojson",
+                source.name);
+  }
+}
+
+}  // namespace
 
 City import_city(const SourceText& source, const Options& options) {
+  refuse_unconverted(source);
   const bool is_xml = source.text.find('<') < source.text.find('{');
   if (!is_xml && (options.sumo_polygons || options.sumo_origin)) {
     throw Error("{}: --polygons and --origin are only for a SUMO network", source.name);

@@ -11,9 +11,20 @@
 namespace harborline::importer {
 namespace {
 
-std::string tag(const Feature& feature, const char* key) {
+std::string property(const Feature& feature, const char* key) {
   const auto found = feature.properties.find(key);
   return found == feature.properties.end() ? "" : found->second;
+}
+
+// ogr2ogr packs most tags into one property, as "key"=>"value" pairs.
+std::string tag(const Feature& feature, const char* key) {
+  if (std::string value = property(feature, key); !value.empty()) return value;
+  const std::string packed = property(feature, "other_tags");
+  const std::string opening = fmt::format(R"("{}"=>")", key);
+  const std::size_t found = packed.find(opening);
+  if (found == std::string::npos) return "";
+  const std::size_t start = found + opening.size();
+  return packed.substr(start, packed.find('"', start) - start);
 }
 
 bool tag_is(const Feature& feature, const char* key, std::initializer_list<std::string_view> values) {

@@ -160,7 +160,7 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
                     std::optional<LatLon> origin) {
   const XmlFile file(network);
   if (std::string_view(file.root().name()) != "net") {
-    throw file.fault(file.root(), "not a SUMO network. OpenStreetMap data must be exported as GeoJSON");
+    throw file.fault(file.root(), "not a SUMO network");
   }
   const Location location(file, origin);
   Junctions junctions;

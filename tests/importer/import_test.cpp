@@ -86,6 +86,19 @@ TEST(OpenStreetMap, KeepsRoadsAndBuildingsAndNothingElse) {
   EXPECT_EQ(city.buildings().size(), 1);
 }
 
+TEST(OpenStreetMap, TagsThatOgr2ogrPackedStillCount) {
+  const SourceText driveway{R"({"features":[{"properties":{"highway":"service",
+    "other_tags":"\"lit\"=>\"no\",\"service\"=>\"driveway\""},
+    "geometry":{"type":"LineString","coordinates":[[9.97,53.54],[9.973,53.54]]}}]})",
+                            "export"};
+  EXPECT_THAT([&] { import_city(driveway); }, ThrowsMessage<Error>(HasSubstr("no roads")));
+}
+
+TEST(OpenStreetMap, ItsOwnXmlIsRefusedWithTheCommandThatConvertsIt) {
+  const SourceText xml{R"(<?xml version="1.0"?><osm version="0.6"/>)", "map.osm"};
+  EXPECT_THAT([&] { import_city(xml); }, ThrowsMessage<Error>(HasSubstr("osmium export")));
+}
+
 SourceText network(std::string_view projection, std::string_view edge_end = "b") {
   return {fmt::format(R"(<net>
     <location netOffset="-500000,-4982950.4" projParameter="{}"/>
