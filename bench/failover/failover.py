@@ -3,6 +3,9 @@
 
   kill, stop, term   SIGKILL, SIGSTOP or SIGTERM to the first region's leader, again and again
   power              SIGKILL to every node, timed from the last one's restart
+  clock              the leader's clock is set an hour ahead, and back. It needs small_machine.c
+  heir-clock         a follower's clock is set an hour ahead, and then SIGTERM to the leader. So does this
+  stalls             two pauses of the leader that are just long enough to depose it, and then SIGSTOP
   none               no faults: the undisturbed gap, and takeovers that nothing called for
 """
 import argparse
@@ -21,7 +24,10 @@ from typing import Any
 WARM_UP_S = 4.0
 PERIOD_S = 6.0  # Leaves time for the leadership to return before the next fault.
 OUTAGE_S = 1.5
-SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP, "term": signal.SIGTERM, "power": signal.SIGKILL}
+STALLS_S = (0.12, 0.2)
+SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP, "term": signal.SIGTERM, "power": signal.SIGKILL,
+           "clock": signal.SIGUSR2, "heir-clock": signal.SIGTERM, "stalls": signal.SIGSTOP}
+UNDOING = {signal.SIGSTOP: signal.SIGCONT, signal.SIGUSR2: signal.SIGUSR2}
 
 
 @dataclass
@@ -45,6 +51,10 @@ class Cluster:
     def pid(self, node: str) -> int:
         return int((self.folder / "nodes" / node / "pid").read_text())
 
+    def replicas(self) -> list[int]:
+        """The first region's processes, the leader first."""
+        return [self.pid(node) for node in self.status()["regions"][0]["replicas"]]
+
     def epochs(self) -> int:
         return sum(region["epoch"] for region in self.status()["regions"])
 
@@ -58,18 +68,34 @@ class Cluster:
         return ticks / os.sysconf("SC_CLK_TCK"), written
 
 
+def lead_up(cluster: Cluster, fault: str) -> list[int]:
+    """Does what comes before the fault. Returns the processes whose clocks it has set wrong."""
+    for stall_s in STALLS_S if fault == "stalls" else ():
+        leader = cluster.replicas()[0]
+        os.kill(leader, signal.SIGSTOP)
+        time.sleep(stall_s)
+        os.kill(leader, signal.SIGCONT)
+        time.sleep(0.6)
+    heirs = cluster.replicas()[1:] if fault == "heir-clock" else []
+    for heir in heirs:
+        os.kill(heir, signal.SIGUSR2)
+    time.sleep(0.5 if heirs else 0)
+    return heirs
+
+
 def strike(cluster: Cluster, fault: str, began: float) -> float:
     """Makes one fault and mends it. Returns when its measurement starts, in seconds since `began`."""
-    status = cluster.status()
-    every_node = [node["node"] for node in status["nodes"]]
-    nodes = every_node if fault == "power" else [status["regions"][0]["leader"]]
-    pids = [cluster.pid(node) for node in nodes]
+    wrong_clocks = lead_up(cluster, fault)
+    every_node = [cluster.pid(node["node"]) for node in cluster.status()["nodes"]]
+    pids = every_node if fault == "power" else cluster.replicas()[:1]
     struck = time.monotonic()
     for pid in pids:
         os.kill(pid, SIGNALS[fault])
     time.sleep(OUTAGE_S)
-    if fault == "stop":
-        os.kill(pids[0], signal.SIGCONT)
+    for pid in wrong_clocks:
+        os.kill(pid, signal.SIGUSR2)
+    if SIGNALS[fault] in UNDOING:
+        os.kill(pids[0], UNDOING[SIGNALS[fault]])
     else:
         struck = time.monotonic() if fault == "power" else struck
         cluster.run("up")

@@ -1,5 +1,5 @@
 // Preloaded into a local cluster, this makes each node a small machine: one core of its own, a slower one,
-// that also pays for every packet as a software network makes it.
+// that also pays for every packet as a software network makes it. SIGUSR2 sets its clock an hour ahead, or back.
 //
 //   cc -O2 -shared -fPIC -o build/small_machine.so bench/failover/small_machine.c
 //   LD_PRELOAD=$PWD/build/small_machine.so FIRST_CORE=0 SLOWDOWN=2 PACKET_US=20 bench/failover/failover.py
@@ -7,6 +7,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
@@ -15,6 +16,12 @@
 static const size_t kDatagramBytes = 1200;
 static double slowdown = 1;
 static double packet_us = 0;
+static volatile sig_atomic_t clock_error_s = 0;
+
+static void toggle_clock(int signal) {
+  (void)signal;
+  clock_error_s = 3600 - clock_error_s;
+}
 
 static double thread_us(void) {
   struct timespec time;
@@ -34,6 +41,7 @@ static void pay(size_t packets) {
 
 __attribute__((constructor)) static void start(int count, char** arguments) {
   if (count < 3 || strcmp(arguments[1], "node") != 0) return;
+  signal(SIGUSR2, toggle_clock);
   slowdown = atof(getenv("SLOWDOWN"));
   packet_us = atof(getenv("PACKET_US"));
   for (int index = 2; index + 1 < count; ++index) {
@@ -47,8 +55,20 @@ __attribute__((constructor)) static void start(int count, char** arguments) {
 
 #define NEXT(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
 
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  static __typeof__(&clock_gettime) next;
+  if (next == NULL) next = NEXT(clock_gettime);
+  const int result = next(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += clock_error_s;
+  return result;
+}
+
 int recvmmsg(int socket, struct mmsghdr* headers, unsigned count, int flags, struct timespec* timeout) {
   const int received = NEXT(recvmmsg)(socket, headers, count, flags, timeout);
+  for (int index = 0; index < received; ++index) {
+    struct cmsghdr* stamp = CMSG_FIRSTHDR(&headers[index].msg_hdr);
+    if (stamp != NULL) ((struct timespec*)CMSG_DATA(stamp))->tv_sec += clock_error_s;
+  }
   if (received > 0) pay(received);
   return received;
 }
