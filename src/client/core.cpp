@@ -1,5 +1,7 @@
 #include "client/core.h"
 
+#include <utility>
+
 #include "base/contains.h"
 #include "wire/report_codec.h"
 
@@ -16,7 +18,10 @@ constexpr std::size_t kQuickAttempts = 3;
 // it more. So for a while a report gets a single second try, late. Longer ends a storm more surely, and
 // leaves more lost datagrams unrepaired.
 constexpr Duration kRestraint = 2s;
-constexpr Duration kPatienceInRestraint = 120ms;
+constexpr Duration kPatienceInRestraint = 95ms;  // Just before the next report, which then goes to two.
+// Resends are what tells followers of a dead leader, so even in restraint one report in this many is resent
+// on time. Fewer find it sooner, and load a slow one more.
+constexpr std::uint32_t kScoutEvery = 16;
 // With no service for this long, a seed is asked too. Sooner finds a moved region faster, and costs relays.
 constexpr Duration kAskSeedEvery = 300ms;
 // Fallbacks hear of a vehicle at a random time within this of its being steered, so that vehicles steered
@@ -50,16 +55,8 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   pending.record = {sealer_.vehicle(), report.measured};
   wire::write_report(report, pending.report);
 
-  // A fallback's answers may settle every report before any timer finds that the ticket is dead.
-  if (itinerary_.first_in_doubt()) sealer_.drop_ticket(itinerary_.first().node);
-  send(pending, itinerary_.first(), now);
-  if (itinerary_.first_in_doubt() && itinerary_.steering().contacts.size() > 1)
-    send(pending, itinerary_.next_fallback(), now);
-  if (now >= ask_seed_at_) {
-    send(pending, itinerary_.next_seed(), now);
-    ask_seed_at_ = Instant::max();
-  }
-  ask_seed_at_ = std::min(ask_seed_at_, now + kAskSeedEvery);
+  budget_.note_report();
+  send_new(pending, now);
   if (now >= introduce_at_) introduce(1, now);
   return std::nullopt;
 }
@@ -74,6 +71,7 @@ void Core::on_datagram(ByteView datagram, Instant now) {
     if (answer.sequence + 1 == next_sequence_ && !answer.refusal) itinerary_.served_by(opened->node);
     return;
   }
+  answered_by_ = opened->node;
   note_answer(*pending, *opened, now);
   if (answer.refusal) {
     on_refusal(*pending, *opened, *answer.refusal, now);
@@ -99,7 +97,25 @@ Instant Core::next_deadline() const {
   return deadline;
 }
 
+void Core::send_new(Pending& pending, Instant now) {
+  const bool in_doubt = itinerary_.first_in_doubt();
+  const bool seed_due = now >= ask_seed_at_;
+  const std::optional<NodeId> answered_by = std::exchange(answered_by_, std::nullopt);
+  ask_seed_at_ = seed_due ? now + kAskSeedEvery : std::min(ask_seed_at_, now + kAskSeedEvery);
+  // A fallback's answers may settle every report before any timer finds that the ticket is dead.
+  if (in_doubt) sealer_.drop_ticket(itinerary_.first().node);
+
+  if (seed_due && !answered_by && !budget_.can_pay()) return send(pending, itinerary_.next_seed(), now);
+  const wire::Contact& likeliest =
+      in_doubt && !budget_.can_pay() ? itinerary_.likeliest(answered_by) : itinerary_.first();
+  send(pending, likeliest, now);
+  if (in_doubt && budget_.can_pay() && itinerary_.steering().contacts.size() > 1)
+    send(pending, itinerary_.next_fallback(), now);
+  if (seed_due) send(pending, itinerary_.next_seed(), now);
+}
+
 void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
+  if (!pending.attempts.empty() && !budget_.pay()) return;
   const wire::Steering& steering = itinerary_.steering();
   wire::Request head{.sequence = pending.sequence,
                      .route_digest = steering.digest,
@@ -118,12 +134,14 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   transmit(to, message);
   pending.attempts.push_back({to.node, steering.region, now});
   const Duration patience = round_trip_.patience() * (pending.attempts.size() < kQuickAttempts ? 1 : 2);
-  pending.resend_at = now + (now < restrained_until_ ? std::max(patience, kPatienceInRestraint) : patience);
+  const bool restrained = now < restrained_until_ && pending.sequence % kScoutEvery != 0;
+  pending.resend_at = now + (restrained ? std::max(patience, kPatienceInRestraint) : patience);
 }
 
 void Core::resend(Pending& pending, Instant now) {
   pending.resend_at = Instant::max();
-  if (pending.attempts.size() >= kMaxAttempts || now + round_trip_.slow() / 2 > pending.due + kDeadline)
+  if (pending.attempts.size() >= kMaxAttempts || !budget_.can_pay() ||
+      now + round_trip_.slow() / 2 > pending.due + kDeadline)
     return;
   // Steering may have named a new leader since the report first left.
   const bool first_tried = contains(pending.attempts, itinerary_.first().node, &Attempt::node);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "client/copy_budget.h"
 #include "client/freshness.h"
 #include "client/itinerary.h"
 #include "client/round_trip.h"
@@ -72,6 +73,8 @@ class Core {
     Instant expiry() const { return due + (record.latency ? kDeadline : kGiveUpAfter); }
   };
 
+  void send_new(Pending& pending, Instant now);
+  // Nothing, if it is a copy that the budget can't pay for.
   void send(Pending& pending, const wire::Contact& to, Instant now);
   void resend(Pending& pending, Instant now);
   void transmit(const wire::Contact& to, ByteView message);
@@ -87,6 +90,8 @@ class Core {
   Sealer sealer_;
   Itinerary itinerary_;
   RoundTrip round_trip_;
+  CopyBudget budget_;
+  std::optional<NodeId> answered_by_;  // Since the last report.
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.
   std::shared_ptr<const wire::HeldFrame> base_;

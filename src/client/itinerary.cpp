@@ -29,6 +29,13 @@ const wire::Contact& Itinerary::next_fallback() {
 
 const wire::Contact& Itinerary::next_seed() { return seeds_[seed_turn_++ % seeds_.size()]; }
 
+const wire::Contact& Itinerary::likeliest(std::optional<NodeId> answered_by) {
+  const auto& contacts = steering_.contacts;
+  const auto contact =
+      std::ranges::find_if(contacts, [&](const wire::Contact& one) { return one.node == answered_by; });
+  return contact != contacts.end() ? *contact : contacts[lone_turn_++ % contacts.size()];
+}
+
 void Itinerary::served_by(NodeId node) {
   const auto& contacts = steering_.contacts;
   const auto contact = std::ranges::find(contacts, node, &wire::Contact::node);

@@ -18,6 +18,8 @@ class Itinerary {
   // The other contacts in turn, or the first if there is no other.
   const wire::Contact& next_fallback();
   const wire::Contact& next_seed();
+  // For a report that can go to only one: the contact that has just answered, or else each in turn.
+  const wire::Contact& likeliest(std::optional<NodeId> answered_by);
 
   // The first contact was silent, or no use. It stays in doubt until it serves again or is replaced.
   void doubt_first() { first_in_doubt_ = true; }
@@ -30,6 +32,7 @@ class Itinerary {
   wire::Steering steering_;
   std::size_t fallback_turn_ = 0;
   std::size_t seed_turn_ = 0;
+  std::size_t lone_turn_ = 0;
   bool first_in_doubt_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "client/round_trip.h"
 
 #include <algorithm>
+#include <span>
 
 namespace harborline::client {
 namespace {
@@ -13,14 +14,18 @@ constexpr Duration kUsualMargin = 20ms;
 // On a slow link the margin shrinks as far as this, so that a second try ends with some time to spare.
 constexpr Duration kLeastMargin = 4ms;
 constexpr Duration kTimeToSpare = 12ms;
+// An answer that took this much over twice the median was held up by a stall or a takeover. Waiting as long
+// for the next would hide a crash that follows one.
+constexpr Duration kUsualSpread = 10ms;
 
 }  // namespace
 
 void RoundTrip::add(Duration sample) {
   samples_.at(next_++ % samples_.size()) = sample;
-  std::array<Duration, 2> longest{};
-  std::ranges::partial_sort_copy(samples_, longest, std::greater{});
-  slow_ = longest[1];
+  auto sorted = samples_;
+  const auto known = std::span(sorted).first(std::min(next_, sorted.size()));
+  std::ranges::sort(known, std::greater{});
+  slow_ = std::min(known[1], 2 * known[known.size() / 2] + kUsualSpread);
 }
 
 Duration RoundTrip::patience() const {

@@ -13,7 +13,7 @@ class RoundTrip {
 
   // How long to wait for an answer before asking again.
   Duration patience() const;
-  // The second longest of the recent ones, so that a single stall moves nothing.
+  // The second longest of the recent ones, short of those that a stall held up.
   Duration slow() const { return slow_; }
   // Whether an answer took longer than the recent ones give reason to wait. False until there are enough of
   // those.

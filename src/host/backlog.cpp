@@ -10,11 +10,20 @@ namespace {
 constexpr Duration kBehindAfter = 2 * region::kFrameGap;
 // A deadline's worth of reports for a lane that is at its limit, at about 3 KB each.
 constexpr std::size_t kMostWaiting = 4096;
-// About how much of its deadline a report has lost when it is resent.
-constexpr Duration kLostByResend = 35ms;
+// How much of its deadline a report has lost when it is resent.
+constexpr Duration kLeastLostByResend = 35ms;
+constexpr Duration kMostLostByResend = 95ms;
 
+// A report's age includes the time that its sensors took, so it orders reports and is no reason to drop one.
 Instant deadline_began(const Backlog::Entry& entry) {
-  return entry.caller.arrived - (entry.request.resent ? kLostByResend : Duration{});
+  const wire::Request& request = entry.request;
+  if (!request.resent) return entry.caller.arrived;
+  return entry.caller.arrived -
+         std::clamp(request.sent - request.report.measured, kLeastLostByResend, kMostLostByResend);
+}
+
+bool surely_late(const Backlog::Entry& entry, Instant now) {
+  return now - entry.caller.arrived + (entry.request.resent ? kLeastLostByResend : Duration{}) > kDeadline;
 }
 
 }  // namespace
@@ -41,8 +50,7 @@ Backlog::Turn Backlog::take(Instant now) {
   Turn turn{std::move(first.mapped())};
   if (crossed_its_answer(turn.entry)) {
     turn.dropped = Refusal::kRepeated;
-  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now) ||
-             now - deadline_began(turn.entry) > kDeadline) {
+  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now) || surely_late(turn.entry, now)) {
     turn.dropped = Refusal::kOverloaded;
     bring_forward_next_report(turn.entry.request, first.key());
   }

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "tests/client/rig.h"
 
 namespace harborline::client {
@@ -75,12 +77,51 @@ TEST_F(ClientCore, StopsAskingFallbacksOnceTheLeaderAnswersAgain) {
 
 TEST_F(ClientCore, DoesNotPileResendsOnALeaderThatIsSlowAndAnswering) {
   rig_.drive(16);
-  for (Rig::Node& node : rig_.nodes) node.delay = 90ms;
-  rig_.drive(3);
+  for (Rig::Node& node : rig_.nodes) node.delay = 60ms;
+  rig_.drive(2);
   const std::vector<std::size_t> before = requests();
-  for (Rig::Node& node : rig_.nodes) node.delay = 115ms;
+  for (Rig::Node& node : rig_.nodes) node.delay = 90ms;
+  rig_.drive(16);
+  const std::vector<std::size_t> after = requests();
+  EXPECT_EQ(after[0], before[0] + 16);
+  EXPECT_LE(after[1] + after[2] + after[3], before[1] + before[2] + before[3] + 2) << "one report is a scout";
+}
+
+TEST_F(ClientCore, StallsDoNotMakeItSlowToNoticeACrash) {
+  rig_.drive(16);
+  rig_.nodes[0].delay = 140ms;
+  rig_.nodes[1].alive = rig_.nodes[2].alive = false;
+  rig_.drive(4);
+  rig_.nodes[0].alive = false;
+  rig_.nodes[1].alive = rig_.nodes[2].alive = true;
+  rig_.drive();
+  rig_.wait(kDeadline);
+  EXPECT_TRUE(fresh(rig_.records.back()));
+}
+
+TEST_F(ClientCore, AddsAQuarterToARegionThatDropsItsReports) {
+  for (Rig::Node& node : rig_.nodes) node.delay = 1h;
+  rig_.drive(100);
+  for (Rig::Node& node : rig_.nodes) node.requests.clear();
+  rig_.drive(100);
+  const std::vector<std::size_t> counts = requests();
+  EXPECT_EQ(std::reduce(counts.begin(), counts.end()), 125);
+}
+
+TEST_F(ClientCore, KeepsToTheOneContactThatItCanReachWhenItCanAffordNoCopies) {
+  rig_.nodes[0].alive = rig_.nodes[1].alive = rig_.nodes[3].alive = false;
+  rig_.drive(200);
+  EXPECT_EQ(std::ranges::count_if(rig_.records, fresh), 200);
+}
+
+TEST_F(ClientCore, FindsTheOneContactThatReturnsFromALongOutage) {
+  for (Rig::Node& node : rig_.nodes) node.alive = false;
+  rig_.drive(100);
+  rig_.nodes[2].alive = true;
   rig_.drive(5);
-  EXPECT_THAT(requests(), ElementsAre(before[0] + 5, before[1], before[2], before[3]));
+  rig_.records.clear();
+  rig_.drive(20);
+  EXPECT_EQ(std::ranges::count_if(rig_.records, fresh), 20);
 }
 
 TEST_F(ClientCore, MeetsTheDeadlineWithTwoOfThreeContactsDead) {
