@@ -23,7 +23,7 @@ std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now
   if (now.wall - report_measured > kOldestReport) return Refusal::kLate;
   if (now.mono - admitted >= kMemory) on_time = ahead = {};
   // A repeat goes where its first copy went, whatever this node's clock has done since.
-  if (contains(once_ahead, report_measured)) return Refusal::kRepeated;
+  if (contains(once_ahead, report_measured, &Newest::measured)) return Refusal::kRepeated;
   const bool in_future = report_measured > on_time.measured &&
                          (report_measured - now.wall > kClockTolerance || report_measured == ahead.measured);
   Newest& newest = in_future ? ahead : on_time;
@@ -36,7 +36,7 @@ std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now
     credit_from += kReportCost;
     if (in_future) {
       std::shift_right(once_ahead.begin(), once_ahead.end(), 1);
-      once_ahead.front() = ahead.measured;
+      once_ahead.front() = ahead;
     }
   }
   newest = {report_measured, judged};

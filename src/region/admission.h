@@ -18,7 +18,7 @@ struct Visitor {
   std::optional<Refusal> admit(WallTime report_measured, bool judged, Now now);
 
   struct Newest {
-    WallTime measured;
+    WallTime measured = WallTime::min();
     bool was_judged = false;
   };
 
@@ -26,7 +26,7 @@ struct Visitor {
   Newest on_time;
   Newest ahead;
   // The dates that `ahead` last held. A late repeat of one may no longer be in the future.
-  std::array<WallTime, 8> once_ahead{};
+  std::array<Newest, 8> once_ahead{};
   Instant admitted{-1h};
   Instant credit_from{-1h};          // A token bucket, as the instant from which its credit has been growing.
   std::optional<SegmentId> segment;  // That last answered it.

@@ -26,6 +26,11 @@ TEST(Admission, AReportDatedAheadIsNotTakenAgainOnceItsTimeHasCome) {
   EXPECT_EQ(visitor.admit(misdated, true, {now.mono + 200ms, now.wall + 200ms}), Refusal::kRepeated);
 }
 
+TEST(Admission, TimeMayStartAtZeroOrBelow) {
+  for (const WallTime start : {WallTime{}, WallTime{-5s}})
+    EXPECT_EQ(Visitor{}.admit(start, true, {Instant{1h}, start}), std::nullopt);
+}
+
 TEST(Admission, ARepeatIsRefusedAfterTheNodesClockIsSetBack) {
   const Now now{Instant{1h}, from_unix_seconds(1799150000)};
   Visitor visitor;
