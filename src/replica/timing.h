@@ -12,21 +12,26 @@ inline constexpr Duration kSilence = 150ms;
 // sooner, and depose more leaders that were only waiting for a processor.
 inline constexpr int kFewestProbes = 4;
 inline constexpr Duration kProbeInterval = 10ms;
-// It allows up to this many to a leader that is new or has lately been slow. With a client's wait before them
-// and the takeover after, the gap must stay under 300 ms.
-inline constexpr int kMostProbes = 10;
+// It allows up to this many to a leader that has lately been slow. With a client's wait before them and the
+// takeover after, reports must still meet their deadline: a longer stall misses it with or without a
+// takeover.
+inline constexpr int kMostProbes = 8;
+// And this many to a leader that is new, since its successor would be as busy.
+inline constexpr int kProbesInWarmUp = 10;
 // A leader is new for this long, while it loads its region and works off the reports that waited.
 inline constexpr Duration kWarmUp = 300ms;
 // How long a slow answer is remembered. Longer spares more takeovers, and slows more of the needed ones.
 inline constexpr Duration kDelayMemory = 3s;
+// A silence longer than this was a fault, and says nothing of the load.
+inline constexpr Duration kLongestDelay = 200ms;
 // A deposed leader that is heard from this soon after its first probe was only busy.
 inline constexpr Duration kLongestBusySpell = 700ms;
-// For this long after that, the region is not handed back. A takeover costs the next leader more than its
-// steady load, so without a calm an overloaded region is passed round for ever.
+// For this long after that, the region is not handed back, and slow answers are remembered. A takeover costs
+// the next leader more than its steady load, so without a calm an overloaded region is passed round for ever.
 inline constexpr Duration kCalm = 15s;
-// After a second one in the same calm, a leader is allowed this many probes, although the gap then exceeds
-// 300 ms.
-inline constexpr int kProbesInCalm = 20;
+// A follower that has heard no leader for this long, and can elect none, counts as stranded. It must exceed a
+// takeover, and the time in which a leader that is alive notices the follower's silence.
+inline constexpr Duration kStranded = 400ms;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
 // The longest wait between a stuck recovery's questions, and after a failed candidacy.

@@ -36,13 +36,14 @@ class Tolerance {
     Instant sent;
   };
 
+  void note_delay(Duration delay, Instant now);
+
   std::optional<Probe> unanswered_;
   std::optional<Probe> deposed_;  // The probe that a deposed leader has yet to answer.
   Duration longest_delay_{};
   Instant remembered_until_;
   Instant warming_until_;
   Instant calm_until_;
-  bool needless_again_ = false;  // This calm has had a second needless takeover.
 };
 
 }  // namespace harborline::replica

@@ -117,19 +117,47 @@ TEST(Takeover, ALoadThatKeepsAnyLeaderBusyCostsFewEpochs) {
   EXPECT_LE(rig.epoch(), 3);
 }
 
-TEST(Takeover, ARegionStaysPutAfterTwoNeedlessTakeovers) {
+void stall_leader(Rig& rig, Duration stall) {
+  const int leader = rig.leader().value();
+  rig.pause(leader);
+  rig.run(stall);
+  rig.resume(leader);
+  rig.run(1s);
+}
+
+// How long a leader that falls silent for good is left in place.
+Duration takeover_time(Rig& rig) {
+  const int leader = rig.leader().value();
+  const Instant paused = rig.now();
+  rig.pause(leader);
+  rig.run_until([&] { return rig.leader() && rig.leader() != leader; }, 1s);
+  return rig.now() - paused;
+}
+
+TEST(Takeover, ARegionStaysPutAfterANeedlessTakeover) {
   Rig rig;
   rig.clients_complain = true;
   rig.run(1s);
-  for (int burst = 0; burst < 10; ++burst) {
-    const int leader = rig.leader().value();
-    rig.pause(leader);
-    rig.run(160ms);
-    rig.resume(leader);
-    rig.run(1s);
-  }
-  EXPECT_EQ(rig.epoch(), 3);
-  EXPECT_LT(rig.run_until_led_by(0), 10s);
+  for (int burst = 0; burst < 10; ++burst) stall_leader(rig, 75ms);
+  EXPECT_EQ(rig.epoch(), 2);
+  EXPECT_LT(rig.run_until_led_by(0), 16s);
+}
+
+TEST(Takeover, NoNumberOfStallsMakesADeathTakeLongerThanADeadline) {
+  Rig rig;
+  rig.clients_complain = true;
+  rig.run(1s);
+  for (int burst = 0; burst < 10; ++burst) stall_leader(rig, 160ms);
+  EXPECT_LE(rig.epoch(), 11);
+  EXPECT_LT(takeover_time(rig), kDeadline);
+}
+
+TEST(Takeover, ALongPauseDoesNotSlowTheNextTakeover) {
+  Rig rig;
+  rig.clients_complain = true;
+  rig.run(1s);
+  stall_leader(rig, 400ms);
+  EXPECT_LT(takeover_time(rig), 70ms);
 }
 
 TEST(Takeover, ALeaderThatCanSendButNotHearIsDeposed) {
