@@ -1,5 +1,6 @@
 // Preloaded into a local cluster, this makes each node a small machine: one core of its own, a slower one,
-// that also pays for every packet as a software network makes it. SIGUSR2 sets its clock an hour ahead, or back.
+// that also pays for every packet as a software network makes it. SIGUSR2 sets its clock an hour ahead, or
+// back.
 //
 //   cc -O2 -shared -fPIC -o build/small_machine.so bench/failover/small_machine.c
 //   LD_PRELOAD=$PWD/build/small_machine.so FIRST_CORE=0 SLOWDOWN=2 PACKET_US=20 bench/failover/failover.py

@@ -1,8 +1,11 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(fault-simulator ${sources})
-target_include_directories(fault-simulator PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(fault-simulator PRIVATE hl_host hl_client CLI11::CLI11)
+list(FILTER sources EXCLUDE REGEX /main.cpp$)
+add_library(fault-testbed STATIC ${sources})
+target_include_directories(fault-testbed PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(fault-testbed PUBLIC hl_host hl_client)
+add_executable(fault-simulator main.cpp)
+target_link_libraries(fault-simulator PRIVATE fault-testbed CLI11::CLI11)
 add_dependencies(unit-tests fault-simulator)
 
 # A seed takes fifteen times as long under the sanitizers.

@@ -1,5 +1,6 @@
 #include "bench/faults/ledger.h"
 
+#include "host/peer_messages.h"
 #include "region/round_keys.h"
 
 namespace harborline::faults {
@@ -80,6 +81,8 @@ void Ledger::read(RegionId id, const State& state) {
       }
     } else if (key.table == Table::kHome) {
       const auto home = readable(custody::unpack<custody::HomeRecord>(value));
+      require(home.hop >= std::exchange(home_hops_[VehicleId{key.id}], home.hop),
+              "one dossier: v{}'s home went back to an earlier holder", key.id);
       if (home.parked()) region.copies.push_back({VehicleId{key.id}, dossier_in(home.dossier), kNoRegion});
     } else if (key.table == Table::kOutbox) {
       const auto parcel = readable(custody::unpack<custody::Parcel>(value));
@@ -124,6 +127,7 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
   }
 
   if (copy.place != record.place) {
+    record.version_on_arrival = after.version;
     world_.tally.count(copy.place == kNoRegion ? Event::kParking : Event::kHandoff);
     world_.trace("v{}'s dossier goes to {}", name,
                  copy.place == kNoRegion ? "rest" : fmt::format("r{}", raw(copy.place)));
@@ -143,6 +147,25 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
   record.place = copy.place;
   record.stamps[after.version] = after;
   if (record.stamps.size() > kStampsKept) record.stamps.erase(record.stamps.begin());
+}
+
+void Ledger::check_message(ByteView message) const {
+  const auto decoded = readable(decode<host::PeerMessage>(message));
+  const auto* mail = std::get_if<host::Mail>(&decoded);
+  const auto* batch = mail != nullptr ? std::get_if<region::ViewBatch>(&mail->message) : nullptr;
+  // A deposed leader's views, and those that a follower passes on, may be from an earlier visit.
+  if (batch == nullptr || mail->forwarded) return;
+  const auto& leaders = regions_.at(raw(mail->from)).confirmed;
+  if (leaders.upper_bound(mail->epoch) != leaders.end()) return;
+  for (Reader reader(batch->views); !reader.rest().empty(); reader.take(reader.varint())) {
+    region::ViewHeader header;
+    reader(header);
+    const Record* record = find(header.vehicle);
+    if (!header.stamp || record == nullptr || record->place != mail->from) continue;
+    require(header.stamp->version >= record->version_on_arrival,
+            "versions rise: r{} stamps v{} with version {}, though its dossier came with {}", raw(mail->from),
+            raw(header.vehicle), header.stamp->version, record->version_on_arrival);
+  }
 }
 
 Duration Ledger::confirmed_at(RegionId region, Epoch epoch) const {

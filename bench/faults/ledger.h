@@ -23,6 +23,7 @@ class Ledger {
     trust::Dossier dossier;
     RegionId place{};                       // Where it is held or parked, or is going.
     std::map<std::uint64_t, Stamp> stamps;  // Recent committed ones, by version.
+    std::uint64_t version_on_arrival = 0;   // At that place.
   };
 
   Ledger(World& world, std::size_t regions);
@@ -30,6 +31,8 @@ class Ledger {
   void synced(int machine, RegionId region, const State& state);
   // Call it after every call of a host. `seats` is that host's own, by region.
   void watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats);
+  // A message from one node to another, as it is sent.
+  void check_message(ByteView message) const;
 
   // Null until the vehicle's dossier is first committed.
   const Record* find(VehicleId vehicle) const;
@@ -64,6 +67,7 @@ class Ledger {
   World& world_;
   std::vector<Region> regions_;
   std::map<VehicleId, Record> records_;
+  std::map<VehicleId, custody::Hop> home_hops_;
 };
 
 }  // namespace harborline::faults

@@ -20,8 +20,9 @@ class Machine::Lane final : public host::Driver {
     });
   }
   void send_message(NodeId to, RegionId region, ByteView message, host::Delivery delivery) override {
-    if (machine_.may_output())
-      ties_.network.send_message(machine_.number_, raw(to), region, message, delivery);
+    if (!machine_.may_output()) return;
+    ties_.ledger.check_message(message);
+    ties_.network.send_message(machine_.number_, raw(to), region, message, delivery);
   }
   void send_reply(host::SessionId /*session*/, ByteView reply, host::Delivery /*delivery*/) override {
     if (machine_.running_) replies.emplace_back(reply.begin(), reply.end());

@@ -32,6 +32,8 @@ auto remember(std::map<FrameNumber, Value>& frames, FrameNumber frame, Value val
 }
 
 Epoch leader_of(FrameNumber frame) { return static_cast<Epoch>(raw(frame) >> region::kCounterBits); }
+// One process cuts all of a block's frames.
+std::uint64_t block_of(FrameNumber frame) { return raw(frame) >> region::kBlockBits; }
 
 }  // namespace
 
@@ -86,7 +88,7 @@ void Referee::on_scene(const SceneRecord& record) {
   const auto [entry, added] = remember(reel.published, scene.frame, world_.now());
   const auto next = std::next(entry);
   require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
-  require(next == reel.published.end() || leader_of(next->first) != leader_of(scene.frame),
+  require(next == reel.published.end() || block_of(next->first) != block_of(scene.frame),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
   const Duration unconfirmed =
       world_.now() - ledger_.confirmed_at(city_.segment(scene.segment).region, leader_of(scene.frame));
@@ -171,7 +173,7 @@ void Referee::on_read(const wire::FrameHead& frame, bool stale) {
   // The feed dates the frame without the client's help: it was cut no later than its leader's next published
   // one.
   const auto later = reel.published.lower_bound(frame.number);
-  if (stale || later == reel.published.end() || leader_of(later->first) != leader_of(frame.number)) return;
+  if (stale || later == reel.published.end() || block_of(later->first) != block_of(frame.number)) return;
   require(world_.now() - later->second <= kFreshWithin,
           "freshness: a frame cut over {} ms ago was read as fresh", (world_.now() - later->second) / 1ms);
 }

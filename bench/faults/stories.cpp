@@ -14,6 +14,9 @@ constexpr Duration kRecoverWithin = 5s;
 // A machine that never returns is replaced only after about 30 s of its absence.
 constexpr Duration kReplaceWithin = 45s;
 constexpr int kGlancesOfGoodService = 3;
+// From a takeover until the followers could stand in, and from a loss of two machines until they do.
+constexpr Duration kLoansWithin = 100ms;
+constexpr Duration kStandInWithin = 1s;
 // Of lying in a calm, and of lying while handed off or losing its leader every second.
 constexpr Duration kCatchWithin = 3s;
 constexpr Duration kCatchHuntedWithin = 8s;
@@ -107,10 +110,31 @@ void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
   nemesis.silence(world.between(9s, 16s));
 }
 
-enum class Story : std::uint8_t { kStorm, kAmbush, kHandoffs, kHunt, kParking, kOutage, kLoss };
-constexpr std::array<std::string_view, 7> kStoryNames{"storm",   "ambush", "handoffs", "hunt",
-                                                      "parking", "outage", "loss"};
-constexpr std::array<int, kStoryNames.size()> kStoryPercent{65, 15, 2, 5, 10, 2, 1};
+// Two machines die together, so some regions are left with only a follower. Every vehicle is still answered.
+void stranding(Testbed& testbed, Nemesis& nemesis) {
+  World& world = testbed.world;
+  await(world, kRecoverWithin, [&] { return lapse(testbed); });
+  world.run_for(world.between(kLoansWithin, 2s));
+  const int first = world.below(kMachines);
+  for (const int machine : {first, (first + 1 + world.below(kMachines - 1)) % kMachines}) {
+    world.tally.count(Fault::kKill);
+    nemesis.take_down(testbed.machines[machine], kStandInWithin + world.between(1s, 2s));
+  }
+  world.run_for(kStandInWithin);
+  for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
+  world.run_for(1s);
+  for (Vehicle& vehicle : testbed.vehicles) {
+    const Vehicle::Outcomes outcomes = vehicle.take_outcomes();
+    require(outcomes.fresh + outcomes.degraded > outcomes.missed,
+            "degraded, not silent: v{} missed {} reports in a second", raw(vehicle.id()), outcomes.missed);
+  }
+  nemesis.rage(world.now() + world.between(1s, 3s));
+}
+
+enum class Story : std::uint8_t { kStorm, kAmbush, kHandoffs, kHunt, kParking, kStranding, kOutage, kLoss };
+constexpr std::array<std::string_view, 8> kStoryNames{"storm",   "ambush",    "handoffs", "hunt",
+                                                      "parking", "stranding", "outage",   "loss"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{60, 15, 2, 5, 10, 5, 2, 1};
 
 Story draw_story(World& world) {
   std::size_t story = 0;
@@ -143,6 +167,8 @@ void play(World& world, const Town& town) {
     nemesis.silence(region::kParkAfter + world.between(-200ms, 2s));
     world.run_for(region::kParkAfter - world.between(Duration{}, 300ms));
     nemesis.rage(world.now() + world.between(1s, 4s));
+  } else if (story == Story::kStranding) {
+    stranding(testbed, nemesis);
   } else if (story <= Story::kHunt) {
     hunt(testbed, nemesis, story == Story::kHunt);
   } else {

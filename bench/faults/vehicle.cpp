@@ -71,6 +71,12 @@ void Vehicle::deliver(const client::Delivered& scene) {
   when_awake(ties_.world.between(Duration{}, kSlowestRead), [this, scene] { read(scene); });
 }
 
+void Vehicle::settle(const DeliveryRecord& record) {
+  ++(!record.latency || record.stale ? outcomes_.missed
+     : record.degraded               ? outcomes_.degraded
+                                     : outcomes_.fresh);
+}
+
 void Vehicle::read(const client::Delivered& scene) {
   const wire::FrameHead& frame = scene.held->frame.head;
   const bool stale = scene.freshness.stale(clocks_.read(ties_.world).mono);

@@ -18,6 +18,13 @@ class Vehicle final : public Station, client::Driver {
     Referee& referee;
   };
 
+  // What became of its reports.
+  struct Outcomes {
+    int fresh = 0;
+    int degraded = 0;  // In time.
+    int missed = 0;
+  };
+
   Vehicle(Ties ties, int car, const wire::Credentials& credentials);
 
   // Another enrolled vehicle takes this one's place in the convoy.
@@ -29,12 +36,15 @@ class Vehicle final : public Station, client::Driver {
   VehicleId id() const { return id_; }
   // When its application last read a fresh scene that was not degraded.
   Duration last_served() const { return last_served_; }
+  // Since the last call.
+  Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
 
  private:
   void on_datagram(int from, Bytes datagram) override;
   void send(const Endpoint& to, ByteView datagram) override;
   std::uint64_t random() override { return ties_.world.random(); }
   void deliver(const client::Delivered& scene) override;
+  void settle(const DeliveryRecord& record) override;
   void refused(Refusal cause) override { ties_.world.trace("v{} is refused: {}", raw(id_), name_of(cause)); }
 
   // Runs the action after `wait`, or after a pause that has begun by then.
@@ -53,6 +63,7 @@ class Vehicle final : public Station, client::Driver {
   Instant alarm_ = Instant::max();
   Duration silent_until_{};
   Duration paused_until_{};
+  Outcomes outcomes_;
   Duration last_served_ = -Duration{1h};
 };
 

@@ -2,9 +2,8 @@
 
 namespace harborline::host {
 
-Door::Door(Context& context, Router& router, const wire::SecretKey& key)
+Door::Door(Context& context, const wire::SecretKey& key)
     : context_(context),
-      router_(router),
       gateway_(
           context.self, key, context.cluster->authority,
           [&context](VehicleId vehicle, const wire::PublicKey& held) {
@@ -12,9 +11,8 @@ Door::Door(Context& context, Router& router, const wire::SecretKey& key)
           },
           [&context] { return context.driver.random(); }) {}
 
-std::optional<wire::Steering> Door::steering_to(RegionId region, std::uint32_t client_digest) {
-  Route route = router_.route(region);
-  wire::Steering steering{.region = region, .digest = wire::route_digest(route)};
+std::optional<wire::Steering> Door::steering(Route route, std::uint32_t client_digest) const {
+  wire::Steering steering{.region = route.region, .digest = wire::route_digest(route)};
   if (steering.digest == client_digest) return std::nullopt;
   if (route.leader) {
     std::erase(route.members, *route.leader);

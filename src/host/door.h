@@ -16,14 +16,14 @@ struct Caller {
 // A lane's dealings with vehicles: what it lets in, and how answers get back.
 class Door {
  public:
-  Door(Context& context, Router& router, const wire::SecretKey& key);
+  Door(Context& context, const wire::SecretKey& key);
 
   // Whether a datagram is too old to be worth opening.
   bool should_shed(Duration waited, Instant now) { return shedder_.should_shed(waited, now); }
   wire::Gateway& gateway() { return gateway_; }
 
   // Nothing if the client's steering, with this digest, is already right.
-  std::optional<wire::Steering> steering_to(RegionId region, std::uint32_t client_digest);
+  std::optional<wire::Steering> steering(Route route, std::uint32_t client_digest) const;
   void answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer& answer);
   void pass_on(const RelayedAnswer& relayed);
 
@@ -31,7 +31,6 @@ class Door {
   void seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer);
 
   Context& context_;
-  Router& router_;
   wire::Gateway gateway_;
   Shedder shedder_;
   Bytes datagrams_;

@@ -23,8 +23,9 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
     : context_{std::move(cluster), self, lane, driver},
       registers_(self, std::move(disk), expected_regions(context_), *this, now.mono),
       router_(context_, registers_),
-      door_(context_, router_, key),
+      door_(context_, key),
       feed_(context_),
+      stand_ins_(services()),
       round_phase_(round_phase_of(self)) {}
 
 void Host::send(NodeId to, RegionId region, Bytes message) {
@@ -91,7 +92,7 @@ Instant Host::work(Now now) {
   if (now.mono >= next_sweep_) sweep(now);
   serve_slice_of_backlog(now);
 
-  Instant next = backlog_.empty() ? next_sweep_ : now.mono;
+  Instant next = std::min(stand_ins_.work(now), backlog_.empty() ? next_sweep_ : now.mono);
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
@@ -119,10 +120,9 @@ void Host::follow_register(RegionId region, Now now) {
   }
   unservable_.erase(region);
   if (epoch) {
+    stand_ins_.give_up_loan(region);
     try {
-      auto leadership =
-          std::make_unique<Leadership>(Leadership::Services{context_, registers_, router_, door_, feed_},
-                                       region, *epoch, round_phase_, now);
+      auto leadership = std::make_unique<Leadership>(services(), region, *epoch, round_phase_, now);
       leadership->publish_stored_flags(std::nullopt);
       leaderships_[region] = std::move(leadership);
     } catch (const Error& error) {
@@ -134,6 +134,7 @@ void Host::follow_register(RegionId region, Now now) {
     for (const NodeId member : router_.route(region).members) {
       if (member != context_.self) context_.send(member, region, Serving{*epoch}, Delivery::kOrdered);
     }
+    leaderships_[region]->send_bulletin(clock_.attested(now));
     release_kept(region, context_.self, now);
   }
 }
@@ -149,8 +150,10 @@ void Host::sweep(Now now) {
       counters.second_tier_pairs = 0;
   for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
     counters.replicas_recovering += status.role == replica::Role::kRecovering ? 1 : 0;
+    counters.regions_degraded += stand_ins_.stands_in(status.route.region, now.mono) ? 1 : 0;
   }
   for (const auto& [id, leadership] : leaderships_) {
+    leadership->send_bulletin(clock_.attested(now));
     const region::Region& region = leadership->region();
     counters.regions_degraded += region.trusted(now.mono) ? 0 : 1;
     counters.dossiers_held += region.holdings().all().size();

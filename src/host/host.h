@@ -6,6 +6,7 @@
 #include "host/fleet_clock.h"
 #include "host/leadership.h"
 #include "host/relays.h"
+#include "host/stand_ins.h"
 
 namespace harborline::host {
 
@@ -51,11 +52,13 @@ class Host : private replica::Environment {
   void follow_registers(Now now);
   void follow_register(RegionId region, Now now);
   void sweep(Now now);
+  Services services() { return {context_, registers_, router_, door_, feed_}; }
   Leadership* leadership_of(RegionId region);
 
   // host_traffic.cpp
   void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
+  void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void serve_slice_of_backlog(Now now);
   void release_kept(RegionId region, NodeId leader, Now now);
   void take_mail(NodeId from, RegionId region, Mail mail, Now now);
@@ -73,6 +76,7 @@ class Host : private replica::Environment {
   Router router_;
   Door door_;
   Feed feed_;
+  StandIns stand_ins_;
   Relays relays_;
   Backlog backlog_;
   FleetClock clock_;

@@ -52,6 +52,8 @@ void Host::report_status(const Asker& asker, Instant now) {
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
       replica.trouble = cause->second;
+    if (stand_ins_.stands_in(replica.route.region, now))
+      replica.trouble += ". Meanwhile it serves degraded scenes";
   }
   feed_.reply(asker, std::move(status));
 }

@@ -7,6 +7,8 @@ namespace {
 
 // A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
 constexpr std::uint8_t kMostRelays = 5;
+// Copies of copies would multiply among nodes whose routes are out of date.
+constexpr std::uint8_t kMostHopsToFanOut = 1;
 // Reports served from the backlog in one turn. More spend less on turns, and keep frames and followers
 // waiting.
 constexpr int kSlice = 32;
@@ -73,21 +75,26 @@ void Host::release_kept(RegionId region, NodeId leader, Now now) {
 void Host::serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   if (caller.hops > kMostRelays || now.mono - caller.arrived > kDeadline)
     return refuse(region, Refusal::kUnserved);
-  if (Leadership* leadership = leadership_of(region)) {
-    if (const auto elsewhere = leadership->serve(request, caller, now)) {
-      serve_or_relay(request, *elsewhere,
-                     {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)}, now);
-    } else {
-      backlog_.note_served(request, now.mono);
-    }
-    return;
+  Leadership* leadership = leadership_of(region);
+  if (leadership == nullptr && !stand_ins_.stands_in(region, now.mono))
+    return relay(request, region, caller, now);
+  if (const auto elsewhere = leadership != nullptr ? leadership->serve(request, caller, now)
+                                                   : stand_ins_.serve(region, request, caller, now)) {
+    serve_or_relay(request, *elsewhere,
+                   {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)}, now);
+  } else {
+    backlog_.note_served(request, now.mono);
   }
+}
 
+void Host::relay(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   ++context_.counters.relayed;
   const PeerMessage relayed = RelayedRequest{caller.path, static_cast<std::uint8_t>(caller.hops + 1),
                                              now.mono - caller.arrived, request};
   const auto replica = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
-  if (!replica) return router_.send(region, relayed, Delivery::kFleeting, now.mono);
+  if (!replica && caller.hops > kMostHopsToFanOut)
+    return router_.send(region, relayed, Delivery::kFleeting, now.mono);
+  if (!replica) return router_.relay(region, relayed, now.mono);
 
   // A replica with no leader of its own, one that is recovering say, may still have heard of one.
   std::optional<NodeId> leader = replica->leader ? replica->leader : router_.route(region).leader;
@@ -141,6 +148,14 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
             const auto route = registers_.route(region);
             if (route && route->epoch <= serving.epoch) release_kept(region, from, now);
           },
+          [&](const Bulletin& bulletin) {
+            if (bulletin.fleet_time) clock_.hear_leader(*bulletin.fleet_time, now);
+            stand_ins_.on_bulletin(from, region, bulletin.block);
+          },
+          [&](const Borrow& borrow) {
+            if (Leadership* leadership = leadership_of(region)) leadership->on_borrow(from, borrow, now.mono);
+          },
+          [&](const Loan& loan) { stand_ins_.on_loan(region, loan); },
       },
       *decoded);
   follow_registers(now);

@@ -5,49 +5,20 @@ namespace harborline::host {
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
     : services_(services),
       id_(id),
-      epoch_(epoch),
+      block_{epoch},
       city_(services.context.cluster->city),
       model_(services.context.cluster->sensor_model),
       region_({*city_, model_, id, epoch, round_phase}, services.registers.state(id),
-              services.registers.last_commit_sent(id), *this, services.context.counters.regions, now) {}
-
-std::optional<RegionId> Leadership::serve(const wire::Request& request, const Caller& caller, Now now) {
-  const region::Ticket ticket{++tickets_issued_};
-  const region::Reception reception =
-      region_.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, now);
-  if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
-  if (const auto* accepted = std::get_if<region::Accepted>(&reception)) {
-    pending_[ticket] = {request.sender.vehicle, caller.path,    request.sequence,
-                        request.route_digest,   accepted->next, request.acknowledged};
-  } else {
-    services_.door.answer(request.sender.vehicle, caller.path,
-                          {.sequence = request.sequence, .refusal = std::get<Refusal>(reception)});
-  }
-  return std::nullopt;
-}
-
-void Leadership::answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) {
-  wire::SceneEncoder& encoder =
-      encoders_.try_emplace(scene.segment, city_->segment(scene.segment).name, city_->plane()).first->second;
-  encoder.push(scene);
-  const std::uint32_t own_digest = wire::route_digest(services_.router.route(id_));
-  for (const region::Waiter& waiter : waiters) {
-    const Pending pending = pending_.extract(waiter.ticket).mapped();
-    wire::Answer reply{.sequence = pending.sequence,
-                       .stale = now.mono - waiter.arrived > kDeadline,
-                       .scene = encoder.encode(pending.acknowledged)};
-    if (pending.next != id_ || pending.route_digest != own_digest) {
-      reply.steering = services_.door.steering_to(pending.next, pending.route_digest);
-    }
-    services_.door.answer(pending.vehicle, pending.path, reply);
-  }
+              services.registers.last_commit_sent(id), *this, services.context.counters.regions, now),
+      answerer_(services, id, *city_) {
+  region_.use_block(block_.index);
 }
 
 void Leadership::send(RegionId to, region::Message message, Now now) {
   if (!services_.context.has_region(to)) return;
   const Delivery delivery =
       std::holds_alternative<region::CustodyLetter>(message) ? Delivery::kOrdered : Delivery::kFleeting;
-  services_.router.send(to, Mail{.from = id_, .epoch = epoch_, .message = std::move(message)}, delivery,
+  services_.router.send(to, Mail{.from = id_, .epoch = epoch(), .message = std::move(message)}, delivery,
                         now.mono);
 }
 
@@ -62,16 +33,22 @@ void Leadership::settle(region::Finding finding) {
 void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
+  lender_.overtake_the_silent(services_.registers.peers(id_), !region_.trusted(now.mono), now.mono);
+  follow_lender();
   region_.committed(now);
 }
 
 Instant Leadership::work(Now now) {
   replica::Registers& registers = services_.registers;
   const Instant next = region_.work(now);
+  if (region_.needs_new_block()) {
+    lender_.take_next_block();
+    follow_lender();
+  }
   if (commit_pending_) return next;
   if (now.mono < region_.commit_due()) return std::min(next, region_.commit_due());
   if (!registers.can_propose(id_)) return next;
-  if (region_.needs_new_epoch()) {
+  if (lender_.nearly_exhausted()) {
     registers.renew_epoch(id_, now.mono);
     return next;
   }
@@ -83,6 +60,27 @@ Instant Leadership::work(Now now) {
 
 void Leadership::publish_stored_flags(std::optional<SessionId> only) {
   for (const FlagRecord& flag : region_.archive().flags()) services_.feed.publish(id_, flag, only);
+}
+
+void Leadership::send_bulletin(std::optional<WallTime> fleet_time) {
+  for (const replica::Peer& follower : services_.registers.peers(id_))
+    services_.context.send(follower.node, id_, Bulletin{block_, fleet_time}, Delivery::kFleeting);
+}
+
+void Leadership::on_borrow(NodeId from, const Borrow& borrow, Instant now) {
+  const auto followers = services_.registers.peers(id_);
+  const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
+  if (follower == followers.end()) return;
+  if (borrow.first_since_start) answerer_.reintroduce_vehicles(now);
+  if (const auto lent = lender_.lend(*follower, borrow.nonce, now))
+    services_.context.send(from, id_, Loan{borrow.nonce, {epoch(), *lent}}, Delivery::kFleeting);
+  follow_lender();
+}
+
+void Leadership::follow_lender() {
+  if (std::exchange(block_.index, lender_.own_block()) == lender_.own_block()) return;
+  region_.use_block(block_.index);
+  send_bulletin(std::nullopt);
 }
 
 }  // namespace harborline::host

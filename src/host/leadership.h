@@ -1,10 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include "host/door.h"
-#include "host/feed.h"
-#include "region/region.h"
+#include "host/answerer.h"
+#include "host/lender.h"
 
 namespace harborline::host {
 
@@ -12,53 +9,44 @@ namespace harborline::host {
 // world.
 class Leadership : private region::Outlet {
  public:
-  struct Services {
-    Context& context;
-    replica::Registers& registers;
-    Router& router;
-    Door& door;
-    Feed& feed;
-  };
-
   // Throws Error if the region's state can't be read.
   Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now);
 
   // Returns the region that the request is for, if it is not this one.
-  std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now);
+  std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
+    return answerer_.serve(region_, request, caller, now);
+  }
   // Acts on a commit that has completed.
   void follow_register(Now now);
   Instant work(Now now);
   void publish_stored_flags(std::optional<SessionId> only);
 
-  Epoch epoch() const { return epoch_; }
+  void send_bulletin(std::optional<WallTime> fleet_time);
+  void on_borrow(NodeId from, const Borrow& borrow, Instant now);
+
+  Epoch epoch() const { return block_.epoch; }
   region::Region& region() { return region_; }
 
  private:
-  struct Pending {
-    VehicleId vehicle{};
-    ReturnPath path;
-    std::uint32_t sequence = 0;
-    std::uint32_t route_digest = 0;
-    RegionId next{};
-    std::optional<wire::Acknowledged> acknowledged;
-  };
-
-  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
+  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
+    answerer_.answer(scene, waiters, now);
+  }
   void send(RegionId to, region::Message message, Now now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 
+  void follow_lender();
+
   Services services_;
   RegionId id_;
-  Epoch epoch_;
+  Block block_;
   std::shared_ptr<const City> city_;
   trust::SensorModel model_;
   region::Region region_;
+  Answerer answerer_;
+  Lender lender_;
   bool commit_pending_ = false;
-  std::map<SegmentId, wire::SceneEncoder> encoders_;
-  absl::flat_hash_map<region::Ticket, Pending> pending_;
-  std::uint64_t tickets_issued_ = 0;
 };
 
 }  // namespace harborline::host

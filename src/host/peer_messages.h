@@ -87,7 +87,39 @@ struct Serving {
   void fields(auto& io) { io(epoch); }
 };
 
-using PeerMessage =
-    std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate, Route, Serving>;
+// One block of an epoch's frame numbers.
+struct Block {
+  Epoch epoch{};
+  std::uint8_t index = 0;
+
+  auto operator<=>(const Block&) const = default;
+  void fields(auto& io) { io(epoch, index); }
+};
+
+// From a leader to its followers, each second and whenever its block changes.
+struct Bulletin {
+  Block block;                         // That it is using.
+  std::optional<WallTime> fleet_time;  // Only if its vehicles bear its clock out.
+
+  void fields(auto& io) { io(block, fleet_time); }
+};
+
+// A follower asks for frame numbers, to use if it is left alone.
+struct Borrow {
+  std::uint64_t nonce = 0;
+  bool first_since_start = false;
+
+  void fields(auto& io) { io(nonce, first_since_start); }
+};
+
+struct Loan {
+  std::uint64_t nonce = 0;
+  Block block;
+
+  void fields(auto& io) { io(nonce, block); }
+};
+
+using PeerMessage = std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate,
+                                 Route, Serving, Bulletin, Borrow, Loan>;
 
 }  // namespace harborline::host

@@ -12,6 +12,8 @@ namespace {
 // more.
 constexpr Duration kPatience = 250ms;
 constexpr Duration kProbeGap = 100ms;
+// After this many, the region may have moved, or have no leader.
+constexpr std::uint32_t kProbesOfTheMembers = 2;
 // Nobody is asked after a region to which nothing has been sent for this long.
 constexpr Duration kInterest = 1s;
 // A report is passed to the regions within its sensors' reach.
@@ -44,6 +46,16 @@ void Router::send(RegionId region, const PeerMessage& message, Delivery delivery
   entry.last_sent = now;
   if (unanswered_.insert(region).second)
     entry.next_probe = entry.unanswered_probes > 0 ? now : now + kPatience;
+}
+
+void Router::relay(RegionId region, const PeerMessage& report, Instant now) {
+  send(region, report, Delivery::kFleeting, now);
+  const Known& entry = known(region);
+  if (entry.unanswered_probes <= kProbesOfTheMembers) return;
+  for (const NodeId member : entry.route.members) {
+    if (member != entry.route.leader.value_or(entry.route.members.front()))
+      context_.send(member, region, report, Delivery::kFleeting);
+  }
 }
 
 void Router::answered(Known& entry) {
@@ -111,7 +123,7 @@ Instant Router::probe(Instant now) {
     if (entry.unanswered_probes++ > 0 || asked.empty()) {
       for (const NodeId node : best.members) add_missing(asked, node);
     }
-    if (entry.unanswered_probes > 2) {
+    if (entry.unanswered_probes > kProbesOfTheMembers) {
       for (const NodeId node : context_.cluster->preferred_nodes(region)) add_missing(asked, node);
     }
     for (const NodeId node : asked)

@@ -17,6 +17,8 @@ class Router {
   Route route(RegionId region);
   // To the region's leader, as best known.
   void send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now);
+  // A report, likewise. While the leader stays silent it goes to each other member too, as one may stand in.
+  void relay(RegionId region, const PeerMessage& report, Instant now);
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);

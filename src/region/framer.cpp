@@ -1,6 +1,5 @@
 #include "region/framer.h"
 
-#include "region/frame_number.h"
 #include "region/rhythm.h"
 
 namespace harborline::region {
@@ -15,6 +14,15 @@ void Framer::await(SegmentId segment, Waiter waiter) {
       std::find_if(reels_.begin(), reels_.end(), [&](const Reel& one) { return one.segment == segment; });
   invariant(reel != reels_.end(), "a report waits for one of its region's segments");
   reel->waiters.push_back(waiter);
+}
+
+void Framer::use_block(std::uint32_t block) {
+  for (Reel& reel : reels_) {
+    invariant(reel.counter <= block * kBlockSize, "a segment's frame numbers only rise");
+    reel.counter = block * kBlockSize;
+  }
+  counter_limit_ = (block + 1) * kBlockSize;
+  nearly_exhausted_ = false;
 }
 
 Instant Framer::Reel::due(bool watched) const {
@@ -36,7 +44,7 @@ void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& ou
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
   const bool publishing = outlet.watched() && reel.next_publication < reel.next_cut;
   if (publishing) reel.next_publication = now.mono + kFeedGap;
-  if (reel.counter + 1 == kCounterLimit) {
+  if (reel.counter + 1 == counter_limit_) {
     reel.waiters.clear();
     return;
   }
@@ -52,7 +60,7 @@ void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& ou
   scene.time = reel.last_time = stepped_back ? reel.last_time + 1ms : now.wall;
   scene.degraded = marks.degraded;
   frame.stale = marks.stale;
-  nearly_exhausted_ |= reel.counter > kCounterLimit / 8 * 7;
+  nearly_exhausted_ |= counter_limit_ - reel.counter < kBlockSize / 8;
   ++counters_.frames;
 
   if (!reel.waiters.empty()) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "region/counters.h"
+#include "region/frame_number.h"
 #include "region/outlet.h"
 #include "trust/engine.h"
 
@@ -24,7 +25,9 @@ class Framer {
   // Cuts the frames that are due, and returns when the next will be.
   Instant cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
 
-  // The counters are running out, and only a new epoch resets them.
+  // Confines the counters to a block above any that they have reached.
+  void use_block(std::uint32_t block);
+  // The counters are running out.
   bool nearly_exhausted() const { return nearly_exhausted_; }
   Duration take_slowest_answer() { return std::exchange(slowest_answer_, {}); }
 
@@ -46,6 +49,7 @@ class Framer {
   Epoch epoch_;
   Counters& counters_;
   std::vector<Reel> reels_;
+  std::uint32_t counter_limit_ = kCounterLimit;
   bool nearly_exhausted_ = false;
   Duration slowest_answer_{};
 };

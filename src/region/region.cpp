@@ -81,7 +81,7 @@ Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (now.mono - last_input_ < kIdleAfter) {
     const FrameMarks marks{.degraded = !trusted(now.mono),
-                           .truncated = incomplete_until_ > now.mono,
+                           .truncated = setup_.stands_in || incomplete_until_ > now.mono,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }

@@ -19,6 +19,7 @@ struct Setup {
   Duration round_phase{};       // Spreads different nodes' commits over the round.
   bool durable = true;          // False where nothing can crash, so that a round need not be encoded.
   ExaminerMaker make_examiner;  // For benchmarks. Empty means the two tiers.
+  bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };
 
 // The report's frame will come through the outlet. The vehicle should send its next report to `next`.
@@ -60,7 +61,8 @@ class Region {
 
   // Whether a majority has confirmed this leader recently enough for it to give weight.
   bool trusted(Instant now) const;
-  bool needs_new_epoch() const { return framer_.nearly_exhausted(); }
+  void use_block(std::uint32_t block) { framer_.use_block(block); }
+  bool needs_new_block() const { return framer_.nearly_exhausted(); }
   const Archive& archive() const { return archive_; }
   const Holdings& holdings() const { return holdings_; }
   const trust::Load& load() const { return load_; }

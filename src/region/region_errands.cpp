@@ -13,6 +13,7 @@ constexpr std::size_t kMostOpenInquiries = 1024;
 }  // namespace
 
 void Region::run_errand(Errand errand, std::optional<RegionId> likely_holder, Now now) {
+  if (setup_.stands_in) return;
   const auto* stray = std::get_if<StrayReport>(&errand.purpose);
   if (stray != nullptr && (raw(stray->origin) >= setup_.city.region_count() ||
                            stray->sender.vehicle != errand.vehicle || fault_in(stray->report))) {

@@ -29,6 +29,7 @@ void Replica::lose_leader(Duration stand_delay) {
 // A sign of life. Unless the leader is stalled, the next probe waits for `quiet_for`.
 void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration quiet_for) {
   if (epoch < promise_) return;
+  leader_heard_ = context_.now;
   if (std::holds_alternative<Out>(role_) || std::holds_alternative<Recovering>(role_)) {
     leader_ = leader;
     leader_epoch_ = epoch;
@@ -59,6 +60,12 @@ void Replica::on_append(NodeId from, const Append& append, Changes changes) {
   adopt(append.patch, std::move(changes));
   stand_backoff_ = {};
   send_once_synced(from, Ack{epoch, append.serial, append.beat, copy_.version(), fitness()});
+}
+
+bool Replica::is_stranded(Instant now) const {
+  const auto* following = std::get_if<Following>(&role_);
+  const bool given_up = following ? following->sure : std::holds_alternative<Standing>(role_);
+  return given_up && now - leader_heard_ >= kStranded;
 }
 
 void Replica::suspect_leader() {

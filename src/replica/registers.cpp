@@ -158,6 +158,18 @@ void Registers::renew_epoch(RegionId region, Instant now) {
   act(region, now, [](Replica& replica) { replica.renew_epoch(); });
 }
 
+std::span<const Peer> Registers::peers(RegionId region) const { return slots_.at(region)->replica.peers(); }
+
+bool Registers::follows(RegionId region, NodeId leader) const {
+  const Replica* replica = find(region);
+  return replica && replica->follows(leader);
+}
+
+bool Registers::is_stranded(RegionId region, Instant now) const {
+  const Replica* replica = find(region);
+  return replica && replica->is_stranded(now);
+}
+
 std::optional<Route> Registers::route(RegionId region) const {
   const Replica* replica = find(region);
   return replica ? replica->route() : std::nullopt;

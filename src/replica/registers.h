@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/state.h"
@@ -11,6 +12,7 @@
 #include "model/route.h"
 #include "replica/disk.h"
 #include "replica/environment.h"
+#include "replica/placement.h"
 #include "replica/status.h"
 
 namespace harborline::replica {
@@ -68,6 +70,13 @@ class Registers {
   Instant last_commit_sent(RegionId region) const;
   // While leading: takes over afresh, for a new epoch.
   void renew_epoch(RegionId region, Instant now);
+  // While leading: what is known of the followers.
+  std::span<const Peer> peers(RegionId region) const;
+
+  // Whether this node's replica has recovered, and takes that node for its leader.
+  bool follows(RegionId region, NodeId leader) const;
+  // Whether it has recovered, has lost its leader, and has had long enough to elect another.
+  bool is_stranded(RegionId region, Instant now) const;
 
   // Nothing if this node has no replica of the region.
   std::optional<Route> route(RegionId region) const;

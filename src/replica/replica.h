@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "replica/disk_queue.h"
@@ -46,6 +47,9 @@ class Replica {
   bool has_pending() const;
   Instant last_commit_started() const;
   void renew_epoch();
+  std::span<const Peer> peers() const { return std::get<Leading>(role_).peers; }
+  bool follows(NodeId leader) const { return std::holds_alternative<Following>(role_) && leader_ == leader; }
+  bool is_stranded(Instant now) const;
 
   std::optional<Route> route() const;
   std::optional<ReplicaStatus> status(Instant now) const;
@@ -171,6 +175,7 @@ class Replica {
   Generation committed_generation_ = 0;
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
+  Instant leader_heard_;
   Tolerance tolerance_;
   std::optional<Granted> granted_;
   Duration stand_backoff_{};

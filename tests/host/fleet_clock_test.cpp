@@ -64,6 +64,34 @@ TEST_F(FleetClockTest, OneVehicleThatAgreesWithTheNodeEndsACorrection) {
   EXPECT_EQ(clock.offset(), 0ms);
 }
 
+TEST_F(FleetClockTest, AFollowerWithNoVehiclesGoesByItsLeader) {
+  for (const Duration error : {Duration{1h}, Duration{2s}, Duration{-2s}}) {
+    clock = {};
+    node_error = error;
+    for (int second = 0; second < 20; ++second) {
+      clock.hear_leader(truth(), read());
+      run(1s, {});
+    }
+    EXPECT_EQ(read().wall, truth());
+    EXPECT_FALSE(clock.attested(read())) << "hearsay is not passed on";
+  }
+}
+
+TEST_F(FleetClockTest, ALeadersWordDoesNotOutweighAVehicleThatAgreesWithTheNode) {
+  for (int second = 0; second < 5; ++second) {
+    clock.hear_leader(truth() + 1h, read());
+    run(1s, {0ms});
+  }
+  EXPECT_EQ(clock.offset(), 0ms);
+}
+
+TEST_F(FleetClockTest, OneVehicleKeepsAJumpOutOfTheTimeLine) {
+  run(1s, {0ms});
+  node_error = 1h;
+  run(20s, {0ms});
+  EXPECT_EQ(read().wall, truth());
+}
+
 TEST_F(FleetClockTest, TwoLiarsAloneCannotMoveIt) {
   run(2s, {1h, 1h});
   EXPECT_EQ(clock.offset(), 0ms);

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "host/door.h"
+#include "host/feed.h"
+#include "region/region.h"
+
+namespace harborline::host {
+
+// The parts of a lane that its regions use.
+struct Services {
+  Context& context;
+  replica::Registers& registers;
+  Router& router;
+  Door& door;
+  Feed& feed;
+};
+
+// Takes vehicles' requests to one region, and its frames back to them with their steering.
+class Answerer {
+ public:
+  Answerer(Services services, RegionId id, const City& city) : services_(services), id_(id), city_(city) {}
+
+  // Returns the region that the request is for, if it is not this one.
+  std::optional<RegionId> serve(region::Region& region, const wire::Request& request, const Caller& caller,
+                                Now now);
+  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now);
+  // A member has restarted, and forgotten the vehicles' keys. Checking them all would slow its takeover.
+  void reintroduce_vehicles(Instant now);
+
+ private:
+  struct Pending {
+    VehicleId vehicle{};
+    ReturnPath path;
+    std::uint32_t sequence = 0;
+    std::uint32_t route_digest = 0;
+    RegionId next{};
+    std::optional<wire::Acknowledged> acknowledged;
+  };
+
+  Route own_route(Instant now) const;
+
+  Services services_;
+  RegionId id_;
+  const City& city_;
+  std::map<SegmentId, wire::SceneEncoder> encoders_;
+  absl::flat_hash_map<region::Ticket, Pending> pending_;
+  std::uint64_t tickets_issued_ = 0;
+  Instant reintroducing_until_;
+};
+
+}  // namespace harborline::host

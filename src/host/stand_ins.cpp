@@ -1,0 +1,98 @@
+#include "host/stand_ins.h"
+
+#include "region/rhythm.h"
+
+namespace harborline::host {
+
+class StandIns::StandIn final : private region::Outlet {
+ public:
+  StandIn(Services services, RegionId id, Block block, Now now)
+      : feed_(services.feed),
+        id_(id),
+        cluster_(services.context.cluster),
+        region_({.city = *cluster_->city,
+                 .model = cluster_->sensor_model,
+                 .id = id,
+                 .epoch = block.epoch,
+                 .stands_in = true},
+                {}, now.mono - region::kTrustLease, *this, services.context.counters.regions, now),
+        answerer_(services, id, *cluster_->city) {
+    region_.use_block(block.index);
+  }
+
+  std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
+    return answerer_.serve(region_, request, caller, now);
+  }
+  Instant work(Now now) { return region_.work(now); }
+
+ private:
+  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
+    answerer_.answer(scene, waiters, now);
+  }
+  // Neighbours that heard from the region would send it dossiers.
+  void send(RegionId /*to*/, region::Message /*message*/, Now /*now*/) override {}
+  bool watched() const override { return feed_.wants_scenes(id_); }
+  // Readers take a load record to mean that the region has a leader.
+  void publish(const Record& record) override {
+    if (std::holds_alternative<SceneRecord>(record)) feed_.publish(id_, record);
+  }
+  void settle(region::Finding /*finding*/) override {}
+
+  Feed& feed_;
+  RegionId id_;
+  std::shared_ptr<const cluster::Cluster> cluster_;
+  region::Region region_;
+  Answerer answerer_;
+};
+
+StandIns::StandIns(Services services) : services_(services) {}
+
+StandIns::~StandIns() = default;
+
+void StandIns::on_bulletin(NodeId from, RegionId region, Block leaders) {
+  if (!services_.registers.follows(region, from)) return;
+  const auto [entry, first_since_start] = borrowings_.try_emplace(region);
+  Borrowing& borrowing = entry->second;
+  if (borrowing.loan > leaders && !serving_.contains(region)) return;
+  if (!borrowing.nonce) borrowing.nonce = services_.context.driver.random();
+  services_.context.send(from, region, Borrow{*borrowing.nonce, first_since_start}, Delivery::kFleeting);
+}
+
+void StandIns::on_loan(RegionId region, const Loan& loan) {
+  const auto borrowing = borrowings_.find(region);
+  if (borrowing == borrowings_.end() || borrowing->second.nonce != loan.nonce) return;
+  if (loan.block.index >= region::kBlockCount || raw(loan.block.epoch) >> region::kEpochBits != 0) return;
+  borrowing->second = {.loan = loan.block};
+  serving_.erase(region);
+}
+
+void StandIns::give_up_loan(RegionId region) {
+  borrowings_[region] = {};
+  serving_.erase(region);
+}
+
+bool StandIns::stands_in(RegionId region, Instant now) const {
+  const auto borrowing = borrowings_.find(region);
+  return borrowing != borrowings_.end() && borrowing->second.loan &&
+         services_.registers.is_stranded(region, now);
+}
+
+std::optional<RegionId> StandIns::serve(RegionId region, const wire::Request& request, const Caller& caller,
+                                        Now now) {
+  std::unique_ptr<StandIn>& stand_in = serving_[region];
+  if (!stand_in) {
+    stand_in =
+        std::make_unique<StandIn>(services_, region, borrowings_.at(region).loan.value_or(Block{}), now);
+    services_.context.driver.log(
+        fmt::format("{}: has no leader, so this node serves degraded scenes", region_name(region)));
+  }
+  return stand_in->serve(request, caller, now);
+}
+
+Instant StandIns::work(Now now) {
+  Instant next = Instant::max();
+  for (const auto& [region, stand_in] : serving_) next = std::min(next, stand_in->work(now));
+  return next;
+}
+
+}  // namespace harborline::host

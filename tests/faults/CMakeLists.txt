@@ -1,0 +1,1 @@
+harborline_test(faults fault-testbed)

@@ -1,0 +1,147 @@
+// Single faults on the fault simulator's testbed, whose rules are checked throughout, and what they cost.
+#include <gtest/gtest.h>
+
+#include "bench/faults/testbed.h"
+
+namespace harborline::faults {
+namespace {
+
+const Town& town() {
+  static const Town built;
+  return built;
+}
+
+// The convoy is parked, in one region or across two, as the seed has it.
+class Scripted : public testing::TestWithParam<int> {
+ protected:
+  Scripted() : world_(GetParam(), false), testbed_(world_, town(), Map::kQuarters, 0) {}
+
+  void settle() {
+    world_.run_for(4s);
+    outcomes();
+  }
+  Vehicle::Outcomes outcomes() {
+    Vehicle::Outcomes sum;
+    for (Vehicle& vehicle : testbed_.vehicles) {
+      const Vehicle::Outcomes one = vehicle.take_outcomes();
+      sum = {sum.fresh + one.fresh, sum.degraded + one.degraded, sum.missed + one.missed};
+    }
+    return sum;
+  }
+  Vehicle::Outcomes outcomes_of(Duration span) {
+    outcomes();
+    world_.run_for(span);
+    return outcomes();
+  }
+  Vehicle::Outcomes liars_outcomes_of(Duration span) {
+    outcomes();
+    world_.run_for(span);
+    return testbed_.vehicles[Convoy::kLiar].take_outcomes();
+  }
+  // Of the liar's region, the leader first.
+  std::vector<Machine*> members() {
+    const RegionId region = testbed_.ledger.find(testbed_.liar)->place;
+    std::vector found{testbed_.leader_of(region)};
+    for (Machine& machine : testbed_.machines) {
+      if (&machine != found.front() && machine.status(region)) found.push_back(&machine);
+    }
+    return found;
+  }
+  void cut_off_from_machines(const Machine& lone) {
+    for (int other = 0; other < kMachines; ++other) {
+      if (other == lone.number()) continue;
+      testbed_.network.block(lone.number(), other);
+      testbed_.network.block(other, lone.number());
+    }
+  }
+
+  World world_;
+  Testbed testbed_;
+};
+
+TEST_P(Scripted, ALeaderThatLosesPowerCostsNoReport) {
+  settle();
+  members()[0]->crash(Machine::Crash::kPowerLoss, 2s);
+  const Vehicle::Outcomes after = outcomes_of(8s);
+  EXPECT_EQ(after.missed + after.degraded, 0);
+}
+
+TEST_P(Scripted, RestartingEveryMachineInTurnCostsNoReport) {
+  settle();
+  for (Machine& machine : testbed_.machines) {
+    machine.retire();
+    world_.run_for(300ms);
+    machine.crash(Machine::Crash::kKill, 200ms);
+    world_.run_for(3s);
+  }
+  const Vehicle::Outcomes after = outcomes();
+  EXPECT_EQ(after.missed + after.degraded, 0);
+}
+
+TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
+  settle();
+  const std::vector<Machine*> before = members();
+  testbed_.referee.expect_wrong_clocks(1h);
+  for (Machine* follower : {before[1], before[2]}) follower->set_clock_error(1h);
+  world_.run_for(8s);
+  before[0]->retire();
+  EXPECT_EQ(outcomes_of(3s).missed, 0);
+}
+
+TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilTheOthersReturn) {
+  settle();
+  const std::vector<Machine*> before = members();
+  for (Machine* machine : {before[0], before[1]}) machine->crash(Machine::Crash::kPowerLoss, 20s);
+  world_.run_for(2s);
+  const Vehicle::Outcomes alone = liars_outcomes_of(17s);
+  EXPECT_EQ(alone.fresh + alone.missed, 0);
+  EXPECT_GT(alone.degraded, 160);
+  world_.run_for(2s);
+  const Vehicle::Outcomes whole = outcomes_of(2s);
+  EXPECT_EQ(whole.degraded + whole.missed, 0);
+}
+
+TEST_P(Scripted, AFollowerThatOutlivesTheOthersOneByOneServesToo) {
+  settle();
+  const std::vector<Machine*> before = members();
+  for (Machine* machine : {before[1], before[0]}) {
+    machine->crash(Machine::Crash::kKill, std::nullopt);
+    world_.run_for(2s);
+  }
+  EXPECT_GT(liars_outcomes_of(2s).degraded, 17);
+}
+
+TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
+  settle();
+  const std::vector<Machine*> before = members();
+  for (Machine* machine : {before[0], before[1]}) machine->crash(Machine::Crash::kPowerLoss, std::nullopt);
+  world_.run_for(2s);
+  before[2]->crash(Machine::Crash::kKill, 100ms);
+  world_.run_for(1s);
+  const Vehicle::Outcomes after = liars_outcomes_of(3s);
+  EXPECT_EQ(after.fresh + after.degraded, 0);
+}
+
+// Lost datagrams bring the vehicles to it, and its frames must not make them drop the leader's.
+TEST_P(Scripted, AFollowerThatIsCutOffDoesNotShutItsLeaderOut) {
+  settle();
+  cut_off_from_machines(*members()[1]);
+  testbed_.network.weather.loss = 0.2;
+  world_.run_for(3s);
+  testbed_.network.weather.loss = 0;
+  world_.run_for(2s);
+  const Vehicle::Outcomes after = outcomes_of(3s);
+  EXPECT_EQ(after.degraded + after.missed, 0);
+}
+
+TEST_P(Scripted, ALiarWhoseClockIsWrongIsCaughtInTime) {
+  constexpr std::array<Duration, 8> kErrors{-450ms, -300ms, -150ms, 150ms, 300ms, 600ms, 5s, 1h};
+  testbed_.vehicles[Convoy::kLiar].set_clock_error(kErrors.at(GetParam() % kErrors.size()));
+  world_.run_for(testbed_.convoy.lie_begins() + 3s);
+  EXPECT_TRUE(testbed_.referee.caught_at());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Scripted, testing::Range(0, 8));
+
+}  // namespace
+}  // namespace harborline::faults
