@@ -1,5 +1,7 @@
 #include "custody/custody.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <utility>
 
 #include "base/error.h"
@@ -43,6 +45,10 @@ Custody::Custody(RegionId self, std::size_t region_count, const State& committed
          ++entry)
       restore(entry->first, entry->second, now);
   }
+  absl::flat_hash_map<RegionId, Duration::rep> turns;
+  for (auto& [vehicle, waiting] : unanswered_)
+    waiting.send_at +=
+        kBetweenHomes * turns.try_emplace(home(vehicle), turns.size() / kHomesAtATime).first->second;
 }
 
 void Custody::restore(const Key& key, ByteView value, Instant now) {

@@ -19,5 +19,10 @@ inline constexpr std::size_t kMaxClaims = 256;
 inline constexpr Duration kRememberFor = 3s;
 // And for how many dossiers. Past it, forwarding goes by the home.
 inline constexpr std::size_t kMaxRemembered = 4096;
+// A new leader tells each home again what it holds, and in a large city each may take a new link. So it tells
+// this many homes at a time, this far apart. Faster competes with the takeover. Slower leaves a pointer stale
+// for longer, if the last leader's notice was lost.
+inline constexpr std::size_t kHomesAtATime = 10;
+inline constexpr Duration kBetweenHomes = 100ms;
 
 }  // namespace harborline::custody

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "tests/custody/regions.h"
 
@@ -115,6 +117,24 @@ TEST_F(CustodyTest, ALateNoticeDoesNotEraseAParkedDossier) {
   city.deliver(notice);
   ASSERT_TRUE(city.wake(kHome, kVehicle));
   EXPECT_EQ(city[kHome].held.at(kVehicle), kFlagged);
+}
+
+TEST(CustodyInALargeCity, ANewLeaderTellsItsVehiclesHomesAFewAtATime) {
+  constexpr int kHomes = 35;
+  Regions city(kHomes + 1);
+  for (int home = 0; home < kHomes; ++home) {
+    const VehicleId vehicle{static_cast<std::uint64_t>(home)};
+    ASSERT_TRUE(city.wake(home, vehicle));
+    city.release(home, vehicle, kHomes);
+  }
+  city.run_rounds(4);
+  city.take_over(kHomes);
+  city.tick(1ms);
+  EXPECT_EQ(city.post.size(), kHomesAtATime);
+  for (int turn = 0; turn < 3; ++turn) city.tick(kBetweenHomes);
+  std::set<RegionId> told;
+  for (const Regions::Posted& posted : city.post) told.insert(posted.letter.to);
+  EXPECT_EQ(told.size(), kHomes);
 }
 
 TEST_F(CustodyTest, ARegionPointsAfterADossierForAWhileAndThenHome) {
