@@ -7,6 +7,7 @@ during any fault. Three parties stand apart, each with too few independent vehic
 
 import json
 import random
+from functools import partial
 
 from convoy import CONNECTED, START, TRAFFIC, TRUCK, lat_lon
 from promises import Lie
@@ -17,6 +18,17 @@ PHANTOM = (26, -13)  # From the platoon's centre as the lie begins.
 THIN_SEGMENT = "road-0"
 # Metres east of the road's start, and each vehicle's group.
 THIN_PARTIES = {-300: ["loner"], -600: ["left", "right"], -900: ["buses"] * 4}
+# Half the length and half the width.
+CAR_BOX, TRUCK_BOX = (2.25, 0.9), (5, 1.25)
+
+
+def blocks(box, centre, eye, target):
+    """Whether a box that lies along the road cuts the line from the eye to the target."""
+    enters, leaves = 0, 1
+    for half, middle, start, end in zip(box, centre, eye, target):
+        near, far = sorted((middle + side - start) / (end - start or 1e-9) for side in (-half, half))
+        enters, leaves = max(enters, near), min(leaves, far)
+    return enters < leaves
 
 
 class Platoons:
@@ -25,9 +37,9 @@ class Platoons:
         last_begins = seconds - LIE_S - 2
         self.begins = [2 + (last_begins - 2) * index / max(1, count - 1) for index in range(count)]
         self.lies = [
-            Lie(f"{role}{platoon}", START + begin, START + begin + LIE_S)
+            Lie(f"{role}{platoon}", START + begin, START + begin + LIE_S, onlookers)
             for platoon, begin in enumerate(self.begins)
-            for role in ("hider", "inventor")
+            for role, onlookers in (("hider", None), ("inventor", partial(self._onlookers, platoon)))
             if lies
         ]
         self._noise = random.Random(1)
@@ -52,6 +64,16 @@ class Platoons:
 
     def _centre(self, platoon, second):
         return 120 + PLATOON_GAP_M * platoon + self.speed * second
+
+    def _onlookers(self, platoon, time):
+        """Those with an open line to the phantom's middle, which is less than a clear view takes."""
+        phantom = (PHANTOM[0] - self.speed * (time - START - self.begins[platoon]), PHANTOM[1])
+        boxes = [(TRUCK_BOX, TRUCK), *((CAR_BOX, place) for place in CONNECTED.values())]
+        return {
+            f"{role}{platoon}"
+            for role, eye in CONNECTED.items()
+            if role != "inventor" and not any(blocks(*box, eye, phantom) for box in boxes if box[1] != eye)
+        }
 
     def _reports_of(self, tick):
         drivers = [(platoon, role) for role in CONNECTED for platoon in range(self.count)]

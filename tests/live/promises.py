@@ -8,6 +8,7 @@ import json
 import math
 from bisect import bisect
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -29,6 +30,11 @@ class Lie(NamedTuple):
     vehicle: str
     begins: float
     ends: float
+    # For a phantom: the vehicles, the liar apart, that have a clear view of its place at a given time.
+    onlookers: Callable[[float], set] | None = None
+
+    def witnesses(self, weighted, liars, time):
+        return weighted & self.onlookers(time) if self.onlookers else weighted - liars
 
 
 def grouped(records, key):
@@ -267,10 +273,10 @@ def liars_are_caught(record, lies):
         tenths = set(range(round(10 * max(lie.begins, record.healed)), round(10 * min([*caught, lie.ends]))))
         for scene in (scene for scene in record.scenes if lie.begins <= scene["t"] < lie.ends):
             weighted = {one["vehicle"] for one in scene["vehicles"] if (one["trust"] or 0) >= DOWN_WEIGHTED}
-            if lie.vehicle in weighted and len(weighted - liars) >= 2:
+            if lie.vehicle in weighted and len(lie.witnesses(weighted, liars, scene["t"])) >= 2:
                 tenths.add(round(scene["t"] * 10))
         if len(tenths) > 10 * CATCH_S:
-            yield f"{lie} went uncaught for {len(tenths) / 10} s"
+            yield f"{lie.vehicle}, lying from {lie.begins}, went uncaught for {len(tenths) / 10} s"
 
 
 def honest_vehicles_are_left_alone(record, lies):

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from convoy import START
-from platoons import Platoons
+from platoons import THIN_SEGMENT, Platoons
 from rig import PROGRAM, Cluster, eventually
 from trial import Trial, campaign_only, copy_disk, end, flagged_vehicles, pause, paused, starve, swap_disk
 
@@ -60,6 +60,29 @@ def test_a_leader_left_alone_gives_no_weight_and_goes_on_answering(cluster, traf
         if one["vehicle"] == "loner0" and 1 < one["t"] - START - began < 2.5
     ]
     assert {one["degraded"] for one in alone if one["latency_ms"]} == {True}
+
+
+def test_a_follower_left_alone_gives_degraded_scenes(cluster, traffic):
+    with Trial(cluster, traffic) as trial:
+        trial.at(2.5)
+        end(cluster, *trial.replicas("loner0")[:2])
+        began = trial.drive.elapsed()
+        trial.at(began + 2)
+        assert "serves degraded scenes" in cluster.run("status", check=False).stdout
+        trial.at(began + 3)
+        cluster.run("up")
+    trial.assert_promises_kept()
+    alone = [
+        one
+        for one in trial.record.deliveries
+        if one["vehicle"] == "loner0" and 1 < one["t"] - START - began < 2.5
+    ]
+    assert sum(one["degraded"] for one in alone) > 0.8 * len(alone)
+    assert any(
+        scene["degraded"] and scene["objects"]
+        for scene in trial.record.scenes
+        if scene["segment"] == THIN_SEGMENT and 1 < scene["t"] - START - began < 2.5
+    )
 
 
 def test_a_leader_and_a_follower_and_then_all_nodes_are_killed(cluster, traffic):

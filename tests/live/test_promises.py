@@ -75,6 +75,7 @@ SPOILERS = [
     ("no_late_scene_is_fresh", lambda record: answers(record)[-1].update(latency_ms=151, stale=False)),
     ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=0.9)),
     ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=None)),
+    ("liars_are_caught", lambda record: restamp(record, "inventor0", 0, until=5.2, trust=0.9)),
     ("honest_vehicles_are_left_alone", lambda record: restamp(record, "w10", 7, trust=0.4)),
 ]
 
@@ -84,3 +85,14 @@ def test_the_checker_notices(trial, check, spoil):
     record = copy.deepcopy(trial.record)
     spoil(record)
     assert check in promises.breaches(record, trial.traffic.lies)
+
+
+@pytest.mark.parametrize("witnesses, noticed", [({"w20", "w40"}, False), ({"w30", "w40"}, True)])
+def test_under_faults_the_catch_clock_needs_two_who_can_see_the_phantom(trial, witnesses, noticed):
+    """For most of the lie, the inventor's own car hides the phantom from w2."""
+    record = copy.deepcopy(trial.record)
+    record.healed = START + 99
+    restamp(record, "inventor0", 0, until=5.8, trust=0.9)
+    for vehicle in {"hider0", "w10", "w20", "w30", "w40"} - witnesses:
+        restamp(record, vehicle, 0, trust=None)
+    assert any(promises.liars_are_caught(record, trial.traffic.lies)) == noticed
