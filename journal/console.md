@@ -11,17 +11,22 @@ at most 0.4 s. A pushed stream was not built: polling already drops old frames f
 Neighbouring scenes overlap by their margins, so each is cut to what belongs to its segment before it is drawn. Objects
 go on one canvas of our own over Leaflet's, which lets them move each frame without redrawing the city.
 
-Measured in headless Chromium with no graphics card, counting animation frames over 3 s, on a shared 32-core AMD EPYC
-virtual machine at a load of 25 to 50:
+Measured with the whole pilot on 8 nodes, in headless Chromium with no graphics card, counting animation frames over 5 s.
+The machine is a shared 32-core AMD EPYC virtual machine, then at a load of 6.
 
-| cluster | view | frames a second |
-| --- | --- | --- |
-| the pilot's 120 regions on 8 nodes, with 1,200 vehicles | the whole city | 59 |
-| the same | a junction, 230 and 500 objects | 54 and 47 |
-| the 300-vehicle intersection | 500 to 680 objects | 57 to 61 |
+| view | objects | frames a second | all nodes' cores | the console's |
+| --- | --- | --- | --- | --- |
+| no console, before and after | | | 4.94, 4.94, 4.40 | |
+| the whole city | | 60 | 4.82, 4.62 | 0.02 |
+| the hot junction | 805 | 60 | 5.07 | 0.03 |
+| the same, farther out | 1,235 | 52 | 4.84 | 0.03 |
 
-The console's process took under 2 s of CPU in the 50 s of each run, and 30 MB. It was not measured with all 4,000
-vehicles, which add to what is in view only away from the hot junction.
+A second run, at a load of 38, gave 53 to 60 frames. A real map of 2,092 regions and 15,660 buildings drew 60 a second, and
+its longest frame in a drag took 104 ms.
+
+Speed was not what was weak at full size. With a node paused, healthy roads were as loud as troubled ones, and nothing said
+in words what had happened. A node with a failed disk showed as up. From afar, fixed-size crosses and dots blotted out the
+junction. So what is well is now drawn thin, troubles get a card, and symbols shrink with the map.
 
 The secret travels in the address's fragment and then in a header. A cookie would have needed a defence against other
 sites' requests, and cookies are shared by every port of a host.

@@ -47,6 +47,16 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
 
 }  // namespace
 
+std::string_view NodeView::state() const {
+  if (!status) return "silent";
+  const auto any_is = [&](replica::Role role) {
+    return contains(status->replicas, role, &replica::ReplicaStatus::role);
+  };
+  if (any_is(replica::Role::kOut)) return "out";
+  if (node.standing == cluster::Standing::kDrained) return status->replicas.empty() ? "drained" : "draining";
+  return any_is(replica::Role::kRecovering) ? "recovering" : "up";
+}
+
 std::size_t Survey::regions_served() const {
   return std::ranges::count_if(regions, [](const RegionView& region) { return region.leader.has_value(); });
 }

@@ -9,6 +9,8 @@ struct NodeView {
   cluster::Node node;
   std::optional<host::StatusReply> status;
   std::string silence;  // Why there is no status.
+
+  std::string_view state() const;  // One of the runbook's words, such as "up" or "silent".
 };
 
 struct RegionView {

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/founding.h"
-#include "base/contains.h"
 
 namespace harborline::admin {
 namespace {
@@ -13,17 +12,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kMaxNamesInALine = 12;
-
-std::string_view state_of(const NodeView& view) {
-  if (!view.status) return "silent";
-  const auto any_is = [&](replica::Role role) {
-    return contains(view.status->replicas, role, &replica::ReplicaStatus::role);
-  };
-  if (any_is(replica::Role::kOut)) return "out";
-  if (view.node.standing == cluster::Standing::kDrained)
-    return view.status->replicas.empty() ? "drained" : "draining";
-  return any_is(replica::Role::kRecovering) ? "recovering" : "up";
-}
 
 std::string address_of(const cluster::Node& node, std::uint16_t port) {
   return node.host.find(':') == std::string::npos ? fmt::format("{}:{}", node.host, port)
@@ -41,7 +29,7 @@ Json node_json(const NodeView& view) {
   Json json{{"node", view.node.name},
             {"address", address_of(view.node, view.node.endpoint.port)},
             {"metrics", address_of(view.node, view.node.metrics_port)},
-            {"state", state_of(view)}};
+            {"state", view.state()}};
   if (!view.status) {
     json["cause"] = view.silence;
     return json;
@@ -67,9 +55,9 @@ std::string nodes_table(const Survey& survey) {
   std::string table = row("node", "address", "state", "leads", "replicas", "version");
   for (const NodeView& view : survey.nodes) {
     const std::string address = address_of(view.node, view.node.endpoint.port);
-    table += view.status ? row(view.node.name, address, state_of(view), view.status->serving.size(),
+    table += view.status ? row(view.node.name, address, view.state(), view.status->serving.size(),
                                view.status->replicas.size(), view.status->cluster_version)
-                         : row(view.node.name, address, state_of(view), "-", "-", "-");
+                         : row(view.node.name, address, view.state(), "-", "-", "-");
   }
   return table;
 }

@@ -31,9 +31,8 @@ Json region_of(const admin::Survey& survey, RegionId region, const LoadRecord& l
 Json node_of(const admin::NodeView& view) {
   const host::StatusReply status = view.status.value_or(host::StatusReply{});
   return {{"node", view.node.name},
-          {"up", view.status.has_value()},
+          {"state", view.state()},
           {"silence", view.silence},
-          {"drained", view.node.standing == cluster::Standing::kDrained},
           {"serving", status.serving.size()},
           {"replicas", status.replicas.size()},
           {"clock_offset_ms", seconds(status.clock_offset) * 1000}};

@@ -162,12 +162,14 @@ def test_with_a_node_paused_the_answers_are_whole_and_the_browser_says_so(cluste
     try:
         assert answer(cluster, "flags list", "--timeout", 30) == before
         assert answer(cluster, "flags show", before["flags"][0]["id"], "--timeout", 30)["evidence"]
-        page.click("Nodes")
+        page.shows("troubles", f"No answer from\n{leader}")
+        page.click(leader)
         page.shows("panel", "No answer")
         page.click("Regions")
         page.shows("panel", "Replica missing")
     finally:
         cluster.signal(leader, signal.SIGCONT)
+    page.until(lambda browser: not browser.find_element(By.ID, "troubles").is_displayed())
 
 
 def test_with_every_node_gone_the_silent_regions_are_named(cluster, page):

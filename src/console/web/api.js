@@ -11,10 +11,8 @@ function takeSecret() {
 takeSecret();
 addEventListener("hashchange", takeSecret);
 
-/**
- * A body makes it a POST. @param {string} path @param {object} query @param {string}
- * [body] @returns {Promise<Response>}
- */
+// A body makes it a POST.
+/** @param {string} path @param {object} query @param {string} [body] @returns {Promise<Response>} */
 export async function request(path, query = {}, body = undefined) {
   const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {
     method: body === undefined ? "GET" : "POST",
@@ -32,10 +30,8 @@ export async function request(path, query = {}, body = undefined) {
 /** @param {string} path @param {object} query */
 export const get = async (path, query = {}) => (await request(path, query)).json();
 
-/**
- * Runs the task for ever, never two at once. @param {number} gapMs @param {() => Promise<void>}
- * task @param {(error: Error) => void} onError
- */
+// Runs the task for ever, never two at once.
+/** @param {number} gapMs @param {() => Promise<void>} task @param {(error: Error) => void} onError */
 export async function repeat(gapMs, task, onError) {
   for (;;) {
     const pause = new Promise((resolve) => setTimeout(resolve, gapMs));

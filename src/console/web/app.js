@@ -2,7 +2,7 @@
 import {get, repeat} from "./api.js";
 import {CityMap} from "./city_map.js";
 import {nodesView, regionView, regionsView} from "./cluster_views.js";
-import {button, capitalised, choices, count, html, when} from "./dom.js";
+import {button, capitalised, choices, count, html, update, when} from "./dom.js";
 import {evidenceView} from "./evidence_view.js";
 import {figures} from "./figures.js";
 import {flagsView, vehicleView} from "./flag_views.js";
@@ -10,9 +10,12 @@ import {legend} from "./legend.js";
 import {MEASURES} from "./measures.js";
 import {SceneLayer} from "./scene_layer.js";
 import {STATUS_TONES} from "./symbols.js";
+import {troubles} from "./troubles.js";
 
 const OVERVIEW_GAP_MS = 1000;
 const SCENE_GAP_MS = 200;
+// Scenes are asked for only this many regions, nearest the middle of the view.
+const MOST_REGIONS = 20;
 const TABS = {
   Flags: flagsView,
   Regions: regionsView,
@@ -29,6 +32,7 @@ let view = null;
 
 function open(tab, next) {
   view = next;
+  map.choose(null);
   for (const each of byId("tabs").children) each.setAttribute("aria-selected", each.textContent === tab);
   byId("panel").replaceChildren(view.element);
   if (state.overview) view.refresh(state);
@@ -40,7 +44,7 @@ const go = {
   vehicle: (name) => open("Flags", vehicleView(go, name)),
   flag(flag) {
     open("Flags", evidenceView(go, flag, map.city));
-    map.showPlace(flag);
+    map.showFlag(flag);
   },
   region(index) {
     open("Regions", regionView(go, index));
@@ -70,27 +74,31 @@ async function refresh() {
   state.overview = overview;
   showAlert(null);
   byId("figures").replaceChildren(...figures(overview));
+  update(byId("troubles"), ...troubles(go, overview));
   byId("clock").textContent = when(Date.now() / 1000);
   byId("operator").textContent = `Signed in as ${overview.operator}`;
   view.refresh(state);
 }
 
-function sceneNote(answers) {
+function sceneNote(answers, regionsInView) {
   if (!map.showsScenes) return ["Zoom in for the live scene"];
   const marks = ["stale", "degraded", "truncated"].filter((mark) => answers.some(({scene}) => scene[mark]));
+  const tallied = ([status, total]) =>
+    html("span", {class: STATUS_TONES[status]}, `${count(total)} ${status}`);
   const parts = [
-    ...Object.entries(scenes.tally()).map(([status,
-      total]) => html("span", {class: STATUS_TONES[status]}, `${count(total)} ${status}`)),
+    ...Object.entries(scenes.tally()).map(tallied),
     ...marks.map((mark) => html("b", {class: "warning"}, `${capitalised(mark)} scenes`)),
   ];
-  return ["Live", ...parts.flatMap((part) => [" · ", part])];
+  // Or the roads that were left out would look empty.
+  const extent = regionsInView > MOST_REGIONS ? `Live in the middle ${MOST_REGIONS} regions` : "Live";
+  return [extent, ...parts.flatMap((part) => [" · ", part])];
 }
 
 async function refreshScenes() {
   const regions = document.hidden ? [] : map.regionsInView();
-  const answers = regions.length > 0 ? await get("scenes", {regions}) : [];
+  const answers = regions.length > 0 ? await get("scenes", {regions: regions.slice(0, MOST_REGIONS)}) : [];
   scenes.show(answers);
-  byId("scene-note").replaceChildren(...sceneNote(answers));
+  byId("scene-note").replaceChildren(...sceneNote(answers, regions.length));
 }
 
 const showLegend = () => byId("legend").replaceChildren(...legend(state.measure, map.showsScenes));
@@ -99,6 +107,7 @@ byId("tabs").append(...Object.keys(TABS).map((name) => button(name, () => go.tab
 byId("measures").append(...choices(Object.keys(MEASURES), state.measure, (measure) => {
   state.measure = measure;
   map.paint(undefined, measure);
+  if (state.overview) view.refresh(state);
   showLegend();
 }));
 byId("whole-city").addEventListener("click", () => map.showWholeCity());

@@ -5,9 +5,9 @@ import {ROAD_WIDTH_M} from "./symbols.js";
 
 // From this zoom, at about two metres a pixel, the live scene shows.
 const SCENE_ZOOM = 16;
+// Farther out, buildings are specks, and a city's worth would make the map slow to drag.
+const BUILDING_ZOOM = 14.5;
 const STREET_ZOOM = 18.5;
-// Scenes are asked for only the regions nearest the middle of the view.
-const MOST_REGIONS = 20;
 const PIN = L.divIcon({className: "pin", iconSize: [12, 16], iconAnchor: [1, 16]});
 
 export class CityMap {
@@ -15,6 +15,7 @@ export class CityMap {
   /** The GeoJSON, for drawing evidence. */
   city = {features: []};
   #ground = L.featureGroup();
+  #buildings = L.featureGroup();
   /** @type {Map<string, L.Marker>} */
   #pins = new Map();
   #asphalt = L.featureGroup();
@@ -22,16 +23,20 @@ export class CityMap {
   #regions = new Map();
   #states = [];
   #measure = "Health";
+  /** A region's index or a flag's id, which stands out. */
+  #chosen = null;
   #go;
 
   /** @param {HTMLElement} element @param {{region: Function, flag: Function}} go */
   constructor(element, go) {
     this.#go = go;
-    const options = {zoomControl: false, attributionControl: false, zoomSnap: 0.25, maxZoom: 21};
+    const options =
+      {zoomControl: false, attributionControl: false, zoomSnap: 0.25, maxZoom: 21, preferCanvas: true};
     this.leaflet = L.map(element, {renderer: L.canvas({tolerance: 5}), ...options}).setView([0, 0], 2);
     L.control.scale({position: "bottomright", imperial: false}).addTo(this.leaflet);
     L.control.zoom({position: "bottomright"}).addTo(this.leaflet);
     this.#ground.addTo(this.leaflet);
+    this.leaflet.createPane("buildings").style.zIndex = 300;
     this.leaflet.on("zoomend", () => this.#restyle());
   }
 
@@ -43,14 +48,14 @@ export class CityMap {
   setCity(city) {
     const isFirst = this.city.features.length === 0;
     this.city = city;
-    this.#ground.clearLayers();
-    this.#asphalt.clearLayers();
+    for (const group of [this.#ground, this.#buildings, this.#asphalt]) group.clearLayers();
     this.#regions.clear();
     for (const {geometry, properties} of city.features) {
-      const points = L.GeoJSON.coordsToLatLngs(geometry.coordinates, geometry.type === "Polygon" ? 1 : 0);
+      const points = L.GeoJSON.coordsToLatLngs(
+        geometry.coordinates, geometry.type === "Polygon" ? 1 : 0, ([lon, lat]) => this.#onMap({lat, lon}));
       if (geometry.type === "Polygon") {
         const look = {color: colour("line"), weight: 0.5, fillColor: colour("building"), fillOpacity: 1};
-        L.polygon(points, {...look, interactive: false}).addTo(this.#ground);
+        L.polygon(points, {...look, interactive: false, pane: "buildings"}).addTo(this.#buildings);
       } else {
         L.polyline(points, {color: colour("asphalt"), interactive: false}).addTo(this.#asphalt);
         this.#addRoad(points, properties.id, properties.harborline_region);
@@ -59,6 +64,12 @@ export class CityMap {
     for (const layer of [this.#asphalt, ...this.#regions.values()]) this.#ground.addLayer(layer);
     if (isFirst) this.showWholeCity();
     this.#restyle();
+  }
+
+  // A city across the 180th meridian is drawn in one piece.
+  #onMap({lat, lon}) {
+    const [middle] = this.city.harborline_origin;
+    return L.latLng(lat, lon - 360 * Math.round((lon - middle) / 360));
   }
 
   #addRoad(points, name, index) {
@@ -72,8 +83,8 @@ export class CityMap {
     };
     L.polyline(points, {lineCap: "butt"})
       .bindTooltip(describe, {sticky: true, direction: "top", offset: [0, -8]})
-      .on("mouseover", () => this.showsScenes || this.#regions.get(index).setStyle({weight: 9}))
-      .on("mouseout", () => this.#styleRoads(this.#regions.get(index)))
+      .on("mouseover", () => this.showsScenes || this.#regions.get(index).setStyle({weight: 9, opacity: 1}))
+      .on("mouseout", () => this.#styleRoads(index))
       .on("click", () => this.showsScenes || this.#go.region(index))
       .addTo(this.#regions.get(index));
   }
@@ -81,29 +92,37 @@ export class CityMap {
   /** @param {object[]} states One for each region. @param {string} measure */
   paint(states = this.#states, measure = this.#measure) {
     this.#states = states;
+    const isNewMeasure = measure !== this.#measure;
     this.#measure = measure;
     for (const [index, roads] of this.#regions) {
       const tone = bandOf(measure, states[index]).tone;
-      if (roads.tone === tone) continue;
+      if (roads.tone === tone && !isNewMeasure) continue;
       roads.tone = tone;
-      this.#styleRoads(roads);
+      this.#styleRoads(index);
     }
   }
 
   #restyle() {
     const metresPerPixel = this.leaflet.distance(
       this.leaflet.containerPointToLatLng([0, 0]), this.leaflet.containerPointToLatLng([1, 0]));
-    this.#asphalt.setStyle({weight: Math.max(8, ROAD_WIDTH_M / metresPerPixel)});
-    for (const roads of this.#regions.values()) this.#styleRoads(roads);
+    this.#asphalt.setStyle({weight: Math.max(3, ROAD_WIDTH_M / metresPerPixel)});
+    for (const index of this.#regions.keys()) this.#styleRoads(index);
+    if (this.leaflet.getZoom() >= BUILDING_ZOOM) this.#buildings.addTo(this.leaflet);
+    else this.#buildings.remove();
   }
 
-  // Under the live scene, only a region in trouble keeps a bold line.
-  #styleRoads(roads) {
-    const zoom = this.leaflet.getZoom();
-    const isFaint = this.showsScenes && !["caution", "warning", "bad"].includes(roads.tone);
-    const line =
-      isFaint ? {weight: 2, opacity: zoom < 17.5 ? 0.6 : 0.25} : {weight: zoom < 13 ? 2.5 : 4, opacity: 0.95};
-    roads.setStyle({color: colour(roads.tone ?? "idle"), ...line});
+  #styleRoads(index) {
+    const roads = this.#regions.get(index);
+    roads.setStyle(
+      {color: colour(roads.tone ?? "idle"), ...this.#lineFor(roads.tone, index === this.#chosen)});
+  }
+
+  // What is well stays quiet, so that trouble draws the eye. Under the live scene, load is no trouble.
+  #lineFor(tone, isChosen) {
+    const isTrouble = ["caution", "warning", "bad"].includes(tone);
+    if (!this.showsScenes) return isTrouble || isChosen ? {weight: 6, opacity: 1} : {weight: 3, opacity: 0.6};
+    if (isTrouble && this.#measure === "Health") return {weight: 4, opacity: 1};
+    return {weight: 2, opacity: isChosen ? 0.8 : 0.25};
   }
 
   /** @param {object[]} flags */
@@ -116,7 +135,7 @@ export class CityMap {
     }
     for (const flag of open.values()) {
       this.#pins.set(flag.id,
-        L.marker([flag.lat, flag.lon], {icon: PIN, keyboard: false, alt: flag.id})
+        L.marker(this.#onMap(flag), {icon: PIN, keyboard: false, alt: flag.id})
           .bindTooltip(
             html("span", {}, `${flag.id}: ${flag.kind} ${flag.class}`), {direction: "top", offset: [0, -16]})
           .on("click", () => this.#go.flag(flag))
@@ -124,7 +143,7 @@ export class CityMap {
     }
   }
 
-  /** @returns {number[]} */
+  /** @returns {number[]} Nearest the middle first. */
   regionsInView() {
     if (!this.showsScenes) return [];
     const view = this.leaflet.getBounds().pad(0.25);
@@ -132,25 +151,36 @@ export class CityMap {
     return [...this.#regions]
       .filter(([, roads]) => view.intersects(roads.getBounds()))
       .sort((a, b) => distance(a) - distance(b))
-      .slice(0, MOST_REGIONS)
       .map(([index]) => index);
   }
 
   showWholeCity() {
     this.leaflet.fitBounds(
-      this.#asphalt.getBounds(), {padding: [50, 50], maxZoom: STREET_ZOOM, animate: false});
+      this.#asphalt.getBounds(), {padding: [24, 24], maxZoom: STREET_ZOOM, animate: false});
   }
 
   /** @param {number} index */
   showRegion(index) {
+    this.choose(index);
     const bounds = this.#regions.get(index)?.getBounds();
     if (bounds)
       this.leaflet.setView(
         bounds.getCenter(), Math.min(STREET_ZOOM, Math.max(SCENE_ZOOM, this.leaflet.getBoundsZoom(bounds))));
   }
 
-  /** @param {{lat: number, lon: number}} place */
-  showPlace(place) {
-    this.leaflet.setView([place.lat, place.lon], STREET_ZOOM);
+  /** @param {{id: string, lat: number, lon: number}} flag */
+  showFlag(flag) {
+    this.choose(flag.id);
+    this.leaflet.setView(this.#onMap(flag), STREET_ZOOM);
+  }
+
+  /** @param {number | string | null} chosen A region's index, or a flag's id. */
+  choose(chosen) {
+    const changed = [this.#chosen, chosen];
+    this.#chosen = chosen;
+    for (const each of changed) {
+      if (this.#regions.has(each)) this.#styleRoads(each);
+      this.#pins.get(each)?.getElement().classList.toggle("chosen", each === chosen);
+    }
   }
 }

@@ -32,10 +32,8 @@ export const pill = (label, tone) => html("span", {class: `pill ${tone}`}, label
 export const facts = (rows) => html(
   "dl", {class: "facts"}, ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
 
-/**
- * Buttons of which one is pressed. @param {string[]} labels @param {string} first @param {(label: string) =>
- * void} onChoice
- */
+// Buttons of which one is pressed.
+/** @param {string[]} labels @param {string} first @param {(label: string) => void} onChoice */
 export function choices(labels, first, onChoice) {
   const buttons = labels.map((label) => button(label, () => {
     for (const other of buttons) other.setAttribute("aria-pressed", other.textContent === label);
@@ -63,9 +61,8 @@ export function colour(tone) {
   return colours.get(tone);
 }
 
-/**
- * Clears a canvas, and returns a context that draws sharply in CSS pixels. @param {HTMLCanvasElement} canvas
- */
+// Clears a canvas, and returns a context that draws sharply in CSS pixels.
+/** @param {HTMLCanvasElement} canvas */
 export function freshContext(canvas, width = canvas.clientWidth, height = canvas.clientHeight) {
   const [columns, rows] = [width, height].map((size) => Math.round(size * devicePixelRatio));
   if (canvas.width !== columns || canvas.height !== rows)

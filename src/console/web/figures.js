@@ -30,7 +30,7 @@ export function figures({regions, nodes, open_flags: openFlags}) {
     regions.reduce((worst, region) => (region.slowest_answer_ms > worst.slowest_answer_ms ? region : worst));
   return [
     share("Regions served", regions.filter(({health}) => health !== "down").length, regions.length),
-    share("Nodes up", nodes.filter((node) => node.up).length, nodes.length),
+    share("Nodes up", nodes.filter(({state}) => state !== "silent").length, nodes.length),
     figure("Vehicles", total("dossiers"), ""),
     figure("Reports", total("reports"), "", html("small", {}, "/s"),
       sparkline(histories.reports, total("reports"))),

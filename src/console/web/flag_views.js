@@ -11,12 +11,11 @@ export const statePill = (flag) => (flag.cleared ? pill("Cleared", "muted") : pi
 export const problem = (error) =>
   html("p", {class: "receipt bad", role: "alert"}, `${capitalised(error.message)}.`);
 
-const flagRow = (go, flag) =>
+export const flagRow = (go, flag) =>
   html("button", {class: flag.cleared ? "flag" : "flag open", type: "button", onclick: () => go.flag(flag)},
     html("span", {class: "bar"}, html("b", {class: "grow"}, titleOf(flag)),
-      html("span", {class: "muted"}, when(flag.t)), statePill(flag)),
-    html("span", {class: "muted"},
-      `${flag.id} · ${flag.segment ?? flag.region} · ${flag.witnessed_by.length} witnesses`));
+      html("span", {class: "muted"}, when(flag.t)), flag.cleared && statePill(flag)),
+    html("span", {class: "muted"}, `${flag.id} · ${flag.segment ?? "off the map"} · ${flag.region}`));
 
 const mentions = (flag, text) =>
   `${flag.id} ${flag.segment} ${flag.region} ${titleOf(flag)}`.toLowerCase().includes(text.toLowerCase());

@@ -25,7 +25,7 @@ export function legend(measure, showsScenes) {
       .map((status) => sample(capitalised(status),
              (context) => drawObject(context, MIDDLE, {status, length: 4.5, width: 2, heading: 90}, 4)));
   const vehicles = [["Trusted", 1], ["No weight yet", null], ["Down-weighted", 0]].map(
-    ([label, trust]) => sample(label, (context) => drawVehicle(context, MIDDLE, {trust}, 8)));
+    ([label, trust]) => sample(label, (context) => drawVehicle(context, MIDDLE, {trust}, 2)));
   const flag = html("li", {}, html("span", {class: "pin"}), "Flag raised here");
   return [roads, group("Objects", [...objects, flag]), group("Reporting vehicles", vehicles)];
 }

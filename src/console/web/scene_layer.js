@@ -1,6 +1,6 @@
 // The live scenes, on one canvas over the map. Between answers, objects move on at their own velocity.
 import {freshContext, html} from "./dom.js";
-import {drawLabel, drawObject, drawVehicle, isDownWeighted, offsetOf} from "./symbols.js";
+import {drawLabel, drawObject, drawVehicle, isDownWeighted, offsetOf, ringRadius} from "./symbols.js";
 
 // Past this, an object stands still, since a guess would look like knowledge.
 const LONGEST_GUESS_S = 0.4;
@@ -49,10 +49,10 @@ export class SceneLayer {
 
   /** What is in view, by status. */
   tally() {
-    const view = this.#map.getBounds();
+    const view = L.bounds([0, 0], this.#map.getSize());
     const totals = {verified: 0, unverified: 0, refuted: 0};
     for (const object of this.#objects)
-      totals[object.status] += view.contains([object.lat, object.lon]) ? 1 : 0;
+      totals[object.status] += view.contains(L.point(this.#project(object))) ? 1 : 0;
     return totals;
   }
 
@@ -88,9 +88,9 @@ export class SceneLayer {
     });
 
     const context = freshContext(this.#canvas, size.x, size.y);
-    const ring = Math.max(10, 4 * scale);
+    const ring = ringRadius(scale);
     eachInView(this.#objects, (at, object) => drawObject(context, at, object, scale));
-    eachInView(this.#vehicles, (at, vehicle) => drawVehicle(context, at, vehicle, ring));
+    eachInView(this.#vehicles, (at, vehicle) => drawVehicle(context, at, vehicle, scale));
     const labelled = [];
     eachInView(this.#vehicles.filter(isDownWeighted), (at, vehicle) => {
       if (labelled.some(

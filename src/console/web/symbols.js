@@ -4,6 +4,8 @@ import {colour} from "./dom.js";
 /** @typedef {{x: number, y: number}} Pixel */
 
 const METRES_PER_DEGREE = 111320;
+// In pixels a metre. Any smaller, and a vehicle's dot would hide its status.
+const LEAST_SCALE_FOR_DOTS = 1.5;
 // The city file has no widths, so every road is drawn with this one.
 export const ROAD_WIDTH_M = 22;
 
@@ -19,20 +21,20 @@ export const STATUS_TONES = {
   refuted: "bad"
 };
 
-/**
- * Verified is solid, unverified hollow, and refuted struck out. @param {CanvasRenderingContext2D}
- * context @param {Pixel} at
- */
+// Verified is solid, unverified hollow, and refuted struck out.
+/** @param {CanvasRenderingContext2D} context @param {Pixel} at */
 export function drawObject(context, at, object, pixelsPerMetre) {
-  const length = Math.max(object.length * pixelsPerMetre, 5);
-  const width = Math.max(object.width * pixelsPerMetre, object.class === "pedestrian" ? 5 : 3);
+  // The least that anything is drawn at. It shrinks with the map, or a busy junction would be one blot.
+  const speck = Math.min(5, 2 + pixelsPerMetre);
+  const length = Math.max(object.length * pixelsPerMetre, speck);
+  const width = Math.max(object.width * pixelsPerMetre, object.class === "pedestrian" ? speck : 0.6 * speck);
   context.save();
   context.translate(at.x, at.y);
   context.strokeStyle = context.fillStyle = colour(STATUS_TONES[object.status]);
-  context.lineWidth = object.status === "refuted" ? 2 : 1.25;
+  context.lineWidth = 1.25;
   context.beginPath();
   if (object.status === "refuted") {
-    const arm = Math.max(6, width / 2);
+    const arm = Math.max(0.9 * speck, width / 2);
     for (const side of [-arm, arm]) {
       context.moveTo(-arm, side);
       context.lineTo(arm, -side);
@@ -78,13 +80,15 @@ export function drawLabel(context, at, text, tone) {
 /** @param {{trust: number | null}} vehicle */
 export const isDownWeighted = (vehicle) => vehicle.trust !== null && vehicle.trust < 0.5;
 
+export const ringRadius = (pixelsPerMetre) => Math.max(8, 4 * pixelsPerMetre);
+
 /** A reporting vehicle, over its own object. @param {CanvasRenderingContext2D} context @param {Pixel} at */
-export function drawVehicle(context, at, vehicle, ringRadius) {
+export function drawVehicle(context, at, vehicle, pixelsPerMetre) {
   if (isDownWeighted(vehicle)) {
-    drawDisc(context, at, ringRadius, {stroke: "suspect"});
+    drawDisc(context, at, ringRadius(pixelsPerMetre), {stroke: "suspect"});
     drawDisc(context, at, 3, {fill: "suspect"});
-  } else {
-    drawDisc(context, at, 2.5,
+  } else if (pixelsPerMetre >= LEAST_SCALE_FOR_DOTS) {
+    drawDisc(context, at, Math.min(2.5, 1.25 * pixelsPerMetre),
       vehicle.trust === null ? {fill: "ground", stroke: "muted"} : {fill: "text", stroke: "ground"});
   }
 }

@@ -1,0 +1,29 @@
+// What needs an operator, in words, worst first.
+import {button, count, html} from "./dom.js";
+
+const MOST_NAMED = 6;
+// Matches the example alert for a wrong clock.
+const WRONG_CLOCK_MS = 100;
+
+function trouble(tone, title, links) {
+  if (links.length === 0) return [];
+  const more = links.length - MOST_NAMED;
+  return [html("p", {class: tone}, html("b", {}, title), ...links.slice(0, MOST_NAMED),
+    more > 0 && html("span", {class: "muted"}, `and ${count(more)} more`))];
+}
+
+/** @returns {HTMLElement[]} */
+export function troubles(go, {regions, nodes}) {
+  const link = (name, onclick) => button(name, onclick, {class: "link"});
+  const regionsThat = (holds) =>
+    regions.flatMap((region, index) => (holds(region) ? [link(region.region, () => go.region(index))] : []));
+  const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, () => go.tab("Nodes")));
+  return [
+    ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),
+    ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
+    ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
+    ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),
+    ...trouble(
+      "caution", "Wrong clock on", nodesThat((node) => Math.abs(node.clock_offset_ms) > WRONG_CLOCK_MS)),
+  ];
+}
