@@ -7,6 +7,7 @@ The status is 1 if a promise was broken.
 import argparse
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -22,6 +23,7 @@ REPORTS_PER_VEHICLE_S = 10
 SECONDS_PER_DAY = 86400
 FLEET_SHARE_OF_CORES = 0.375
 MOST_FLEET_CORES = 8
+OUTAGE_S = 10
 
 Json = dict[str, Any]
 
@@ -54,6 +56,7 @@ class Bench:
         self.scenario = ["--scenario", options.scenario, "--seed", options.seed]
         for line in options.set:
             self.scenario += ["--set", line]
+        self.nodes = [f"n{index}" for index in range(options.nodes)]
         self.killed: dict[str, Usage] = {}
         # Linux shares out a core by session, and each node has its own, so many nodes would starve the fleet.
         cores = sorted(os.sched_getaffinity(0))
@@ -73,26 +76,42 @@ class Bench:
         return int((self.folder / "cluster" / "nodes" / node / "pid").read_text())
 
     def usages(self) -> list[Usage]:
-        nodes = [f"n{index}" for index in range(self.options.nodes)]
-        return [self.killed.get(node) or usage_of(self.pid_of(node)) for node in nodes]
+        """A node's account ends where it was killed."""
+        return [self.killed.get(node) or usage_of(self.pid_of(node)) for node in self.nodes]
+
+    def kill(self, nodes: list[str]) -> None:
+        for node in nodes:
+            self.killed[node] = usage_of(self.pid_of(node))
+            os.kill(self.pid_of(node), signal.SIGKILL)
+        print("killed", *nodes, file=sys.stderr)
 
     def kill_first_leader(self) -> None:
         status = json.loads(self.harborline("status", *self.cluster, "--json"))
-        node = status["regions"][0]["leader"]
-        self.killed[node] = usage_of(self.pid_of(node))
-        os.kill(self.pid_of(node), signal.SIGKILL)
-        print(f"killed {node}", file=sys.stderr)
+        self.kill([status["regions"][0]["leader"]])
+
+    def kill_a_tenth_and_restart(self) -> None:
+        alive = [node for node in self.nodes if node not in self.killed]
+        self.kill(random.Random(self.options.seed).sample(alive, len(self.nodes) // 10))
+        time.sleep(OUTAGE_S)
+        headline, _table, *troubles = self.harborline("status", *self.cluster).split("\n\n")
+        print(headline, *troubles, sep="\n", end="", file=sys.stderr)
+        began = time.monotonic()
+        self.start_nodes()
+        print(f"every region served {time.monotonic() - began:.1f} s after the restart", file=sys.stderr)
+
+    def start_nodes(self, *founding: object) -> None:
+        threads = ["--threads", self.options.node_threads] if self.options.node_threads else []
+        os.sched_setaffinity(0, self.node_cores)
+        self.harborline("up", *self.cluster, *founding, *threads)
+        os.sched_setaffinity(0, self.fleet_cores)
 
     def run(self) -> Json:
         options = self.options
         self.harborline("simulate", *self.scenario, "--city", self.folder / "city.geojson")
         start = ["--city", self.folder / "city.geojson", "--nodes", options.nodes]
         start += ["--base-port", options.base_port] if options.base_port else []
-        start += ["--threads", options.node_threads] if options.node_threads else []
         try:
-            os.sched_setaffinity(0, self.node_cores)
-            self.harborline("up", *self.cluster, *start)
-            os.sched_setaffinity(0, self.fleet_cores)
+            self.start_nodes(*start)
             nodes = self.drive()
         finally:
             subprocess.run(self.command("down", *self.cluster), capture_output=True)
@@ -139,9 +158,11 @@ class Bench:
         options = self.options
         time.sleep(options.warm_up)
         began, before = time.monotonic(), self.usages()
-        if options.kill_at is not None:
-            time.sleep(options.kill_at)
-            self.kill_first_leader()
+        faults = (options.kill_at, self.kill_first_leader), (options.tenth_at, self.kill_a_tenth_and_restart)
+        for at_s, fault in faults:
+            if at_s is not None:
+                time.sleep(max(0, began + at_s - time.monotonic()))
+                fault()
         time.sleep(max(0, began + options.duration - time.monotonic()))
         span_s, after = time.monotonic() - began, self.usages()
         cores = [(end.cpu_s - start.cpu_s) / span_s for start, end in zip(before, after)]
@@ -200,6 +221,7 @@ def parse_options() -> argparse.Namespace:
     add("--duration", type=float, default=30, help="seconds measured (default: 30)")
     add("--warm-up", type=float, default=3, help="seconds before those, left out (default: 3)")
     add("--kill-at", type=float, metavar="S", help="kill the hot spot's leader after S measured seconds")
+    add("--tenth-at", type=float, metavar="S", help=f"then kill a tenth of the nodes, for {OUTAGE_S} s")
     add("--base-port", type=int, help="default: any that are free")
     add("--node-threads", type=int, help="default: the cores, shared among the nodes")
     add("--fleet-cores", type=int, help="kept from the nodes (default: three eighths, and at most 8)")
@@ -210,6 +232,9 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.duration <= 0 or options.warm_up < 0 or not 0 <= (options.kill_at or 0) < options.duration:
         parser.error("--duration must be above 0, --warm-up at least 0, and --kill-at within the duration")
+    last_s = options.duration - OUTAGE_S
+    if options.tenth_at is not None and not (options.kill_at or 0) <= options.tenth_at < last_s:
+        parser.error(f"--tenth-at must follow --kill-at, and leave over {OUTAGE_S} s of the duration")
     return options
 
 
