@@ -45,17 +45,23 @@ Custody::Custody(RegionId self, std::size_t region_count, const State& committed
          ++entry)
       restore(entry->first, entry->second, now);
   }
-  absl::flat_hash_map<RegionId, Duration::rep> turns;
-  for (auto& [vehicle, waiting] : unanswered_)
-    waiting.send_at +=
-        kBetweenHomes * turns.try_emplace(home(vehicle), turns.size() / kHomesAtATime).first->second;
+  stagger_notices();
+}
+
+void Custody::stagger_notices() {
+  absl::flat_hash_map<RegionId, Duration> delays;
+  for (auto& [vehicle, waiting] : unanswered_) {
+    const auto batch = static_cast<Duration::rep>(delays.size() / kHomesAtATime);
+    waiting.send_at += delays.try_emplace(home(vehicle), batch * kBetweenHomes).first->second;
+  }
 }
 
 void Custody::restore(const Key& key, ByteView value, Instant now) {
   const VehicleId vehicle{key.id};
   const auto peer = static_cast<RegionId>(key.id);
   if (key.table == Table::kHeld) {
-    const Hop hop = held_[vehicle] = read_stored<Hop>(key, value);
+    const Hop hop = read_stored<Hop>(key, value);
+    held_[vehicle] = hop;
     // Whether the home has noted it isn't stored: asking again is cheaper than a write for every handoff.
     if (home(vehicle) != self_) unanswered_[vehicle] = {hop, now};
   } else if (key.table == Table::kHome) {
@@ -87,7 +93,7 @@ void Custody::park(VehicleId vehicle, Bytes dossier, Instant now) {
   }
 }
 
-std::optional<Received> Custody::wake(VehicleId vehicle, bool create, Instant /*now*/) {
+std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
   if (home(vehicle) != self_) return std::nullopt;
   const auto found = homes_.find(vehicle);
   if (found == homes_.end() ? !create : !found->second.parked()) return std::nullopt;
@@ -131,7 +137,7 @@ void Custody::prepare_commit(Changes& out) {
 
 void Custody::committed(Instant now) {
   for (const RegionId peer : busy_) channels_.at(peer).committed(now, letters_);
-  const Sayings safe = std::exchange(pending_, {});
+  const Announcements safe = std::exchange(pending_, {});
   for (const auto& [about, hop] : safe.notices) {
     const auto held = held_.find(about.second);
     if (held != held_.end() && held->second == hop) unanswered_[about.second] = {hop, now};

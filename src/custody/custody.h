@@ -31,7 +31,7 @@ class Custody {
   void park(VehicleId vehicle, Bytes dossier, Instant now);
   // At the vehicle's home, takes up its parked dossier or, with `create`, makes a newcomer's. Nothing if this
   // is not the home or the dossier is elsewhere.
-  std::optional<Received> wake(VehicleId vehicle, bool create, Instant now);
+  std::optional<Received> wake(VehicleId vehicle, bool create);
   // Where to pass something meant for the holder of a dossier that is not held here. Nothing when this is the
   // home, and the dossier is parked or has never existed.
   std::optional<RegionId> towards_holder(VehicleId vehicle) const;
@@ -51,7 +51,7 @@ class Custody {
   using ClaimBook = absl::btree_map<std::pair<RegionId, VehicleId>, Hop>;
 
   // What a commit lets this region say, besides transfers and receipts.
-  struct Sayings {
+  struct Announcements {
     ClaimBook notices;
     ClaimBook noted;
   };
@@ -62,6 +62,7 @@ class Custody {
   };
 
   void restore(const Key& key, ByteView value, Instant now);
+  void stagger_notices();
   RegionId home(VehicleId vehicle) const { return home_of(vehicle, region_count_); }
   bool is_peer(std::uint64_t region) const { return region < region_count_ && region != raw(self_); }
   Channel& channel(RegionId peer);
@@ -86,8 +87,8 @@ class Custody {
   Departures departures_;
 
   Writes writes_;
-  Sayings open_;
-  Sayings pending_;
+  Announcements open_;
+  Announcements pending_;
   std::vector<Letter> letters_;
 };
 

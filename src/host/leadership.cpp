@@ -9,7 +9,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       city_(services.context.cluster->city),
       model_(services.context.cluster->sensor_model),
       region_({*city_, model_, id, epoch, round_phase}, services.registers.state(id),
-              services.registers.last_commit_sent(id), *this, services.context.counters.regions, now),
+              services.registers.last_commit_started(id), *this, services.context.counters.regions, now),
       answerer_(services, id, *city_) {
   region_.use_block(block_.index);
 }

@@ -27,7 +27,7 @@ void Region::run_errand(Errand errand, std::optional<RegionId> likely_holder, No
       if (!came_back && errand.hops++ < kMostHops) outlet_.send(*onward, std::move(errand), now);
       return;
     }
-    if (auto woken = custody_.wake(errand.vehicle, stray != nullptr, now.mono)) {
+    if (auto woken = custody_.wake(errand.vehicle, stray != nullptr)) {
       held = take_in(std::move(*woken), now.mono);
       if (held == nullptr) return;
     }

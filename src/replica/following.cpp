@@ -23,7 +23,7 @@ Following& Replica::follow(NodeId leader, Epoch epoch) {
 
 void Replica::lose_leader(Duration stand_delay) {
   leader_.reset();
-  role_ = Following{.sure = true, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
+  role_ = Following{.given_up = true, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
 }
 
 // A sign of life. Unless the leader is stalled, the next probe waits for `quiet_for`.
@@ -49,7 +49,7 @@ void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration qui
     *following = {.tested_disk = true, .wake_at = context_.now + kSilence};
   } else if (!is_synced()) {
     following->probes = std::min(following->probes, 1);
-    following->sure = false;
+    following->given_up = false;
   }
 }
 
@@ -64,64 +64,64 @@ void Replica::on_append(NodeId from, const Append& append, Changes changes) {
 
 bool Replica::is_stranded(Instant now) const {
   const auto* following = std::get_if<Following>(&role_);
-  const bool given_up = following ? following->sure : std::holds_alternative<Standing>(role_);
-  return given_up && now - leader_heard_ >= kStranded;
+  const bool leaderless = following ? following->given_up : std::holds_alternative<Standing>(role_);
+  return leaderless && now - leader_heard_ >= kStranded;
 }
 
 void Replica::suspect_leader() {
-  if (auto* following = std::get_if<Following>(&role_)) start_doubting(*following, false);
+  if (auto* following = std::get_if<Following>(&role_)) start_doubting(*following, Tell::kEveryVoter);
 }
 
 // A doubt that came from the other follower is not passed back at once, or the two could keep it going.
-void Replica::start_doubting(Following& following, bool alone) {
+void Replica::start_doubting(Following& following, Tell whom) {
   const bool just_heard = following.heard_at && context_.now - *following.heard_at < kProbeInterval;
-  if (following.probes == 0 && !following.sure && !just_heard) probe(following, alone);
+  if (following.probes == 0 && !following.given_up && !just_heard) probe(following, whom);
 }
 
 void Replica::link_lost(NodeId peer) {
   auto* following = std::get_if<Following>(&role_);
-  if (!following || leader_ != peer || following->sure) return;
-  following->sure = true;
+  if (!following || leader_ != peer || following->given_up) return;
+  following->given_up = true;
   probe(*following);
 }
 
 void Replica::on_doubt(Following& following, NodeId from, const Doubt& doubt) {
   if (!membership_.is_voter(from)) return;
   if (leader_ == from) lose_leader();  // This keeps the role, so `following` stays valid.
-  if (!doubt.sure) {
+  if (!doubt.given_up) {
     following.endorsements.erase(from);
-    return start_doubting(following, true);
+    return start_doubting(following, Tell::kLeaderAlone);
   }
   const bool is_news =
       following.endorsements.insert_or_assign(from, Following::Endorsement{doubt, context_.now}).second;
-  if (!following.sure) return start_doubting(following, true);
+  if (!following.given_up) return start_doubting(following, Tell::kLeaderAlone);
   if (is_news) send(from, own_doubt(following));
   consider_standing(following);
 }
 
 // Probes are counted, not timed. A pause of this node, however long, then counts as one, and the answers that
 // wait for it are read before it gives up.
-void Replica::probe(Following& following, bool alone) {
-  if (!following.sure) {
+void Replica::probe(Following& following, Tell whom) {
+  if (!following.given_up) {
     if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
-    following.sure = following.probes++ >= tolerance_.probes(context_.now);
+    following.given_up = following.probes++ >= tolerance_.probes(context_.now);
   }
-  following.wake_at = context_.now + (following.sure ? kRetry : kProbeInterval);
+  following.wake_at = context_.now + (following.given_up ? kRetry : kProbeInterval);
   const Doubt doubt = own_doubt(following);
   for (const NodeId voter : membership_.voters_besides(context_.self)) {
-    if (!alone || voter == leader_) send(voter, doubt);
+    if (whom == Tell::kEveryVoter || voter == leader_) send(voter, doubt);
   }
-  if (following.sure) consider_standing(following);
+  if (following.given_up) consider_standing(following);
 }
 
 Doubt Replica::own_doubt(const Following& following) const {
-  return {following.sure && membership_.is_voter(context_.self),
+  return {following.given_up && membership_.is_voter(context_.self),
           raw(fitness()) * kRanksPerFitness + rank_of(context_.self, preferred_), promise_};
 }
 
 void Replica::consider_standing(Following& following) {
   const Doubt own = own_doubt(following);
-  if (!own.sure) return;
+  if (!own.given_up) return;
   std::erase_if(following.endorsements, [this](const auto& entry) {
     return context_.now - entry.second.heard_at > kEndorsementLife;
   });

@@ -62,11 +62,11 @@ struct Refusal {
 
 // A probe to the leader, and to the other follower a request to probe too.
 struct Doubt {
-  bool sure = false;       // The sender has given up on the leader, and would promise another.
-  std::uint32_t rank = 0;  // Of two that are sure, the lower stands.
+  bool given_up = false;   // The sender has given up on the leader, and would promise another.
+  std::uint32_t rank = 0;  // Of two that have given up, the lower stands.
   Epoch promise{};
 
-  void fields(auto& io) { io(sure, rank, promise); }
+  void fields(auto& io) { io(given_up, rank, promise); }
 };
 
 // A leader's or candidate's answer to a Doubt.

@@ -24,9 +24,9 @@ StoredReplica genesis(RegionId region, const std::vector<NodeId>& members) {
 }
 
 void Registers::act(Slot& slot, const auto& action) {
-  const auto before = slot.replica.outline();
+  const auto before = slot.replica.visible_state();
   action(slot.replica);
-  if (slot.replica.outline() != before) mark_changed(slot);
+  if (slot.replica.visible_state() != before) mark_changed(slot);
   const Instant deadline = slot.replica.deadline();
   if (deadline == slot.deadline) return;
   deadlines_.erase({std::exchange(slot.deadline, deadline), slot.region});
@@ -150,7 +150,7 @@ bool Registers::has_pending(RegionId region) const {
   return replica && replica->has_pending();
 }
 
-Instant Registers::last_commit_sent(RegionId region) const {
+Instant Registers::last_commit_started(RegionId region) const {
   return slots_.at(region)->replica.last_commit_started();
 }
 

@@ -67,7 +67,7 @@ class Registers {
   // unknown, so look at leading() before this.
   bool has_pending(RegionId region) const;
   // While leading: when the latest committed write was sent.
-  Instant last_commit_sent(RegionId region) const;
+  Instant last_commit_started(RegionId region) const;
   // While leading: takes over afresh, for a new epoch.
   void renew_epoch(RegionId region, Instant now);
   // While leading: what is known of the followers.

@@ -65,7 +65,7 @@ void Replica::leave() {
   has_copy_ = false;
   copy_ = {};
   membership_ = {roster_};
-  store({}, true);
+  store_header_alone();
 }
 
 void Replica::dispatch(NodeId from, Message message) {
@@ -128,7 +128,7 @@ void Replica::on_invite(NodeId from) {
   const bool able = fitness() == Fitness::kFit && context_.now - context_.started >= kSteady;
   if (!able || !std::holds_alternative<Out>(role_) || !is_synced()) return;
   membership_ = {roster_};
-  store({}, true);
+  store_header_alone();
   send_once_synced(from, Accept{});
 }
 

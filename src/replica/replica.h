@@ -54,12 +54,13 @@ class Replica {
   std::optional<Route> route() const;
   std::optional<ReplicaStatus> status(Instant now) const;
   // Differs whenever the serving epoch, the route or the progress of proposals does.
-  auto outline() const {
+  auto visible_state() const {
     return std::tuple(role_.index(), leader_, leader_epoch_, roster_.generation, roster_.seats.size(),
                       commits_, can_propose());
   }
 
  private:
+  // It leaves once the disk has what it says.
   struct Held {
     NodeId to;
     std::size_t kind;
@@ -86,6 +87,7 @@ class Replica {
   Offer offer_since(std::optional<Version> base) const;
   bool adopt(const Patch& patch, Changes changes);
   void store(Changes changes = {}, bool wipe = false);
+  void store_header_alone() { store({}, true); }
   bool is_synced() const { return context_.disk.is_synced(last_write_); }
   void send(NodeId to, const Body& body, const std::vector<Key>& keys = {});
   void send_once_synced(NodeId to, const Body& body, const std::vector<Key>& keys = {});
@@ -118,8 +120,9 @@ class Replica {
   void hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration quiet_for);
   void on_append(NodeId from, const Append& append, Changes changes);
   void on_doubt(Following& following, NodeId from, const Doubt& doubt);
-  void start_doubting(Following& following, bool alone);
-  void probe(Following& following, bool alone = false);
+  enum class Tell : std::uint8_t { kEveryVoter, kLeaderAlone };
+  void start_doubting(Following& following, Tell whom);
+  void probe(Following& following, Tell whom = Tell::kEveryVoter);
   Doubt own_doubt(const Following& following) const;
   void consider_standing(Following& following);
 

@@ -36,7 +36,7 @@ struct Following {
 
   std::optional<Instant> heard_at;  // The last sign of a leader that commits.
   int probes = 0;                   // Sent since then.
-  bool sure = false;                // It has given up on the leader, or has none.
+  bool given_up = false;            // It has given up on the leader, or has none.
   bool tested_disk = false;
   std::map<NodeId, Endorsement> endorsements;
   std::optional<Instant> agreed_at;  // When it first found that a majority had given up.

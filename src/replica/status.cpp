@@ -27,7 +27,7 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
   } else {
     const auto* following = std::get_if<Following>(&role_);
     status.role = following ? Role::kFollower : Role::kCandidate;
-    if (!following || following->sure) {
+    if (!following || following->given_up) {
       status.waiting_on = membership_.voters_besides(context_.self);
       status.trouble =
           fmt::format("hears no leader, and needs one of {} to elect one. If they are gone for good, vouch",

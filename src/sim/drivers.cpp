@@ -1,6 +1,7 @@
 #include "sim/drivers.h"
 
 #include "base/error.h"
+#include "sim/random_vehicle.h"
 
 namespace harborline::sim {
 namespace {
@@ -26,22 +27,6 @@ float room_for(const Body& body) { return body.size.length + kStandingGapM + 0.2
 
 }  // namespace
 
-Body random_vehicle(float truck_share, Random& random) {
-  Body body{.kind = ObjectClass::kCar};
-  float stretch = random.uniform(0.85F, 1.15F);
-  if (random.chance(truck_share)) {
-    body.kind = random.chance(0.2F) ? ObjectClass::kBus : ObjectClass::kTruck;
-    if (body.kind == ObjectClass::kTruck) stretch = random.chance(0.06F) ? 1.8F : random.uniform(0.65F, 1.2F);
-  } else if (random.chance(0.03F)) {
-    body.kind = ObjectClass::kMotorcycle;
-  }
-  const Size typical = typical_size(body.kind);
-  const bool van = body.kind == ObjectClass::kCar && random.chance(0.15F);
-  body.size = {typical.length * stretch, typical.width * random.uniform(0.95F, 1.05F),
-               typical.height * (van ? random.uniform(1.15F, 1.5F) : random.uniform(0.92F, 1.08F))};
-  return body;
-}
-
 Drivers::Drivers(const StreetPlan& plan, const Scenario& scenario, BodyId first_id, Random random)
     : graph_(plan, scenario.has_gates() ? std::optional(scenario.hot_spot->radius_m) : std::nullopt),
       queues_(graph_.lanes.size()),
@@ -65,7 +50,8 @@ void Drivers::populate(int count, bool connected, bool in_hot_spot, float truck_
     tickets.insert(tickets.end(), static_cast<std::size_t>(lane.path.length_m() / 10) + 1, id);
   }
   for (int placed = 0; placed < count; ++placed) {
-    Driver driver{.body = random_vehicle(truck_share, random_), .haste = random_.uniform(0.88F, 1.12F)};
+    Driver driver{.body = random_vehicle(truck_share, random_),
+                  .share_of_limit = random_.uniform(0.88F, 1.12F)};
     driver.body.id = next_id_++;
     driver.body.connected = connected;
     driver.acceleration_mps2 = random_.uniform(1.7F, 2.5F) * (driver.body.size.length > 6 ? 0.6F : 1);
@@ -94,7 +80,7 @@ void Drivers::space_out(LaneId lane) {
 
 void Drivers::choose_exit(LaneId lane, Driver& driver) {
   const std::size_t exits = graph_.lanes[lane].exits.size();
-  driver.wish = exits > 1 && random_.chance(kTurnShare) ? 1 + random_.below(exits - 1) : 0;
+  driver.first_exit = exits > 1 && random_.chance(kTurnShare) ? 1 + random_.below(exits - 1) : 0;
 }
 
 void Drivers::switch_signals(double time_s) {
@@ -140,9 +126,9 @@ void Drivers::drive(LaneId lane_id, std::size_t index) {
   if (near_end && driver.claimed == kNoLane && (!ahead || ahead->claimed != kNoLane))
     try_claim(lane_id, driver);
 
-  float wanted_mps = lane.speed_limit_mps * driver.haste;
+  float wanted_mps = lane.speed_limit_mps * driver.share_of_limit;
   if (driver.claimed != kNoLane) {
-    const float beyond_mps = graph_.lanes[driver.claimed].speed_limit_mps * driver.haste;
+    const float beyond_mps = graph_.lanes[driver.claimed].speed_limit_mps * driver.share_of_limit;
     const float braking_m = std::max(0.0F, to_end_m);
     wanted_mps =
         std::min(wanted_mps, std::sqrt(beyond_mps * beyond_mps + kComfortableBrakingMps2 * braking_m));
@@ -186,7 +172,7 @@ bool Drivers::may_claim(LaneId from, LaneId link_id, const Driver& driver) const
 void Drivers::try_claim(LaneId lane_id, Driver& driver) {
   const Lane& lane = graph_.lanes[lane_id];
   for (std::size_t attempt = 0; attempt < lane.exits.size(); ++attempt) {
-    const LaneId link_id = lane.exits[(driver.wish + attempt) % lane.exits.size()];
+    const LaneId link_id = lane.exits[(driver.first_exit + attempt) % lane.exits.size()];
     if (!may_claim(lane_id, link_id, driver)) continue;
     const Lane& link = graph_.lanes[link_id];
     if (link.signal) ++crossings_[*link.signal].claims;

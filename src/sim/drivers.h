@@ -20,10 +20,10 @@ class Drivers {
     Body body;
     float along_m = 0;  // Of its centre.
     float speed_mps = 0;
-    float right_m = 0;  // What is left of a change of lane.
-    float haste = 1;    // Its share of the speed limit.
+    float right_m = 0;         // What is left of a change of lane.
+    float share_of_limit = 1;  // Of the speed limit.
     float acceleration_mps2 = 2;
-    std::size_t wish = 0;  // The exit that it tries first.
+    std::size_t first_exit = 0;  // The exit that it tries first.
     LaneId claimed = kNoLane;
   };
   struct Queue {
@@ -59,8 +59,5 @@ class Drivers {
   BodyId next_id_;
   Random random_;
 };
-
-// A car, truck, bus or motorcycle of a likely size.
-Body random_vehicle(float truck_share, Random& random);
 
 }  // namespace harborline::sim

@@ -1,7 +1,7 @@
 #include "sim/kerbside.h"
 
 #include "base/error.h"
-#include "sim/drivers.h"
+#include "sim/random_vehicle.h"
 
 namespace harborline::sim {
 namespace {

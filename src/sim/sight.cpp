@@ -7,8 +7,8 @@ namespace {
 
 constexpr int kBearings = Sight::kBearings;
 constexpr float kAboveRoofM = 0.25F;
-constexpr float kLongestHalfM =
-    9;  // A body whose centre is this much farther than another may still hide it.
+// A body whose centre is this much farther than another may still hide it.
+constexpr float kLongestHalfM = 9;
 constexpr float kGroundSlope = -100;
 
 // Bearings run anticlockwise round the diamond |x| + |y| = 1, which orders directions with no arctangent.
@@ -113,7 +113,7 @@ void Sight::sweep(const Body& viewer, float range_m) {
     const auto gap_m = std::bit_cast<float>(static_cast<std::uint32_t>(entry >> 32));
     // Traces have bodies that overlap, and one that holds the viewer hides nothing.
     glimpses_.push_back(
-        {&body, norm(body.position - viewer.position), gap_m > 0 ? pass(body, viewer, gap_m) : 1});
+        {&body, norm(body.position - viewer.position), gap_m > 0 ? raise_body(body, viewer, gap_m) : 1});
   }
 }
 
@@ -136,7 +136,7 @@ void Sight::raise_wall(Vec2 from, Vec2 to) {
 }
 
 // Returns the body's visible share, and adds it to the skyline.
-float Sight::pass(const Body& body, const Body& viewer, float gap_m) {
+float Sight::raise_body(const Body& body, const Body& viewer, float gap_m) {
   const Vec2 offset = body.position - viewer.position;
   const float above_eye_m = body.size.height - viewer.size.height - kAboveRoofM;
   // A roof below the eye hides what lies under its far edge.

@@ -35,7 +35,7 @@ class Sight {
   void add(const Body& body, const Body& viewer);
   void sweep(const Body& viewer, float range_m);
   void raise_wall(Vec2 from, Vec2 to);
-  float pass(const Body& body, const Body& viewer, float gap_m);
+  float raise_body(const Body& body, const Body& viewer, float gap_m);
 
   const City& city_;
   std::vector<Wall> walls_;

@@ -29,7 +29,7 @@ class CustodyTest : public testing::Test {
 TEST_F(CustodyTest, OnlyTheHomeCreatesADossierAndOnlyOnce) {
   EXPECT_FALSE(city.wake(1, kVehicle));
   EXPECT_EQ(towards(1), Regions::id(kHome));
-  EXPECT_FALSE(city.custody(kHome).wake(kVehicle, false, city.now));
+  EXPECT_FALSE(city.custody(kHome).wake(kVehicle, false));
   EXPECT_EQ(towards(kHome), std::nullopt);
   settle_at(1);
   city.take_over(kHome);

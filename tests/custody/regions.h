@@ -42,7 +42,7 @@ class Regions {
     }
   }
 
-  bool wake(int index, VehicleId vehicle) { return keep(index, custody(index).wake(vehicle, true, now)); }
+  bool wake(int index, VehicleId vehicle) { return keep(index, custody(index).wake(vehicle, true)); }
   void release(int index, VehicleId vehicle, int to) {
     custody(index).release(vehicle, regions_[index].held.extract(vehicle).mapped(), id(to), now);
   }

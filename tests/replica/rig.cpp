@@ -259,7 +259,7 @@ std::optional<int> Rig::leader() {
   if (leaders_.empty()) return std::nullopt;
   const auto [epoch, node] = *leaders_.rbegin();
   const bool serves = is_up(node) && !is_paused(node) && at(node).leading(kRegion) == epoch &&
-                      now_ - at(node).last_commit_sent(kRegion) < 250ms;
+                      now_ - at(node).last_commit_started(kRegion) < 250ms;
   return serves ? std::optional(node) : std::nullopt;
 }
 
