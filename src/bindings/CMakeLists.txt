@@ -13,6 +13,7 @@ set_target_properties(harborline-client PROPERTIES EXPORT_NAME client VERSION ${
 # Building the program is then enough for `cmake --install`.
 cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL add_dependencies harborline harborline-client)
 install(FILES harborline/client.h DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/harborline)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/harborline-client)
 
 # A target apart, so that only those who ask get these short paths on their include path.
 set(cxx_headers ${CMAKE_INSTALL_INCLUDEDIR}/harborline/cxx)
