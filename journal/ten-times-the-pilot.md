@@ -1,0 +1,44 @@
+# What grows with the city
+
+## The problem
+
+Nothing city-wide is on a report's path, by design. Before asking for a thousand machines we looked for whatever grows
+all the same, by reading the code and by rehearsing `scenarios/metropolis.toml` on one shared 32-core AMD EPYC virtual machine.
+
+| step, with 1,200 regions | result |
+| --- | --- |
+| `init` for 920 nodes | 4 s. The cluster file is 0.8 MB |
+| 920 node processes started at once | All regions settled in 13 s, on one disk. An idle node takes 0.8% of a core, and one alone 40 MB |
+| Two of 80 shards of the fleet against them, for 15 s | All fresh, at a p99 of 11 ms. 73 us of the generator's CPU a report and 71 MB, against 69 us and 55 MB for a shard of the pilot |
+| `replay` of 3 s of all 40,000 vehicles, on four cores | 72 us a report, against 60 to 63 for the pilot. We take the difference for one process's caches, and did not check |
+
+## Homes made a takeover grow
+
+Homes are spread by hash, so a region's vehicles have as many different homes as the city can offer. In steady running that
+is one new link for each handoff, under 1% of a node's work by estimate. But a new leader doesn't know which of its predecessor's notices
+arrived, and sent them all again at once. A follower has few links. So a takeover at the hot junction began with a handshake
+for nearly every home: up to 119 in the pilot, and about 260 in the large city. No test on three nodes could show it.
+
+To see it, `intersection.toml` ran with `city.districts` at 4 and at 100, a node for each region, and one district driven.
+Its followers ran under `bench/failover/small_machine.c` (`SLOWDOWN=1.5 PACKET_US=40`), and its leader was paused. Each
+gap is one run. The machine's load was about 30, which is the likely cause of the spread.
+
+| homes | notices | gap, ms | median |
+| --- | --- | --- | --- |
+| 4 | any | 189, 212, 225, 226, 226, 234, 320, 354 | 226 |
+| 100 | all at once | 285, 294, 349, 367, 398, 406, 544, 584, 588, 689, 1,187 | 406 |
+| 100 | none for 0.5 s, and then spread over 2 s | 193, 196, 234, 350 | 215 |
+| 100 | ten homes every 100 ms (ae1e7af) | 208, 216, 312, 363 | 264 |
+
+The wait of 0.5 s may be the better of the two, though four runs can't tell. It was not kept, and is not in the history: it
+holds back every notice in a small city too, and the test of custody under faults failed with it. Pacing changes
+nothing up to ten homes. With 260, the last hears after 2.6 s, which is inside the 3 s for which an old holder points the way.
+
+Storing whether a home has answered would end the repeats altogether. It costs a write for every handoff and a new stored
+format, and was not built.
+
+## What is left
+
+- Followers and homes are drawn from the whole city, whatever the distance. That suits one city's network, and no wider one.
+- Every node holds the whole map, and looks up every node's host name when it starts.
+- Placement knows nothing of traffic. With fewer nodes than regions, a hot junction's leader may lead a second region.
