@@ -87,7 +87,7 @@ void place_report(const Report& report, const SensorProfile& profile, Vec2 posit
                 .size = box_of(object.size, object.kind),
                 .kind = object.kind,
                 .stance = Stance::kSaw,
-                .heading = heading_from_degrees(object.heading_deg.value_or(0) + north_deg),
+                .heading = heading_from_degrees(object.heading_deg.value_or(report.heading_deg) + north_deg),
                 .has_velocity = object.velocity.has_value(),
                 .has_heading = object.heading_deg.has_value(),
                 .strength = precision(object.sigma_m, norm_squared(object.offset), profile)};

@@ -12,6 +12,9 @@ constexpr std::array<float, kFamilyCount> kGateM{1.5F, 1.6F, 2.1F, 2.5F};
 constexpr float kUnlikeGateM = 1.0F;
 // Unless its length is within this share of the track's.
 constexpr float kSameBoxShare = 0.3F;
+// The box of a sighting with no class is a car's between these lengths.
+constexpr float kShortestCarM = 2.7F;
+constexpr float kLongestCarM = 7;
 // Two vehicles that claim spots this close claim the same one.
 constexpr float kSameSpotM = 1.2F;
 // A new track with no velocity may have moved this far beyond the gate.
@@ -23,10 +26,19 @@ constexpr float kExcuseM = 1.0F;
 // Costs are in square metres, and add to the squared distance.
 constexpr float kOtherFamilyCost = 0.6F;
 constexpr float kUnlikeCost = 5;
-constexpr float kCostPerSquaredMps = 0.1F;
+constexpr float kCostPerSquaredMps = 0.2F;
 constexpr float kMostVelocityCost = 2;
-// By the count of witnesses that see the track. Preferring the well-supported one lets duplicates die.
-constexpr std::array<float, 4> kThinSupportCost{4, 0.8F, 0.2F, 0};
+// By the count of witnesses that see a person's or a vehicle's track. Preferring the well-supported one lets
+// duplicates die, and in a crowd robs a person whom few see.
+constexpr std::array<std::array<float, 4>, 2> kThinSupportCost{{{2, 0.4F, 0.1F, 0}, {4, 0.8F, 0.2F, 0}}};
+// A sensor's error on an object lasts, so in a crowd a sighting keeps to the track of the vehicle's last one
+// there. This is the most that it saves. More keeps ids, and keeps mix-ups too.
+constexpr float kContinuityCost = 0.5F;
+
+// Two tracks this close, by family, are twins: one object, unless a report has listed both in so many rounds.
+// More rounds keep apart two people whom few tell apart, and let a ghost split an object for longer.
+constexpr std::array<float, kFamilyCount> kTwinM{0.6F, 0.8F, 1.7F, 2.3F};
+constexpr std::uint8_t kRoundsApart = 10;
 
 // A search is this much wider than its gates, which covers rounding far from the plane's origin.
 constexpr float kRoundingM = 0.05F;
@@ -46,6 +58,14 @@ inline bool alike(const Claim& claim, const Track& track) {
   return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
 }
 
+// A sighting of no class goes by its box, and with none it may well be a car.
+inline Family gate_family(const Claim& claim) {
+  if (claim.kind != ObjectClass::kUnknown) return family_of(claim.kind);
+  const float length_m = claim.size.value().length;
+  if (length_m > 0 && length_m < kShortestCarM) return Family::kPedestrian;
+  return length_m < kLongestCarM ? Family::kCar : Family::kLarge;
+}
+
 float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {
   if (claim.stance == Stance::kIs && track.occupied(now) && track.occupant != vehicle) return kSameSpotM;
   if (!alike(claim, track)) {
@@ -53,14 +73,15 @@ float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant 
         std::abs(claim.size.value().length - track.size.length) < kSameBoxShare * track.size.length;
     if (!same_box) return kUnlikeGateM;
   }
-  const float gate = kGateM[raw(family_of(claim.kind))];
-  const bool unknown_motion = !claim.has_velocity && track.strides < 2 && track.tally.velocities == 0 &&
-                              !is_small(family_of(claim.kind));
+  const Family family = gate_family(claim);
+  const float gate = kGateM[raw(family)];
+  const bool unknown_motion =
+      !claim.has_velocity && track.strides < 2 && track.tally.velocities == 0 && !is_small(family);
   return unknown_motion ? gate + kUnknownMotionM : gate;
 }
 
 float mismatch_cost(const Claim& claim, const Track& track, Vec2 velocity) {
-  float cost = kThinSupportCost[std::min<int>(track.tally.ballot.seen, 3)];
+  float cost = kThinSupportCost[!is_small(family_of(claim.kind))][std::min<int>(track.tally.ballot.seen, 3)];
   if (family_of(claim.kind) != family_of(track.kind)) {
     cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;
   }
@@ -68,6 +89,12 @@ float mismatch_cost(const Claim& claim, const Track& track, Vec2 velocity) {
     cost += std::min(norm_squared(claim.velocity - velocity) * kCostPerSquaredMps, kMostVelocityCost);
   }
   return cost;
+}
+
+// Of two twins, the one that more witnesses see, or else the older.
+bool outlives(const Track& one, const Track& other) {
+  const int seen = one.tally.ballot.seen;
+  return seen > 0 && (seen != other.tally.ballot.seen ? seen > other.tally.ballot.seen : one.id < other.id);
 }
 
 }  // namespace
@@ -80,7 +107,7 @@ Bounds Associator::mark(std::span<const Claim> batch, Vec2 standpoint, float sla
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const Claim& claim = batch[index];
     const float reach =
-        kGateM[raw(family_of(claim.kind))] + slack_m + (claim.has_velocity ? 0 : kUnknownMotionM);
+        kGateM[raw(gate_family(claim))] + slack_m + (claim.has_velocity ? 0 : kUnknownMotionM);
     const Bounds gate = Bounds::around(claim.position - standpoint, reach);
     const std::uint64_t bit = std::uint64_t{1} << index;
     columns_[strip_of(gate.low.x)] ^= bit;
@@ -128,29 +155,74 @@ void Associator::gather(std::span<const Claim> batch, std::size_t first, const F
   }
 }
 
-void Associator::match(std::span<const Claim> claims, VehicleId vehicle, const Tracks& tracks,
+float Associator::continuity_cost(const Claim& claim, Slot slot, const Voter& voter, const Tracks& tracks,
+                                  float since_vote_s) const {
+  if (vote_on_[slot] >= voter.votes.size()) return kContinuityCost;
+  const Vote& last = voter.votes[vote_on_[slot]];
+  if (last.object != tracks[slot].id || !affirms(last.claim.stance)) return kContinuityCost;
+  const Vec2 expected = last.claim.position + tracks.velocity(slot) * since_vote_s;
+  return std::min(norm_squared(claim.position - expected), kContinuityCost);
+}
+
+void Associator::match(std::span<const Claim> claims, const Voter& voter, const Tracks& tracks,
                        const Forecast& forecast, float slack_m, Instant now) {
   candidates_.clear();
   for (std::size_t first = 0; first < claims.size(); first += 64)
     gather(claims.subspan(first, std::min<std::size_t>(64, claims.size() - first)), first, forecast, slack_m);
-  for (const Candidate& candidate : candidates_) tracks.prefetch({&candidate.slot, 1});
+  choices_.assign(claims.size(), 0);
+  for (const Candidate& candidate : candidates_) {
+    tracks.prefetch({&candidate.slot, 1});
+    ++choices_[candidate.claim];
+  }
 
   slot_of_.assign(claims.size(), kNoSlot);
   claim_on_.assign(tracks.slots(), kUnclaimed);
+  vote_on_.resize(std::max(vote_on_.size(), tracks.slots()));
+  for (std::size_t index = 0; index < voter.slots.size(); ++index)
+    vote_on_[voter.slots[index]] = static_cast<std::uint16_t>(index);
+  const float since_vote_s = forecast.since_epoch_s - tracks.since_epoch_s(voter.measured);
   Candidate* end = candidates_.data();
   for (const auto [squared_m, slot, index] : candidates_) {
     const Claim& claim = claims[index];
     const Track& track = tracks[slot];
-    if (squared_m > square(gate_m(claim, track, vehicle, now) + slack_m)) continue;
+    if (squared_m > square(gate_m(claim, track, voter.vehicle, now) + slack_m)) continue;
     const bool excuses =
         affirms(claim.stance) & (!is_small(family_of(track.kind)) | (squared_m < square(kExcuseM)));
     // If no claim takes the track, each of these took another.
     static_assert(kExcused == kUnclaimed - 1);
     claim_on_[slot] = std::min<std::int16_t>(claim_on_[slot], kUnclaimed - excuses);
-    *end++ = {squared_m + mismatch_cost(claim, track, tracks.velocity(slot)), slot, index};
+    const bool in_crowd = (choices_[index] > 1) & is_small(family_of(claim.kind));
+    const float continuity = in_crowd ? continuity_cost(claim, slot, voter, tracks, since_vote_s) : 0;
+    *end++ = {squared_m + mismatch_cost(claim, track, tracks.velocity(slot)) + continuity, slot, index};
   }
   candidates_.resize(end - candidates_.data());
   assign();
+  settle_twins(claims, tracks, forecast);
+}
+
+// Each of two tracks of one object is the nearer for some vehicles, so costs alone would keep both for ever.
+void Associator::settle_twins(std::span<const Claim> claims, const Tracks& tracks, const Forecast& forecast) {
+  twins_.clear();
+  keep_if(candidates_, [&](const Candidate& candidate) {
+    return (claim_on_[candidate.slot] != candidate.claim) & (slot_of_[candidate.claim] != kNoSlot);
+  });
+  for (const auto [cost, other, index] : candidates_) {
+    const Slot taken = slot_of_[index];
+    const float twin_m = kTwinM[raw(family_of(tracks[other].kind))];
+    if (norm_squared(forecast.offset(other) - forecast.offset(taken)) > square(twin_m) ||
+        !affirms(claims[index].stance) || !alike(claims[index], tracks[other]))
+      continue;
+    if (claim_on_[other] >= 0) {
+      if (affirms(claims[claim_on_[other]].stance)) twins_.push_back({other, true});
+    } else if (tracks[other].rounds_apart == 0 || tracks[taken].rounds_apart == 0) {
+      const bool moves = outlives(tracks[other], tracks[taken]);
+      twins_.push_back({moves ? taken : other, false});
+      if (!moves) continue;
+      slot_of_[index] = other;
+      claim_on_[other] = index;
+      claim_on_[taken] = kExcused;
+    }
+  }
 }
 
 // Cheapest first. Most candidates are the best for both their claim and their track, and need no sorting.
@@ -175,15 +247,20 @@ void Associator::assign() {
     const auto slot = static_cast<Slot>(best >> 16);
     if (best != kWorst && best_for_slot_[slot] == best) take({0, slot, static_cast<std::int16_t>(claim)});
   }
-  keep_if(candidates_, is_open);
-  std::ranges::sort(candidates_, {}, &Candidate::rank);
-  for (const Candidate& candidate : candidates_) {
+  open_ = candidates_;
+  keep_if(open_, is_open);
+  std::ranges::sort(open_, {}, &Candidate::rank);
+  for (const Candidate& candidate : open_) {
     if (is_open(candidate)) take(candidate);
   }
 }
 
 bool Associator::start_tracks(std::span<const Claim> claims, Instant measured, Tracks& tracks,
                               Forecast& forecast) {
+  for (const auto [slot, apart] : twins_) {
+    tracks[slot].superseded = !apart;
+    if (apart) tracks[slot].rounds_apart = kRoundsApart;
+  }
   bool started = false;
   bool room = true;
   for (std::size_t index = 0; index < claims.size() && room; ++index) {

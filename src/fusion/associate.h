@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "fusion/tracks.h"
+#include "fusion/voters.h"
 
 namespace harborline::fusion {
 
@@ -15,10 +15,11 @@ class Associator {
       -2;  // A sighting so near took another track that it may be this one.
 
   // `slack_m` widens every gate. The vehicle's own votes must be out of the tallies.
-  void match(std::span<const Claim> claims, VehicleId vehicle, const Tracks& tracks, const Forecast& forecast,
-             float slack_m, Instant now);
+  void match(std::span<const Claim> claims, const Voter& voter, const Tracks& tracks,
+             const Forecast& forecast, float slack_m, Instant now);
 
-  // Starts a track for each sighting that has none. False if the table had no room for one.
+  // Starts a track for each sighting that has none, and marks the twins. False if the table had no room for
+  // one.
   bool start_tracks(std::span<const Claim> claims, Instant measured, Tracks& tracks, Forecast& forecast);
 
   Slot slot_of(std::size_t claim) const { return slot_of_[claim]; }  // kNoSlot if it has none.
@@ -42,6 +43,12 @@ class Associator {
     }
   };
 
+  // A track on the spot of one that was claimed.
+  struct Twin {
+    Slot slot;
+    bool apart;  // It was claimed too, so they are two objects.
+  };
+
   // The grid is separable: one bit for each of 64 claims, in the columns and the rows that its gate touches.
   // So the claims near a track are one AND away, and nothing is kept between reports.
   static constexpr int kStrips = 128;
@@ -52,7 +59,10 @@ class Associator {
   // Adds a candidate for each claim of the batch and track in its widest gate. The cost is the squared
   // distance.
   void gather(std::span<const Claim> batch, std::size_t first, const Forecast& forecast, float slack_m);
+  float continuity_cost(const Claim& claim, Slot slot, const Voter& voter, const Tracks& tracks,
+                        float since_vote_s) const;
   void assign();
+  void settle_twins(std::span<const Claim> claims, const Tracks& tracks, const Forecast& forecast);
 
   Strips columns_{};
   Strips rows_{};
@@ -60,6 +70,10 @@ class Associator {
   std::vector<Slot> near_;
   std::vector<Lead> leads_;
   std::vector<Candidate> candidates_;
+  std::vector<Candidate> open_;
+  std::vector<std::uint16_t> choices_;  // By claim.
+  std::vector<std::uint16_t> vote_on_;  // By slot, the index of the voter's last vote on it, or an old one.
+  std::vector<Twin> twins_;
   std::vector<std::uint64_t> best_for_claim_;
   std::vector<std::uint64_t> best_for_slot_;
   std::vector<Slot> slot_of_;

@@ -8,6 +8,8 @@ namespace {
 constexpr Vec2 kNowhere{1e9F, 1e9F};
 // Below this speed a velocity says little of the way that an object faces.
 constexpr float kHeadingFromSpeedMps = 2;
+// One poor sensor may give a parked car this speed. More keeps a known heading longer in a slow turn.
+constexpr float kLoneSpeedErrorMps = 3;
 // A derived velocity is too noisy to give a heading before this many strides.
 constexpr int kStridesToDerive = 4;
 // The share of each round's strides that goes into a derived velocity. More follows a turn sooner, with more
@@ -94,6 +96,7 @@ void Tracks::observe(const Vote& vote, Instant measured) {
   Track& track = tracks_[vote.slot];
   const Claim& claim = vote.claim;
   track.seen = std::max(track.seen, measured);
+  track.superseded = false;
   const bool alone = track.tally.reporters == 1;
   if (!alone && (vote.weight == 0 || claim.outlier)) return;
   if (claim.kind != track.kind && claim.kind != ObjectClass::kUnknown && claim.stance == Stance::kSaw) {
@@ -143,11 +146,15 @@ void Tracks::advance(Slot slot, Duration step) {
   // Only one vehicle's echo is ever put on a track, so a second witness has seen something there.
   if (tally.ballot.seen >= 2) track.echo = false;
   track.rounds += track.rounds < 255;
+  track.rounds_apart -= track.rounds_apart > 0;
   if (tally.boxes > 0) {
     track.size = size_or_typical(tally.size(), track.kind);
     track.measured = true;
   }
-  if (norm_squared(motion) > square(kHeadingFromSpeedMps) && tally.reporters > 0 &&
+  const float doubt = track.has_heading
+                          ? square(kLoneSpeedErrorMps) / static_cast<float>(std::max<int>(tally.reporters, 1))
+                          : 0;
+  if (norm_squared(motion) > square(kHeadingFromSpeedMps) + doubt && tally.reporters > 0 &&
       (tally.velocities > 0 || track.strides > kStridesToDerive)) {
     track.heading = heading_along(motion);
     track.has_heading = true;

@@ -75,9 +75,13 @@ struct alignas(kCacheLineBytes) Track {
   ObjectId split_from{};
   bool ever_committed = false;
   bool pending = false;
+  bool superseded = false;        // Since its last sighting, one on its spot has gone to another track.
+  std::uint8_t rounds_apart = 0;  // Counts down from a report that listed both it and another on its spot.
 
   bool occupied(Instant now) const { return now < occupied_until; }
 };
+
+static_assert(sizeof(Track) <= 3 * kCacheLineBytes, "each vote fetches a whole track");
 
 // Where every slot's track is at one instant, from one standpoint. A free slot is far away.
 struct Forecast {

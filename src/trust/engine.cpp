@@ -119,7 +119,7 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   if (!read_view(view, state.foreign_view)) return false;
   state.view = &state.foreign_view;
   fusion::Voter& voter = state.voters.enter(vehicle, group);
-  state.match(vehicle, measured, 0, now);
+  state.match(voter, measured, 0, now);
   state.borrow_velocities(voter, measured, 0);
   state.start_tracks(measured, now);
   state.take_matched_slots();

@@ -26,9 +26,9 @@ constexpr Duration kOverflowNotice = 300ms;
 
 }  // namespace
 
-void Engine::State::match(VehicleId vehicle, Instant measured, float slack_m, Instant now) {
+void Engine::State::match(const fusion::Voter& voter, Instant measured, float slack_m, Instant now) {
   tracks.forecast(view->standpoint, measured, forecast);
-  matches.match(view->claims, vehicle, tracks, forecast, slack_m, now);
+  matches.match(view->claims, voter, tracks, forecast, slack_m, now);
 }
 
 void Engine::State::refit(fusion::Alignment& alignment, float tolerance_m) {
@@ -65,14 +65,15 @@ void Engine::State::start_tracks(Instant measured, Instant now) {
   if (!matches.start_tracks(view->claims, measured, tracks, forecast)) overflow_until = now + kOverflowNotice;
 }
 
-void Engine::State::try_other_clocks(const Arrival& arrival, fusion::Alignment& alignment, Instant now) {
+void Engine::State::try_other_clocks(const Arrival& arrival, const fusion::Voter& voter,
+                                     fusion::Alignment& alignment, Instant now) {
   const auto adopt = [&](const fusion::Alignment& next) {
     fusion::realign(alignment, next, *view);
     alignment = next;
   };
   const auto support_with = [&](const fusion::Alignment& trial) {
     fusion::realign(alignment, trial, *view);
-    match(arrival.sender.vehicle, arrival.measured, 0, now);
+    match(voter, arrival.measured, 0, now);
     const fusion::Support support = support_for(*view, matches, tracks, forecast, kFollowToleranceM);
     fusion::realign(trial, alignment, *view);
     return support;
@@ -95,16 +96,15 @@ void Engine::State::try_other_clocks(const Arrival& arrival, fusion::Alignment& 
 void Engine::State::locate(const Arrival& arrival, const fusion::Voter& voter, fusion::Alignment& alignment,
                            bool searching, Instant now) {
   view = &last_view;
-  const VehicleId vehicle = arrival.sender.vehicle;
   fusion::place_report(arrival.report, arrival.sender.profile, arrival.position,
                        city.plane().north_heading_deg(arrival.position), *view);
   fusion::realign({}, alignment, *view);
-  try_other_clocks(arrival, alignment, now);
+  try_other_clocks(arrival, voter, alignment, now);
   if (searching) {
-    match(vehicle, arrival.measured, kSearchSlackM, now);
+    match(voter, arrival.measured, kSearchSlackM, now);
     for (const float tolerance_m : kSearchTolerancesM) refit(alignment, tolerance_m);
   }
-  match(vehicle, arrival.measured, 0, now);
+  match(voter, arrival.measured, 0, now);
   borrow_velocities(voter, arrival.measured, alignment.lead_s);
   refit(alignment, kFollowToleranceM);
   start_tracks(arrival.measured, now);

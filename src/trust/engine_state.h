@@ -21,7 +21,7 @@ struct Engine::State {
   State(const City& map, RegionId region, const SensorModel& sensors, std::unique_ptr<Examiner> judge)
       : city(map), area(map.tracked_area(region)), model(sensors), examiner(std::move(judge)) {}
 
-  void match(VehicleId vehicle, Instant measured, float slack_m, Instant now);
+  void match(const fusion::Voter& voter, Instant measured, float slack_m, Instant now);
   void refit(fusion::Alignment& alignment, float tolerance_m);
 
   // Gives a sighting with no velocity its track's, which learns from the step since the voter's last report.
@@ -30,7 +30,8 @@ struct Engine::State {
 
   // A wrong lead puts all that moves beyond its gate, where no refit could find it. This takes the lead that
   // most witnesses bear out.
-  void try_other_clocks(const Arrival& arrival, fusion::Alignment& alignment, Instant now);
+  void try_other_clocks(const Arrival& arrival, const fusion::Voter& voter, fusion::Alignment& alignment,
+                        Instant now);
 
   // Places, aligns and matches a report. With `searching`, the alignment may be far out.
   void locate(const Arrival& arrival, const fusion::Voter& voter, fusion::Alignment& alignment,

@@ -34,7 +34,7 @@ class FusionTest : public testing::Test {
 
   void match(const std::vector<Claim>& claims) {
     tracks.forecast({}, kNow, forecast);
-    matches.match(claims, VehicleId{1}, tracks, forecast, 0, kNow);
+    matches.match(claims, voter, tracks, forecast, 0, kNow);
   }
 
   // For a vehicle that faces east and reports nothing.
@@ -50,6 +50,7 @@ class FusionTest : public testing::Test {
   City city{
       {53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}, {{{{{-30, 10}, {-10, 10}, {-10, 20}, {-30, 20}}}}}};
   Tracks tracks;
+  Voter voter{.vehicle = VehicleId{1}, .measured = kNow};
   Forecast forecast;
   Associator matches;
   Cover cover;
@@ -68,6 +69,52 @@ TEST_F(FusionTest, ASightingPrefersTheWellSupportedTrackToANearerDuplicate) {
   match({claim_of(ObjectClass::kCar, {21.4F, 0})});
   EXPECT_EQ(matches.slot_of(0), supported);
   EXPECT_EQ(matches.claim_on(duplicate), Associator::kExcused);
+}
+
+TEST_F(FusionTest, OfTwoWellSeenTracksOfOneBusASightingTakesTheStrongerThoughItIsFarther) {
+  const Slot stronger = add(ObjectClass::kBus, {20, 0}, 9);
+  const Slot weaker = add(ObjectClass::kBus, {21.5F, 0}, 8);
+  const std::vector claims{claim_of(ObjectClass::kBus, {21.6F, 0})};
+  match(claims);
+  matches.start_tracks(claims, kNow, tracks, forecast);
+  EXPECT_EQ(matches.slot_of(0), stronger);
+  EXPECT_TRUE(tracks[weaker].superseded);
+}
+
+TEST_F(FusionTest, TwoPeopleWhomOneReportListsSideBySideStayTwoForThoseWhoSeeOnlyOne) {
+  add(ObjectClass::kPedestrian, {20, 0}, 9);
+  const Slot weaker = add(ObjectClass::kPedestrian, {20.5F, 0}, 3);
+  const std::vector both{claim_of(ObjectClass::kPedestrian, {20, 0}),
+                         claim_of(ObjectClass::kPedestrian, {20.5F, 0})};
+  match(both);
+  matches.start_tracks(both, kNow, tracks, forecast);
+  match({both.back()});
+  EXPECT_EQ(matches.slot_of(0), weaker);
+}
+
+TEST_F(FusionTest, BetweenTwoPeopleASightingKeepsToTheTrackThatItsVehicleLastChose) {
+  const Slot chosen = add(ObjectClass::kPedestrian, {20, 0});
+  add(ObjectClass::kPedestrian, {21, 0});
+  voter.votes = {{claim_of(ObjectClass::kPedestrian, {20.45F, 0}), tracks[chosen].id, chosen}};
+  voter.slots = {chosen};
+  match({claim_of(ObjectClass::kPedestrian, {20.6F, 0})});
+  EXPECT_EQ(matches.slot_of(0), chosen);
+}
+
+TEST_F(FusionTest, ASightingWithNoClassHasTheGateOfItsBox) {
+  const Slot truck = add(ObjectClass::kTruck, {20, 0});
+  Claim unnamed = claim_of(ObjectClass::kTruck, {22.3F, 0});
+  unnamed.kind = ObjectClass::kUnknown;
+  match({unnamed});
+  EXPECT_EQ(matches.slot_of(0), truck);
+}
+
+TEST_F(FusionTest, OneNoisyVelocityDoesNotTurnAParkedCar) {
+  const Claim claim = claim_of(ObjectClass::kCar, {20, 0}, {0, 2.5F});
+  const Slot slot = tracks.start(claim, kNow);
+  tracks.count({claim, tracks[slot].id, slot, 200}, 0, 1);
+  tracks.end_round(kNow + 100ms);
+  EXPECT_EQ(tracks[slot].heading, heading_from_degrees(90));
 }
 
 TEST_F(FusionTest, APedestrianBesideACarIsNotThatCar) {

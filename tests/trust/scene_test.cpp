@@ -57,5 +57,11 @@ TEST_F(SceneTest, ThreeColludersCannotVerifyAPhantomBeforeTheOthersHaveLooked) {
   EXPECT_THAT(statuses_at(kEmptyPlace, 10), testing::Not(testing::Contains(Status::kVerified)));
 }
 
+TEST_F(SceneTest, AnObjectWithNoHeadingOrMotionLiesAlongItsReportersRoad) {
+  list_pedestrian("a");
+  run(100ms);
+  EXPECT_THAT(object_at(kEmptyPlace), testing::Optional(testing::Field(&SceneObject::heading_deg, 90)));
+}
+
 }  // namespace
 }  // namespace harborline::trust
