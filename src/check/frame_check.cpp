@@ -13,7 +13,7 @@ constexpr std::size_t kMaxDigests = 4096;
 constexpr std::uint64_t kOneLeaderSpan = 1024;
 // A deposed leader may go on for this long before its scenes are degraded.
 constexpr Duration kDeposedFor = 300ms;
-// A delivery has no time of receipt. Its report's time plus its latency is off by that report's radio delay.
+// A time of receipt is read from two clocks, and in a log with no delays it lacks the report's own.
 constexpr Duration kReceiptSlack = 20ms;
 
 }  // namespace
@@ -52,7 +52,7 @@ void FrameCheck::add(const Scene& scene) {
 }
 
 void FrameCheck::add(const DeliveryRecord& delivery, Duration latency, bool true_clock) {
-  const Numbered numbered{delivery.frame, delivery.time + latency};
+  const Numbered numbered{delivery.frame, delivery.time + delivery.delay + latency};
   Digests& digests = segments_[delivery.segment].delivered;
   if (!digests.contains(delivery.frame))
     summary_.frame_digests.add(digest_of(delivery.segment, delivery.frame), delivery.digest);

@@ -53,6 +53,7 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   if (pending_.size() == kMaxPending) settle_oldest(1);
   Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++, .due = due, .base = base_});
   pending.record = {sealer_.vehicle(), report.measured};
+  pending.record.delay = clocks.wall + (due - now) - report.measured;
   wire::write_report(report, pending.report);
 
   budget_.note_report();
@@ -225,8 +226,9 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
     driver_.deliver({base_, freshness});
   }
   if (!pending.record.latency || !head.degraded) {
-    pending.record = {sealer_.vehicle(), pending.record.time, now - pending.due,    head.segment,
-                      head.number,       head.digest,         freshness.stale(now), head.degraded};
+    pending.record = {sealer_.vehicle(),    pending.record.time, now - pending.due,
+                      head.segment,         head.number,         head.digest,
+                      freshness.stale(now), head.degraded,       pending.record.delay};
   }
   // A degraded scene is worth one try elsewhere, and leaves the report open until its deadline.
   if (head.degraded) pending.resend_at = Instant::max();

@@ -86,9 +86,10 @@ struct DeliveryRecord {
   std::uint32_t digest = 0;  // Of the scene's content, to show that one number names one scene.
   bool stale = false;
   bool degraded = false;
+  Duration delay{};  // From `time` until the report was due to leave, when its latency began.
 
   bool is_fresh() const { return latency && !stale && !degraded; }
-  void fields(auto& io) { io(vehicle, time, latency, segment, frame, digest, stale, degraded); }
+  void fields(auto& io) { io(vehicle, time, latency, segment, frame, digest, stale, degraded, delay); }
 };
 
 using Record = std::variant<SceneRecord, FlagRecord, LoadRecord, DeliveryRecord>;

@@ -123,8 +123,9 @@ class RecordParser {
   }
 
   DeliveryRecord delivery(JsonElement element) const {
-    const auto [vehicle, t, latency, segment, frame, digest, stale, degraded] =
-        pick(element, {"vehicle", "t", "latency_ms", "segment", "frame", "digest", "stale", "degraded"});
+    const auto [vehicle, t, latency, delay, segment, frame, digest, stale, degraded] =
+        pick(element,
+             {"vehicle", "t", "latency_ms", "delay_ms", "segment", "frame", "digest", "stale", "degraded"});
     DeliveryRecord result{.vehicle = names_.add(vehicle.name()),
                           .time = t.time(),
                           .digest = digest.small_count_or_zero(),
@@ -132,6 +133,7 @@ class RecordParser {
                           .degraded = degraded.is_true()};
     if (latency) {
       result.latency = span_in(latency);
+      result.delay = delay ? span_in(delay) : Duration{};
       result.segment = segment_in(segment);
       result.frame = FrameNumber{frame.count()};
     }

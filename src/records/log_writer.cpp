@@ -99,6 +99,7 @@ void LogFormat::append(const DeliveryRecord& delivery, std::string& out) const {
   json.time(R"(,"t":)", delivery.time + time_shift);
   if (delivery.latency) {
     json.fixed<3>(R"(,"latency_ms":)", seconds(*delivery.latency) * 1000);
+    json.fixed<3>(R"(,"delay_ms":)", seconds(delivery.delay) * 1000);
     json.text(R"(,"segment":)", city.segment(delivery.segment).name);
     json.integer(R"(,"frame":)", raw(delivery.frame)).integer(R"(,"digest":)", delivery.digest);
   } else {

@@ -71,6 +71,14 @@ TEST_F(Promises, AVehicleGivenAnOlderFrameIsABreach) {
   EXPECT_THAT(run.breaches(), ElementsAre("vehicle_frame_order"));
 }
 
+TEST_F(Promises, AReportThatWasOvertakenOnItsWayMayGetTheLaterFrame) {
+  run.delivery(20, 0).frame = run.delivery(22, 0).frame;
+  run.delivery(20, 0).digest = run.delivery(22, 0).digest;
+  EXPECT_THAT(run.breaches(), ElementsAre("vehicle_frame_order"));
+  run.delivery(20, 0).delay = 200ms;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
 TEST_F(Promises, TwoVehiclesGivenDifferentScenesUnderOneNumberIsABreach) {
   run.delivery(20, 1).digest = 999;
   EXPECT_THAT(run.breaches(), ElementsAre("one_number_two_scenes"));

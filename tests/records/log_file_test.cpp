@@ -72,7 +72,7 @@ TEST_F(Log, EveryTypeOfRecordReadsBackTheSame) {
            scene_,
            FlagRecord{v17_, 2, time_, FlagKind::kPhantom, ObjectClass::kPedestrian, {30, 4}, {v4_, v17_}},
            LoadRecord{RegionId{7}, time_, 12040, 310, 6, 1, 400, 40, 12500us},
-           DeliveryRecord{v17_, time_, 21400us, SegmentId{0}, FrameNumber{8812}, 77, true, true},
+           DeliveryRecord{v17_, time_, 21400us, SegmentId{0}, FrameNumber{8812}, 77, true, true, 35ms},
            DeliveryRecord{v4_, time_}}) {
     EXPECT_EQ(line_of(read(line_of(record)).value_or(Record{})), line_of(record));
   }
