@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 2;
+  static constexpr std::uint32_t kVersion = 3;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -72,6 +72,8 @@ void Accuracy::merge(const Accuracy& other) {
   covered_verified.merge(other.covered_verified);
   verified_unreal.merge(other.verified_unreal);
   verified_lone.merge(other.verified_lone);
+  surplus.merge(other.surplus);
+  real_refuted.merge(other.real_refuted);
   reported_shown.merge(other.reported_shown);
   colluders_phantoms_verified += other.colluders_phantoms_verified;
 }

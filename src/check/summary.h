@@ -93,19 +93,21 @@ struct Second {
 };
 
 struct Accuracy {
-  Errors fused;            // Of the positions in scenes, refuted objects apart.
-  Errors single;           // Of those in honest reports.
+  Errors fused;            // Of each true object's nearest in a scene, refuted objects apart.
+  Errors single;           // The same in each honest report.
   Share id_kept;           // By a verified object, from one scene of a segment to the next.
   Share covered_verified;  // Of true objects that three independent vehicles have gone on reporting.
   Share verified_unreal;   // Of verified objects: those with no true object near.
   Share verified_lone;     // Of verified objects: those that only one vehicle has reported of late.
-  Share reported_shown;    // Of reported objects.
+  Share surplus;  // Of objects not refuted: second copies and ghosts, which are no true object's nearest.
+  Share real_refuted;    // Of true objects shown: those shown only as refuted.
+  Share reported_shown;  // Of reported objects.
   std::uint64_t colluders_phantoms_verified = 0;
 
   void merge(const Accuracy& other);
   void fields(auto& io) {
-    io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, reported_shown,
-       colluders_phantoms_verified);
+    io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, surplus, real_refuted,
+       reported_shown, colluders_phantoms_verified);
   }
 };
 

@@ -74,13 +74,18 @@ void TruthCheck::add(const Claims& claims, bool honest) {
   const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
   if (const TrueObject* sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender))
     note_report(*sender, claims.group, claims.arrives);
+  absl::InlinedVector<std::pair<std::uint32_t, float>, 64> errors;
   for (const Vec2 place : claims.objects) {
     const TrueObject* object = objects_->nearest(place, claims.measured, kMatchGateM);
     if (object == nullptr) continue;
     note_report(*object, claims.group, claims.arrives);
     if (honest)
-      summary_.accuracy.single.add(norm_squared(objects_->position_of(*object, claims.measured) - place));
+      errors.emplace_back(object->id, norm_squared(objects_->position_of(*object, claims.measured) - place));
   }
+  std::ranges::sort(errors);
+  for (std::size_t index = 0; index < errors.size(); ++index)
+    if (index == 0 || errors[index].first != errors[index - 1].first)
+      summary_.accuracy.single.add(errors[index].second);
 }
 
 void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
@@ -89,8 +94,7 @@ void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
       std::chrono::abs(scene.time - time_) > 2 * kTruthStep)
     return;
   for (const SceneObject& object : shown.objects())
-    if (is_standing(object) && city_.segment_at(object.position) == scene.segment)
-      score_object(scene, shown, object);
+    if (city_.segment_at(object.position) == scene.segment) score_object(scene, shown, object);
   for (const TrueObject* object : well_covered_[scene.segment]) {
     const Vec2 place = objects_->position_of(*object, scene.time);
     summary_.accuracy.covered_verified.add(shown.nearest(place, scene.time, kMatchGateM, is_verified) !=
@@ -111,9 +115,20 @@ void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, con
     accuracy.verified_unreal.add(real == nullptr);
     check_borne_out(scene, object, real);
   }
+  const Vec2 place = real != nullptr ? objects_->position_of(*real, scene.time) : Vec2{};
+  const SceneObject* best =
+      real != nullptr ? shown.nearest(place, scene.time, kMatchGateM, is_standing) : nullptr;
+  if (!is_standing(object)) {
+    // If it is of another class, it is a ghost beside something unreported.
+    if (real != nullptr && best == nullptr && real->kind == object.kind) accuracy.real_refuted.add(true);
+    return;
+  }
+  accuracy.surplus.add(best != &object);
   if (real == nullptr) return;
-  const Vec2 place = objects_->position_of(*real, scene.time);
-  accuracy.fused.add(norm_squared(place - object.position));
+  if (best == &object) {
+    accuracy.fused.add(norm_squared(place - object.position));
+    accuracy.real_refuted.add(false);
+  }
   if (!is_verified(object) || shown.nearest(place, scene.time, kMatchGateM, is_verified) != &object) return;
   Fate& fate = fates_[real->id];
   if (fate.segment == scene.segment && scene.time - fate.shown_at <= kNextSceneWithin)

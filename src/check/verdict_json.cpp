@@ -84,6 +84,8 @@ Json json_of(const Accuracy& accuracy) {
           {"covered_verified", json_of(accuracy.covered_verified)},
           {"verified_unreal", json_of(accuracy.verified_unreal)},
           {"verified_lone", json_of(accuracy.verified_lone)},
+          {"surplus", json_of(accuracy.surplus)},
+          {"real_refuted", json_of(accuracy.real_refuted)},
           {"reported_shown", json_of(accuracy.reported_shown)},
           {"colluders_phantoms_verified", accuracy.colluders_phantoms_verified}};
 }

@@ -73,6 +73,8 @@ std::string scenes_text(const Summary& summary) {
          row_if_counted("well-covered objects verified", accuracy.covered_verified) +
          row_if_counted("verified, but not there", accuracy.verified_unreal) +
          row_if_counted("verified on one vehicle's word", accuracy.verified_lone) +
+         row_if_counted("second copies and ghosts shown", accuracy.surplus) +
+         row_if_counted("real objects shown as refuted", accuracy.real_refuted) +
          row_if_counted("ids kept from scene to scene", accuracy.id_kept) +
          row_if_counted("pairs in the second tier", {summary.load.second_tier, summary.load.pairs}) +
          row("reports refused", std::to_string(summary.load.refused));

@@ -100,6 +100,20 @@ TEST_F(Scores, FusedPositionsAreComparedWithSingleReports) {
   EXPECT_NEAR(accuracy.single.root_mean_square(), 0.5, 0.01);
 }
 
+TEST_F(Scores, AGhostBesideARealObjectIsSurplusAndNoErrorOfPosition) {
+  const std::uint64_t surplus = run.summary().accuracy.surplus.hits;
+  for (SceneRecord& record : run.scenes)
+    record.scene.objects.push_back({.id = ObjectId{99}, .position = CleanRun::kTruck + Vec2{2, 0}});
+  const Accuracy accuracy = run.summary().accuracy;
+  EXPECT_NEAR(accuracy.fused.root_mean_square(), 0.25, 0.01);
+  EXPECT_EQ(accuracy.surplus.hits, surplus + CleanRun::kSteps);
+}
+
+TEST_F(Scores, ARealObjectShownOnlyAsRefutedCounts) {
+  run.scenes[20].scene.objects[0].status = Status::kRefuted;
+  EXPECT_EQ(run.summary().accuracy.real_refuted.hits, 1);
+}
+
 TEST_F(Scores, EachChangeOfIdCounts) {
   run.scenes[20].scene.objects[0].id = ObjectId{9};
   const Share kept = run.summary().accuracy.id_kept;
