@@ -8,6 +8,9 @@ constexpr float kVerifiedAbove = 0.65F;
 // lapses, and keeps a witness whose view is blocked by something unknown.
 constexpr Duration kThirdMayLapse = 300ms;
 constexpr float kRefutedBelow = 0.4F;
+// How surprising it must be that its doubters all miss a real object: about 1 in 90. More refutes fewer real
+// people where sensors are poor, and leaves more phantoms unverified.
+constexpr float kRefutingNats = 4.5F;
 // How long an object stays in the scene after its last sighting, if it was believed and if it wasn't. More
 // bridges occlusions, and keeps what has gone.
 constexpr Duration kBelievedLinger = 600ms;
@@ -43,11 +46,17 @@ bool borne_out(const Track& track, int witnesses, Instant now) {
          track.rounds >= kRoundsToBeHeard && track.committed_existence > kVerifiedAbove;
 }
 
+// A driver may ignore what is refuted, so what three vehicles have lately seen never is.
+bool disproved(const Track& track, Instant now) {
+  const Ballot& ballot = track.tally.ballot;
+  return ballot.denied() && static_cast<float>(ballot.surprise) >= kRefutingNats * kStrengthPerNat &&
+         track.committed_existence < kRefutedBelow && now >= track.corroborated_until;
+}
+
 Status status_of(const Track& track, int witnesses, Instant now) {
   if (witnesses < 2 || !track.ever_committed) return Status::kUnverified;
   if (borne_out(track, witnesses, now)) return Status::kVerified;
-  const bool refuted = track.tally.ballot.denied() && track.committed_existence < kRefutedBelow;
-  return refuted ? Status::kRefuted : Status::kUnverified;
+  return disproved(track, now) ? Status::kRefuted : Status::kUnverified;
 }
 
 bool shows(const Track& track, Instant now) {

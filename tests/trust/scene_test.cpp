@@ -57,6 +57,13 @@ TEST_F(SceneTest, ThreeColludersCannotVerifyAPhantomBeforeTheOthersHaveLooked) {
   EXPECT_THAT(statuses_at(kEmptyPlace, 10), testing::Not(testing::Contains(Status::kVerified)));
 }
 
+TEST_F(SceneTest, APersonWhomAllHaveJustSeenIsNotRefutedWhenMostLoseSightOfThem) {
+  for (const char* name : {"liar", "a", "b", "c"}) list_pedestrian(name);
+  run(1s);
+  for (const char* name : {"liar", "b", "c"}) drivers.at(name).tamper = {};
+  EXPECT_THAT(statuses_at(kEmptyPlace, 20), testing::Not(testing::Contains(Status::kRefuted)));
+}
+
 TEST_F(SceneTest, AnObjectWithNoHeadingOrMotionLiesAlongItsReportersRoad) {
   list_pedestrian("a");
   run(100ms);
