@@ -15,8 +15,10 @@ constexpr std::size_t kMaxRecentAnswers = 8;
 // Until this long after a report, a scene may list its vehicle for the report before, though this one was
 // lost.
 constexpr Duration kListedForEarlierReport = 180ms;
-// The service may refuse a report that is later than this, or that follows the last one sooner than this.
-constexpr Duration kSurelyOnTime = 100ms;
+// The service may refuse or redate a report that is later or earlier than these, or that follows the last one
+// sooner than this.
+constexpr Duration kSurelyOnTime = 300ms;
+constexpr Duration kSurelyNotEarly = 100ms;
 constexpr Duration kSurelySpaced = 80ms;
 // Added to a vehicle's reach, for how far it and an object can have moved since it last covered the object.
 constexpr float kReachSlackM = 15;
@@ -40,8 +42,8 @@ void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjec
 }
 
 bool CoverCheck::Standpoint::reaches(Vec2 place) const {
-  const float within_m = reach_m + kReachSlackM;
-  return std::min(norm_squared(position - place), norm_squared(previous - place)) <= within_m * within_m;
+  const auto near = [&](Vec2 from) { return norm(from - place) <= reach_m + kReachSlackM; };
+  return near(position) || (leapt_from && near(*leapt_from));
 }
 
 // The groups with weight that are even near enough, less one if the reporter must be among them. It stops
@@ -89,10 +91,17 @@ void CoverCheck::add(Claims claims) {
   float reach_m = claims.range_m;
   for (const Vec2 place : claims.objects) reach_m = std::max(reach_m, norm(place - claims.position));
   // A vehicle answers for the range that it has shown, even if it later claims less.
-  last = {last.group,      std::max(last.measured, claims.measured), claims.arrives,
-          claims.position, first ? claims.position : last.position,  std::max(reach_m, last.reach_m)};
-  if (spaced && std::chrono::abs(claims.arrives - claims.measured) <= kSurelyOnTime)
-    awaited_.push_back(std::move(claims));
+  last.reach_m = std::max(reach_m, last.reach_m);
+  if (!first && norm(claims.position - last.position) > kReachSlackM) {
+    last.leapt_from = last.position;
+    last.leapt_at = claims.arrives;
+  }
+  if (claims.arrives - last.leapt_at > kBearsOutFor) last.leapt_from.reset();
+  last.measured = std::max(last.measured, claims.measured);
+  last.arrives = claims.arrives;
+  last.position = claims.position;
+  const Duration delay = claims.arrives - claims.measured;
+  if (spaced && delay <= kSurelyOnTime && delay >= -kSurelyNotEarly) awaited_.push_back(std::move(claims));
 }
 
 void CoverCheck::add(const DeliveryRecord& delivery) {

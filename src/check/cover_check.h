@@ -17,6 +17,8 @@ using SceneObjects = Snapshot<SceneObject>;
 
 // An object this near stands for the reported one. It allows for honest errors and for alignment.
 inline constexpr float kShownGateM = 4;
+// A report may bear on scenes for this long: a vote's life, and a live report's way to the service.
+inline constexpr Duration kBearsOutFor = 700ms;
 
 class CoverCheck {
  public:
@@ -40,8 +42,10 @@ class CoverCheck {
     WallTime measured;
     WallTime arrives;
     Vec2 position;
-    Vec2 previous;  // Two cars may report under one identity, by turns.
     float reach_m = 0;
+    // Where it lately was, if it has leapt from there. Two cars may report under one identity, by turns.
+    std::optional<Vec2> leapt_from;
+    WallTime leapt_at;
 
     bool reaches(Vec2 place) const;
   };

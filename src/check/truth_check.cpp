@@ -17,8 +17,8 @@ constexpr float kPhantomGateM = 1;
 constexpr std::size_t kWellCoveredBy = 3;
 constexpr Duration kReportedWithin = 200ms;
 constexpr Duration kCoveredFor = 500ms;
-// A report bears out a verified object for this long: a vote's life, and a live report's way to the service.
-constexpr Duration kBearsOutFor = 700ms;
+// An honest vehicle may misjudge its heading by this, which puts a far object out by more than a near one.
+constexpr float kHeadingErrorRad = 2 * kRadiansPerDegree;
 // Ids are compared between scenes no farther apart than this.
 constexpr Duration kNextSceneWithin = 300ms;
 
@@ -146,9 +146,10 @@ std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime tim
     const auto then = [&](WallTime at) {
       return object.position + object.velocity * static_cast<float>(seconds(at - time));
     };
-    const auto near = [measured = then(claims->measured), arrived = then(claims->arrives)](Vec2 place) {
-      return std::min(norm_squared(place - measured), norm_squared(place - arrived)) <=
-             kShownGateM * kShownGateM;
+    const float gate_m = kShownGateM + kHeadingErrorRad * norm(object.position - claims->position);
+    const auto near = [gate_m, measured = then(claims->measured),
+                       arrived = then(claims->arrives)](Vec2 place) {
+      return std::min(norm_squared(place - measured), norm_squared(place - arrived)) <= gate_m * gate_m;
     };
     if (!contains(groups, claims->group) &&
         (near(claims->position) || std::ranges::any_of(claims->objects, near)))
