@@ -15,8 +15,6 @@ constexpr float kRefutingNats = 4.5F;
 // bridges occlusions, and keeps what has gone.
 constexpr Duration kBelievedLinger = 600ms;
 constexpr Duration kDoubtedLinger = 300ms;
-// Another track stands for it, and by now a scene has shown its last sighting.
-constexpr Duration kSupersededLinger = 100ms;
 
 // All who cover it, less one reporter. Those who miss it may include its last reporter, or the vehicle that
 // speaks for its reporter.
@@ -61,7 +59,8 @@ Status status_of(const Track& track, int witnesses, Instant now) {
 
 bool shows(const Track& track, Instant now) {
   const Duration linger = track.committed_existence > kVerifiedAbove ? kBelievedLinger : kDoubtedLinger;
-  return track.tally.reporters > 0 || now - track.seen <= (track.superseded ? kSupersededLinger : linger);
+  return track.tally.reporters > 0 || track.rounds_owed > 0 ||
+         (!track.superseded && now - track.seen <= linger);
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ constexpr Vec2 kNowhere{1e9F, 1e9F};
 constexpr float kHeadingFromSpeedMps = 2;
 // One poor sensor may give a parked car this speed. More keeps a known heading longer in a slow turn.
 constexpr float kLoneSpeedErrorMps = 3;
+// Two ends of rounds have a whole round between them, and so a scene on the feed.
+constexpr std::uint8_t kRoundsOwed = 2;
 // A derived velocity is too noisy to give a heading before this many strides.
 constexpr int kStridesToDerive = 4;
 // The share of each round's strides that goes into a derived velocity. More follows a turn sooner, with more
@@ -97,6 +99,7 @@ void Tracks::observe(const Vote& vote, Instant measured) {
   const Claim& claim = vote.claim;
   track.seen = std::max(track.seen, measured);
   track.superseded = false;
+  track.rounds_owed = kRoundsOwed;
   const bool alone = track.tally.reporters == 1;
   if (!alone && (vote.weight == 0 || claim.outlier)) return;
   if (claim.kind != track.kind && claim.kind != ObjectClass::kUnknown && claim.stance == Stance::kSaw) {
@@ -146,6 +149,7 @@ void Tracks::advance(Slot slot, Duration step) {
   // Only one vehicle's echo is ever put on a track, so a second witness has seen something there.
   if (tally.ballot.seen >= 2) track.echo = false;
   track.rounds += track.rounds < 255;
+  track.rounds_owed -= track.rounds_owed > 0;
   track.rounds_apart -= track.rounds_apart > 0;
   if (tally.boxes > 0) {
     track.size = size_or_typical(tally.size(), track.kind);

@@ -75,7 +75,9 @@ struct alignas(kCacheLineBytes) Track {
   ObjectId split_from{};
   bool ever_committed = false;
   bool pending = false;
-  bool superseded = false;        // Since its last sighting, one on its spot has gone to another track.
+  bool superseded : 1 = false;  // Since its last sighting, one on its spot has gone to another track.
+  std::uint8_t rounds_owed : 2 =
+      0;                          // Counts down from a sighting's arrival, however late. It shows till then.
   std::uint8_t rounds_apart = 0;  // Counts down from a report that listed both it and another on its spot.
 
   bool occupied(Instant now) const { return now < occupied_until; }

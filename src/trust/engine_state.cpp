@@ -20,7 +20,7 @@ constexpr float kDoubtfulLeadS = 0.1F;
 constexpr float kShortestStrideS = 0.04F;
 constexpr float kLongestStrideS = 0.6F;
 // A scene has an object this near each reported one. Less shows more objects twice.
-constexpr float kShownWithinM = 3.4F;
+constexpr float kShownWithinM = 2.9F;
 // A scene says that it is incomplete for this long after a sighting found no room.
 constexpr Duration kOverflowNotice = 300ms;
 

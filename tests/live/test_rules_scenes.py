@@ -129,6 +129,17 @@ def test_delayed_reports_are_carried_forward_to_the_scenes_instant_and_show_thei
     assert 0.12 <= min(ages) and max(ages) <= 0.22
 
 
+@pytest.mark.parametrize("second", [1, 1.1, 1.2])
+def test_an_object_of_a_late_report_shows_though_the_next_report_is_close_behind(tmp_path, second):
+    sketch = Sketch([lying(Vehicle("v0", (20, 0)), adds=PEDESTRIAN, when=lambda now: abs(now - second) < 0.05)])
+    held = START + second + 0.35
+    reports = [
+        report | {"arrives": max(held, report["t"])} if report["t"] > START + second - 0.05 else report
+        for report in sketch.reports()
+    ]
+    assert ("unverified", 0) in sketch.replay(tmp_path, reports).verdicts(PEDESTRIAN, second)
+
+
 def test_repeated_overtaken_and_late_reports_are_counted_and_change_no_scene(tmp_path):
     sketch = Sketch(ring(3), [PEDESTRIAN])
     reports = sketch.reports()
