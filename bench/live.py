@@ -14,9 +14,10 @@ import sys
 import tempfile
 import threading
 import time
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from usage import Usage, usage_of
 
 ROOT = Path(__file__).resolve().parents[1]
 REPORTS_PER_VEHICLE_S = 10
@@ -26,26 +27,6 @@ MOST_FLEET_CORES = 8
 OUTAGE_S = 10
 
 Json = dict[str, Any]
-
-
-@dataclass
-class Usage:
-    """What a node's process has used since it started."""
-
-    cpu_s: float
-    written_bytes: int
-    peak_resident_bytes: int
-
-
-def usage_of(pid: int) -> Usage:
-    process = Path("/proc") / str(pid)
-
-    def field(file: str, name: str) -> int:
-        return int((process / file).read_text().split(f"\n{name}:")[1].split()[0])
-
-    user_ticks, system_ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
-    cpu_s = (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
-    return Usage(cpu_s, field("io", "write_bytes"), 1024 * field("status", "VmHWM"))
 
 
 class Bench:

@@ -11,6 +11,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from usage import usage_of
+
 ROOT = Path(__file__).resolve().parents[1]
 TOWN = ["--scenario", ROOT / "scenarios" / "town.toml", "--set", "traffic.connected=60"]
 NODES = ["n0", "n1", "n2"]
@@ -19,8 +21,7 @@ MEGABYTE = 1e6
 
 
 def resident_mb(node: Path) -> float:
-    status = Path("/proc", (node / "pid").read_text().strip(), "status").read_text()
-    return int(status.split("VmRSS:")[1].split()[0]) * 1024 / MEGABYTE
+    return usage_of(int((node / "pid").read_text())).resident_bytes / MEGABYTE
 
 
 def disk_mb(node: Path) -> float:

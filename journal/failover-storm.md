@@ -5,7 +5,7 @@ power cut the first leader was deposed as silent 150 ms into its term. On a larg
 
 ## Reproducing it
 
-`bench/failover/small_machine.c` pins each local node to a core, multiplies its processor time by `SLOWDOWN`, and charges
+`bench/small_machine.c` pins each local node to a core, multiplies its processor time by `SLOWDOWN`, and charges
 20 us a packet. At 1.5 the three nodes use 55% of a core, a little more than the real leader, and nothing was missed. So
 the model is kinder than those machines, and the trials used 2.2 and 2.6. A count of each node's packets every 10 ms showed:
 

@@ -7,7 +7,7 @@ take over within about 100 ms. Anything that fast also mistakes a leader that is
 
 ## Options
 
-All four are d34d525 with one constant changed. Every figure is from `bench/failover/failover.py`, on a shared 32-core AMD
+All four are d34d525 with one constant changed. Every figure is from `bench/failover.py`, on a shared 32-core AMD
 EPYC virtual machine whose load average was 30 to 55.
 
 - **Prompted:** a follower probes when a client resends to it, and gives up after 4 probes 10 ms apart, or up to 10 if the

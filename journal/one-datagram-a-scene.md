@@ -37,7 +37,7 @@ top bit of the frame that it acknowledges. No new field would do, since a releas
 ## Figures
 
 Three seeds of `scripts/bench --scenario scenarios/intersection.toml --nodes 3`, before (91dc79c) and after, in turn, on a
-shared 32-core AMD EPYC virtual machine at a load of about 20. The nodes ran under `bench/failover/small_machine.c`, with
+shared 32-core AMD EPYC virtual machine at a load of about 20. The nodes ran under `bench/small_machine.c`, with
 `SLOWDOWN=1.15 PACKET_US=50` to match the real leader's load, and their data on a RAM disk.
 
 | | datagrams an answer | the leader's core | p99, ms |

@@ -20,7 +20,7 @@ arrived, and sent them all again at once. A follower has few links. So a takeove
 for nearly every home: up to 119 in the pilot, and about 260 in the large city. No test on three nodes could show it.
 
 To see it, `intersection.toml` ran with `city.districts` at 4 and at 100, a node for each region, and one district driven.
-Its followers ran under `bench/failover/small_machine.c` (`SLOWDOWN=1.5 PACKET_US=40`), and its leader was paused. Each
+Its followers ran under `bench/small_machine.c` (`SLOWDOWN=1.5 PACKET_US=40`), and its leader was paused. Each
 gap is one run. The machine's load was about 30, which is the likely cause of the spread.
 
 | homes | notices | gap, ms | median |

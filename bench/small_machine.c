@@ -2,8 +2,8 @@
 // that also pays for every packet as a software network makes it. SIGUSR2 sets its clock an hour ahead, or
 // back.
 //
-//   cc -O2 -shared -fPIC -o build/small_machine.so bench/failover/small_machine.c
-//   LD_PRELOAD=$PWD/build/small_machine.so FIRST_CORE=0 SLOWDOWN=2 PACKET_US=20 bench/failover/failover.py
+//   cc -O2 -shared -fPIC -o build/small_machine.so bench/small_machine.c
+//   LD_PRELOAD=$PWD/build/small_machine.so FIRST_CORE=0 SLOWDOWN=2 PACKET_US=20 bench/failover.py
 //   ...
 #define _GNU_SOURCE
 #include <dlfcn.h>

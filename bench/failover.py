@@ -21,6 +21,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from usage import usage_of
+
 WARM_UP_S = 4.0
 PERIOD_S = 6.0  # Leaves time for the leadership to return before the next fault.
 OUTAGE_S = 1.5
@@ -60,12 +62,8 @@ class Cluster:
 
     def used(self) -> tuple[float, int]:
         """The nodes' processor seconds, and the bytes that they have sent to the disk."""
-        ticks = written = 0
-        for node in self.status()["nodes"]:
-            process = Path("/proc", str(self.pid(node["node"])))
-            ticks += sum(map(int, (process / "stat").read_text().split()[13:15]))
-            written += int((process / "io").read_text().split("write_bytes:")[1].split()[0])
-        return ticks / os.sysconf("SC_CLK_TCK"), written
+        usages = [usage_of(self.pid(node["node"])) for node in self.status()["nodes"]]
+        return sum(usage.cpu_s for usage in usages), sum(usage.written_bytes for usage in usages)
 
 
 def lead_up(cluster: Cluster, fault: str) -> list[int]:
