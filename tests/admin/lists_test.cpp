@@ -41,8 +41,7 @@ TEST(FleetList, ReadsTheSameHoweverItWasSaved) {
            "name,group,min_range_m\n007,Nord,62.5\nbüs,,\n",
            "\xEF\xBB\xBFName;Group;Min range (m)\r\n007;Nord;62,5\r\n;;\r\nbüs;;\r\n\r\n",
            "GROUP\tnotes\tMIN_RANGE_M\tVehicle\rNord\t\"two\rlines\"\t62.5\t007\r\t\t\tbüs",
-           "Fleet of 5\" wheels\n\n\"name\", \"group\", \"min_range_m\",\n\"007\", \"Nord\", \"62.5\",\n büs "
-           "\n",
+           "5\" wheels\n\n\"name\", \"group\", \"min_range_m\",\n\"007\", \"Nord\", \"62.5\",\n büs \n",
            "```csv\nname,group,min_range_m\n007,Nord,62.5\nbüs,,\n```\nThat's the \"fleet\".\n",
            "name,group,min_range_m\n007,Nord,62.5\nSubtotal,,62.5\nbüs,,\nTOTAL:,,n/a\n",
            "group,name,min_range_m\nNord,007,62.5\n,büs,\nGrand total,,62.5\n",

@@ -131,7 +131,8 @@ def test_delayed_reports_are_carried_forward_to_the_scenes_instant_and_show_thei
 
 @pytest.mark.parametrize("second", [1, 1.1, 1.2])
 def test_an_object_of_a_late_report_shows_though_the_next_report_is_close_behind(tmp_path, second):
-    sketch = Sketch([lying(Vehicle("v0", (20, 0)), adds=PEDESTRIAN, when=lambda now: abs(now - second) < 0.05)])
+    liar = lying(Vehicle("v0", (20, 0)), adds=PEDESTRIAN, when=lambda now: abs(now - second) < 0.05)
+    sketch = Sketch([liar])
     held = START + second + 0.35
     reports = [
         report | {"arrives": max(held, report["t"])} if report["t"] > START + second - 0.05 else report
