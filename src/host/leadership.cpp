@@ -1,5 +1,7 @@
 #include "host/leadership.h"
 
+#include "region/rhythm.h"
+
 namespace harborline::host {
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
@@ -33,7 +35,12 @@ void Leadership::settle(region::Finding finding) {
 void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
-  lender_.overtake_the_silent(services_.registers.peers(id_), !region_.trusted(now.mono), now.mono);
+  const auto followers = services_.registers.peers(id_);
+  const auto quietest = std::ranges::min_element(followers, {}, &replica::Peer::last_well);
+  if (quietest != followers.end() &&
+      (!quietest->version || now.mono - quietest->last_well >= region::kTrustLease))
+    region_.note_absent_member(quietest->last_well, now.mono);
+  lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();
   region_.committed(now);
 }

@@ -80,6 +80,7 @@ void Region::receive(RegionId from, Message message, Now now) {
 Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (now.mono - last_input_ < kIdleAfter) {
+    if (may_be_answered_elsewhere(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
     const FrameMarks marks{.degraded = !trusted(now.mono),
                            .truncated = setup_.stands_in || incomplete_until_ > now.mono,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
@@ -99,6 +100,18 @@ void Region::end_round(Now now) {
   custody_.tick(now.mono);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
+}
+
+void Region::note_absent_member(Instant since, Instant now) {
+  member_absent_since_ = since;
+  member_absent_until_ = now + kVehiclesReturnWithin;
+}
+
+bool Region::may_be_answered_elsewhere(Instant now) const {
+  return now < member_absent_until_ && std::ranges::any_of(holdings_.all(), [&](const auto& entry) {
+           const Instant heard = entry.second.last_report;
+           return heard > member_absent_since_ - kIncompleteFor && now - heard >= kIncompleteFor;
+         });
 }
 
 void Region::publish_load(Now now) {

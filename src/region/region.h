@@ -47,6 +47,9 @@ class Region {
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
   // A report for this region that was refused before it got here.
   void count_refusal(Refusal cause);
+  // A fellow member has been out of touch since then. If it is only cut off, it may be answering vehicles
+  // that this leader doesn't hear.
+  void note_absent_member(Instant since, Instant now);
   void receive(RegionId from, Message message, Now now);
 
   // Does what is due, and returns when more will be, commits aside.
@@ -93,6 +96,7 @@ class Region {
   void note_own_stamps(Instant now);
   void save_round(Changes& changes, Now now);
   void end_round(Now now);
+  bool may_be_answered_elsewhere(Instant now) const;
 
   Setup setup_;
   Outlet& outlet_;
@@ -117,6 +121,8 @@ class Region {
   Instant last_input_;
   Instant newest_measured_;
   Instant incomplete_until_;  // Input was lost, and what it saw may be missing until then.
+  Instant member_absent_since_;
+  Instant member_absent_until_;
   Instant next_round_;
   Instant next_load_record_;
   trust::Load load_;

@@ -32,6 +32,8 @@ inline constexpr Duration kClockTolerance = 250ms;
 // Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
 // has been heard again.
 inline constexpr Duration kIncompleteFor = kRound + kDeadline;
+// After a cut has healed, the vehicles that were on its other side have found the leader within this.
+inline constexpr Duration kVehiclesReturnWithin = 1s;
 // A region with no input for this long has nothing left to show or to save.
 inline constexpr Duration kIdleAfter = 3s;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each

@@ -107,6 +107,21 @@ TEST_F(RegionTest, ANewLeaderSaysThatObjectsMayBeMissingUntilAllHaveReported) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ScenesSayWhenVehiclesFallSilentWhileAMemberThatCouldAnswerThemIsCutOff) {
+  for (const bool member_absent : {false, true}) {
+    gather(-250, 2s);
+    const Instant cut = now.mono;
+    for (int round = 0; round < 10; ++round) {
+      if (member_absent) west.region->note_absent_member(cut, now.mono);
+      send(0, "liar", report_at({-250, 0}));
+      wait(100ms);
+    }
+    EXPECT_EQ(west.answers.back().second.truncated, member_absent);
+  }
+  gather(-250, 500ms);
+  EXPECT_FALSE(west.answers.back().second.truncated);
+}
+
 TEST_F(RegionTest, ScenesSayWhenANeighboursViewsAreCutOffAndNotWhenTheyEnd) {
   gather(0, 1s);
   gather(-250, 1s);
