@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kBehindAfter = 2 * region::kFrameGap;
 // A deadline's worth of reports for a lane that is at its limit, at about 3 KB each.
 constexpr std::size_t kMostWaiting = 4096;
+// Longer than any vehicle waits for its turn in overload.
+constexpr Duration kServiceMemory = 2s;
 // How much of its deadline a report has lost when it is resent.
 constexpr Duration kLeastLostByResend = 35ms;
 constexpr Duration kMostLostByResend = 95ms;
@@ -48,9 +50,12 @@ Backlog::Turn Backlog::take(Instant now) {
   if (newest != newest_.end() && newest->second == waiting_.begin()) newest_.erase(newest);
   auto first = waiting_.extract(waiting_.begin());
   Turn turn{std::move(first.mapped())};
+  const auto unserved = unserved_for(turn.entry.request.sender.vehicle, now);
   if (crossed_its_answer(turn.entry)) {
     turn.dropped = Refusal::kRepeated;
-  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now) || surely_late(turn.entry, now)) {
+  } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now,
+                                  unserved.value_or(Shedder::kLongestTurn)) ||
+             surely_late(turn.entry, now)) {
     turn.dropped = Refusal::kOverloaded;
     bring_forward_next_report(turn.entry.request, first.key());
   }
@@ -74,12 +79,17 @@ bool Backlog::crossed_its_answer(const Entry& entry) const {
          entry.caller.arrived < served->second.at + region::kFrameGap;
 }
 
+std::optional<Duration> Backlog::unserved_for(VehicleId vehicle, Instant now) const {
+  const auto served = served_.find(vehicle);
+  return served == served_.end() ? std::nullopt : std::optional(now - served->second.at);
+}
+
 void Backlog::note_served(const wire::Request& request, Instant now) {
   served_[request.sender.vehicle] = {request.report.measured, now};
 }
 
 void Backlog::sweep(Instant now) {
-  absl::erase_if(served_, [now](const auto& entry) { return now - entry.second.at > kDeadline; });
+  absl::erase_if(served_, [now](const auto& entry) { return now - entry.second.at > kServiceMemory; });
 }
 
 }  // namespace harborline::host

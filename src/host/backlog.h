@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/door.h"
+#include "host/shedder.h"
 
 namespace harborline::host {
 
@@ -33,6 +34,8 @@ class Backlog {
 
   // The report will be answered by the next frame.
   void note_served(const wire::Request& request, Instant now);
+  // Nothing, if it has not been served lately.
+  std::optional<Duration> unserved_for(VehicleId vehicle, Instant now) const;
   void sweep(Instant now);
 
  private:

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "host/router.h"
-#include "host/shedder.h"
 #include "wire/gateway.h"
 
 namespace harborline::host {
@@ -18,8 +17,6 @@ class Door {
  public:
   Door(Context& context, const wire::SecretKey& key);
 
-  // Whether a datagram is too old to be worth opening.
-  bool should_shed(Duration waited, Instant now) { return shedder_.should_shed(waited, now); }
   wire::Gateway& gateway() { return gateway_; }
 
   // Nothing if the client's steering, with this digest, is already right.
@@ -32,7 +29,6 @@ class Door {
 
   Context& context_;
   wire::Gateway gateway_;
-  Shedder shedder_;
   Bytes datagrams_;
 };
 

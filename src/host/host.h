@@ -56,6 +56,7 @@ class Host : private replica::Environment {
   Leadership* leadership_of(RegionId region);
 
   // host_traffic.cpp
+  bool should_shed(ByteView datagram, Duration waited, Instant now);
   void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
@@ -78,6 +79,7 @@ class Host : private replica::Environment {
   Feed feed_;
   StandIns stand_ins_;
   Relays relays_;
+  Shedder shedder_;  // Of datagrams, before they are opened.
   Backlog backlog_;
   FleetClock clock_;
   Duration round_phase_;

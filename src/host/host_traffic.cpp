@@ -26,7 +26,7 @@ RegionId region_hint(ByteView datagram) {
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
   now = clock_.correct(now);
   ++context_.counters.datagrams;
-  if (door_.should_shed(waited, now.mono)) return refuse(region_hint(datagram), Refusal::kOverloaded);
+  if (should_shed(datagram, waited, now.mono)) return refuse(region_hint(datagram), Refusal::kOverloaded);
   const auto opened = door_.gateway().open(datagram, from, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&opened)) return refuse(region_hint(datagram), *refusal);
   if (std::holds_alternative<wire::Incomplete>(opened)) return;
@@ -45,6 +45,18 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
                  {.sequence = request.sequence, .refusal = Refusal::kOffMap});
   }
   follow_registers(now);
+}
+
+// A client that was not answered sends its certificate, which says whose turn it claims. Anyone can name a
+// stranger, so only half of theirs are believed.
+bool Host::should_shed(ByteView datagram, Duration waited, Instant now) {
+  if (!shedder_.should_shed(waited, now)) return false;
+  const auto sealed = wire::parse_datagram(datagram);
+  const auto* header = sealed ? std::get_if<wire::CertifiedHeader>(&sealed->header) : nullptr;
+  if (header == nullptr) return true;
+  const auto unserved = backlog_.unserved_for(header->certificate.identity.vehicle, now);
+  if (!unserved && random() % 2 == 0) return true;
+  return shedder_.should_shed(waited, now, unserved.value_or(Shedder::kLongestTurn));
 }
 
 void Host::dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now) {

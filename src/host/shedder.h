@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace harborline::host {
@@ -11,14 +13,21 @@ class Shedder {
  public:
   static constexpr Duration kLongestWait = kDeadline - 20ms;
 
-  bool should_shed(Duration waited, Instant now) {
+  // A vehicle that has gone unserved for this long has as much priority as it can have.
+  static constexpr Duration kLongestTurn = 600ms;
+
+  // In overload a report may wait longer the longer its vehicle has gone unserved, so that vehicles take
+  // turns. Left to chance, some would go a second without a scene, and unjudged.
+  bool should_shed(Duration waited, Instant now, Duration unserved_for = {}) {
     if (waited < kShortQueue) note_short_queue(now);
-    return waited > (now - queue_last_short_ > kOverloadAfter ? kLongestWaitInOverload : kLongestWait);
+    if (now - queue_last_short_ <= kOverloadAfter) return waited > kLongestWait;
+    return waited > kLongestWaitInOverload + std::min(unserved_for, kLongestTurn) / kUnservedPerWait;
   }
   void note_short_queue(Instant now) { queue_last_short_ = now; }
 
  private:
   static constexpr Duration kLongestWaitInOverload = 30ms;
+  static constexpr int kUnservedPerWait = 15;  // Less keeps turns more evenly, and makes answers later.
   static constexpr Duration kShortQueue = 10ms;
   static constexpr Duration kOverloadAfter = 300ms;
 

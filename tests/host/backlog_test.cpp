@@ -87,10 +87,16 @@ TEST(Backlog, AVehicleThatMissedAnAnswerIsServedNext) {
   EXPECT_EQ(backlog.take(now).entry.request.sender.vehicle, VehicleId{2});
 }
 
-TEST(Backlog, AStandingQueueIsCutShort) {
+TEST(Backlog, AStandingQueueIsCutShortAndVehiclesTakeTurns) {
   Backlog backlog;
-  backlog.add(report_of(1, 350ms), kStart);
-  EXPECT_EQ(backlog.take(kStart + 400ms).dropped, Refusal::kOverloaded);
+  for (const auto& [vehicle, served] : {std::pair{1, 300ms}, {2, 50ms}}) {
+    backlog.note_served(report_of(vehicle, 0ms).request, kStart + served);
+    backlog.add(report_of(vehicle, 350ms), kStart);
+  }
+  backlog.add(report_of(3, 300ms), kStart);
+  EXPECT_EQ(backlog.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "too old even for a newcomer";
+  EXPECT_EQ(backlog.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "served a report ago";
+  EXPECT_FALSE(backlog.take(kStart + 400ms).dropped) << "served three reports ago";
 }
 
 }  // namespace
