@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 
@@ -15,6 +16,25 @@ void prefetch(std::span<T> items) {
   const auto* bytes = reinterpret_cast<const volatile char*>(items.data());
   for (std::size_t offset = 0; offset < items.size_bytes(); offset += kCacheLineBytes)
     static_cast<void>(char{bytes[offset]});
+}
+
+// Asks for an item without waiting for it.
+template <class T>
+void hint(const T& item) {
+  for (std::size_t offset = 0; offset < sizeof item; offset += kCacheLineBytes)
+    __builtin_prefetch(reinterpret_cast<const char*>(&item) + offset);
+  asm volatile("");  // Or g++ takes a function that only hints for one with no effect, and drops its calls.
+}
+
+// Calls `visit` with each index below `count`, and `fetch` with each a few turns earlier. Where a visit takes
+// as long as a fetch this beats prefetch(), since the two overlap.
+void visit_fetching(std::size_t count, auto fetch, auto visit) {
+  constexpr std::size_t kAhead = 8;
+  for (std::size_t index = 0; index < std::min(kAhead, count); ++index) fetch(index);
+  for (std::size_t index = 0; index < count; ++index) {
+    fetch(std::min(index + kAhead, count - 1));
+    visit(index);
+  }
 }
 
 }  // namespace harborline

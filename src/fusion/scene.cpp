@@ -74,9 +74,10 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
   tracks.mark_inside(area, since_epoch_s, marks);
   selected.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
   keep_if(selected, [inside = marks.data()](Slot slot) { return inside[slot]; });
-  tracks.prefetch(selected);
-  for (const Slot slot : selected) {
-    if (!shows(tracks[slot], now)) continue;
+  const auto fetch = [&](std::size_t index) { hint(tracks[selected[index]]); };
+  visit_fetching(selected.size(), fetch, [&](std::size_t index) {
+    const Slot slot = selected[index];
+    if (!shows(tracks[slot], now)) return;
     const Track& track = tracks[slot];
     const int witnesses = degraded ? 0 : witnesses_of(track.tally);
     objects.push_back({.id = track.id,
@@ -89,7 +90,7 @@ void cut_scene(const Tracks& tracks, const Area& area, Instant now, bool degrade
                        .size = track.size,
                        .existence = track.committed_existence,
                        .age_s = static_cast<float>(seconds(now - track.seen))});
-  }
+  });
 }
 
 void list_contributors(const Voters& voters, const Tracks& tracks, const Area& area, Instant now,

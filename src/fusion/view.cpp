@@ -1,6 +1,9 @@
 #include "fusion/view.h"
 
+#include <numeric>
+
 #include "base/codec.h"
+#include "fusion/slots.h"
 #include "model/report.h"
 
 namespace harborline::fusion {
@@ -19,46 +22,46 @@ static_assert(sizeof(PackedClaim) == 14 && std::has_unique_object_representation
 
 constexpr std::size_t kMaxClaims = 2 * (1 + kMaxDetections) + kMaxMisses;
 
-PackedClaim pack(const Claim& claim, Vec2 standpoint) {
-  const int traits = raw(claim.kind) | raw(claim.stance) << 3 | claim.has_velocity << 5 |
-                     claim.has_heading << 6 | claim.outlier << 7;
-  return {PackedVec2::of(claim.position - standpoint),
-          PackedVec2::of(claim.velocity),
-          claim.size,
-          claim.heading,
-          claim.strength,
-          static_cast<std::uint8_t>(traits)};
+// These two work in place: copying a struct that was just written field by field stalls the processor.
+void pack(const Claim& claim, Vec2 standpoint, PackedClaim& out) {
+  out.offset = PackedVec2::of(claim.position - standpoint);
+  out.velocity = PackedVec2::of(claim.velocity);
+  out.size = claim.size;
+  out.heading = claim.heading;
+  out.strength = claim.strength;
+  out.traits = raw(claim.kind) | raw(claim.stance) << 3 | claim.has_velocity << 5 | claim.has_heading << 6 |
+               claim.outlier << 7;
 }
 
-Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
-  return {.position = standpoint + packed.offset.value(),
-          .velocity = packed.velocity.value(),
-          .size = packed.size,
-          .kind = static_cast<ObjectClass>(packed.traits & 7),
-          .stance = static_cast<Stance>(packed.traits >> 3 & 3),
-          .heading = packed.heading,
-          .has_velocity = (packed.traits >> 5 & 1) != 0,
-          .has_heading = (packed.traits >> 6 & 1) != 0,
-          .outlier = (packed.traits >> 7) != 0,
-          .strength = packed.strength};
+void unpack(const PackedClaim& packed, Vec2 standpoint, Claim& out) {
+  out.position = standpoint + packed.offset.value();
+  out.velocity = packed.velocity.value();
+  out.size = packed.size;
+  out.kind = static_cast<ObjectClass>(packed.traits & 7);
+  out.stance = static_cast<Stance>(packed.traits >> 3 & 3);
+  out.heading = packed.heading;
+  out.has_velocity = (packed.traits >> 5 & 1) != 0;
+  out.has_heading = (packed.traits >> 6 & 1) != 0;
+  out.outlier = (packed.traits >> 7) != 0;
+  out.strength = packed.strength;
 }
 
 }  // namespace
 
 bool write_view(const View& view, const Area& area, Bytes& out) {
-  const std::size_t start = out.size();
-  Writer{out}(view.standpoint, view.displaced);
-  const std::size_t first_claim = out.size();
-  out.resize(first_claim + view.claims.size() * sizeof(PackedClaim));
-  std::size_t end = first_claim;
-  for (const Claim& claim : view.claims) {
-    if (!area.contains(claim.position)) continue;
-    const PackedClaim packed = pack(claim, view.standpoint);
-    std::memcpy(&out[end], &packed, sizeof packed);
-    end += sizeof packed;
-  }
-  out.resize(end == first_claim ? start : end);
-  return end != first_claim;
+  thread_local std::vector<const Claim*> inside;
+  thread_local std::vector<PackedClaim> packed;
+  inside.resize(view.claims.size());
+  std::iota(inside.begin(), inside.end(), view.claims.data());
+  keep_if(inside, [&](const Claim* claim) { return area.contains(claim->position); });
+  if (inside.empty()) return false;
+  packed.resize(inside.size());
+  for (std::size_t index = 0; index < inside.size(); ++index)
+    pack(*inside[index], view.standpoint, packed[index]);
+  Writer writer(out);
+  writer(view.standpoint, view.displaced);
+  writer.append(packed.data(), packed.size() * sizeof(PackedClaim));
+  return true;
 }
 
 bool read_view(ByteView bytes, View& view) {
@@ -73,7 +76,7 @@ bool read_view(ByteView bytes, View& view) {
   for (std::size_t index = 0; index < count; ++index) {
     PackedClaim packed;
     std::memcpy(&packed, &claims[index * sizeof packed], sizeof packed);
-    view.claims[index] = unpack(packed, view.standpoint);
+    unpack(packed, view.standpoint, view.claims[index]);
     valid &= view.claims[index].kind <= ObjectClass::kLast && packed.strength > 0;
   }
   return valid;

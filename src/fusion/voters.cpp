@@ -87,14 +87,17 @@ void Voters::count(Voter& voter) {
 
 void Voters::withdraw(Voter& voter) {
   if (!voter.counted) return;
-  prefetch(std::span(voter.votes));
-  tracks_.prefetch(voter.slots);
+  const auto fetch = [&](std::size_t index) {
+    hint(voter.votes[index]);
+    hint(tracks_[voter.slots[index]]);
+  };
   const double age_s = tracks_.age_s(voter.measured);
-  for (Vote& vote : voter.votes) {
+  visit_fetching(voter.votes.size(), fetch, [&](std::size_t index) {
+    Vote& vote = voter.votes[index];
     if (voter.grouped && vote.weight > 0) seats_.erase({voter.group, vote.object});
     if (tracks_.holds(vote.slot, vote.object)) tracks_.count(vote, age_s, -1);
     vote.weight = 0;
-  }
+  });
   voter.counted = false;
 }
 

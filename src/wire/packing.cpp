@@ -86,9 +86,9 @@ void pack(const Columns& columns, Bytes& out) {
   const std::size_t rows = columns.rows();
   const std::size_t stride = columns.stride();
   if (rows == 0) return;
-  const std::size_t start = out.size();
-  out.resize(start + sizeof(PlaneMask) + kPlanes * (stride + widths_size(rows)) + kBlock);
-  std::uint8_t* next = &out[start + sizeof(PlaneMask)];
+  thread_local Bytes packed;  // Room for the worst case, which `out` would have to clear each time.
+  packed.resize(std::max(packed.size(), sizeof(PlaneMask) + kPlanes * (stride + widths_size(rows)) + kBlock));
+  std::uint8_t* next = &packed[sizeof(PlaneMask)];
   PlaneMask present = 0;
   Plane low;
   Plane high;
@@ -105,8 +105,8 @@ void pack(const Columns& columns, Bytes& out) {
     if (any & 0xFF00) next = pack_plane(high, rows, next);
     present |= ((any & 0x00FF ? 1U : 0U) | (any & 0xFF00 ? 2U : 0U)) << 2 * column;
   }
-  std::memcpy(&out[start], &present, sizeof present);
-  out.resize(next - out.data());
+  std::memcpy(packed.data(), &present, sizeof present);
+  out.insert(out.end(), packed.data(), next);
 }
 
 void unpack(Reader& reader, Columns& columns) {

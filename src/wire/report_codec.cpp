@@ -90,20 +90,20 @@ void write_object(const Detection& object, Writer& writer) {
   if (form & kHasSize) writer(box_of(object.size));
 }
 
-Detection read_object(Reader& reader) {
-  Detection object;
+// In place: copying a struct that was just written field by field stalls the processor.
+void read_object(Reader& reader, Detection& object) {
   const auto form = read<std::uint8_t>(reader);
   object.kind = static_cast<ObjectClass>(form & kClassMask);
   if (object.kind > ObjectClass::kLast) reader.fail();
   object.offset = read_pair(reader, kOffsetStepsPerM);
   object.sigma_m = read<std::uint8_t>(reader) / kObjectSigmaStepsPerM;
   object.confidence = read<std::uint8_t>(reader) / kConfidenceSteps;
-  if (form & kHasIdLow) object.id = read<std::uint16_t>(reader);
-  if (form & kHasIdHigh) object.id = object.id.value_or(0) | std::uint32_t{read<std::uint16_t>(reader)} << 16;
-  if (form & kHasVelocity) object.velocity = read_pair(reader, kHundredths);
-  if (form & kHasHeading) object.heading_deg = read_heading<std::uint8_t>(reader);
+  std::uint32_t id = form & kHasIdLow ? read<std::uint16_t>(reader) : 0;
+  if (form & kHasIdHigh) id |= std::uint32_t{read<std::uint16_t>(reader)} << 16;
+  if (form & (kHasIdLow | kHasIdHigh)) object.id.emplace(id);
+  if (form & kHasVelocity) object.velocity.emplace(read_pair(reader, kHundredths));
+  if (form & kHasHeading) object.heading_deg.emplace(read_heading<std::uint8_t>(reader));
   if (form & kHasSize) object.size = read_size(reader);
-  return object;
 }
 
 }  // namespace
@@ -133,8 +133,8 @@ void write_report(const Report& report, Bytes& out) {
   report.size = read_size(reader);
   report.range_m = read<std::uint16_t>(reader) / kRangeStepsPerM;
   report.fov_deg = read_hundredths(reader);
-  report.objects.resize(read<std::uint8_t>(reader));
-  for (Detection& object : report.objects) object = read_object(reader);
+  report.objects.assign(read<std::uint8_t>(reader), {});
+  for (Detection& object : report.objects) read_object(reader, object);
   return reader.ok() && reader.rest().empty() && !fault_in(report);
 }
 
