@@ -66,8 +66,19 @@ inline Family gate_family(const Claim& claim) {
   return length_m < kLongestCarM ? Family::kCar : Family::kLarge;
 }
 
+inline bool trespasses(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {
+  return claim.stance == Stance::kIs && track.occupied(now) && track.occupant != vehicle;
+}
+
+bool holds_a_spot(const Voter& voter, const Tracks& tracks) {
+  const auto own =
+      std::ranges::find(voter.votes, Stance::kIs, [](const Vote& vote) { return vote.claim.stance; });
+  return own != voter.votes.end() && tracks.holds(own->slot, own->object) &&
+         tracks[own->slot].occupant == voter.vehicle;
+}
+
 float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {
-  if (claim.stance == Stance::kIs && track.occupied(now) && track.occupant != vehicle) return kSameSpotM;
+  if (trespasses(claim, track, vehicle, now)) return kSameSpotM;
   if (!alike(claim, track)) {
     const bool same_box =
         std::abs(claim.size.value().length - track.size.length) < kSameBoxShare * track.size.length;
@@ -91,10 +102,10 @@ float mismatch_cost(const Claim& claim, const Track& track, Vec2 velocity) {
   return cost;
 }
 
-// Of two twins, the one that more witnesses see, or else the older.
+// Of two twins, the one that more witnesses see, or else more vehicles, or else the older.
 bool outlives(const Track& one, const Track& other) {
-  const int seen = one.tally.ballot.seen;
-  return seen > 0 && (seen != other.tally.ballot.seen ? seen > other.tally.ballot.seen : one.id < other.id);
+  return one.tally.reporters > 0 && std::tie(one.tally.ballot.seen, one.tally.reporters, other.id) >
+                                        std::tie(other.tally.ballot.seen, other.tally.reporters, one.id);
 }
 
 }  // namespace
@@ -191,6 +202,13 @@ void Associator::match(std::span<const Claim> claims, const Voter& voter, const 
     // If no claim takes the track, each of these took another.
     static_assert(kExcused == kUnclaimed - 1);
     claim_on_[slot] = std::min<std::int16_t>(claim_on_[slot], kUnclaimed - excuses);
+    // A newcomer on a held spot takes that track, though it lists more vehicles there to make room for
+    // itself.
+    if (trespasses(claim, track, voter.vehicle, now) && squared_m < square(kSameSpotM) &&
+        !holds_a_spot(voter, tracks)) {
+      *end++ = {0, slot, index};
+      continue;
+    }
     const bool in_crowd = (choices_[index] > 1) & is_small(family_of(claim.kind));
     const float continuity = in_crowd ? continuity_cost(claim, slot, voter, tracks, since_vote_s) : 0;
     *end++ = {squared_m + mismatch_cost(claim, track, tracks.velocity(slot)) + continuity, slot, index};

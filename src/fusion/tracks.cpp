@@ -106,6 +106,8 @@ void Tracks::observe(const Vote& vote, Instant measured) {
     const auto& classes = track.tally.classes;
     if (alone || !track.named || track.kind == ObjectClass::kUnknown ||
         classes[raw(claim.kind)] > classes[raw(track.kind)]) {
+      // A box that nobody still gives was measured of something else.
+      track.measured &= track.tally.boxes > 0 || family_of(claim.kind) == family_of(track.kind);
       track.kind = claim.kind;
       if (!track.measured) track.size = typical_size(track.kind);
     }

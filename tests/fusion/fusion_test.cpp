@@ -109,6 +109,15 @@ TEST_F(FusionTest, ASightingWithNoClassHasTheGateOfItsBox) {
   EXPECT_EQ(matches.slot_of(0), truck);
 }
 
+TEST_F(FusionTest, ATrackThatBecomesATruckDropsACarsBoxThatNobodyStillGives) {
+  const Slot slot = add(ObjectClass::kCar, {20, 0}, 0);
+  Vote vote{claim_of(ObjectClass::kTruck, {20, 0}), tracks[slot].id, slot, 200};
+  vote.claim.size = {};
+  tracks.count(vote, 0, 1);
+  tracks.observe(vote, kNow);
+  EXPECT_EQ(tracks[slot].size, typical_size(ObjectClass::kTruck));
+}
+
 TEST_F(FusionTest, OneNoisyVelocityDoesNotTurnAParkedCar) {
   const Claim claim = claim_of(ObjectClass::kCar, {20, 0}, {0, 2.5F});
   const Slot slot = tracks.start(claim, kNow);

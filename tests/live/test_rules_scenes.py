@@ -40,6 +40,18 @@ def test_identities_on_one_spot_are_one_witness(tmp_path):
     assert log.verdicts(PEDESTRIAN, 0) == {("unverified", 0)}
 
 
+@pytest.mark.parametrize("apart_m", [0, 0.3, 0.5])
+def test_identities_on_one_spot_gain_nothing_by_listing_each_other(tmp_path, apart_m):
+    clones = [Vehicle(f"v{index}", (15, apart_m * index)) for index in range(3)]
+
+    def listing_the_others(clone):
+        others = [other.body() for other in clones if other is not clone]
+        return replace(clone, tells=lambda second, seen: [PEDESTRIAN, *others])
+
+    log = Sketch([listing_the_others(clone) for clone in clones]).replay(tmp_path)
+    assert log.verdicts(PEDESTRIAN, 0) == {("unverified", 0)}
+
+
 @pytest.mark.parametrize("limit", [{"range": 10}, {"fov": 60}])
 def test_a_vehicle_whose_sensors_do_not_reach_is_no_witness_and_is_not_blamed(tmp_path, limit):
     first, second, third = ring(3)
