@@ -2,37 +2,17 @@
 
 #include <bit>
 
+#include "fusion/likeness.h"
+
 namespace harborline::fusion {
 namespace {
 
-// How far a sighting may lie from its track, by family. Wider gates make fewer duplicate tracks, and let a
-// scene show an object farther from where it was reported.
-constexpr std::array<float, kFamilyCount> kGateM{1.5F, 1.6F, 2.1F, 2.5F};
-// The gate between classes that no detector confuses: only a track on the very spot is the same object.
-constexpr float kUnlikeGateM = 1.0F;
-// Unless its length is within this share of the track's.
-constexpr float kSameBoxShare = 0.3F;
-// The box of a sighting with no class is a car's between these lengths.
-constexpr float kShortestCarM = 2.7F;
-constexpr float kLongestCarM = 7;
-// Two vehicles that claim spots this close claim the same one.
-constexpr float kSameSpotM = 1.2F;
-// A new track with no velocity may have moved this far beyond the gate.
-constexpr float kUnknownMotionM = 1.2F;
 // A sighting excuses the miss of a small object this near. More forgives mix-ups in a crowd, and shelters a
 // phantom there.
 constexpr float kExcuseM = 1.0F;
 
-// Costs are in square metres, and add to the squared distance.
-constexpr float kOtherFamilyCost = 0.6F;
-constexpr float kUnlikeCost = 5;
-constexpr float kCostPerSquaredMps = 0.2F;
-constexpr float kMostVelocityCost = 2;
-// By the count of witnesses that see a person's or a vehicle's track. Preferring the well-supported one lets
-// duplicates die, and in a crowd robs a person whom few see.
-constexpr std::array<std::array<float, 4>, 2> kThinSupportCost{{{2, 0.4F, 0.1F, 0}, {4, 0.8F, 0.2F, 0}}};
 // A sensor's error on an object lasts, so in a crowd a sighting keeps to the track of the vehicle's last one
-// there. This is the most that it saves. More keeps ids, and keeps mix-ups too.
+// there. This is the most that it saves, in square metres. More keeps ids, and keeps mix-ups too.
 constexpr float kContinuityCost = 0.5F;
 
 // Two tracks this close, by family, are twins: one object, unless a report has listed both in so many rounds.
@@ -52,54 +32,11 @@ inline std::uint8_t strip_of(float offset_m) {
       std::min(std::max(offset_m * kStripsPerM + kMiddleStrip, 0.0F), 2 * kMiddleStrip - 1.0F)));
 }
 
-// A report doesn't name its sender's class, so any that could carry a sensor will do.
-inline bool alike(const Claim& claim, const Track& track) {
-  if (claim.stance == Stance::kIs) return track.kind != ObjectClass::kPedestrian;
-  return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
-}
-
-// A sighting of no class goes by its box, and with none it may well be a car.
-inline Family gate_family(const Claim& claim) {
-  if (claim.kind != ObjectClass::kUnknown) return family_of(claim.kind);
-  const float length_m = claim.size.value().length;
-  if (length_m > 0 && length_m < kShortestCarM) return Family::kPedestrian;
-  return length_m < kLongestCarM ? Family::kCar : Family::kLarge;
-}
-
-inline bool trespasses(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {
-  return claim.stance == Stance::kIs && track.occupied(now) && track.occupant != vehicle;
-}
-
 bool holds_a_spot(const Voter& voter, const Tracks& tracks) {
   const auto own =
       std::ranges::find(voter.votes, Stance::kIs, [](const Vote& vote) { return vote.claim.stance; });
   return own != voter.votes.end() && tracks.holds(own->slot, own->object) &&
          tracks[own->slot].occupant == voter.vehicle;
-}
-
-float gate_m(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {
-  if (trespasses(claim, track, vehicle, now)) return kSameSpotM;
-  if (!alike(claim, track)) {
-    const bool same_box =
-        std::abs(claim.size.value().length - track.size.length) < kSameBoxShare * track.size.length;
-    if (!same_box) return kUnlikeGateM;
-  }
-  const Family family = gate_family(claim);
-  const float gate = kGateM[raw(family)];
-  const bool unknown_motion =
-      !claim.has_velocity && track.strides < 2 && track.tally.velocities == 0 && !is_small(family);
-  return unknown_motion ? gate + kUnknownMotionM : gate;
-}
-
-float mismatch_cost(const Claim& claim, const Track& track, Vec2 velocity) {
-  float cost = kThinSupportCost[!is_small(family_of(claim.kind))][std::min<int>(track.tally.ballot.seen, 3)];
-  if (family_of(claim.kind) != family_of(track.kind)) {
-    cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;
-  }
-  if (claim.has_velocity) {
-    cost += std::min(norm_squared(claim.velocity - velocity) * kCostPerSquaredMps, kMostVelocityCost);
-  }
-  return cost;
 }
 
 // Of two twins, the one that more witnesses see, or else more vehicles, or else the older.
@@ -185,13 +122,18 @@ void Associator::match(std::span<const Claim> claims, const Voter& voter, const 
     tracks.prefetch({&candidate.slot, 1});
     ++choices_[candidate.claim];
   }
+  price(claims, voter, tracks, forecast.since_epoch_s - tracks.since_epoch_s(voter.measured), slack_m, now);
+  assign();
+  settle_twins(claims, tracks, forecast);
+}
 
+void Associator::price(std::span<const Claim> claims, const Voter& voter, const Tracks& tracks,
+                       float since_vote_s, float slack_m, Instant now) {
   slot_of_.assign(claims.size(), kNoSlot);
   claim_on_.assign(tracks.slots(), kUnclaimed);
   vote_on_.resize(std::max(vote_on_.size(), tracks.slots()));
   for (std::size_t index = 0; index < voter.slots.size(); ++index)
     vote_on_[voter.slots[index]] = static_cast<std::uint16_t>(index);
-  const float since_vote_s = forecast.since_epoch_s - tracks.since_epoch_s(voter.measured);
   Candidate* end = candidates_.data();
   for (const auto [squared_m, slot, index] : candidates_) {
     const Claim& claim = claims[index];
@@ -214,8 +156,6 @@ void Associator::match(std::span<const Claim> claims, const Voter& voter, const 
     *end++ = {squared_m + mismatch_cost(claim, track, tracks.velocity(slot)) + continuity, slot, index};
   }
   candidates_.resize(end - candidates_.data());
-  assign();
-  settle_twins(claims, tracks, forecast);
 }
 
 // Each of two tracks of one object is the nearer for some vehicles, so costs alone would keep both for ever.

@@ -61,6 +61,9 @@ class Associator {
   void gather(std::span<const Claim> batch, std::size_t first, const Forecast& forecast, float slack_m);
   float continuity_cost(const Claim& claim, Slot slot, const Voter& voter, const Tracks& tracks,
                         float since_vote_s) const;
+  // Drops the candidates outside their gates, and gives the rest their whole cost.
+  void price(std::span<const Claim> claims, const Voter& voter, const Tracks& tracks, float since_vote_s,
+             float slack_m, Instant now);
   void assign();
   void settle_twins(std::span<const Claim> claims, const Tracks& tracks, const Forecast& forecast);
 
