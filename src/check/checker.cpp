@@ -7,6 +7,8 @@ namespace {
 
 // Bounds memory when times make no sense. Two seconds of 40,000 vehicles' reports and deliveries fit.
 constexpr std::size_t kMaxHeld = 2'000'000;
+// Truth may be made well ahead of the log, but must not pile up where the log has no scenes.
+constexpr Duration kMaxTruthLead = 10s;
 
 }  // namespace
 
@@ -30,8 +32,7 @@ void Checker::add(Record record) {
 void Checker::add(TruthFrame frame) {
   const WallTime time = frame.time;
   hold(time, std::move(frame));
-  // Truth may be made well ahead of the log, but must not pile up where the log has no scenes.
-  while (held_.begin()->first.first < time - 5 * kMaxDisorder) release_first();
+  while (held_.begin()->first.first < time - kMaxTruthLead) release_first();
 }
 
 void Checker::add(const RecordedReport& report) {

@@ -21,8 +21,8 @@ void DeliveryCheck::add(const DeliveryRecord& delivery) {
         {delivery.time, delivery.vehicle, fmt::format("after {:.1f} ms", 1000 * seconds(*delivery.latency))});
   }
   const bool hot = hot_.contains(delivery.vehicle);
-  Service& service = hot ? summary_.hot : summary_.city;
-  Second& second =
+  Responsiveness& service = hot ? summary_.hot : summary_.city;
+  SecondOfLatency& second =
       seconds_[std::chrono::floor<std::chrono::seconds>(delivery.time).time_since_epoch().count()];
   service.latencies.add(latency);
   (hot ? second.hot : second.city).add(latency);

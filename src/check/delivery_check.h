@@ -31,7 +31,7 @@ class DeliveryCheck {
   Summary& summary_;
   absl::flat_hash_set<VehicleId> hot_;
   absl::flat_hash_map<VehicleId, Wait> waits_;
-  absl::flat_hash_map<std::int64_t, Second> seconds_;
+  absl::flat_hash_map<std::int64_t, SecondOfLatency> seconds_;
 };
 
 }  // namespace harborline::check

@@ -49,7 +49,7 @@ void VehicleSummary::merge(const VehicleSummary& other) {
   keep_least(first_flagged_version, other.first_flagged_version);
 }
 
-void Service::merge(const Service& other) {
+void Responsiveness::merge(const Responsiveness& other) {
   latencies.merge(other.latencies);
   fresh.merge(other.fresh);
   if (other.longest_gap > longest_gap) {
@@ -58,7 +58,7 @@ void Service::merge(const Service& other) {
   }
 }
 
-void Second::merge(const Second& other) {
+void SecondOfLatency::merge(const SecondOfLatency& other) {
   city.merge(other.city);
   hot.merge(other.hot);
   not_fresh += other.not_fresh;
@@ -87,21 +87,6 @@ void LoadSummary::merge(const LoadSummary& other) {
   most_pairs = std::max(most_pairs, other.most_pairs);
   most_sums = std::max(most_sums, other.most_sums);
   most_second_tier = std::max(most_second_tier, other.most_second_tier);
-}
-
-bool Sample::add(std::uint64_t hashed_key, std::uint32_t value) {
-  if (entries_.size() == kMaxKeys && hashed_key > entries_.back().first) return true;
-  const auto entry = std::ranges::lower_bound(entries_, std::pair{hashed_key, std::uint32_t{0}});
-  if (entry != entries_.end() && entry->first == hashed_key) return entry->second == value;
-  entries_.insert(entry, {hashed_key, value});
-  if (entries_.size() > kMaxKeys) entries_.pop_back();
-  return true;
-}
-
-std::size_t Sample::merge(const Sample& other) {
-  std::size_t differing = 0;
-  for (const auto& [key, value] : other.entries_) differing += add(key, value) ? 0 : 1;
-  return differing;
 }
 
 void Summary::merge(const Summary& other) {

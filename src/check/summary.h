@@ -7,7 +7,9 @@
 #include <optional>
 
 #include "check/breach.h"
+#include "check/shared_key_sample.h"
 #include "check/statistics.h"
+#include "check/table.h"
 #include "model/records.h"
 #include "model/truth.h"
 
@@ -71,24 +73,24 @@ struct LieSummary {
   }
 };
 
-struct Service {
+struct Responsiveness {
   Latencies<32> latencies;
   Share fresh;
   Duration longest_gap{};
   WallTime longest_gap_ended;
 
-  void merge(const Service& other);
+  void merge(const Responsiveness& other);
   void fields(auto& io) { io(latencies, fresh, longest_gap, longest_gap_ended); }
 };
 
 // The reports of one second. Coarse buckets keep a ten-minute summary small.
-struct Second {
+struct SecondOfLatency {
   Latencies<6> city;
   Latencies<6> hot;
   std::uint32_t not_fresh = 0;
   Duration longest_gap{};  // Of those that these reports ended or drew out.
 
-  void merge(const Second& other);
+  void merge(const SecondOfLatency& other);
   void fields(auto& io) { io(city, hot, not_fresh, longest_gap); }
 };
 
@@ -127,27 +129,6 @@ struct LoadSummary {
   }
 };
 
-// The values under the lowest hashed keys. Shards that met the same key keep the same sample of it, so a
-// merge can compare them.
-class Sample {
- public:
-  static constexpr std::size_t kMaxKeys = 2048;
-
-  // False if the key is held with another value.
-  bool add(std::uint64_t hashed_key, std::uint32_t value);
-  // Returns the number of keys on which the two differ.
-  std::size_t merge(const Sample& other);
-
-  void fields(auto& io) { io(entries_); }
-
- private:
-  std::vector<std::pair<std::uint64_t, std::uint32_t>> entries_;  // By key.
-};
-
-// A sorted table that the codec can store.
-template <class Key, class Value>
-using Table = std::vector<std::pair<Key, Value>>;
-
 struct Summary {
   Options options;
   std::uint64_t scenes = 0;
@@ -157,13 +138,13 @@ struct Summary {
   Table<VehicleId, VehicleSummary> vehicles;
   Table<VehicleId, LieSummary> lies;
   Table<VehicleId, std::string> names;
-  Service city;  // Without the hot spot.
-  Service hot;
-  Table<std::int64_t, Second> seconds;  // By Unix second.
+  Responsiveness city;  // Without the hot spot.
+  Responsiveness hot;
+  Table<std::int64_t, SecondOfLatency> seconds;  // By Unix second.
   Accuracy accuracy;
   LoadSummary load;
-  Sample frame_digests;
-  Sample stamps;
+  SharedKeySample frame_digests;
+  SharedKeySample stamps;
 
   // Adds another shard of the same run.
   void merge(const Summary& other);
@@ -174,20 +155,6 @@ struct Summary {
        load, frame_digests, stamps);
   }
 };
-
-template <class Key, class Value>
-const Value* find_in(const Table<Key, Value>& table, Key key) {
-  const auto row = std::ranges::lower_bound(table, key, {}, &std::pair<Key, Value>::first);
-  return row != table.end() && row->first == key ? &row->second : nullptr;
-}
-
-template <class Map>
-auto table_of(const Map& map) {
-  using Row = std::pair<typename Map::key_type, typename Map::mapped_type>;
-  std::vector<Row> table(map.begin(), map.end());
-  std::ranges::sort(table, {}, &Row::first);
-  return table;
-}
 
 template <class T>
 void keep_least(std::optional<T>& kept, const std::optional<T>& offered) {

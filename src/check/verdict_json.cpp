@@ -15,7 +15,7 @@ Json json_of(const Latencies<BucketsPerOctave>& latencies) {
           {"max_ms", latencies.quantile_ms(1)}};
 }
 
-Json json_of(const Service& service) {
+Json json_of(const Responsiveness& service) {
   Json json = json_of(service.latencies);
   json["fresh"] = check::json_of(service.fresh);
   json["gap_ms"] = 1000 * seconds(service.longest_gap);
@@ -103,7 +103,7 @@ Json json_of(const LoadSummary& load) {
 
 Json verdict_json(const Summary& summary) {
   const Breaches breaches = breaches_in(summary);
-  Service all = summary.city;
+  Responsiveness all = summary.city;
   all.merge(summary.hot);
   Json timeline = Json::array();
   for (const auto& [time, second] : summary.seconds)

@@ -54,7 +54,7 @@ std::string honest_text(const Score& score) {
   return text + row("with null trust", fmt::format("{:.2f}% of the time", 100 * score.null_trust.value()));
 }
 
-std::string latency_row(std::string_view label, const Service& service) {
+std::string latency_row(std::string_view label, const Responsiveness& service) {
   if (service.fresh.total == 0) return "";
   const auto at = [&](double share) { return or_never(service.latencies.quantile_ms(share), "ms"); };
   return row(label, fmt::format("p50 {}, p99 {}, p99.9 {}, gap {:.0f} ms", at(0.5), at(0.99), at(0.999),

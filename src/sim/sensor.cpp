@@ -13,6 +13,8 @@ constexpr float kMostMissesStarted = 0.25F;  // For each frame detected. Worse o
 constexpr float kHardObjectShare = 0.06F;    // Dark or odd ones, which every vehicle misses more.
 constexpr float kHardObjectOdds = 5;
 constexpr std::size_t kShortList = 40;
+// A tracker remembers a hidden object for this long, and then meets it as a new one.
+constexpr int kRememberedFrames = 5;
 
 // Ghosts that several vehicles share come and go at a few fixed spots in each square: poles and shrubs.
 constexpr float kMirageSquareM = 40;
@@ -81,8 +83,7 @@ std::span<const Glimpse> Sensor::perceive(const Moment& moment, const Body& self
                    body.id);
   }
   for (const Track& track : tracks_) slot_of[track.body] = 0;
-  // A tracker remembers a hidden object for a moment, and then meets it as a new one.
-  std::erase_if(tracks_, [&](const Track& track) { return moment.step - track.in_view > 5; });
+  std::erase_if(tracks_, [&](const Track& track) { return moment.step - track.in_view > kRememberedFrames; });
 
   raise_ghosts(moment, self);
   report_ghosts(self, delay_s, workspace);

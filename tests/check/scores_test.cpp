@@ -63,7 +63,7 @@ TEST_F(Scores, AReportWithNoAnswerOrADegradedOneIsInfinitelyLate) {
   run.delivery(20, 0).latency.reset();
   run.delivery(20, 1).degraded = true;
   run.delivery(20, 2).degraded = true;
-  const Service city = run.summary().city;
+  const Responsiveness city = run.summary().city;
   EXPECT_EQ(city.latencies.quantile_ms(0.5), 20);
   EXPECT_EQ(city.latencies.quantile_ms(0.99), kNever);
   EXPECT_EQ(city.fresh.total - city.fresh.hits, 3);
