@@ -1,6 +1,7 @@
 #include "drive/drive.h"
 
 #include <thread>
+#include <utility>
 
 #include "base/progress.h"
 #include "drive/feed_log.h"
@@ -51,9 +52,19 @@ class Run {
   }
 
  private:
-  std::optional<RecordedReport> read() {
+  std::optional<RecordedReport> read_line() {
     RecordedReport report;
     return reader_.next(report, broken_lines_) ? std::optional(std::move(report)) : std::nullopt;
+  }
+
+  // A report dated far ahead of both its neighbours leaves with the next, or it would hold up all the rest.
+  std::optional<RecordedReport> read() {
+    std::optional<RecordedReport> report = peeked_ ? std::exchange(peeked_, std::nullopt) : read_line();
+    if (!report) return std::nullopt;
+    if (!last_arrival_ || report->arrives > *last_arrival_ + kReadAhead) peeked_ = read_line();
+    if (peeked_ && report->arrives > peeked_->arrives + kReadAhead) report->arrives = peeked_->arrives;
+    last_arrival_ = report->arrives;
+    return report;
   }
 
   std::vector<RecordedReport> read_opening() {
@@ -130,6 +141,8 @@ class Run {
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry registry_;
   records::ReportReader reader_;
+  std::optional<RecordedReport> peeked_;
+  std::optional<WallTime> last_arrival_;
   FeedLog log_;
   client::Fleet fleet_;
   Garage garage_;

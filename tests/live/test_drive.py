@@ -82,6 +82,12 @@ def test_a_vehicle_keeps_the_group_of_its_first_report(cluster):
     assert [entry["group"] for entry in enrolments if "bus" in entry.values()] == ["first"]
 
 
+@pytest.mark.parametrize("seconds", [(0, 3600, 0.2), (3600, 0.1, 0.2)])
+def test_one_report_dated_an_hour_ahead_holds_up_no_others(cluster, seconds):
+    records, _ = piped(cluster, [line(f"early-{index}", second) for index, second in enumerate(seconds)])
+    assert len(of_type(records, "delivery")) == 3
+
+
 def test_a_broken_line_is_named_and_the_rest_are_played(cluster):
     records, said = piped(cluster, [line("v", 0), "{\n", line("v", 0.1)])
     assert "standard input:2:" in said
