@@ -51,22 +51,20 @@ std::size_t padded_size(std::size_t bytes, std::size_t last_size) {
   return kFirstPageBytes + later_pages * kLaterPageBytes;
 }
 
-// The last keys change least and the header most, so in this order the first pages are often not rewritten.
 void write_head(const Bytes& header, const State& round, Bytes& out) {
   Writer writer(out);
-  writer.varint(round.size());
-  for (auto entry = round.rbegin(); entry != round.rend(); ++entry) writer(entry->first, entry->second);
-  writer(header);
+  writer(header, static_cast<std::uint32_t>(round.size()));
+  for (const auto& [key, value] : round) writer(key, value);
 }
 
 bool read_head(ByteView head, Bytes& header, State& round) {
   Reader reader(head);
-  for (std::uint64_t count = reader.varint(); count > 0 && reader.ok(); --count) {
+  std::uint32_t count = 0;
+  for (reader(header, count); count > 0 && reader.ok(); --count) {
     Key key;
     reader(key);
     reader(round[key]);
   }
-  reader(header);
   return reader.ok();
 }
 

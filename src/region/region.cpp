@@ -157,23 +157,21 @@ void Region::save_round(Changes& changes, Now now) {
   Bytes stamps;
   Bytes tracks = encode(now.wall);
   stamps_.prepare_commit(now.mono, setup_.durable ? &stamps : nullptr);
-  tracks_proposed_ = now.mono >= next_tracks_commit_;
-  if (tracks_proposed_) next_tracks_commit_ = now.mono + kTracksCommitGap;
-  engine_.prepare_commit(now.mono, setup_.durable && tracks_proposed_ ? &tracks : nullptr);
+  engine_.prepare_commit(now.mono, setup_.durable ? &tracks : nullptr);
   if (!setup_.durable) return;
   Bytes dossiers;
   holdings_.save(dossiers);
   if (!std::exchange(format_saved_, true)) changes.push_back({kFormatKey, encode(kFormat)});
   changes.push_back({kDossiersKey, std::move(dossiers)});
   changes.push_back({kStampsKey, std::move(stamps)});
-  if (tracks_proposed_) changes.push_back({kTracksKey, std::move(tracks)});
+  changes.push_back({kTracksKey, std::move(tracks)});
 }
 
 void Region::committed(Now now) {
   commit_sent_ = proposal_sent_;
   counters_.commit_time.add(now.mono - proposal_sent_);
   if (round_proposed_) {
-    if (tracks_proposed_) engine_.committed();
+    engine_.committed();
     for (const auto& [vehicle, stamp] : stamps_.committed()) engine_.restamp(vehicle, stamp);
   }
   for (FlagRecord& flag : archive_.committed()) {

@@ -114,9 +114,7 @@ class Region {
   Instant proposal_sent_;  // Of the latest commit begun.
   bool commit_early_ = false;
   bool format_saved_ = false;
-  bool round_proposed_ = false;   // The pending commit holds the dossiers and stamps.
-  bool tracks_proposed_ = false;  // And with them the tracks.
-  Instant next_tracks_commit_;
+  bool round_proposed_ = false;  // The pending commit holds the stamps and tracks.
   std::vector<OpenInquiry> open_inquiries_;
   std::vector<Finding> proposed_findings_;
 

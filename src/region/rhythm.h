@@ -7,9 +7,6 @@ namespace harborline::region {
 
 // Between commits. Shorter puts evidence to use sooner, and costs disk writes and replication.
 inline constexpr Duration kRound = 100ms;
-// Tracks are over half of a commit, so every second one has them. Longer writes less, and scenes then wait
-// longer for an object's existence belief.
-inline constexpr Duration kTracksCommitGap = kRound * 3 / 2;
 // Between a commit and an early one that a flag or a waiting vehicle asks for. It bounds what they can cost.
 inline constexpr Duration kEarlyCommitGap = 20ms;
 // A leader whose latest committed write was sent this long ago may have been replaced, and gives no weight.
