@@ -40,7 +40,7 @@ bool borne_out(const Track& track, int witnesses, Instant now) {
   const int otherwise = track.named ? seen_otherwise(track) : 0;
   const int seen = ballot.seen - otherwise;
   const bool lapse = now < track.corroborated_until - kCorroboration + kThirdMayLapse;
-  return witnesses - otherwise >= 2 && seen >= (lapse ? 2 : 3) && seen > ballot.missed &&
+  return witnesses - otherwise >= 2 && seen >= (lapse ? 2 : 3) && seen > ballot.doubted &&
          track.rounds >= kRoundsToBeHeard && track.committed_existence > kVerifiedAbove;
 }
 

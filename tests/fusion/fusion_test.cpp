@@ -3,7 +3,7 @@
 #include <random>
 
 #include "fusion/cover.h"
-#include "fusion/voters.h"
+#include "fusion/scene.h"
 
 namespace harborline::fusion {
 namespace {
@@ -116,6 +116,23 @@ TEST_F(FusionTest, ATrackThatBecomesATruckDropsACarsBoxThatNobodyStillGives) {
   tracks.count(vote, 0, 1);
   tracks.observe(vote, kNow);
   EXPECT_EQ(tracks[slot].size, typical_size(ObjectClass::kTruck));
+}
+
+TEST_F(FusionTest, WhatAsManyMissInAFairViewAsSeeIsNotVerified) {
+  const Slot slot = add(ObjectClass::kPedestrian, {20, 0});
+  for (int round = 0; round < kRoundsToBeHeard; ++round) {
+    tracks.end_round(kNow);
+    weigh_existence(tracks, 1);
+    commit_existence(tracks);
+  }
+  std::vector<Status> statuses;
+  std::vector<SceneObject> objects;
+  for (int doubter = 0; doubter < 3; ++doubter) {
+    tracks.count({{.stance = Stance::kDoubted}, tracks[slot].id, slot, 200}, 0, 1);
+    cut_scene(tracks, city.scene_area(SegmentId{0}), kNow, false, objects);
+    statuses.push_back(objects.at(0).status);
+  }
+  EXPECT_THAT(statuses, testing::ElementsAre(Status::kVerified, Status::kVerified, Status::kUnverified));
 }
 
 TEST_F(FusionTest, OneNoisyVelocityDoesNotTurnAParkedCar) {
