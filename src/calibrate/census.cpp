@@ -21,8 +21,7 @@ constexpr std::uint64_t kReadConditionsEvery = 1000;  // Reports.
 std::optional<Limit> limit_for(const Look& look, const trust::Weighed& weighed) {
   const Limit family = raw(fusion::family_of(look.object)) * kLimitsPerFamily;
   // A miss's own clarity says how far it departs from the default model, which is the thing being replaced.
-  if (weighed.kind == FlagKind::kHidden)
-    return look.sight <= fusion::Sight::kMostly ? std::optional(family) : std::nullopt;
+  if (weighed.kind == FlagKind::kHidden) return look.open ? std::optional(family) : std::nullopt;
   if (look.clarity < 1) return std::nullopt;
   if (weighed.kind == FlagKind::kPhantom) return family + 1;
   return look.finding == Finding::kMoved ? kMovedLimit : kMislabelLimit;
@@ -50,7 +49,7 @@ void CensusTaker::close(VehicleId vehicle, const Run& run) {
 void CensusTaker::read_conditions(const trust::Conditions& conditions) {
   for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
     for (std::size_t band = 0; band < fusion::kBandCount; ++band) {
-      census_.open_misses[family][band] += conditions.open_misses(static_cast<Family>(family), band);
+      census_.open_misses[family][band] += conditions.eyesight().open_misses()[family][band];
     }
   }
   census_.position_sigma_m += {1, conditions.position_sigma_m(Family::kCar)};

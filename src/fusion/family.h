@@ -36,7 +36,7 @@ inline constexpr auto kConfusable = [] {
 constexpr bool confusable(ObjectClass a, ObjectClass b) { return (kConfusable[raw(a)] >> raw(b) & 1) != 0; }
 
 // The far edges of the range bands. Nobody answers for what lies beyond the last.
-inline constexpr std::array<float, 4> kBandEdgesM{15, 27, 42, 53};
+inline constexpr std::array<float, 4> kBandEdgesM{15, 27, 42, 50.5F};
 inline constexpr std::size_t kBandCount = kBandEdgesM.size();
 
 constexpr std::uint8_t band_of(float range_m) {

@@ -25,6 +25,10 @@ struct Voter {
   std::vector<Vote> votes;
   std::vector<Slot> slots;  // Those of its votes, where a search for one has a twentieth as much to fetch.
 
+  bool saw(ObjectId object) const {
+    return std::ranges::any_of(
+        votes, [&](const Vote& vote) { return vote.object == object && affirms(vote.claim.stance); });
+  }
   // Zero if it is no witness.
   std::uint8_t weight() const {
     return stamp && !stamp->down_weighted() && !displaced ? quantise<std::uint8_t>(stamp->trust, kFullWeight)

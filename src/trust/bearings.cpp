@@ -13,21 +13,38 @@ constexpr float kFreeLosses = 3;
 // One loss is forgotten after this long of reports that fit.
 constexpr float kLossForgottenS = 15;
 
+// A vehicle has leapt if it is this much farther from its last report than this speed could take it.
+constexpr float kLeapM = 40;
+constexpr float kFastestMps = 70;
+// Losses beyond these add nothing, so that a record can recover in bounded time.
+constexpr float kMostRecentLosses = 20;
+
+void count_loss(Dossier& dossier) {
+  float& losses = dossier.bearings.recent_losses;
+  dossier.broad.disagreed += kReportsPerLoss * std::max(losses - kFreeLosses, 0.0F);
+  dossier.trust = std::min(dossier.trust, dossier.broad.mean());
+  losses = std::min(losses + 1, kMostRecentLosses);
+}
+
 }  // namespace
+
+void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
+  if (travelled_m > kLeapM + kFastestMps * elapsed_s) count_loss(dossier);
+}
 
 void update_bearings(const Fit& fit, float step_s, Dossier& dossier) {
   Bearings& bearings = dossier.bearings;
+  if (fit.blinded) {
+    bearings.reports_to_recover = kReportsToRecover;
+    return;
+  }
   if (fit.astray < kLeastAstray || fit.astray <= fit.close) {
     bearings.reports_to_recover -= bearings.lost() && fit.astray <= fit.close;
     if (fit.close >= kLeastAstray)
       bearings.recent_losses = std::max(bearings.recent_losses - step_s / kLossForgottenS, 0.0F);
     return;
   }
-  if (!bearings.lost()) {
-    dossier.broad.disagreed += kReportsPerLoss * std::max(bearings.recent_losses - kFreeLosses, 0.0F);
-    dossier.trust = std::min(dossier.trust, dossier.broad.mean());
-    bearings.recent_losses += 1;
-  }
+  if (!bearings.lost()) count_loss(dossier);
   bearings.reports_to_recover = kReportsToRecover;
 }
 

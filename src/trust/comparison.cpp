@@ -8,6 +8,20 @@ using fusion::Claim;
 using fusion::Slot;
 using fusion::Track;
 
+namespace {
+
+constexpr float kEngulfedM = 1.8F;
+
+// Whether the view puts another vehicle where the sensor is.
+bool engulfed(const fusion::View& view) {
+  return std::any_of(view.claims.begin() + 1, view.claims.end(), [&](const Claim& claim) {
+    return claim.stance == fusion::Stance::kSaw && !is_small(fusion::family_of(claim.kind)) &&
+           norm_squared(claim.position - view.standpoint) < fusion::square(kEngulfedM);
+  });
+}
+
+}  // namespace
+
 Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<Slot>& slots) {
   looks_.clear();
   lone_.clear();
@@ -22,8 +36,14 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   }
   Matched surveyed = matched;
   if (blind_alone(matched, fit)) surveyed.paced = surveyed.sampled = false;
-  for (const fusion::Glimpse& glimpse : matched.glimpses) look_at_glimpse(surveyed, glimpse, view, slots);
-  settle_runs(matched);
+  for (const fusion::Glimpse& glimpse : matched.glimpses) {
+    if (matched.matches.claim_on(glimpse.slot) >= 0) {
+      learn_from_sighting(surveyed, glimpse);
+    } else {
+      look_at_glimpse(surveyed, glimpse, view, slots);
+    }
+  }
+  matched.miss_runs.settle(matched.matches, matched.trust >= kDownWeightedBelow, conditions_);
   int moved = 0;
   for (const std::size_t index : lone_) {
     join_moved(matched, view, looks_[index]);
@@ -32,6 +52,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   // An object out of place is a lone sighting and a miss, though about half of the misses are in poor view,
   // and all may be when the misplaced copies hide them.
   fit.astray += std::max(moved, static_cast<int>(std::min(lone_.size(), 2 * plainly_missed_)));
+  fit.blinded = plainly_missed_ > 0 && engulfed(view);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
   });
@@ -76,6 +97,9 @@ void Comparison::look_at_sighting(const Matched& matched, std::size_t index, Cla
     look.clarity = conditions_.connected_are_listed() ? 1 : 0;
   }
   look.range_m = norm(claim.position - matched.forecast.standpoint);
+  if (is_small(fusion::family_of(look.object)) && refuted(others.ballot) &&
+      neighbours_witnesses(matched, slot) > 0)
+    look.clarity = 0;
   if (index > 0)
     look.confidence = std::max(matched.report.objects[index - 1].confidence, matched.profile.min_confidence);
 }

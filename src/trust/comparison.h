@@ -1,29 +1,16 @@
 // Sets one report beside the other vehicles' votes, object by object.
 #pragma once
 
-#include "fusion/voters.h"
 #include "trust/examiner.h"
+#include "trust/miss_runs.h"
 
 namespace harborline::trust {
 
-// One report in this many teaches the region's conditions. Fewer learns faster, and costs a sight test for
-// each object that was seen.
-inline constexpr int kSampleEvery = 4;
-
-// A vehicle's unbroken run of misses of a well-seen object in its sight.
-struct MissRun {
+// The object that a vehicle was last seen to move, and by how much.
+struct Displacement {
   ObjectId track{};
-  fusion::Family family{};
-  bool abrupt = false;  // It began in good view, straight after a sighting.
-  bool goes_on = false;
-  std::uint16_t reports = 0;
-  std::uint16_t plain_reports = 0;  // Those in which the view was clear.
-  Vec2 bearing;                     // A unit vector from the vehicle.
-  // The late looks in the run, by sight. They teach the region only once the run has ended or outlasted a
-  // conviction, so that a liar's own lie can't excuse it.
-  std::array<std::uint8_t, fusion::kSightCount> blind{};
+  Vec2 offset;
 };
-using MissRuns = std::vector<MissRun>;
 
 // A report that has been aligned and matched, and whose sender's votes are out of the tallies.
 struct Matched {
@@ -31,6 +18,7 @@ struct Matched {
   const SensorProfile& profile;
   const fusion::Voter& voter;
   MissRuns& miss_runs;
+  Displacement& displacement;
   const fusion::Associator& matches;
   const fusion::Forecast& forecast;
   std::span<const fusion::Glimpse> glimpses;
@@ -48,6 +36,7 @@ struct Matched {
 struct Fit {
   int close = 0;
   int astray = 0;
+  bool blinded = false;  // It puts another vehicle where its sensor is, and misses what is in plain view.
 };
 
 class Comparison {
@@ -72,11 +61,14 @@ class Comparison {
   void check_details(const Matched& matched, const fusion::Tally& others, fusion::Claim& claim, Look& look,
                      Fit& fit);
   bool blind_alone(const Matched& matched, const Fit& fit) const;
-  bool in_crowd(const Matched& matched, fusion::Slot subject) const;
+  int neighbours_witnesses(const Matched& matched, fusion::Slot subject) const;
+  bool should_list(const Matched& matched, const fusion::Glimpse& glimpse, bool missed);
+  void follow_miss(const Matched& matched, const fusion::Glimpse& glimpse, const MissWorth& worth,
+                   Look& look);
+  void learn_from_sighting(const Matched& matched, const fusion::Glimpse& glimpse);
   void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
                        std::vector<fusion::Slot>& slots);
   fusion::Slot nearest_unreported(const Matched& matched, const fusion::Claim& claim) const;
-  void settle_runs(const Matched& matched);
   void join_moved(const Matched& matched, const fusion::View& view, Look& lone);
 
   const Area& judged_;

@@ -25,7 +25,7 @@ constexpr float kClaimedSigmas = 1.6F;
 constexpr float kCloseShare = 0.75F;
 // A lone sighting this near an unreported object may be that object, moved.
 constexpr float kFarthestMoveM = 8;
-constexpr float kFarthestUnprovenMoveM = 5.5F;  // Where the one didn't turn into the other.
+constexpr float kFarthestUnprovenMoveM = 6;  // Where the one didn't turn into the other.
 // Offsets teach the region its sigma up to this many times the moved distance, so that no liar teaches much.
 constexpr float kTailClip = 1.15F;
 // From this many times, they teach nothing.
@@ -37,6 +37,10 @@ constexpr float kSurelySame = 1.55F;
 constexpr float kCrowdM = 4;
 // How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
 constexpr float kMaybeGhostLikeness = 0.9F;
+
+constexpr float kMovingMps = 2;
+// Farther off, a sighting is often placed on a neighbour of the object seen.
+constexpr float kFarthestBlamedM = 56;
 
 constexpr float kResizedSigmas = 4.6F;
 // A smaller dimension is measured no better than one this large.
@@ -129,8 +133,8 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   const Family called = fusion::family_of(claim.kind);
   look.position = others.position_at(matched.forecast.since_epoch_s);
   const float squared_m = norm_squared(claim.position - look.position);
-  const float growth =
-      error_growth(norm(claim.position - matched.forecast.standpoint), tracks_[look.slot].size.length);
+  const float range_m = norm(claim.position - matched.forecast.standpoint);
+  const float growth = error_growth(range_m, tracks_[look.slot].size.length);
   const float moved_m = moved_distance_m(matched, look.claim, family, growth);
   ++(squared_m < square(kCloseShare * moved_m) ? fit.close : fit.astray);
   const bool detected = claim.stance == Stance::kSaw;
@@ -149,9 +153,9 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   }
   if (look.finding == Finding::kSaw && detected && others.boxes < 2 && implausible(claim))
     look.finding = Finding::kResized;
+  if (look.finding != Finding::kSaw && range_m > kFarthestBlamedM) look.clarity = look.clarity_after_jump = 0;
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.teaches() && detected) {
-    conditions_.note_box(tracks_[look.slot].measured);
     if (squared_m < square(kUntaught * moved_m))
       conditions_.note_offset(family, std::min(squared_m, square(kTailClip * moved_m)) / square(growth));
     conditions_.note_label(family, !fusion::confusable(claim.kind, look.object));
@@ -186,11 +190,7 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   Track& copy = tracks_[lone.slot];
   const Family family = fusion::family_of(track.kind);
   const bool alike = family == fusion::family_of(claim.kind) && track.tally.ballot.seen >= 2;
-  const auto saw_it = [&](const fusion::Vote& vote) {
-    return vote.object == track.id && affirms(vote.claim.stance);
-  };
-  if (alike && copy.rounds == 0 && std::ranges::any_of(matched.voter.votes, saw_it))
-    copy.split_from = track.id;
+  if (alike && copy.rounds == 0 && matched.voter.saw(track.id)) copy.split_from = track.id;
 
   const Vec2 place = matched.forecast.standpoint + matched.forecast.offset(nearest);
   const float apart_m = norm(place - claim.position);
@@ -201,8 +201,15 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
       miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity_after_jump : 0;
   const bool denied = refuted(lone.others) && lone.clarity > 0;
   float likeness = 0;
-  if (apart_m < kSurelySame * moved_m ||
-      (alike && copy.split_from == track.id && matched.now > copy.corroborated_until)) {
+  const Vec2 shift = claim.position - place;
+  // A standing object that comes into view just as it hides another looks the same.
+  const bool one_object = lone.others.doubted > 0 || miss != looks_.end() || overlaps(track, shift) ||
+                          norm(tracks_.velocity(nearest)) > kMovingMps;
+  const bool as_before =
+      matched.displacement.track == track.id && norm(shift - matched.displacement.offset) < moved_m;
+  const bool split = alike && copy.split_from == track.id && matched.now > copy.corroborated_until &&
+                     (denied || apart_m < kFarthestUnprovenMoveM);
+  if (apart_m < kSurelySame * moved_m || (one_object && (as_before || split))) {
     likeness = 1;
   } else if (alike && is_small(family)) {
     likeness = denied ? missed : 0;
@@ -212,10 +219,12 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
     likeness *=
         std::min(kTimelyLimitS / (model_.of(family).ghost_limit_s * conditions_.ghost_stretch()), 1.0F);
   }
-  if (likeness == 0) {
-    lone.crowded = apart_m < kCrowdM;
+  if (lone.range_m > kFarthestBlamedM && (likeness > 0 || apart_m < kCrowdM)) lone.clarity = 0;
+  if (likeness == 0 || lone.range_m > kFarthestBlamedM) {
+    lone.crowded |= apart_m < kCrowdM;
     return;
   }
+  if (likeness == 1 && alike && !as_before) matched.displacement = {track.id, shift};
   if (miss != looks_.end()) miss->slot = fusion::kNoSlot;
   for (Look& look : looks_) {
     if (look.track == lone.track && look.claim < 0) look.slot = fusion::kNoSlot;
@@ -228,7 +237,8 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
 
           .position = place,
           .others = voters_.others(matched.voter, nearest).ballot};
-  if (!is_small(family) || !in_crowd(matched, nearest)) blame_move(matched, claim, moved_m, likeness, lone);
+  if (!is_small(family) || neighbours_witnesses(matched, nearest) < 2)
+    blame_move(matched, claim, moved_m, likeness, lone);
 }
 
 }  // namespace harborline::trust

@@ -9,7 +9,7 @@
 namespace harborline::trust {
 namespace {
 
-constexpr std::uint8_t kSavedFormat = 1;
+constexpr std::uint8_t kSavedFormat = 2;
 constexpr float kRoundS = 0.1F;
 
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
@@ -58,13 +58,17 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const fusion::Reach reach =
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(
-      {report, arrival.sender.profile, voter, file.miss_runs, state.matches, state.forecast,
-       state.cover.survey(state.city, reach, state.matches, state.tracks, state.forecast, sampled), paced,
-       sampled, committed.trust, now},
+      {report, arrival.sender.profile, voter, file.miss_runs, file.displacement, state.matches,
+       state.forecast,
+       state.cover.survey(state.city, {reach, state.conditions.eyesight().optics(), sampled}, state.matches,
+                          state.tracks, state.forecast),
+       paced, sampled, committed.trust, now},
       *state.view, state.slots);
 
   const fusion::Alignment alignment = dossier.bearings.alignment;
   const Stamp before = dossier.stamp();
+  if (!fresh) note_travel(norm(arrival.position - file.position), elapsed_s, dossier);
+  file.position = arrival.position;
   if (!resent) update_bearings(fit, std::min(elapsed_s, kRoundS), dossier);
   Judgement judgement;
   if (dossier.bearings.lost()) {
@@ -188,9 +192,14 @@ bool Engine::restore(ByteView saved, Duration age, Instant now) {
   std::uint8_t format = 0;
   Conditions conditions(state.model);
   fusion::Tracks tracks;
-  reader(format, conditions);
+  reader(format);
+  if (format == 1) {
+    conditions.read_first_format(reader);
+  } else {
+    reader(conditions);
+  }
   restore_tracks(reader, now - age, tracks);
-  if (format != kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
+  if (format == 0 || format > kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
   // What was fused before now rests on tracks that are gone.
   state.voters.clear();
   state.cases.clear();

@@ -31,6 +31,23 @@ void Engine::State::match(const fusion::Voter& voter, Instant measured, float sl
   matches.match(view->claims, voter, tracks, forecast, slack_m, now);
 }
 
+// A sighting with no velocity can't be carried along one, so the tracks are carried back to meet it.
+void Engine::State::match_as_sensed(const fusion::Voter& voter, Instant measured, float lead_s, Instant now,
+                                    auto then) {
+  const bool carried =
+      std::abs(lead_s) < kDoubtfulLeadS || std::ranges::all_of(view->claims, &fusion::Claim::has_velocity);
+  if (carried) {
+    match(voter, measured, 0, now);
+    then();
+    return;
+  }
+  fusion::realign({.lead_s = lead_s}, {}, *view);
+  match(voter, measured - from_seconds(lead_s), 0, now);
+  then();
+  fusion::realign({}, {.lead_s = lead_s}, *view);
+  tracks.forecast(view->standpoint, measured, forecast);
+}
+
 void Engine::State::refit(fusion::Alignment& alignment, float tolerance_m) {
   const fusion::Alignment next = fusion::refit(alignment, *view, matches, tracks, forecast, tolerance_m);
   fusion::realign(alignment, next, *view);
@@ -73,8 +90,9 @@ void Engine::State::try_other_clocks(const Arrival& arrival, const fusion::Voter
   };
   const auto support_with = [&](const fusion::Alignment& trial) {
     fusion::realign(alignment, trial, *view);
-    match(voter, arrival.measured, 0, now);
-    const fusion::Support support = support_for(*view, matches, tracks, forecast, kFollowToleranceM);
+    fusion::Support support;
+    match_as_sensed(voter, arrival.measured, trial.lead_s, now,
+                    [&] { support = support_for(*view, matches, tracks, forecast, kFollowToleranceM); });
     fusion::realign(trial, alignment, *view);
     return support;
   };
@@ -104,7 +122,7 @@ void Engine::State::locate(const Arrival& arrival, const fusion::Voter& voter, f
     match(voter, arrival.measured, kSearchSlackM, now);
     for (const float tolerance_m : kSearchTolerancesM) refit(alignment, tolerance_m);
   }
-  match(voter, arrival.measured, 0, now);
+  match_as_sensed(voter, arrival.measured, alignment.lead_s, now, [] {});
   borrow_velocities(voter, arrival.measured, alignment.lead_s);
   refit(alignment, kFollowToleranceM);
   start_tracks(arrival.measured, now);

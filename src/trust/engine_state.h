@@ -10,10 +10,12 @@ namespace harborline::trust {
 // What is kept beside a held dossier. Losing it loses no evidence.
 struct Case {
   Instant measured;
+  Vec2 position;
   Instant paced;  // The last report that counted in `reports`.
   std::uint32_t reports = 0;
   Load load;
   MissRuns miss_runs;
+  Displacement displacement;
   Clips clips;
 };
 
@@ -22,6 +24,7 @@ struct Engine::State {
       : city(map), area(map.tracked_area(region)), model(sensors), examiner(std::move(judge)) {}
 
   void match(const fusion::Voter& voter, Instant measured, float slack_m, Instant now);
+  void match_as_sensed(const fusion::Voter& voter, Instant measured, float lead_s, Instant now, auto then);
   void refit(fusion::Alignment& alignment, float tolerance_m);
 
   // Gives a sighting with no velocity its track's, which learns from the step since the voter's last report.

@@ -20,9 +20,10 @@ struct Look {
   ObjectId track{};
   fusion::Slot slot = 0;
   Finding finding{};
-  ObjectClass object{};   // The class that the others give it, if any of them sees it.
-  std::uint8_t band = 0;  // For a miss, like the next.
-  fusion::Sight sight{};
+  ObjectClass object{};     // The class that the others give it, if any of them sees it.
+  std::uint8_t band = 0;    // For a miss, like the next.
+  bool open = false;        // Nothing was in the way.
+  bool steady = false;      // In such a view, honest sensors flicker no more than in the open.
   std::int16_t claim = -1;  // The index of the vehicle's sighting in its view, if this report has one.
   // From 0 to 1: how far the vehicle's view, or the size of its error, allows a disagreement to be held
   // against it.

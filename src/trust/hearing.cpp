@@ -1,5 +1,9 @@
 #include "trust/hearing.h"
 
+#include <utility>
+
+#include "trust/docket.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -8,19 +12,14 @@ namespace {
 constexpr float kFirstLookS = 0.1F;
 // A sighting that the others share takes at least this much a second off its pair.
 constexpr float kVindicatedNatsPerS = 1.5F;
-// A missed object that has left good view for this long takes this much a second off its pair. More keeps a
-// view that is misjudged now and then from adding up, and slows the catch of a liar in broken view.
-constexpr float kOutOfViewAfterS = 0.5F;
-constexpr float kOutOfViewNatsPerS = 1.5F;
+// The most of a run's time without a verdict that is put by. A miss counts as such if its view is this likely
+// to have shown the object.
+constexpr float kMostUnheardS = 0.8F;
+constexpr float kLikelySeenMissRate = 0.1F;
 // The least that an open pair holds. A pair with nothing against it is over.
 constexpr float kTraceNats = 0.001F;
 // A pair's Beta fades by a share of each second's witnessed evidence: this many seconds fade it by about e.
 constexpr float kPairMemoryS = 30;
-// A second-tier pair with no more than this left against it goes back to screening.
-constexpr float kDemotionNats = 2;
-
-// A phantom that is gone this long and comes back has returned, and has not just flickered.
-constexpr float kReturnAfterS = 0.45F;
 constexpr float kLongestFlashS = 0.55F;
 // A return lies this near the last flash, and this near the vehicle: far detections come and go by
 // themselves.
@@ -28,24 +27,14 @@ constexpr float kReturnM = 1.3F;
 constexpr float kFarthestReturnM = 50;
 // The shares of a return's surprise that count, for the first return and for later ones. One may be chance.
 constexpr float kFirstReturnShare = 0.4F;
-constexpr float kLaterReturnShare = 1.3F;
+constexpr float kLaterReturnShare = 1.5F;
 
-// A pair is found again by an object this near its place. More survives a handoff of a swerving object, and
-// joins unrelated ghosts.
-constexpr float kSamePlaceM = 2;
-// With no track to follow, the object may have turned or braked at this rate.
-constexpr float kManoeuvreMps2 = 4;
-constexpr float kFarthestAdriftM = 25;
-// How long a pair waits for its next disagreement, while its track lasts and once it has none.
-constexpr float kPatienceS = 30;
-constexpr float kSecondTierPatienceS = 6;
-constexpr float kTracklessPatienceS = 2.5F;
-
-// The slow sum takes what pairs gather beyond promotion, and what a dropped pair holds beyond kEverydayNats.
-// It convicts at kSlowConvictionNats, and drains with each second of agreement on each object.
-constexpr float kEverydayNats = 3;
-constexpr float kSlowConvictionNats = 26;
-constexpr float kSlowDrainNatsPerS = 0.02F;
+// An object that vanishes from a steady view for once to twice this long adds to the slow sum, whatever its
+// class and range. More catches hopping between targets sooner, and flags sensors that lapse often.
+constexpr float kLongLapseS = 0.55F;
+constexpr float kLongLapseNatsPerS = 7;
+// The slow sum drains by this with each second of agreement on each object.
+constexpr float kSlowDrainNatsPerS = 0.008F;
 
 // A vehicle that agrees on less than kHealthyShare of its other looks has a bad sensor or pose, which is tier
 // 1's business. Its pairs count for less, down to kLeastHealth at kSickShare.
@@ -60,15 +49,6 @@ float health_of(const Agreement& agreement) {
   return kLeastHealth + (1 - kLeastHealth) * level;
 }
 
-float search_radius_m(const Pair& pair) {
-  const float drift_m = pair.adrift_s * (1 + kManoeuvreMps2 / 2 * pair.adrift_s);
-  return kSamePlaceM + (fusion::is_small(fusion::family_of(pair.object))
-                            ? pair.adrift_s
-                            : std::min(drift_m, kFarthestAdriftM));
-}
-
-float net(const Pair& pair) { return pair.against - pair.credit; }
-
 class Hearing {
  public:
   Hearing(const Examination& examination, const Agreement& agreement, Dossier& dossier,
@@ -77,15 +57,16 @@ class Hearing {
         dossier_(dossier),
         convictions_(convictions),
         step_s_(step_of(examination)),
-        health_(health_of(agreement)) {
+        health_(health_of(agreement)),
+        docket_(examination, step_s_, dossier) {
     dossier.slow_sum = std::max(dossier.slow_sum - kSlowDrainNatsPerS * step_s_ * agreement.agreeing, 0.0F);
   }
 
   float run() {
     examination_.conditions.note_exposure(step_s_);
-    for (Pair& pair : dossier_.pairs) follow(pair);
+    for (Pair& pair : dossier_.pairs) docket_.follow(pair);
     for (const Look& look : examination_.looks) hear(look);
-    std::erase_if(dossier_.pairs, [&](Pair& pair) { return settle(pair); });
+    std::erase_if(dossier_.pairs, [&](Pair& pair) { return docket_.settle(pair); });
     float worst = 1 - dossier_.slow_sum / (2 * kSlowConvictionNats);
     for (const Pair& pair : dossier_.pairs) {
       if (pair.tier == Tier::kSecond) worst = std::min(worst, pair.score());
@@ -94,132 +75,55 @@ class Hearing {
   }
 
  private:
-  bool tracked(const Pair& pair) const { return examination_.tracks.holds(pair.slot, pair.track); }
-
-  void bind(Pair& pair, const Look& look) const {
-    pair.track = look.track;
-    pair.slot = look.slot;
-    pair.adrift_s = 0;
-    pair.position = look.position;
-    pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(look.slot));
-  }
-
-  // A phantom stays where it was last claimed, since the motion claimed for it may be false too.
-  void follow(Pair& pair) const {
-    pair.quiet_s += step_s_;
-    if (pair.kind == FlagKind::kPhantom) {
-      // The time in which no report was judged is no absence of the phantom.
-      const float unjudged_s = pair.quiet_s - step_s_ < kReturnAfterS ? examination_.elapsed_s - step_s_ : 0;
-      pair.position += pair.velocity.value() * unjudged_s;
-      pair.adrift_s += unjudged_s;
-      return;
-    }
-    if (tracked(pair)) {
-      if (pair.kind == FlagKind::kHidden && pair.quiet_s > kOutOfViewAfterS) doubt_view(pair);
-      pair.position = examination_.tracks.position(pair.slot, examination_.since_epoch_s);
-      pair.velocity = fusion::PackedVec2::of(examination_.tracks.velocity(pair.slot));
-    } else {
-      pair.position += pair.velocity.value() * examination_.elapsed_s;
-      pair.adrift_s += examination_.elapsed_s;
-    }
-    if (pair.slot == fusion::kNoSlot) adopt_track(pair);
-  }
-
-  // Only while others still see the object, so that driving off alone forgives nothing.
-  void doubt_view(Pair& pair) const {
-    if (pair.tier == Tier::kFlagged || pair.run_s == 0 ||
-        !affirmed(examination_.tracks[pair.slot].tally.ballot))
-      return;
-    const float nats = std::min(kOutOfViewNatsPerS * step_s_, net(pair) - kDemotionNats);
-    if (nats <= 0) return;
-    pair.run_s *= 1 - nats / net(pair);
-    pair.against -= nats;
-  }
-
-  // The pair came from another region or leader. It takes only an object that is surely the same, since
-  // agreeing about another would forgive it. A disagreement finds it from farther off.
-  void adopt_track(Pair& pair) const {
-    const auto same = std::ranges::find_if(examination_.looks, [&](const Look& look) {
-      return look.others.seen > 0 && look.object == pair.object &&
-             norm_squared(look.position - pair.position) < fusion::square(kSamePlaceM);
-    });
-    if (same != examination_.looks.end() && pair.adrift_s < kReturnAfterS) bind(pair, *same);
-  }
-
-  bool in_hand(const Pair& pair) const {
-    return std::ranges::any_of(examination_.looks, [&](const Look& look) {
-      return look.track == pair.track && (pair.kind != FlagKind::kPhantom || look.claim >= 0);
-    });
-  }
-
-  // A new track at an old place is the old pair, so a liar gains nothing by making tracks churn.
-  Pair* pair_at(const Look& look) {
-    Pair* nearest = nullptr;
-    float least = fusion::square(kSamePlaceM + kFarthestAdriftM);
-    for (Pair& pair : dossier_.pairs) {
-      const float squared_m = squared_distance_m(pair, look.position);
-      if (squared_m < least && squared_m < fusion::square(search_radius_m(pair)) &&
-          (pair.adrift_s == 0 || look.object == pair.object) &&
-          fusion::confusable(look.object, pair.object) && !in_hand(pair)) {
-        least = squared_m;
-        nearest = &pair;
-      }
-    }
-    return nearest;
-  }
-
   void hear(const Look& look) {
     const auto known = std::ranges::find(dossier_.pairs, look.track, &Pair::track);
     Pair* pair = known == dossier_.pairs.end() ? nullptr : &*known;
     const Verdict verdict = verdict_of(look);
     if (verdict == Verdict::kDisagrees && look.clarity + look.clarity_after_jump > 0) {
-      if (pair == nullptr) pair = pair_at(look);
-      accuse(pair != nullptr ? *pair : open_pair(), look);
-    } else if (pair != nullptr && verdict == Verdict::kAgrees) {
+      if (pair == nullptr) pair = docket_.pair_at(look);
+      accuse(pair != nullptr ? *pair : docket_.open_pair(), look);
+    } else if (pair == nullptr) {
+      return;
+    } else if (verdict == Verdict::kAgrees) {
       forgive(*pair, look);
-    } else if (pair != nullptr && pair->kind == FlagKind::kPhantom && look.claim >= 0 &&
-               pair->quiet_s < kReturnAfterS) {
-      // The run goes on unwitnessed.
+    } else if (pair->kind == FlagKind::kPhantom && look.claim >= 0) {
+      hear_undecided_phantom(*pair, look);
+    } else if (verdict == Verdict::kDisagrees && look.finding == Finding::kMissed &&
+               look.miss_rate < kLikelySeenMissRate && pair->run_s > 0) {
       pair->quiet_s = 0;
-      bind(*pair, look);
+      put_by(*pair, step_s_);
     }
   }
 
-  // Makes room by dropping the weakest pair of a tier.
-  void make_room(bool screened, std::size_t most) {
-    Pair* weakest = nullptr;
-    std::size_t count = 0;
-    for (Pair& pair : dossier_.pairs) {
-      if ((pair.tier == Tier::kScreened) != screened || pair.against <= 0) continue;
-      ++count;
-      if (weakest == nullptr || net(pair) < net(*weakest)) weakest = &pair;
+  // How long a ghost or a lapse lasts is what tells against it, whoever looks. So time without a verdict is
+  // put by, and each look that has one draws on it for up to its own length.
+  static void put_by(Pair& pair, float span_s) {
+    if (pair.run_s > 0) pair.unheard_s = std::min(pair.unheard_s + span_s, kMostUnheardS);
+  }
+
+  float lengthen(Pair& pair) const {
+    if (pair.run_s == 0) {
+      pair.unheard_s = 0;
+      return kFirstLookS;
     }
-    if (count >= most) drop(*weakest);
+    const float drawn_s = std::min(pair.unheard_s, step_s_);
+    pair.unheard_s -= drawn_s;
+    return step_s_ + drawn_s;
   }
 
-  Pair& open_pair() {
-    make_room(true, kMaxSums);
-    const auto spent =
-        std::ranges::find_if(dossier_.pairs, [](const Pair& pair) { return pair.against <= 0; });
-    return spent == dossier_.pairs.end() ? dossier_.pairs.emplace_back() : *spent = {};
-  }
-
-  // Empties a pair, which settle() then removes.
-  void drop(Pair& pair) {
-    if (pair.tier != Tier::kFlagged) {
-      dossier_.slow_sum += std::max(std::min(net(pair), kPromotionNats) - kEverydayNats, 0.0F);
-      if (pair.kind == FlagKind::kPhantom && pair.against > 0)
-        examination_.conditions.note_ghost(pair.returns > 0,
-                                           pair.lasted && dossier_.slow_sum < kSlowConvictionNats / 2);
+  void hear_undecided_phantom(Pair& pair, const Look& look) {
+    const bool alone = look.others.seen == 0;
+    if (!alone && look.others.missed < 2) return forgive(pair, look);
+    if (pair.quiet_s < kReturnAfterS) {
+      if (alone) put_by(pair, step_s_);
+    } else if (alone && comes_back(pair, look)) {
+      pair.returns += pair.returns < 255;
+      pair.run_s = 0;
+    } else {
+      return;
     }
-    pair = {};
-  }
-
-  // From the pair's place. A phantom may also have gone where its claimed motion would take it.
-  static float squared_distance_m(const Pair& pair, Vec2 place) {
-    const Vec2 carried =
-        pair.position + pair.velocity.value() * (pair.kind == FlagKind::kPhantom ? pair.quiet_s : 0);
-    return std::min(norm_squared(place - pair.position), norm_squared(place - carried));
+    pair.quiet_s = 0;
+    docket_.bind(pair, look);
   }
 
   static bool comes_back(const Pair& pair, const Look& look) {
@@ -239,20 +143,33 @@ class Hearing {
            (pair.returns == 1 ? kFirstReturnShare : kLaterReturnShare);
   }
 
-  void accuse(Pair& pair, const Look& look) {
+  Weighed weigh_in_conditions(const Look& look) const {
     Weighed weighed = weigh(look, examination_.model);
-    if (weighed.kind == FlagKind::kPhantom) weighed.limit_s *= examination_.conditions.ghost_stretch();
+    if (weighed.kind == FlagKind::kPhantom)
+      weighed.limit_s =
+          std::max(weighed.limit_s, examination_.model.of(fusion::family_of(look.object)).ghost_limit_s *
+                                        examination_.conditions.ghost_stretch());
     if (weighed.kind == FlagKind::kHidden)
       weighed.limit_s = std::max(weighed.limit_s, examination_.conditions.least_miss_limit_s());
+    return weighed;
+  }
+
+  void accuse(Pair& pair, const Look& look) {
+    Weighed weighed = weigh_in_conditions(look);
     pair.jumped |= look.jumped;
-    const float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
+    float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
+    // A real object that others can't see lasts for ever, so a weak refutation must not add up.
+    if (weighed.kind == FlagKind::kPhantom) {
+      clarity *= std::exchange(weighed.reference, 1.0F);
+      if (look.others.seen == 0) put_by(pair, step_s_ * (1 - clarity));
+    }
     float nats = return_nats(pair, look, weighed) * clarity;
-    const float run_s = pair.run_s + (pair.run_s > 0 ? step_s_ : kFirstLookS) * clarity;
+    const float run_s = pair.run_s + lengthen(pair) * clarity;
     nats += (run_surprise(run_s, weighed) - run_surprise(pair.run_s, weighed)) * clarity;
     // An error that honest drift could give is itself a sign of honesty.
     if (look.finding == Finding::kMoved || look.finding == Finding::kResized)
       nats -= (1 - clarity) * weighed.leniency * step_s_;
-    bind(pair, look);
+    docket_.bind(pair, look);
     pair.kind = weighed.kind;
     pair.object = look.object;
     pair.run_s = run_s;
@@ -261,14 +178,20 @@ class Hearing {
     pair.leniency = weighed.leniency;
     pair.quiet_s = 0;
     if (pair.tier == Tier::kFlagged) return;
-    // Screening is generous. Only the second tier asks how firm the reference and how sound the vehicle is.
-    const float weight = weighed.reference * health_;
+    if (pair.kind == FlagKind::kHidden && pair.jumped && look.steady && pair.run_s > kLongLapseS &&
+        pair.run_s < 2 * kLongLapseS)
+      dossier_.slow_sum += kLongLapseNatsPerS * step_s_ * clarity;
+    charge(pair, nats, weighed.reference * health_);
+  }
+
+  // Screening is generous. Only the second tier weighs how firm the reference and how sound the vehicle is.
+  void charge(Pair& pair, float nats, float weight) {
     if (pair.tier == Tier::kScreened) {
       if (pair.against + nats < kPromotionNats) {
         pair.against = std::max(pair.against + nats, kTraceNats);
         return;
       }
-      make_room(false, kMaxSecondTier);
+      docket_.make_room(false, kMaxSecondTier);
       pair.tier = Tier::kSecond;
       pair.against = std::max(pair.against * weight, kTraceNats);
       pair.run_s *= health_;  // A run earns most at its start, which a passing sickness must not use up.
@@ -300,32 +223,23 @@ class Hearing {
     pair.run_s = 0;
     pair.jumped = false;
     const float nats =
-        step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw ? kVindicatedNatsPerS : 0);
+        step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw && pair.kind == FlagKind::kPhantom
+                                              ? kVindicatedNatsPerS
+                                              : 0);
     // What the others now see too was no ghost, and its later sightings are no returns.
     if (pair.kind == FlagKind::kPhantom && look.finding == Finding::kSaw) pair.kind = FlagKind::kHidden;
     if (pair.tier == Tier::kScreened) {
-      if (pair.against <= nats) return drop(pair);
+      if (pair.against <= nats) return docket_.drop(pair);
       pair.against -= nats;
       return;
     }
     fade(pair);
     pair.credit += nats;
     if (net(pair) > kDemotionNats) return;
-    make_room(true, kMaxSums);
+    docket_.make_room(true, kMaxSums);
     pair.tier = Tier::kScreened;
     pair.against = net(pair);
     pair.credit = 0;
-  }
-
-  // True if the pair is over.
-  bool settle(Pair& pair) {
-    const bool lasting = tracked(pair) && pair.kind != FlagKind::kPhantom;
-    if (pair.quiet_s > (lasting ? kPatienceS
-                        : pair.tier == Tier::kSecond && pair.kind != FlagKind::kPhantom
-                            ? kSecondTierPatienceS
-                            : kTracklessPatienceS))
-      drop(pair);
-    return pair.against <= 0;
   }
 
   const Examination& examination_;
@@ -333,6 +247,7 @@ class Hearing {
   std::vector<Conviction>& convictions_;
   float step_s_;
   float health_;
+  Docket docket_;
 };
 
 }  // namespace

@@ -24,10 +24,10 @@ struct FamilyModel {
 struct SensorModel {
   std::uint32_t format = kSensorModelFormat;
   std::array<FamilyModel, fusion::kFamilyCount> families{{
-      {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 1.9F},             // Pedestrians.
+      {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 2.15F},            // Pedestrians.
       {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 2.6F},             // Two-wheelers.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.7F, 2.7F, 9, 10}, 2.6F},         // Cars.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {1.85F, 1.85F, 2.2F, 2.5F}, 2.6F},  // Trucks and buses.
+      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.65F, 2.65F, 9, 10}, 2.6F},       // Cars.
+      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.15F, 2.15F, 2.2F, 2.3F}, 2.6F},  // Trucks and buses.
   }};
   float position_sigma_m = 0.33F;  // On each axis, between an aligned detection and its reference.
   float size_sigma = 0.075F;       // Of a reported length, as a share of the reference's.

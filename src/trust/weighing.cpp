@@ -16,7 +16,9 @@ constexpr float kEasyShare = 0.75F;
 constexpr int kEasyObjectPrior = 20;
 // A phantom counts in full when its witnesses' misses of a real object would be this surprising, in nats,
 // after the allowance for each other vehicle that reports it.
-constexpr float kFullRefutationNats = 5.5F;
+constexpr float kFullRefutationNats = 5;
+constexpr float kFullVehicleRefutationNats = 7.3F;  // Real vehicles that only one sees are common.
+constexpr float kRefutationRampNats = 2;            // With this much less, it counts for nothing.
 constexpr float kFellowReporterNats = 1.5F;
 
 // What a second of agreement takes off a pair, at the least. More forgets honest lapses sooner, and lets
@@ -29,6 +31,12 @@ constexpr float kSteadyMissRate = 0.02F;
 constexpr float kGraceSPerMissRate = 12;
 constexpr float kLeniencyPerMissRate = 120;
 constexpr float kMostGraceShare = 0.3F;  // Of the limit.
+// Some objects flicker even in the open, and any may in a broken view, so these rates are always allowed for.
+constexpr float kFlickerMissRate = 0.035F;
+constexpr float kBrokenViewMissRate = 0.055F;
+// Only a large object in a steady view gets no such allowance, so that hiding it half the time adds up.
+constexpr float kSteadyLeniency = 1.3F;
+constexpr float kSteadyBelowMissRate = 0.045F;
 // A sighting that may be of a real, hard object is weighed as flicker at this rate.
 constexpr float kDoubtfulGhostRate = 0.05F;
 // The leniency for an error of place or size, which drifts in and out of blame.
@@ -73,10 +81,11 @@ float missed_by_others(const fusion::Ballot& others) {
   return share(others.missed, others.seen + kEasyObjectPrior);
 }
 
-float firmness_of_refutation(const fusion::Ballot& others) {
+float firmness_of_refutation(const fusion::Ballot& others, bool small) {
   const float nats = static_cast<float>(others.surprise) / fusion::kStrengthPerNat -
                      kFellowReporterNats * static_cast<float>(others.seen);
-  return std::clamp(nats / kFullRefutationNats, 0.0F, 1.0F);
+  const float full = small ? kFullRefutationNats : kFullVehicleRefutationNats;
+  return ramp(nats, full - kRefutationRampNats, full);
 }
 
 Weighed weigh_phantom(const Look& look, const FamilyModel& family) {
@@ -85,11 +94,14 @@ Weighed weigh_phantom(const Look& look, const FamilyModel& family) {
                         (maybe_real || look.object == ObjectClass::kUnknown ? kDoubtfulGhostStretch : 0);
   const float diffident_s =
       std::lerp(family.ghost_limit_s, kDiffidentLimitS, ramp(look.confidence, kConfident, kDiffident));
-  const Weighed ghost{.verdict = Verdict::kDisagrees,
-                      .kind = FlagKind::kPhantom,
-                      .limit_s = std::max(family.ghost_limit_s * (1 + stretch), diffident_s),
-                      .leniency = kPhantomLeniency,
-                      .reference = firmness_of_refutation(look.others)};
+  const Weighed ghost{
+      .verdict = Verdict::kDisagrees,
+      .kind = FlagKind::kPhantom,
+      .limit_s = std::max(
+          std::min(family.ghost_limit_s * (1 + stretch), std::max(family.ghost_limit_s, kDiffidentLimitS)),
+          diffident_s),
+      .leniency = kPhantomLeniency,
+      .reference = firmness_of_refutation(look.others, is_small(fusion::family_of(look.object)))};
   return maybe_real ? allow_flicker(ghost, kDoubtfulGhostRate) : ghost;
 }
 
@@ -124,8 +136,13 @@ Weighed weigh(const Look& look, const SensorModel& model) {
   }
   const float reference = firmness_of_sighting(look.others);
   if (look.finding == Finding::kMissed) {
-    return allow_flicker({verdict, FlagKind::kHidden, family.miss_limit_s[look.band], 0, 0, reference},
-                         std::max(look.miss_rate, missed_by_others(look.others)));
+    const Weighed hidden{verdict, FlagKind::kHidden, family.miss_limit_s[look.band],
+                         0,       kSteadyLeniency,   reference};
+    const float miss_rate = std::max(look.miss_rate, missed_by_others(look.others));
+    if (look.steady && miss_rate < kSteadyBelowMissRate &&
+        fusion::family_of(look.object) == fusion::Family::kLarge)
+      return hidden;
+    return allow_flicker(hidden, std::max(miss_rate, look.steady ? kFlickerMissRate : kBrokenViewMissRate));
   }
   const float limit_s = look.finding == Finding::kMoved ? model.moved_limit_s : model.mislabel_limit_s;
   return {verdict,

@@ -38,15 +38,16 @@ class FusionTest : public testing::Test {
   }
 
   // For a vehicle that faces east and reports nothing.
-  Sight sight_of(Slot slot, float sensor_height_m = 1.7F, float half_fov_turns = 0.5F) {
+  Exposure exposure_of(Slot slot, float sensor_height_m = 1.7F, float half_fov_turns = 0.5F) {
     match({});
     const Reach reach{80, {1, 0}, half_fov_turns, sensor_height_m};
-    for (const Glimpse& glimpse : cover.survey(city, reach, matches, tracks, forecast, false)) {
-      if (glimpse.slot == slot) return glimpse.sight;
+    for (const Glimpse& glimpse : cover.survey(city, {reach, optics}, matches, tracks, forecast)) {
+      if (glimpse.slot == slot) return glimpse.exposure;
     }
-    return Sight::kBlocked;
+    return {};
   }
 
+  Optics optics{.wide_shadows = false};
   City city{
       {53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}, {{{{{-30, 10}, {-10, 10}, {-10, 20}, {-30, 20}}}}}};
   Tracks tracks;
@@ -186,36 +187,60 @@ TEST_F(FusionTest, VotesLeaveTheSumsAsTheyFoundThemThoughRoundsPass) {
 
 TEST_F(FusionTest, ATruckIsSeenInTheOpenAndOverACarButNotThroughABus) {
   const Slot truck = add(ObjectClass::kTruck, {35, 0});
-  EXPECT_EQ(sight_of(truck), Sight::kOpen);
+  EXPECT_EQ(exposure_of(truck).flat, 1);
   add(ObjectClass::kCar, {10, 0});
-  EXPECT_EQ(sight_of(truck), Sight::kHalf);
-  EXPECT_EQ(sight_of(truck, 3.7F), Sight::kOver);
+  EXPECT_EQ(exposure_of(truck).flat, 0);
+  EXPECT_EQ(exposure_of(truck).above, 1);
+  EXPECT_NEAR(exposure_of(truck).solid, 0.65, 0.05);
+  EXPECT_EQ(exposure_of(truck, 3.7F).solid, 1);
   add(ObjectClass::kBus, {20, 0});
-  EXPECT_EQ(sight_of(truck), Sight::kBlocked);
+  EXPECT_EQ(exposure_of(truck).above, 0);
 }
 
 TEST_F(FusionTest, ABusAlongsideHidesWhatIsBehindItsFarEnd) {
   add(ObjectClass::kBus, {3, -3});
-  EXPECT_EQ(sight_of(add(ObjectClass::kCar, {-14, -14})), Sight::kBlocked);
+  EXPECT_EQ(exposure_of(add(ObjectClass::kCar, {-14, -14})).above, 0);
+}
+
+TEST_F(FusionTest, ACarAlongTheFarHalfOfATruckHidesPartOfIt) {
+  const Slot truck = add(ObjectClass::kTruck, {6, -7});
+  add(ObjectClass::kCar, {7, -4});
+  EXPECT_GT(exposure_of(truck).flat, 0.2);
+  EXPECT_LT(exposure_of(truck).flat, 0.7);
+}
+
+TEST_F(FusionTest, ACarInFrontOfATrucksSideIsNotHiddenByIt) {
+  add(ObjectClass::kTruck, {7, -7});
+  EXPECT_EQ(exposure_of(add(ObjectClass::kCar, {8, -3.5})).flat, 1);
+}
+
+TEST_F(FusionTest, AViewJustPastABusTestsWhetherShadowsAreWide) {
+  add(ObjectClass::kBus, {20, -3.2F});
+  const Slot car = add(ObjectClass::kCar, {40, 0});
+  EXPECT_EQ(exposure_of(car).test, Exposure::Test::kWideShadows);
+  EXPECT_EQ(exposure_of(car).flat, 1);
+  EXPECT_FALSE(exposure_of(car).roomy);
+  optics.wide_shadows = true;
+  EXPECT_LT(exposure_of(car).flat, 0.5);
 }
 
 TEST_F(FusionTest, ARefutedBoxCastsNoShadow) {
   const Slot car = add(ObjectClass::kCar, {35, 0});
   const Slot invented = add(ObjectClass::kBus, {15, 0}, 1);
-  ASSERT_EQ(sight_of(car), Sight::kBlocked);
+  ASSERT_EQ(exposure_of(car).above, 0);
   for (int witness = 0; witness < 3; ++witness)
     tracks.count({{.stance = Stance::kMissed}, tracks[invented].id, invented, 200}, 0, 1);
-  EXPECT_EQ(sight_of(car), Sight::kOpen);
+  EXPECT_EQ(exposure_of(car).flat, 1);
 }
 
 TEST_F(FusionTest, ABuildingBlocksTheView) {
-  EXPECT_EQ(sight_of(add(ObjectClass::kTruck, {-30, 25})), Sight::kBlocked);
+  EXPECT_EQ(exposure_of(add(ObjectClass::kTruck, {-30, 25})).above, 0);
 }
 
 TEST_F(FusionTest, NothingBehindANarrowFieldOfViewIsInSight) {
   const Slot behind = add(ObjectClass::kTruck, {-25, 0});
-  EXPECT_EQ(sight_of(behind), Sight::kOpen);
-  EXPECT_EQ(sight_of(behind, 1.7F, 0.2F), Sight::kBlocked);
+  EXPECT_EQ(exposure_of(behind).flat, 1);
+  EXPECT_EQ(exposure_of(behind, 1.7F, 0.2F).above, 0);
 }
 
 }  // namespace

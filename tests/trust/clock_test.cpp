@@ -17,6 +17,7 @@ class Convoy {
     Duration radio_delay{};
     Duration clock_behind{};
     bool hides_truck = false;
+    bool sends_velocities = true;
   };
 
   explicit Convoy(float speed_mps) : velocity_{speed_mps, 0} {}
@@ -51,7 +52,7 @@ class Convoy {
     const auto add = [&](ObjectClass kind, Vec2 station) {
       report.objects.push_back({.kind = kind,
                                 .offset = station - kStations[index],
-                                .velocity = velocity_,
+                                .velocity = car.sends_velocities ? std::optional(velocity_) : std::nullopt,
                                 .heading_deg = 90,
                                 .size = typical_size(kind)});
     };
@@ -116,6 +117,19 @@ TEST(ClockTest, ReportsThatComeToLookOldAndThenFreshAgainBlameNobody) {
         expect_at_one(convoy);
       }
     }
+  }
+}
+
+TEST(ClockTest, ASlowClockIsFoundWithoutVelocities) {
+  for (const Duration lag : {300ms, 400ms}) {
+    Convoy convoy(14);
+    convoy.cars[2].sends_velocities = false;
+    convoy.run(1s);
+    convoy.cars[2].clock_behind = lag;
+    expect_at_one(convoy);
+    // At one speed, a shift along the road stands in for part of a lead.
+    const fusion::Alignment& found = convoy.cars[2].dossier.bearings.alignment;
+    EXPECT_NEAR(found.lead_s + found.shift.x / 14, -seconds(lag), 0.08);
   }
 }
 

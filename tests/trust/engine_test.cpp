@@ -206,7 +206,7 @@ TEST_F(EngineTest, AFarTruckIsBlamedOnASensorThatSeesFarther) {
 }
 
 TEST_F(EngineTest, TwoMissesOnOneBearingMayShareAShadowButNotForEver) {
-  constexpr std::array<Vec2, 2> kSideBySide{{{-20, -31}, {-16, -31}}};
+  constexpr std::array<Vec2, 2> kSideBySide{{{-20.7F, -31}, {-15.3F, -31}}};
   for (const Vec2 place : kSideBySide) things.push_back({ObjectClass::kCar, place});
   run(1s);
   liar().tamper = [&](Report& report, int) {
@@ -214,6 +214,28 @@ TEST_F(EngineTest, TwoMissesOnOneBearingMayShareAShadowButNotForEver) {
   };
   EXPECT_EQ(time_to_catch(4s), std::nullopt);
   EXPECT_NE(time_to_catch(30s), std::nullopt);
+}
+
+TEST_F(EngineTest, AVehicleInTwoPlacesAtOnceIsDownWeighted) {
+  liar().tamper = [](Report& report, int round) { report.position.lon += round % 2 * 0.002; };
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
+TEST_F(EngineTest, OneLeapOfPositionAndBackCostsNoTrust) {
+  run(1s);
+  const float before = liar().dossier.trust;
+  liar().tamper = [](Report& report, int round) { report.position.lon += round == 15 ? 0.002 : 0; };
+  run(3s);
+  EXPECT_GE(liar().dossier.trust, before);
+}
+
+TEST_F(EngineTest, AVehicleThatSeesOnlyAnotherOnItsOwnSpotHasNoWeightAndNoBlame) {
+  run(1s);
+  liar().tamper = [](Report& report, int) {
+    report.objects = {{.kind = ObjectClass::kCar, .offset = {0.5F, 0}}};
+  };
+  EXPECT_EQ(time_to_catch(20s), std::nullopt);
+  EXPECT_EQ(liar().weight, std::nullopt);
 }
 
 TEST_F(EngineTest, AViewThatOpensOnlyNowAndThenNeverAddsUp) {

@@ -46,31 +46,5 @@ TEST(RunSurprise, IsNothingWithinTheGraceAndConvictsAtTheLimit) {
   EXPECT_GT(run_surprise(2.15F, weighed), kConvictionNats / 2);
 }
 
-TEST(Conditions, FogMakesMissesCountForLessAndClearWeatherNeverForMore) {
-  const SensorModel model;
-  const fusion::Glimpse open{.sight = fusion::Sight::kOpen};
-  const MissWorth by_model = Conditions(model).miss_worth(fusion::Family::kLarge, open);
-  const auto after = [&](int missed_every) {
-    Conditions conditions(model);
-    for (int look = 1; look <= 2000; ++look)
-      conditions.note_look(fusion::Family::kLarge, open, look % missed_every == 0);
-    conditions.refresh();
-    return conditions.miss_worth(fusion::Family::kLarge, open);
-  };
-  EXPECT_EQ(after(4).clarity, 0);
-  EXPECT_EQ(after(9999).clarity, by_model.clarity);
-  EXPECT_EQ(after(9999).surprise, by_model.surprise);
-}
-
-TEST(Conditions, AViewOverLowerObjectsMustEarnItsWorth) {
-  const SensorModel model;
-  const fusion::Glimpse over{.sight = fusion::Sight::kOver};
-  Conditions conditions(model);
-  EXPECT_EQ(conditions.miss_worth(fusion::Family::kLarge, over).clarity, 0);
-  for (int look = 0; look < 300; ++look) conditions.note_look(fusion::Family::kLarge, over, false);
-  conditions.refresh();
-  EXPECT_EQ(conditions.miss_worth(fusion::Family::kLarge, over).clarity, 1);
-}
-
 }  // namespace
 }  // namespace harborline::trust
