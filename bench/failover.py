@@ -6,6 +6,8 @@
   clock              the leader's clock is set an hour ahead, and back. It needs small_machine.c
   heir-clock         a follower's clock is set an hour ahead, and then SIGTERM to the leader. So does this
   stalls             two pauses of the leader that are just long enough to depose it, and then SIGSTOP
+  hunt               every 1.5 s the leader is killed and restarted or, each third time, paused for 0.6 s
+  operate            no faults, but an operator restarts every node, and adds, drains and replaces one
   none               no faults: the undisturbed gap, and takeovers that nothing called for
 """
 import argparse
@@ -29,6 +31,8 @@ OUTAGE_S = 1.5
 STALLS_S = (0.12, 0.2)
 SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP, "term": signal.SIGTERM, "power": signal.SIGKILL,
            "clock": signal.SIGUSR2, "heir-clock": signal.SIGTERM, "stalls": signal.SIGSTOP}
+OPERATIONS = [["nodes", "restart"], ["nodes", "add", "n3"], ["up"], ["nodes", "drain", "n0"],
+              ["nodes", "replace", "n1"], ["up"]]
 UNDOING = {signal.SIGSTOP: signal.SIGCONT, signal.SIGUSR2: signal.SIGUSR2}
 
 
@@ -43,8 +47,8 @@ class Cluster:
         self.program = program
         self.folder = folder
 
-    def run(self, command: str, *arguments: str) -> str:
-        line = [*self.program, command, "--dir", str(self.folder), *arguments]
+    def run(self, *arguments: str) -> str:
+        line = [*self.program, *arguments, "--dir", str(self.folder)]
         return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def status(self) -> Any:
@@ -66,13 +70,16 @@ class Cluster:
         return sum(usage.cpu_s for usage in usages), sum(usage.written_bytes for usage in usages)
 
 
+def stall(pid: int, seconds: float) -> None:
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(seconds)
+    os.kill(pid, signal.SIGCONT)
+
+
 def lead_up(cluster: Cluster, fault: str) -> list[int]:
     """Does what comes before the fault. Returns the processes whose clocks it has set wrong."""
     for stall_s in STALLS_S if fault == "stalls" else ():
-        leader = cluster.replicas()[0]
-        os.kill(leader, signal.SIGSTOP)
-        time.sleep(stall_s)
-        os.kill(leader, signal.SIGCONT)
+        stall(cluster.replicas()[0], stall_s)
         time.sleep(0.6)
     heirs = cluster.replicas()[1:] if fault == "heir-clock" else []
     for heir in heirs:
@@ -98,6 +105,25 @@ def strike(cluster: Cluster, fault: str, began: float) -> float:
         struck = time.monotonic() if fault == "power" else struck
         cluster.run("up")
     return struck - began
+
+
+def hunt(cluster: Cluster, faults: int, began: float) -> None:
+    for turn in range(faults):
+        time.sleep(max(0.0, began + WARM_UP_S + turn * OUTAGE_S - time.monotonic()))
+        leader = cluster.replicas()[0]
+        if turn % 3 == 2:
+            stall(leader, 0.6)
+        else:
+            os.kill(leader, signal.SIGKILL)
+            time.sleep(0.2)
+            cluster.run("up")
+
+
+def operate(cluster: Cluster) -> None:
+    time.sleep(WARM_UP_S)
+    for operation in OPERATIONS:
+        cluster.run(*operation)
+        time.sleep(PERIOD_S / 2)
 
 
 def read_deliveries(log: Path) -> list[list[Delivery]]:
@@ -138,13 +164,17 @@ def summarise(windows: list[dict[str, float]], figure: str) -> dict[str, Any]:
 def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, Any]:
     epochs, (cpu_s, written) = cluster.epochs(), cluster.used()
     line = [options.program, "drive", "--dir", str(cluster.folder), "--reports", options.reports,
-            "--out", str(log), "--radio-loss", options.radio_loss]
+            "--out", str(log), "--radio-loss", options.radio_loss, "--radio-round-trip-ms", options.radio_ms]
     with subprocess.Popen(line, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as drive:
         assert drive.stderr
         next(line for line in drive.stderr if "playing" in line)
         began = time.monotonic()
         strikes = []
-        for turn in range(0 if options.fault == "none" else options.faults):
+        if options.fault == "operate":
+            operate(cluster)
+        if options.fault == "hunt":
+            hunt(cluster, options.faults, began)
+        for turn in range(options.faults if options.fault in SIGNALS else 0):
             time.sleep(max(0.0, began + WARM_UP_S + turn * PERIOD_S - time.monotonic()))
             strikes.append(strike(cluster, options.fault, began))
         drive.communicate()
@@ -153,6 +183,7 @@ def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, 
     if options.fault == "none":
         used = cluster.used()
         result |= {"cpu_s": round(used[0] - cpu_s, 2), "written_mb": round((used[1] - written) / 1e6, 1)}
+    if options.fault not in SIGNALS:
         whole = measure(vehicles, WARM_UP_S, float("inf"))
         return result | {figure: round(whole[figure]) for figure in ("gap_ms", "reports", "missed")}
     if options.fault == "power":
@@ -166,15 +197,17 @@ def play(cluster: Cluster, options: argparse.Namespace, log: Path) -> dict[str, 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("fault", choices=[*SIGNALS, "none"])
+    parser.add_argument("fault", choices=[*SIGNALS, "hunt", "operate", "none"])
     parser.add_argument("--city", required=True)
     parser.add_argument("--reports", required=True, help=f"at least {WARM_UP_S} s, plus {PERIOD_S} s a fault")
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--nodes", default="3")
     parser.add_argument("--radio-loss", default="0")
+    parser.add_argument("--radio-round-trip-ms", dest="radio_ms", default="0")
     parser.add_argument("--cores", help="confine the nodes to these, such as 0,1")
     parser.add_argument("--spinners", type=int, default=0, help="busy processes that share those cores")
     parser.add_argument("--program", default="build/harborline")
+    parser.add_argument("--first-program", help="the nodes start as this, so that a restart upgrades them")
     parser.add_argument("--base-port", dest="port", default="16000")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and the log, which stay")
     options = parser.parse_args()
@@ -184,7 +217,8 @@ def main() -> None:
         cluster = Cluster([*pinned, options.program], folder / "cluster")
         spinners = [subprocess.Popen([*pinned, "sha256sum", "/dev/zero"]) for _ in range(options.spinners)]
         try:
-            cluster.run("up", "--city", options.city, "--nodes", options.nodes, "--base-port", options.port)
+            first = Cluster([*pinned, options.first_program or options.program], cluster.folder)
+            first.run("up", "--city", options.city, "--nodes", options.nodes, "--base-port", options.port)
             print(json.dumps(play(cluster, options, folder / "log.jsonl")))
         finally:
             for spinner in spinners:

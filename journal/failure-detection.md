@@ -53,3 +53,31 @@ close to a frame's work plus a real network's round trip. That part is a judgeme
 
 A saturated machine still spends two to four epochs a region in 30 s, and each costs a cold start. At that rate, day
 and night, a region's 2^25 epochs would last eight years.
+
+## Patience has a ceiling
+
+On one-core machines a destroyed leader cost 858 reports, 10 s after a city-wide restart, and a plain power cut none.
+`bench/failover.py stalls` reproduces such a loss with two short pauses before the fault. Each defence against a slow leader had
+made a dead one harder to see:
+
+| defence | its cost | now |
+| --- | --- | --- |
+| 20 probes after two needless takeovers | 160 ms more | 8 at most, and only after a stall that patience could have ridden out |
+| clients wait 120 ms to resend | followers began to probe 85 ms later | 95 ms, and one report in 16 is resent on time |
+| clients wait for their second slowest answer | two stalls put that near 200 ms | capped at twice the median, plus 10 ms |
+
+A fourth cost was reasoned and not measured. A follower that had restarted checked 300 certificates in the middle of its takeover,
+so a leader now has its vehicles introduce themselves again.
+
+| at `SLOWDOWN=1.5`, four faults a row | gap, ms | reports missed |
+| --- | --- | --- |
+| 0.1.0 | 410 to 430 | 575 to 654 |
+| 10 probes, and the clients' changes | 304 to 362 | 281 to 301 |
+| 8 probes | 274 to 300 | 17 to 131 |
+
+Those ran at a load average of 13 to 17, and the first at an unrecorded one. At 60, the first and last were 401 to 539 ms and 321 to
+435 ms. A new leader catches up only a third faster than reports come, so a takeover that ends 20 ms too late loses 100 ms of them.
+
+The price is that ten stalls of 160 ms now cost ten takeovers, where they cost two. Seven probes would have deposed a leader that
+is busy for 80 ms in every 100, again and again, by the arithmetic of the test of that case. So after stalls, a death still costs
+some reports.

@@ -70,3 +70,5 @@ In a 40 s replay of 500 vehicles, that moved the time with `null` trust from 0.5
   250 ms lease had no check of its own.
 - Two planted bugs that were found within 6,000 seeds at 3a82c2d were not within 20,000 at 3f0d869. Both need a
   region's knowledge of a dossier to be long out of date, which the convoy seldom brings about.
+  Neither needed a rarer story. Both did happen, and healed before anything showed, so each now has a rule of its own, on
+  the home's pointer and on the stamps that a holder sends.

@@ -31,3 +31,10 @@ each machine. The test measures what the node uses, and then pauses it whenever 
 **A late find.** One run with a starved fleet showed an old weight 1.1 s after a flag. The weight was right and the
 flag's date was wrong: a burst of datagrams held up for 1.2 s had passed for a clock that was ahead. A node now needs three
 late windows in a row before it sets its time back.
+
+**The late catch that wasn't.** In random seed 1 an inventor kept its weight for 3.1 s on the checker's clock, and the guess
+was that takeovers had lost evidence. The record shows none lost. For 1.1 s only two honest vehicles had weight, and the
+inventor's own car hid the phantom from one of them. Replaying the inventor with each witness alone confirmed it. One witness
+convicts nobody, and the promise doesn't count that time, but the checker counted any two vehicles with weight. It now takes
+lines of sight from the recording's geometry, and counts the other liar as a witness too. That record passes because the
+clock changed, not the service. On it, the sixteen liars took 1.3 to 2.3 s, against 1.9 s with no faults.

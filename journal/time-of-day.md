@@ -19,3 +19,21 @@ reports are refused as late.
 The first version took a report's age from when it was measured, and corrected above 150 ms. A load generator that fell
 behind then looked like a wrong clock: scenes' times stepped backwards, and the checker saw frame numbers falling in
 time order. The age now runs from when the client sealed the datagram, and the bound is 400 ms.
+
+## A wrong clock on the next leader
+
+On separate machines, a clock set an hour ahead cost 621 reports. The guess was that the leader's jump had got through.
+It had not: on one machine, with the clock moved by `bench/small_machine.c`, that costs no report (`bench/failover.py clock`).
+What does cost is a node that *takes over* with a wrong clock (`heir-clock`), and the fault came 13 s after a takeover, when
+the region was about to be handed back. That run's own logs were not at hand, so this is the likely cause and not a proven one.
+
+A follower sees no vehicles, so it dropped its correction. As leader it refused every report as late. Those came relayed,
+which the clock doesn't count, and a refusal carried no steering, so no vehicle ever sent to it directly. The region was out
+for as long as the clock was wrong: 3,871 reports in the 1.5 s of the trial.
+
+Now a refusal steers, a leader tells its followers the fleet's time each second, and a single vehicle is enough to keep a
+correction. The same trial misses no report in six faults. Counting relayed reports was not built: a congested link would
+look like a clock that is ahead.
+
+A client could correct a slow clock from the scenes' times. That was not built either. A node that is 300 ms fast passes for
+right, and would drag its vehicles out of step with those across the boundary.

@@ -20,8 +20,8 @@ class CopyBudget {
  private:
   // Fewer repair a worse radio, and add more to a lasting overload.
   static constexpr int kReportsPerCopy = 4;
-  // Two takeovers' worth.
-  static constexpr int kMostCopies = 12;
+  // Four takeovers' worth. More lengthens the burst with which an overload begins.
+  static constexpr int kMostCopies = 20;
 
   int credit_ = kMostCopies * kReportsPerCopy;
 };

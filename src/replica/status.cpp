@@ -23,7 +23,7 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
   } else if (const auto& failure = context_.disk.failure()) {
     status.role = Role::kOut;
     status.trouble =
-        fmt::format("its disk has failed ({}): mend or empty it, and restart the node", *failure);
+        fmt::format("its disk has failed ({}): mend it, and the node rejoins by itself", *failure);
   } else {
     const auto* following = std::get_if<Following>(&role_);
     status.role = following ? Role::kFollower : Role::kCandidate;

@@ -1,4 +1,4 @@
-"""Random faults, several at once, with no rest between them. `scripts/fault-campaign` runs it.
+"""Random faults, several at once, with no rest between them. `scripts/fault-campaign` runs more seeds.
 
 A seed fixes the faults drawn. Their timing, and so the outcome, is the machine's.
 """
@@ -15,7 +15,7 @@ from platoons import Platoons
 from rig import ROOT, harborline
 from trial import SEEDS, Trial, copy_disk, end, paused, swap_disk
 
-FIRST, COUNT = map(int, (SEEDS or "0:0").split(":"))
+FIRST, COUNT = map(int, (SEEDS or "0:2").split(":"))
 SECONDS, HEALING_S = 45, 7
 
 
