@@ -78,6 +78,6 @@ so a leader now has its vehicles introduce themselves again.
 Those ran at a load average of 13 to 17, and the first at an unrecorded one. At 60, the first and last were 401 to 539 ms and 321 to
 435 ms. A new leader catches up only a third faster than reports come, so a takeover that ends 20 ms too late loses 100 ms of them.
 
-The price is that ten stalls of 160 ms now cost ten takeovers, where they cost two. Seven probes would have deposed a leader that
-is busy for 80 ms in every 100, again and again, by the arithmetic of the test of that case. So after stalls, a death still costs
+The price is that ten stalls of 160 ms now cost ten takeovers, where they cost two. With seven probes, the test of a leader that
+is busy for 80 ms in every 100 had more takeovers than it allows. So after stalls, a death still costs
 some reports.

@@ -38,3 +38,6 @@ inventor's own car hid the phantom from one of them. Replaying the inventor with
 convicts nobody, and the promise doesn't count that time, but the checker counted any two vehicles with weight. It now takes
 lines of sight from the recording's geometry, and counts the other liar as a witness too. That record passes because the
 clock changed, not the service. On it, the sixteen liars took 1.3 to 2.3 s, against 1.9 s with no faults.
+
+**A belief lost to a twin.** In random seed 0 a far truck had two tracks, one believed and one new. A new leader has no votes to
+tell them apart, so its first report merged them into whichever it happened to match. Restored tracks are now kept apart for three rounds.

@@ -96,6 +96,8 @@ void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks) {
     track.committed_existence = track.pending_existence = track.existence.mean();
     track.ever_committed = track.pending = true;
     track.rounds = kRoundsToBeHeard;
+    // Until its vehicles have been heard again, nothing says whether it or a twin is the better supported.
+    track.rounds_apart = kRoundsToBeHeard + 1;
   }
   tracks.set_next_id(next_id + kIdsSkipped);
 }

@@ -107,6 +107,25 @@ TEST_F(RegionTest, ANewLeaderSaysThatObjectsMayBeMissingUntilAllHaveReported) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ANewLeadersFirstReportDoesNotTradeABelievedTrackForItsTwin) {
+  const auto report_of_trucks = [&](std::initializer_list<float> norths_m) {
+    Report report = report_at({-265, -16});
+    for (const float north_m : norths_m)
+      report.objects.push_back(
+          {.kind = ObjectClass::kTruck, .offset = {15, 16 + north_m}, .velocity = Vec2{}});
+    return report;
+  };
+  gather(-250, 2s);
+  send(0, "passer", report_of_trucks({0, 2}));
+  wait(110ms);
+  fail_over(0);
+  send(0, "passer", report_of_trucks({2}));
+  wait(20ms);
+  EXPECT_TRUE(std::ranges::any_of(west.answers.back().second.objects, [](const SceneObject& object) {
+    return object.kind == ObjectClass::kTruck && object.existence > 0.9F;
+  }));
+}
+
 TEST_F(RegionTest, ScenesSayWhenVehiclesFallSilentWhileAMemberThatCouldAnswerThemIsCutOff) {
   for (const bool member_absent : {false, true}) {
     gather(-250, 2s);
