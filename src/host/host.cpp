@@ -136,6 +136,8 @@ void Host::follow_register(RegionId region, Now now) {
     }
     leaderships_[region]->send_bulletin(clock_.attested(now));
     release_kept(region, context_.self, now);
+  } else if (const auto route = registers_.route(region); route && route->leader) {
+    stand_ins_.borrow(*route->leader, region, {route->epoch});
   }
 }
 

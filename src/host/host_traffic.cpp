@@ -162,7 +162,7 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
           },
           [&](const Bulletin& bulletin) {
             if (bulletin.fleet_time) clock_.hear_leader(*bulletin.fleet_time, now);
-            stand_ins_.on_bulletin(from, region, bulletin.block);
+            stand_ins_.borrow(from, region, bulletin.block);
           },
           [&](const Borrow& borrow) {
             if (Leadership* leadership = leadership_of(region)) leadership->on_borrow(from, borrow, now.mono);

@@ -78,7 +78,8 @@ void Leadership::on_borrow(NodeId from, const Borrow& borrow, Instant now) {
   const auto followers = services_.registers.peers(id_);
   const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
   if (follower == followers.end()) return;
-  if (borrow.first_since_start) answerer_.reintroduce_vehicles(now);
+  if (borrow.first_since_start && std::exchange(last_newcomer_, borrow.nonce) != borrow.nonce)
+    answerer_.reintroduce_vehicles(now);
   if (const auto lent = lender_.lend(*follower, borrow.nonce, now))
     services_.context.send(from, id_, Loan{borrow.nonce, {epoch(), *lent}}, Delivery::kFleeting);
   follow_lender();

@@ -46,6 +46,7 @@ class Leadership : private region::Outlet {
   region::Region region_;
   Answerer answerer_;
   Lender lender_;
+  std::uint64_t last_newcomer_ = 0;  // Its nonce, which it repeats until it gets a loan.
   bool commit_pending_ = false;
 };
 

@@ -49,25 +49,25 @@ StandIns::StandIns(Services services) : services_(services) {}
 
 StandIns::~StandIns() = default;
 
-void StandIns::on_bulletin(NodeId from, RegionId region, Block leaders) {
-  if (!services_.registers.follows(region, from)) return;
-  const auto [entry, first_since_start] = borrowings_.try_emplace(region);
-  Borrowing& borrowing = entry->second;
+void StandIns::borrow(NodeId leader, RegionId region, Block leaders) {
+  if (!services_.registers.follows(region, leader)) return;
+  Borrowing& borrowing = borrowings_[region];
   if (borrowing.loan > leaders && !serving_.contains(region)) return;
   if (!borrowing.nonce) borrowing.nonce = services_.context.driver.random();
-  services_.context.send(from, region, Borrow{*borrowing.nonce, first_since_start}, Delivery::kFleeting);
+  services_.context.send(leader, region, Borrow{*borrowing.nonce, borrowing.first_since_start},
+                         Delivery::kFleeting);
 }
 
 void StandIns::on_loan(RegionId region, const Loan& loan) {
   const auto borrowing = borrowings_.find(region);
   if (borrowing == borrowings_.end() || borrowing->second.nonce != loan.nonce) return;
   if (loan.block.index >= region::kBlockCount || raw(loan.block.epoch) >> region::kEpochBits != 0) return;
-  borrowing->second = {.loan = loan.block};
+  borrowing->second = {.loan = loan.block, .first_since_start = false};
   serving_.erase(region);
 }
 
 void StandIns::give_up_loan(RegionId region) {
-  borrowings_[region] = {};
+  borrowings_[region] = {.first_since_start = false};
   serving_.erase(region);
 }
 

@@ -13,7 +13,7 @@ class StandIns {
   ~StandIns();
 
   // Asks the leader for a loan, unless the one in hand is unused and above the leader's block.
-  void on_bulletin(NodeId from, RegionId region, Block leaders);
+  void borrow(NodeId leader, RegionId region, Block leaders);
   void on_loan(RegionId region, const Loan& loan);
   // The region is led here.
   void give_up_loan(RegionId region);
@@ -30,6 +30,7 @@ class StandIns {
   struct Borrowing {
     std::optional<std::uint64_t> nonce;  // Of the request that is unanswered.
     std::optional<Block> loan;
+    bool first_since_start = true;
   };
 
   Services services_;
