@@ -41,11 +41,11 @@ after). `replay` took the same CPU to within 3%. Two more bytes had pushed a tra
 
 With research-grade sensors the fused error was sometimes above a single vehicle's: 0.72 against 0.69 m on one flatland make. The score took
 every shown object within 2.5 m of a true one for that object. A scene gathers all vehicles' ghosts, up to 65% of what it shows, and counts a
-well-seen object once, where the reports count it once for each vehicle. With each true object scored once, that make gives 0.39 against
-0.70 m. Nothing in the service changed for this, and the ghosts now have a score of their own.
+well-seen object once, where the reports count it once for each vehicle. With each true object scored once, that make gives 0.38 against
+0.68 m. Nothing in the service changed for this, and the ghosts now have a score of their own.
 
 ## Headings
 
 A velocity over 2 m/s overrode a box's heading, so one noisy sensor turned parked cars, and their shadows with them. The bar now rises
 as reporters get fewer. An object with no heading or motion starts along its reporter's road, and not due north. On raycast, verified vehicles
-over 20° off their axis fell from 22% to 4.4%.
+over 20° off their axis fell from 18% to 4.5%.

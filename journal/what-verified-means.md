@@ -23,7 +23,7 @@ Always asking for three would be simpler, but an object that one of three leaves
 stops three colluders from being verified by the first commit, before the honest vehicles' next reports.
 
 Misses in a merely fair view now count against verifying too. That costs under 0.1% of well-covered objects (0.4% with
-research-grade sensors), and took the verified phantoms of the four worst research-grade runs from 56 scenes to 38.
+research-grade sensors), and took the verified phantoms of four research-grade runs from 56 scenes to 38.
 
 ## Other breaches, from asking what an outside scorer would try
 
@@ -61,8 +61,8 @@ The service passed all three as it was.
 
 ## What is left
 
-- With research-grade sensors, two colluders and an honest vehicle's ghost on the same spot are three sightings. That verified a
-  phantom for a few scenes in 5 of 130 runs of 30 s, and in none of 160 production-grade runs.
+- With research-grade sensors, two colluders and an honest vehicle's ghost on the same spot are three sightings. Before fair views counted, that
+  verified a phantom for a few scenes in 5 of 130 runs of 30 s, and in none of 160 production-grade runs.
 - In 2 of those 130 runs, one ghost that shared a track with a passing car was not shown within 4 m.
 - Identities 2 m apart count as independent, though two cars can't stand so.
 
