@@ -49,3 +49,9 @@ well-seen object once, where the reports count it once for each vehicle. With ea
 A velocity over 2 m/s overrode a box's heading, so one noisy sensor turned parked cars, and their shadows with them. The bar now rises
 as reporters get fewer. An object with no heading or motion starts along its reporter's road, and not due north. On raycast, verified vehicles
 over 20° off their axis fell from 18% to 4.5%.
+
+## Ghosts that linger
+
+A one-frame ghost that nobody denies stays for 600 ms, like any believed object. Asking three rounds of sightings for that took 2 to 23% of
+ghosts out of the scene, but left out 6 to 29% more real objects that were reported in the last half second. An unverified ghost costs a driver less
+than a lost person, so we left it.
