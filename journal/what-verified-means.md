@@ -61,9 +61,12 @@ The service passed all three as it was.
 
 ## What is left
 
-- With research-grade sensors, two colluders and an honest vehicle's ghost on the same spot are three sightings. Before fair views counted, that
-  verified a phantom for a few scenes in 5 of 130 runs of 30 s, and in none of 160 production-grade runs.
-- In 2 of those 130 runs, one ghost that shared a track with a passing car was not shown within 4 m.
+- With research-grade sensors, two colluders and an honest vehicle's ghost on the same spot are three sightings. That verified a
+  phantom for a few scenes in 5 of 60 runs of the simulator, each of 30 s. It did in none of 40 on the other two generators, and none of 130
+  with production-grade sensors.
+- Two of those 60 runs each lack one ghost, from a late report with the next within 20 ms. In one, the next report gave its track to a
+  passing car. In the other, the segment's region never fused the late report, probably because the next overtook it at a handoff. Our
+  guess, a gate on velocity between unlike classes, mended neither, and was not kept.
 - Identities 2 m apart count as independent, though two cars can't stand so.
 
 Figures "per 10,000" are from a throwaway scorer that pairs true and shown objects one to one.
