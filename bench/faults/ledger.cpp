@@ -127,7 +127,8 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
   }
 
   if (copy.place != record.place) {
-    record.version_on_arrival = after.version;
+    // A dossier that is woken is judged before it is next committed.
+    record.version_on_arrival = record.place == kNoRegion ? before.version : after.version;
     world_.tally.count(copy.place == kNoRegion ? Event::kParking : Event::kHandoff);
     world_.trace("v{}'s dossier goes to {}", name,
                  copy.place == kNoRegion ? "rest" : fmt::format("r{}", raw(copy.place)));
