@@ -41,3 +41,9 @@ clock changed, not the service. On it, the sixteen liars took 1.3 to 2.3 s, agai
 
 **A belief lost to a twin.** In random seed 0 a far truck had two tracks, one believed and one new. A new leader has no votes to
 tell them apart, so its first report merged them into whichever it happened to match. Restored tracks are now kept apart for three rounds.
+
+**Evidence that takeovers did lose.** Once the limits were longer, so that a calm catch took 2.2 s, four tests had hiders at 3.1 to
+3.6 s. Each takeover or handoff cost half a second: the uncommitted report, a first report with no witnesses, and three more in which
+the new judge proved again that the view was clear. A moved car lost more, as only the old judge knew that the copy had split from
+the original. A pair whose run was under way is now marked as inherited. It needs no second proof, and the time without witnesses is
+credited as the run goes on. A move that begins just as the leader changes is still slow, since nobody saw the step.

@@ -19,6 +19,7 @@ struct Matched {
   const fusion::Voter& voter;
   MissRuns& miss_runs;
   Displacement& displacement;
+  std::span<const Pair> pairs;
   const fusion::Associator& matches;
   const fusion::Forecast& forecast;
   std::span<const fusion::Glimpse> glimpses;

@@ -35,6 +35,8 @@ constexpr float kSurelySame = 1.55F;
 
 // A lone sighting this near an unreported object may be that object, badly placed.
 constexpr float kCrowdM = 4;
+// An inherited pair's place may be this old.
+constexpr float kTakeoverS = 0.3F;
 // How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
 constexpr float kMaybeGhostLikeness = 0.9F;
 
@@ -53,6 +55,14 @@ constexpr float kFamilyMajority = 0.7F;
 // Errors grow with range and with the object's length. This is 1 for a car at 30 m.
 float error_growth(float range_m, float length_m) {
   return (0.82F + range_m / 165) * (0.92F + length_m / 56);
+}
+
+// Whether an earlier leader or holder saw the vehicle move the object that is at this place.
+bool inherits_move(std::span<const Pair> pairs, Vec2 place) {
+  return std::ranges::any_of(pairs, [&](const Pair& pair) {
+    return pair.inherited && pair.kind == FlagKind::kAltered &&
+           norm(pair.position - place) < kCrowdM + norm(pair.velocity.value()) * kTakeoverS;
+  });
 }
 
 // From 0 at the error where blame starts, to 1.
@@ -209,7 +219,8 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
       matched.displacement.track == track.id && norm(shift - matched.displacement.offset) < moved_m;
   const bool split = alike && copy.split_from == track.id && matched.now > copy.corroborated_until &&
                      (denied || apart_m < kFarthestUnprovenMoveM);
-  if (apart_m < kSurelySame * moved_m || (one_object && (as_before || split))) {
+  if (apart_m < kSurelySame * moved_m ||
+      (one_object && (as_before || split || (alike && inherits_move(matched.pairs, place))))) {
     likeness = 1;
   } else if (alike && is_small(family)) {
     likeness = denied ? missed : 0;

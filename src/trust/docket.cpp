@@ -76,7 +76,7 @@ void Docket::doubt_view(Pair& pair) const {
   if (pair.tier == Tier::kFlagged || pair.run_s == 0 ||
       !affirmed(examination_.tracks[pair.slot].tally.ballot))
     return;
-  pair.jumped = false;
+  pair.jumped = pair.inherited = false;
   const float nats = std::min(kOutOfViewNatsPerS * step_s_, net(pair) - kDemotionNats);
   if (nats <= 0) return;
   pair.run_s *= 1 - nats / net(pair);

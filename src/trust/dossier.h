@@ -39,7 +39,8 @@ struct Pair {
   // The object's track. It means nothing in another region, so it is never stored.
   ObjectId track{};
   fusion::Slot slot = fusion::kNoSlot;
-  float unheard_s = 0;  // Of the run, in which too few witnesses looked. It is credited as they do.
+  bool inherited = false;  // Its run began under another leader or holder, which saw how.
+  float unheard_s = 0;     // Of the run, in which too few witnesses looked. It is credited as they do.
   bool lasted =
       false;  // The phantom has had a long run. It only teaches this region, so it isn't stored either.
 

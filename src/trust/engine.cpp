@@ -3,6 +3,7 @@
 #include "fusion/saved_tracks.h"
 #include "fusion/scene.h"
 #include "trust/bearings.h"
+#include "trust/docket.h"
 #include "trust/engine_state.h"
 #include "trust/two_tier.h"
 
@@ -21,6 +22,7 @@ void forget_tracks(Dossier& dossier) {
   for (Pair& pair : dossier.pairs) {
     pair.track = {};
     pair.slot = fusion::kNoSlot;
+    pair.inherited = pair.run_s > 0 && pair.quiet_s < kReturnAfterS;
   }
 }
 
@@ -58,7 +60,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const fusion::Reach reach =
       reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
   const Fit fit = state.comparison.compare(
-      {report, arrival.sender.profile, voter, file.miss_runs, file.displacement, state.matches,
+      {report, arrival.sender.profile, voter, file.miss_runs, file.displacement, dossier.pairs, state.matches,
        state.forecast,
        state.cover.survey(state.city, {reach, state.conditions.eyesight().optics(), sampled}, state.matches,
                           state.tracks, state.forecast),

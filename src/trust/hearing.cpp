@@ -66,6 +66,10 @@ class Hearing {
     examination_.conditions.note_exposure(step_s_);
     for (Pair& pair : dossier_.pairs) docket_.follow(pair);
     for (const Look& look : examination_.looks) hear(look);
+    // A new leader's first reports have no witnesses yet, and what the last had not committed is gone.
+    for (Pair& pair : dossier_.pairs) {
+      if (pair.inherited && pair.slot == fusion::kNoSlot) put_by(pair, step_s_);
+    }
     std::erase_if(dossier_.pairs, [&](Pair& pair) { return docket_.settle(pair); });
     float worst = 1 - dossier_.slow_sum / (2 * kSlowConvictionNats);
     for (const Pair& pair : dossier_.pairs) {
@@ -88,7 +92,7 @@ class Hearing {
       forgive(*pair, look);
     } else if (pair->kind == FlagKind::kPhantom && look.claim >= 0) {
       hear_undecided_phantom(*pair, look);
-    } else if (verdict == Verdict::kDisagrees && look.finding == Finding::kMissed &&
+    } else if ((verdict == Verdict::kDisagrees || pair->inherited) && look.finding == Finding::kMissed &&
                look.miss_rate < kLikelySeenMissRate && pair->run_s > 0) {
       pair->quiet_s = 0;
       put_by(*pair, step_s_);
@@ -157,7 +161,8 @@ class Hearing {
   void accuse(Pair& pair, const Look& look) {
     Weighed weighed = weigh_in_conditions(look);
     pair.jumped |= look.jumped;
-    float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
+    const bool proven = pair.jumped || (pair.inherited && look.finding == Finding::kMissed);
+    float clarity = proven ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
     // A real object that others can't see lasts for ever, so a weak refutation must not add up.
     if (weighed.kind == FlagKind::kPhantom) {
       clarity *= std::exchange(weighed.reference, 1.0F);
@@ -221,7 +226,7 @@ class Hearing {
     // A phantom that moves on leaves its last track behind, and not claiming that is no agreement.
     if (pair.tier == Tier::kFlagged || pair.quiet_s == 0) return;
     pair.run_s = 0;
-    pair.jumped = false;
+    pair.jumped = pair.inherited = false;
     const float nats =
         step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw && pair.kind == FlagKind::kPhantom
                                               ? kVindicatedNatsPerS

@@ -163,6 +163,15 @@ TEST_F(RegionTest, ALiarThatLosesItsLeaderEverySecondIsStillCaught) {
   EXPECT_EQ(west.flags.size(), 1U);
 }
 
+TEST_F(RegionTest, ALieThatBeginsWithATakeoverAndMeetsMoreIsCaughtInTime) {
+  gather(-250, 2s);
+  for (int takeover = 0; takeover < 4; ++takeover) {
+    fail_over(0);
+    gather(-250, 700ms, true);
+  }
+  EXPECT_EQ(west.flags.size(), 1U);
+}
+
 TEST_F(RegionTest, TheFlagFollowsTheLiarToAnotherRegionAndOutlastsParking) {
   catch_liar(-250);
   gather(250, 500ms);
