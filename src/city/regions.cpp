@@ -1,5 +1,6 @@
 #include "city/regions.h"
 
+#include <array>
 #include <set>
 #include <utility>
 
@@ -10,6 +11,8 @@ namespace {
 
 // Lines this near are adjacent: their vehicles see each other, whether or not the lines meet.
 constexpr float kAdjacentM = 60;
+// Lines this near the end of one meet it there.
+constexpr float kMeetM = 15;
 // A region under the first length joins a neighbour, if together they are under the second.
 constexpr float kScrapM = kRegionLengthM * 0.4F;
 constexpr float kLongestJoinedM = kRegionLengthM * 1.5F;
@@ -43,8 +46,12 @@ class Grouping {
       lengths_m_.push_back(length_of(segment.line));
       middles_.push_back(middle_of(segment.line));
     }
-    for (const std::size_t seed : along_the_curve()) {
-      if (group_of_[seed] == kNone) grow_from(seed);
+    const std::vector<std::size_t> order = along_the_curve();
+    for (const std::size_t index : order) {
+      for (const Vec2 end : ends_of(index)) group_if_lone_junction(end);
+    }
+    for (const std::size_t seed : order) {
+      if (group_of_[seed] == kNone) grow_from({seed}, middles_[seed]);
     }
     for (std::size_t group = 0; group < groups_.size(); ++group) join_if_scrap(group);
     std::erase_if(groups_, [](const Group& group) { return group.members.empty(); });
@@ -90,17 +97,50 @@ class Grouping {
     groups_[group].length_m += lengths_m_[index];
   }
 
-  // Takes the free neighbours nearest the seed, while each brings the length nearer to a region's.
-  void grow_from(std::size_t seed) {
+  std::array<Vec2, 2> ends_of(std::size_t index) const {
+    return {segments_[index].line.front(), segments_[index].line.back()};
+  }
+
+  // The segments that meet at a place, or none unless they are enough for a junction.
+  std::set<std::size_t> arms_at(Vec2 place) const {
+    std::set<std::size_t> arms;
+    roads_.stretches().each_in(Bounds::around(place, kMeetM), [&](const Stretch& stretch) {
+      if (stretch.distance_squared(place) <= kMeetM * kMeetM) arms.insert(raw(stretch.segment));
+    });
+    if (arms.size() < 3) arms.clear();
+    return arms;
+  }
+
+  // Traffic queues at a junction, and every region that has an arm of it fuses all of that traffic. Where the
+  // arms end in mid-block, that is the cheaper place for the boundaries.
+  void group_if_lone_junction(Vec2 place) {
+    const std::set<std::size_t> arms = arms_at(place);
+    float length_m = 0;
+    for (const std::size_t arm : arms) {
+      if (group_of_[arm] != kNone) return;
+      length_m += lengths_m_[arm];
+      for (const Vec2 end : ends_of(arm)) {
+        if (norm(end - place) > kAdjacentM && !arms_at(end).empty()) return;
+      }
+    }
+    if (!arms.empty() && length_m <= kLongestJoinedM) grow_from(arms, place);
+  }
+
+  // Takes the seeds, and then the free neighbours nearest the centre, while each brings the length nearer to
+  // a region's.
+  void grow_from(const std::set<std::size_t>& seeds, Vec2 centre) {
     const std::size_t group = groups_.size();
     groups_.emplace_back();
-    std::set<std::pair<float, std::size_t>> frontier{{0.0F, seed}};
+    std::set<std::pair<float, std::size_t>> frontier;
+    for (const std::size_t seed : seeds) frontier.emplace(-1, seed);
     while (!frontier.empty()) {
       const std::size_t next = frontier.extract(frontier.begin()).value().second;
-      if (next != seed && groups_[group].length_m + lengths_m_[next] / 2 >= kRegionLengthM * 0.99F) continue;
+      if (!seeds.contains(next) && groups_[group].length_m + lengths_m_[next] / 2 >= kRegionLengthM * 0.99F)
+        continue;
       add(next, group);
       for (const std::size_t other : neighbours_of(next)) {
-        if (group_of_[other] == kNone) frontier.emplace(norm(middles_[other] - middles_[seed]), other);
+        if (group_of_[other] == kNone && !seeds.contains(other))
+          frontier.emplace(norm(middles_[other] - centre), other);
       }
     }
   }

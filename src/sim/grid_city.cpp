@@ -27,22 +27,29 @@ void add_segments(const StreetPlan& plan, const std::string& prefix, std::vector
   }
 }
 
-// The segments that meet at the hot spot are one region, which is the hardest case for its leader. The rest
-// are cut along each street, into as many regions as the district's length calls for.
+// The segments that meet at the hot spot are one region, which is the hardest case for its leader, and so may
+// be those at each other junction. The rest are cut along each street, into as many regions as the district's
+// length calls for.
 void group_round_hot_spot(const StreetPlan& plan, std::span<Segment> segments, std::uint16_t& region_count) {
-  const RegionId hot_region{region_count++};
-  const Vec2 centre = plan.junctions[plan.middle_junction].centre;
+  std::vector<Vec2> centres{plan.junctions[plan.middle_junction].centre};
+  for (const auto& junction : plan.junctions) {
+    if (plan.grid.whole_junctions && junction.centre != centres.front()) centres.push_back(junction.centre);
+  }
   std::vector<std::vector<Segment*>> runs;
   long segments_left = 0;
   for (Segment& segment : segments) {
-    segment.region = hot_region;
-    if (norm(centre - nearest_between(segment.line.front(), segment.line.back(), centre)) < 1) continue;
+    const auto met = std::ranges::find_if(centres, [&](Vec2 centre) {
+      return norm(centre - nearest_between(segment.line.front(), segment.line.back(), centre)) < 1;
+    });
+    segment.region = static_cast<RegionId>(region_count + (met - centres.begin()));
+    if (met != centres.end()) continue;
     if (runs.empty() || runs.back().back()->line.back() != segment.line.front()) runs.emplace_back();
     runs.back().push_back(&segment);
     ++segments_left;
   }
+  region_count += centres.size();
   const float length_m = 2 * plan.grid.spacing_m * static_cast<float>(plan.junctions.size());
-  long regions_left = std::lround(length_m / kRegionLengthM) - 1;
+  long regions_left = std::lround(length_m / kRegionLengthM) - std::ssize(centres);
   for (const std::vector<Segment*>& run : runs) {
     const long size = std::ssize(run);
     const long regions = std::clamp(regions_left * size / std::max(segments_left, size), 1L, size);

@@ -50,6 +50,7 @@ void read_grid(TomlSection& section, GridSpec& grid) {
   section.number("lanes", grid.lanes, 2, 4);
   section.number("speed_limit_mps", grid.speed_limit_mps, 3, 20);
   section.number("built_share", grid.built_share, 0, 1);
+  section.flag("whole_junctions", grid.whole_junctions);
   section.number("districts", grid.districts, 1, 100);
   const float shortest_m = 2 * CrossSection{grid.lanes}.frontage_m() + kShortestBlockM;
   section.require(

@@ -20,8 +20,9 @@ struct GridSpec {
   float segment_m = 250;
   int lanes = 2;  // Each way, besides the turn lanes.
   float speed_limit_mps = 14;
-  float built_share = 0.8F;  // Of the frontage.
-  int districts = 1;         // Copies of the grid, each with traffic of its own.
+  float built_share = 0.8F;      // Of the frontage.
+  bool whole_junctions = false;  // With a hot spot: each junction's arms are one region, and not only its.
+  int districts = 1;             // Copies of the grid, each with traffic of its own.
 };
 
 // Counts are for one district.

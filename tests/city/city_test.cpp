@@ -150,6 +150,17 @@ TEST(City, ShortSegmentsFormCompactRegionsOfAboutFiveHundredMetres) {
   }
 }
 
+TEST(City, AJunctionsArmsAreOneRegionIfTheyEndInMidBlock) {
+  std::vector<Segment> segments;
+  for (const Vec2 way : {Vec2{1, 0}, Vec2{0, 1}, Vec2{-1, 0}, Vec2{0, -1}}) {
+    for (const float from_m : {0.0F, 170.0F, 340.0F})
+      segments.push_back({std::to_string(segments.size()), {way * from_m, way * (from_m + 170)}});
+  }
+  const City city(kOrigin, segments);
+  EXPECT_THAT(city.segments_of(city.segment(SegmentId{0}).region),
+              testing::UnorderedElementsAre(SegmentId{0}, SegmentId{3}, SegmentId{6}, SegmentId{9}));
+}
+
 TEST(City, OneLongLineIsOneRegionThatHoldsAllOfIt) {
   const City city(kOrigin, {{"long", {{-20'000, -20'000}, {20'000, 20'000}}}});
   EXPECT_EQ(city.region_count(), 1);
