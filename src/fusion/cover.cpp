@@ -1,5 +1,7 @@
 #include "fusion/cover.h"
 
+#include <numeric>
+
 namespace harborline::fusion {
 namespace {
 
@@ -88,19 +90,27 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
   add_walls(city, forecast.standpoint, range_m + kOverhangM);
   shadows_.project(reach.sensor_height_m);
 
+  subjects_.resize(near_.size());
+  std::iota(subjects_.begin(), subjects_.end(), 0);
+  keep_if(subjects_, [&](std::uint16_t index) {
+    const int claim = matches.claim_on(near_[index]);
+    const Vec2 offset = forecast.offset(near_[index]);
+    const bool wanted = (claim == Associator::kUnclaimed) | (survey.reported_too & (claim > 0));
+    return wanted & (norm(offset) <= range_m);
+  });
+  std::erase_if(subjects_, [&](std::uint16_t index) {
+    return !reach.faces(forecast.offset(near_[index]),
+                        (2 * kInViewShare - 1) * shadows_.half_span_turns(index));
+  });
+  shadows_.expose(subjects_, survey.optics, exposures_);
+
   glimpses_.clear();
-  for (std::size_t index = 0; index < near_.size(); ++index) {
-    const Slot slot = near_[index];
-    const int claim = matches.claim_on(slot);
-    const Vec2 offset = forecast.offset(slot);
-    const float distance_m = norm(offset);
-    const bool wanted = claim == Associator::kUnclaimed || (survey.reported_too && claim > 0);
-    if (!wanted || distance_m > range_m ||
-        !reach.faces(offset, (2 * kInViewShare - 1) * shadows_.half_span_turns(index)))
-      continue;
-    const Exposure exposure = shadows_.exposure_of(index, survey.optics);
+  for (std::size_t index = 0; index < subjects_.size(); ++index) {
+    const Exposure& exposure = exposures_[index];
     if (std::max(exposure.above, exposure.solid) < kLeastShare && exposure.test == Exposure::Test::kNone)
       continue;
+    const Slot slot = near_[subjects_[index]];
+    const float distance_m = norm(forecast.offset(slot));
     glimpses_.push_back(
         {slot, family_of(tracks[slot].kind), band_of(distance_m), distance_m <= reach.proven_m, exposure});
   }

@@ -34,6 +34,8 @@ class Cover {
   std::vector<Wall> walls_;
   std::vector<Slot> near_;
   Shadows shadows_;
+  std::vector<std::uint16_t> subjects_;  // Indexes into near_.
+  std::vector<Exposure> exposures_;
   std::vector<Glimpse> glimpses_;
 };
 

@@ -1,6 +1,7 @@
 #include "fusion/shadows.h"
 
 #include <cstring>
+#include <utility>
 
 #include "fusion/compass.h"
 #include "fusion/vectorised.h"
@@ -18,6 +19,8 @@ constexpr float kHiddenShare = 0.55F;
 constexpr int kRays = 16;
 constexpr int kLeastOpenRays = 5;  // With fewer, the box is hidden by every account.
 constexpr std::size_t kPadding = 32;
+// Boxes whose rays are cast together. One box's steps each wait for the last, and different boxes' overlap.
+constexpr std::size_t kBatch = 32;
 constexpr float kBearingsPerTurn = 65536;
 constexpr float kDepthsPerM = 64;
 constexpr std::uint16_t kNowhere = 0xFFFF;
@@ -27,14 +30,14 @@ constexpr int kWhole = 256;
 enum Met : std::int32_t { kBox = 1, kWide = 2, kPerson = 4, kTallBox = 8, kTallWide = 16, kTallPerson = 32 };
 constexpr int kTallShift = 3;
 
-struct Rays {
+struct alignas(64) Rays {
   template <class T>
   using Lanes = std::array<T, kRays>;
 
   Lanes<float> x, y, length_m;
   Lanes<std::int32_t> angle;  // Each ray's share of the outline as the sensor sees it, unscaled.
-  Lanes<std::int32_t> met{};
-  Lanes<std::int32_t> level{};  // Up to which the box is hidden, in kWhole of its height.
+  Lanes<std::int32_t> met;
+  Lanes<std::int32_t> level;  // Up to which the box is hidden, in kWhole of its height.
 };
 
 struct Occluder {
@@ -58,12 +61,15 @@ HARBORLINE_VECTORISED void aim(Rays& rays, Vec2 centre, Vec2 diagonal) {
     rays.x[ray] = end.x * per_m;
     rays.y[ray] = end.y * per_m;
     rays.angle[ray] = 1 + static_cast<std::int32_t>(std::min(square(range_m * per_m), 16.0F) * kWhole);
+    rays.met[ray] = rays.level[ray] = 0;
   }
 }
 
 // Returns how many rays have yet met nothing that surely stops them.
-HARBORLINE_VECTORISED int shade(Rays& __restrict rays, const Occluder occluder, float sensor_height_m,
+HARBORLINE_VECTORISED int shade(Rays& __restrict rays, const Occluder& given, float sensor_height_m,
                                 float levels_per_m) {
+  const Occluder occluder =
+      given;  // A field that is loaded only for some rays would stop the loop vectorising.
   const float along = dot(occluder.centre, occluder.axis);
   const float across = cross(occluder.centre, occluder.axis);
   int open = 0;
@@ -175,19 +181,20 @@ float wide_radius_m(const Box& box) {
   return box.matter == Matter::kVehicle ? (box.size.length + box.size.width) / 4 + box.margin_m : 0;
 }
 
-Occluder occluder_of(const Box& box, const Box& subject, float sensor_height_m) {
+Occluder occluder_of(const Box& box, float radius_m, const Box& subject, float sensor_height_m) {
   // Some sensors order objects by their centres, so a long one is hidden by those that stand along it.
-  const bool nearer = box.matter != Matter::kWall && norm_squared(box.centre) < norm_squared(subject.centre);
-  const int copies = box.size.height > kTallShare * subject.size.height ? 1 | 1 << kTallShift : 1;
+  const bool nearer =
+      (box.matter != Matter::kWall) & (norm_squared(box.centre) < norm_squared(subject.centre));
+  const int copies = 1 | (box.size.height > kTallShare * subject.size.height) << kTallShift;
   return {box.centre,
           box.axis,
           box.size.length / 2 + box.margin_m + box.overhang_m,
           box.size.width / 2 + box.margin_m,
-          wide_radius_m(box),
+          radius_m,
           box.size.height + kHeightMarginM - sensor_height_m,
-          nearer ? std::numeric_limits<float>::max() : 0,
+          std::numeric_limits<float>::max() * nearer,
           copies * (box.matter == Matter::kPerson ? kPerson : kBox),
-          nearer ? copies * kWide : 0};
+          copies * kWide * nearer};
 }
 
 Exposure sum_up(const Rays& rays, Optics optics) {
@@ -216,7 +223,7 @@ void Shadows::project(float sensor_height_m) {
        {&all.x, &all.y, &all.axis_x, &all.axis_y, &all.half_length, &all.half_width, &all.radius})
     column->resize(padded);
   for (auto* column : {&all.first, &all.span, &all.nearest}) column->resize(padded);
-  in_the_way_.resize(padded);
+  in_the_way_.resize(std::max(in_the_way_.size(), kBatch * padded));
   for (std::size_t index = 0; index < boxes_.size(); ++index) {
     const Box& box = boxes_[index];
     all.x[index] = box.centre.x;
@@ -237,20 +244,44 @@ float Shadows::half_span_turns(std::size_t box) const {
   return static_cast<float>(columns_.span[box]) / (2 * kBearingsPerTurn);
 }
 
-Exposure Shadows::exposure_of(std::size_t box, Optics optics) {
-  const Box& subject = boxes_[box];
-  Rays rays;
-  aim(rays, subject.centre, diagonal_of(subject));
-  const float depth_m = std::max(rays.length_m.front(), rays.length_m.back());
-  mark_overlaps(columns_, box, static_cast<std::uint16_t>(depth_m * kDepthsPerM), in_the_way_.data());
-  const std::uint8_t* marks = in_the_way_.data();
-  for (std::size_t index = 0; const void* next = std::memchr(marks + index, 1, boxes_.size() - index);
-       ++index) {
-    index = static_cast<const std::uint8_t*>(next) - marks;
-    const Occluder occluder = occluder_of(boxes_[index], subject, sensor_height_m_);
-    if (shade(rays, occluder, sensor_height_m_, kWhole / subject.size.height) < kLeastOpenRays) return {};
+void Shadows::expose(std::span<const std::uint16_t> boxes, Optics optics, std::vector<Exposure>& out) {
+  out.assign(boxes.size(), {});
+  for (std::size_t first = 0; first < boxes.size(); first += kBatch)
+    expose_batch(boxes.subspan(first, std::min(kBatch, boxes.size() - first)), optics, &out[first]);
+}
+
+void Shadows::expose_batch(std::span<const std::uint16_t> boxes, Optics optics, Exposure* out) {
+  struct Open {
+    std::uint32_t index;  // In the batch.
+    std::uint32_t next_in_the_way;
+  };
+  std::array<Rays, kBatch> rays;
+  std::array<Open, kBatch> open;
+  const auto marks_of = [&](std::size_t index) { return &in_the_way_[index * columns_.first.size()]; };
+  for (std::size_t index = 0; index < boxes.size(); ++index)
+    aim(rays[index], boxes_[boxes[index]].centre, diagonal_of(boxes_[boxes[index]]));
+  for (std::uint32_t index = 0; index < boxes.size(); ++index) {
+    const float depth_m = std::max(rays[index].length_m.front(), rays[index].length_m.back());
+    mark_overlaps(columns_, boxes[index], static_cast<std::uint16_t>(depth_m * kDepthsPerM), marks_of(index));
+    open[index] = {index, 0};
   }
-  return sum_up(rays, optics);
+
+  // Each pass casts one more shadow on every box that is neither hidden nor done.
+  for (std::size_t count = boxes.size(); count > 0;) {
+    for (const auto [index, from] : std::span(open).first(std::exchange(count, 0))) {
+      const std::uint8_t* marks = marks_of(index);
+      const void* mark = std::memchr(marks + from, 1, boxes_.size() - from);
+      if (mark == nullptr) {
+        out[index] = sum_up(rays[index], optics);
+        continue;
+      }
+      const auto box = static_cast<std::uint32_t>(static_cast<const std::uint8_t*>(mark) - marks);
+      const Box& subject = boxes_[boxes[index]];
+      const Occluder occluder = occluder_of(boxes_[box], columns_.radius[box], subject, sensor_height_m_);
+      open[count] = {index, box + 1};
+      count += shade(rays[index], occluder, sensor_height_m_, kWhole / subject.size.height) >= kLeastOpenRays;
+    }
+  }
 }
 
 }  // namespace harborline::fusion

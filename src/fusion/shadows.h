@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/geometry.h"
@@ -45,8 +46,8 @@ class Shadows {
   void project(float sensor_height_m);
 
   float half_span_turns(std::size_t box) const;
-  // Casts rays across the box's outline, at whatever shares its bearings.
-  Exposure exposure_of(std::size_t box, Optics optics);
+  // Casts rays across each of these boxes' outlines, at whatever shares its bearings.
+  void expose(std::span<const std::uint16_t> boxes, Optics optics, std::vector<Exposure>& out);
 
   // The widened boxes, laid out for vector instructions.
   struct Columns {
@@ -56,10 +57,12 @@ class Shadows {
   };
 
  private:
+  void expose_batch(std::span<const std::uint16_t> boxes, Optics optics, Exposure* out);
+
   float sensor_height_m_ = 0;
   std::vector<Box> boxes_;
   Columns columns_;
-  std::vector<std::uint8_t> in_the_way_;
+  std::vector<std::uint8_t> in_the_way_;  // For each box of a batch, a mark for every box.
 };
 
 }  // namespace harborline::fusion
