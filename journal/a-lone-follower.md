@@ -42,3 +42,7 @@ With a cut, two nodes may answer one segment's vehicles, and neither has all the
 leader. In random seed 6, as a cut healed, the new leader's scenes lacked two objects that only the old one had been told of,
 and were not marked. A leader now marks its scenes truncated while a member is out of touch and a vehicle that it holds has
 fallen silent. Marking them for as long as a member is away would have marked every scene of a region with one dead node.
+
+Seeds 15 and 18 each then had one object missing of 800,000. In one, the new leader had no majority either, and heard every second
+report. In the other, a vehicle crossed a boundary 100 ms into a cut, before the neighbour counted as cut off. A skipped report
+now marks the scene in both cases. It can't always, since radios lose reports too.

@@ -45,11 +45,15 @@ bool Neighbours::follows_a_break(RegionId from, const ViewBatch& batch, Instant 
          best->at_least - (batch.sender_time.instant - now) > kRound;
 }
 
-bool Neighbours::any_cut_off(Instant now) const {
-  return std::ranges::any_of(neighbours_, [now](const auto& entry) {
+bool Neighbours::any_cut_off(Instant now) const { return any_silent_for(kJustHeard, now); }
+
+bool Neighbours::any_overdue(Instant now) const { return any_silent_for(kRound, now); }
+
+bool Neighbours::any_silent_for(Duration least, Instant now) const {
+  return std::ranges::any_of(neighbours_, [=](const auto& entry) {
     const Neighbour& neighbour = entry.second;
     const Duration silence = now - neighbour.heard.value_or(now);
-    return neighbour.heard_views && silence >= kJustHeard && silence < kMissedFor;
+    return neighbour.heard_views && silence >= least && silence < kMissedFor;
   });
 }
 

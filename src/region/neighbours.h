@@ -21,6 +21,8 @@ class Neighbours {
   bool just_heard(RegionId region, Instant now) const;
   // Whether a neighbour's views have stopped without the empty batch that ends them.
   bool any_cut_off(Instant now) const;
+  // Whether they may have: it is too soon to tell.
+  bool any_overdue(Instant now) const;
   // Queues that empty batch for each neighbour that has had no views lately.
   void end_round(Instant now);
 
@@ -45,6 +47,8 @@ class Neighbours {
     bool heard_views = false;  // In the last batch from it.
     bool sent_views = false;   // In the last batch to it.
   };
+
+  bool any_silent_for(Duration least, Instant now) const;
 
   const City& city_;
   RegionId self_;

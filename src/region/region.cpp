@@ -80,6 +80,7 @@ void Region::receive(RegionId from, Message message, Now now) {
 Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (now.mono - last_input_ < kIdleAfter) {
+    if (!trusted(now.mono)) note_absent_member(commit_sent_, now.mono);
     if (may_be_answered_elsewhere(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
     const FrameMarks marks{.degraded = !trusted(now.mono),
                            .truncated = setup_.stands_in || incomplete_until_ > now.mono,

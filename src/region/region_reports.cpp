@@ -24,6 +24,12 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   // Good for one report. The holder renews it with each stamp, so a wrong one can't mislead for ever.
   const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
+  // The skipped report may have been answered across a cut, by a fellow member or by the last region.
+  if (visitor.skips_to(report.measured) &&
+      (now.mono < member_absent_until_ || (!left && neighbours_.any_overdue(now.mono)))) {
+    incomplete_until_ = now.mono + kIncompleteFor;
+  }
+
   Held* held = holdings_.find(sender.vehicle);
   if (const auto refusal = fuse(sender, report, position, held, now)) {
     count_refusal(*refusal);

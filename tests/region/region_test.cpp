@@ -141,6 +141,27 @@ TEST_F(RegionTest, ScenesSayWhenVehiclesFallSilentWhileAMemberThatCouldAnswerThe
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ALeaderWithNoMajoritySaysWhenAReportHasGoneElsewhere) {
+  gather(-250, 1s);
+  west.stalled = true;
+  gather(-250, 1s);
+  EXPECT_FALSE(west.answers.back().second.truncated);
+  wait(100ms);
+  gather(-250, 100ms);
+  EXPECT_TRUE(west.answers.back().second.truncated);
+}
+
+TEST_F(RegionTest, ScenesSayWhenAVehicleCrossesOverAndItsLastViewWasLost) {
+  for (int report = 0; report < 10; ++report) {
+    east.cut_off = report == 9;
+    send(1, "a", report_at({12, 0}));
+    wait(100ms);
+  }
+  send(0, "a", report_at({-12, 0}));
+  wait(20ms);
+  EXPECT_TRUE(west.answers.back().second.truncated);
+}
+
 TEST_F(RegionTest, ScenesSayWhenANeighboursViewsAreCutOffAndNotWhenTheyEnd) {
   gather(0, 1s);
   gather(-250, 1s);
