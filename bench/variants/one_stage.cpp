@@ -2,12 +2,13 @@
 
 #include <utility>
 
+#include "trust/hearing.h"
+
 namespace harborline::variants {
 namespace {
 
-// These match the product's second tier, so that only the structure differs.
+// These are close to the product's second tier, so that only the structure differs.
 constexpr float kForgivenNatsPerS = 1.5F;
-constexpr float kPairMemoryS = 30;
 constexpr float kOutOfViewS = 2.5F;
 constexpr float kSamePlaceM = 3.5F;
 
@@ -64,8 +65,8 @@ void OneStage::hear(const trust::Examination& examination, const trust::Look& lo
   if (stage_ == Stage::kSums) {
     pair.against = std::max(0.0F, pair.against - std::exchange(pair.credit, 0.0F));
   } else {
-    pair.against *= 1 - step_s / kPairMemoryS;
-    pair.credit *= 1 - step_s / kPairMemoryS;
+    pair.against *= 1 - step_s / trust::kPairMemoryS;
+    pair.credit *= 1 - step_s / trust::kPairMemoryS;
   }
 }
 

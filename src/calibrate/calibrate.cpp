@@ -15,6 +15,10 @@ constexpr double kLongestLimitS = 600;
 // With less than this, a fit would be mostly noise.
 constexpr double kLeastJudgedS = 600;
 constexpr float kLeastLooks = 200;
+// The powers of cars' stretch that other limits take at the least. More is safer, and catches later.
+constexpr float kLargePower = 0.7F;
+constexpr float kMislabelPower = 0.5F;
+constexpr float kMovedPower = 0.25F;
 constexpr float kHighestMissRate = 0.99F;
 
 void add(const Census& part, Census& whole) {
@@ -45,6 +49,25 @@ void fit_limits(Census& census, double judged_s, trust::SensorModel& model) {
         limit_s = static_cast<float>(std::min(limit_s * stretch, kLongestLimitS));
     }
   }
+}
+
+// Trucks, and errors of place or size, give too few long runs to show their tails. They share their causes
+// with the misses and ghosts of cars, so they take some of that stretch.
+void share_stretch(trust::SensorModel& model) {
+  const trust::SensorModel defaults;
+  const trust::FamilyModel& car = model.of(fusion::Family::kCar);
+  const float misses = car.miss_limit_s[0] / defaults.of(fusion::Family::kCar).miss_limit_s[0];
+  const float ghosts = car.ghost_limit_s / defaults.of(fusion::Family::kCar).ghost_limit_s;
+  const auto at_least = [](float& limit_s, float default_s, float stretch, float power) {
+    limit_s = std::max(limit_s, default_s * std::pow(stretch, power));
+  };
+  trust::FamilyModel& large = model.families[raw(fusion::Family::kLarge)];
+  const trust::FamilyModel& usual = defaults.of(fusion::Family::kLarge);
+  for (std::size_t band = 0; band < fusion::kBandCount; ++band)
+    at_least(large.miss_limit_s[band], usual.miss_limit_s[band], misses, kLargePower);
+  at_least(large.ghost_limit_s, usual.ghost_limit_s, std::max(misses, ghosts), kLargePower);
+  at_least(model.mislabel_limit_s, defaults.mislabel_limit_s, std::max(misses, ghosts), kMislabelPower);
+  at_least(model.moved_limit_s, defaults.moved_limit_s, misses, kMovedPower);
 }
 
 void raise_to(const trust::Rate& measured, float prior_samples, float& value) {
@@ -94,6 +117,7 @@ trust::SensorModel Calibration::finish() {
   trust::SensorModel model;
   fit_rates(whole, model);
   fit_limits(whole, judged_s, model);
+  share_stretch(model);
   return model;
 }
 

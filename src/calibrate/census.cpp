@@ -22,7 +22,7 @@ std::optional<Limit> limit_for(const Look& look, const trust::Weighed& weighed) 
   const Limit family = raw(fusion::family_of(look.object)) * kLimitsPerFamily;
   // A miss's own clarity says how far it departs from the default model, which is the thing being replaced.
   if (weighed.kind == FlagKind::kHidden) return look.open ? std::optional(family) : std::nullopt;
-  if (look.clarity < 1) return std::nullopt;
+  if (std::max(look.clarity, look.clarity_after_jump) < 1) return std::nullopt;
   if (weighed.kind == FlagKind::kPhantom) return family + 1;
   return look.finding == Finding::kMoved ? kMovedLimit : kMislabelLimit;
 }

@@ -111,8 +111,8 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
       continue;
     const Slot slot = near_[subjects_[index]];
     const float distance_m = norm(forecast.offset(slot));
-    glimpses_.push_back(
-        {slot, family_of(tracks[slot].kind), band_of(distance_m), distance_m <= reach.proven_m, exposure});
+    glimpses_.push_back({slot, family_of(tracks[slot].apparent_kind()), band_of(distance_m),
+                         distance_m <= reach.proven_m, exposure});
   }
   return glimpses_;
 }

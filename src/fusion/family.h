@@ -19,6 +19,14 @@ inline constexpr std::array<Family, kObjectClassCount> kFamilies{
 
 constexpr Family family_of(ObjectClass kind) { return kFamilies[raw(kind)]; }
 
+// The class, or where none is given, what a box of this length would be.
+constexpr ObjectClass apparent_class(ObjectClass kind, float length_m) {
+  constexpr float kShortestCarM = 2.7F;
+  constexpr float kLongestCarM = 7;
+  if (kind != ObjectClass::kUnknown || length_m < kShortestCarM) return kind;
+  return length_m < kLongestCarM ? ObjectClass::kCar : ObjectClass::kTruck;
+}
+
 constexpr bool is_small(Family family) { return family <= Family::kTwoWheeler; }
 
 // For each class, a bit for each class that a detector could well give to the same object.

@@ -12,9 +12,6 @@ inline constexpr std::array<float, kFamilyCount> kGateM{1.5F, 1.6F, 2.1F, 2.5F};
 inline constexpr float kUnlikeGateM = 1.0F;
 // Unless its length is within this share of the track's.
 inline constexpr float kSameBoxShare = 0.3F;
-// The box of a sighting with no class is a car's between these lengths.
-inline constexpr float kShortestCarM = 2.7F;
-inline constexpr float kLongestCarM = 7;
 // Two vehicles that claim spots this close claim the same one.
 inline constexpr float kSameSpotM = 1.2F;
 // A new track with no velocity may have moved this far beyond the gate.
@@ -38,10 +35,10 @@ inline bool alike(const Claim& claim, const Track& track) {
 
 // A sighting of no class goes by its box, and with none it may well be a car.
 inline Family gate_family(const Claim& claim) {
-  if (claim.kind != ObjectClass::kUnknown) return family_of(claim.kind);
   const float length_m = claim.size.value().length;
-  if (length_m > 0 && length_m < kShortestCarM) return Family::kPedestrian;
-  return length_m < kLongestCarM ? Family::kCar : Family::kLarge;
+  return claim.kind == ObjectClass::kUnknown && length_m == 0
+             ? Family::kCar
+             : family_of(apparent_class(claim.kind, length_m));
 }
 
 inline bool trespasses(const Claim& claim, const Track& track, VehicleId vehicle, Instant now) {

@@ -13,8 +13,8 @@ constexpr float kSeenPastTurns = 8.0F / 360;
 constexpr float kBehindTurns = 125.0F / 360;
 // A list this long may hold only the nearest objects, though its range doesn't say so.
 constexpr std::size_t kMayBeCutShort = 24;
-// Sensors stand this far above the roof.
-constexpr float kMastM = 0.15F;
+// Sensors are taken to stand only this far above the roof. More blames views over cars that a low one lacks.
+constexpr float kMastM = 0.05F;
 
 // The second greatest of some values, so that one stray sighting decides nothing.
 struct RunnerUp {

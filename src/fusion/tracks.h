@@ -80,6 +80,7 @@ struct alignas(kCacheLineBytes) Track {
       0;                          // Counts down from a sighting's arrival, however late. It shows till then.
   std::uint8_t rounds_apart = 0;  // Counts down from a report that listed both it and another on its spot.
 
+  ObjectClass apparent_kind() const { return apparent_class(kind, size.length); }
   bool occupied(Instant now) const { return now < occupied_until; }
 };
 

@@ -81,13 +81,15 @@ void Comparison::look_at_sighting(const Matched& matched, std::size_t index, Cla
   const Slot slot = matched.matches.slot_of(index);
   const Track& track = tracks_[slot];
   const fusion::Tally& others = voters_.others(matched.voter, slot);
-  Look& look = looks_.emplace_back(Look{.track = track.id,
-                                        .slot = slot,
-                                        .finding = Finding::kSaw,
-                                        .object = others.ballot.seen > 0 ? track.kind : claim.kind,
-                                        .claim = static_cast<std::int16_t>(index),
-                                        .position = claim.position,
-                                        .others = others.ballot});
+  Look& look = looks_.emplace_back(
+      Look{.track = track.id,
+           .slot = slot,
+           .finding = Finding::kSaw,
+           .object = others.ballot.seen > 0 ? track.apparent_kind()
+                                            : fusion::apparent_class(claim.kind, claim.size.value().length),
+           .claim = static_cast<std::int16_t>(index),
+           .position = claim.position,
+           .others = others.ballot});
   if (others.ballot.seen >= 2 && !refuted(others.ballot))
     return check_details(matched, others, claim, look, fit);
   if (others.ballot.seen == 0) lone_.push_back(static_cast<std::uint16_t>(looks_.size() - 1));

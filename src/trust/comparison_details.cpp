@@ -1,4 +1,5 @@
 // Sightings of an object that the others see too: its place, size and class.
+#include "fusion/likeness.h"
 #include "trust/comparison.h"
 #include "trust/weighing.h"
 
@@ -140,7 +141,7 @@ void Comparison::blame_move(const Matched& matched, const Claim& claim, float mo
 void Comparison::check_details(const Matched& matched, const fusion::Tally& others, Claim& claim, Look& look,
                                Fit& fit) {
   const Family family = fusion::family_of(look.object);
-  const Family called = fusion::family_of(claim.kind);
+  const Family called = fusion::gate_family(claim);
   look.position = others.position_at(matched.forecast.since_epoch_s);
   const float squared_m = norm_squared(claim.position - look.position);
   const float range_m = norm(claim.position - matched.forecast.standpoint);
@@ -198,8 +199,8 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   if (nearest == fusion::kNoSlot) return;
   const Track& track = tracks_[nearest];
   Track& copy = tracks_[lone.slot];
-  const Family family = fusion::family_of(track.kind);
-  const bool alike = family == fusion::family_of(claim.kind) && track.tally.ballot.seen >= 2;
+  const Family family = fusion::family_of(track.apparent_kind());
+  const bool alike = family == fusion::gate_family(claim) && track.tally.ballot.seen >= 2;
   if (alike && copy.rounds == 0 && matched.voter.saw(track.id)) copy.split_from = track.id;
 
   const Vec2 place = matched.forecast.standpoint + matched.forecast.offset(nearest);
@@ -227,8 +228,7 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   } else if (alike && apart_m < kFarthestUnprovenMoveM) {
     likeness = std::max(missed, denied || overlaps(track, place - claim.position) ? kMaybeGhostLikeness : 0);
     // With sensors whose ghosts and misses are long, the two meet by chance.
-    likeness *=
-        std::min(kTimelyLimitS / (model_.of(family).ghost_limit_s * conditions_.ghost_stretch()), 1.0F);
+    likeness /= conditions_.coarseness();
   }
   if (lone.range_m > kFarthestBlamedM && (likeness > 0 || apart_m < kCrowdM)) lone.clarity = 0;
   if (likeness == 0 || lone.range_m > kFarthestBlamedM) {
@@ -243,7 +243,7 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   lone = {.track = track.id,
           .slot = nearest,
           .finding = Finding::kSaw,
-          .object = track.kind,
+          .object = track.apparent_kind(),
           .claim = lone.claim,
 
           .position = place,

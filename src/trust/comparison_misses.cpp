@@ -64,7 +64,7 @@ int Comparison::neighbours_witnesses(const Matched& matched, Slot subject) const
   matched.forecast.around(matched.forecast.offset(subject), kShoulderToShoulderM, nearby_);
   int most = 0;
   for (const Slot slot : nearby_) {
-    if (slot != subject && is_small(fusion::family_of(tracks_[slot].kind)))
+    if (slot != subject && is_small(fusion::family_of(tracks_[slot].apparent_kind())))
       most = std::max<int>(most, tracks_[slot].tally.ballot.seen);
   }
   return most;
@@ -121,7 +121,7 @@ void Comparison::look_at_glimpse(const Matched& matched, const Glimpse& glimpse,
   Look look{.track = track.id,
             .slot = glimpse.slot,
             .finding = Finding::kMissed,
-            .object = track.kind,
+            .object = track.apparent_kind(),
             .band = glimpse.band,
             .open = is_open(glimpse),
             .steady = worth.steady,

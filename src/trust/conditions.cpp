@@ -96,6 +96,12 @@ void Conditions::refresh() {
   }
 }
 
+float Conditions::coarseness() const {
+  const float miss_s = std::max(model_->of(Family::kCar).miss_limit_s[0], least_miss_limit_s_);
+  const float ghost_s = model_->of(Family::kPedestrian).ghost_limit_s * ghost_stretch_;
+  return std::max({miss_s / kTimelyLimitS, ghost_s / kTimelyLimitS, 1.0F});
+}
+
 bool Conditions::connected_are_listed() const { return connected_.mean(0.5F, 4) < kListedBelowMissRate; }
 
 float Conditions::reclassify_clarity(Family family) const {

@@ -43,6 +43,8 @@ class Conditions {
   float ghost_stretch() const { return ghost_stretch_; }
   // What the length of honest misses in open view calls for, whatever the model says.
   float least_miss_limit_s() const { return least_miss_limit_s_; }
+  // At least 1: how many times as long as a production tracker's the sensors' misses or ghosts may last.
+  float coarseness() const;
   const Rate& ghost_returns() const { return ghost_returns_; }
 
   // Takes over what was saved with kinds of sight in place of ladders. Only the open kind has a counterpart.

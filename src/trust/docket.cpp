@@ -77,6 +77,7 @@ void Docket::doubt_view(Pair& pair) const {
       !affirmed(examination_.tracks[pair.slot].tally.ballot))
     return;
   pair.jumped = pair.inherited = false;
+  pair.unheard_s = 0;
   const float nats = std::min(kOutOfViewNatsPerS * step_s_, net(pair) - kDemotionNats);
   if (nats <= 0) return;
   pair.run_s *= 1 - nats / net(pair);

@@ -36,13 +36,13 @@ struct Pair {
   float run_s = 0;     // The length of the current run of disagreement.
   float adrift_s = 0;  // How long its place has only been reckoned, with no track to follow.
   float quiet_s = 0;   // Of reports since the vehicle last disagreed or claimed the phantom.
-  // The object's track. It means nothing in another region, so it is never stored.
+  // The rest is never stored. A track means nothing in another region, and the others are no evidence yet.
   ObjectId track{};
   fusion::Slot slot = fusion::kNoSlot;
-  bool inherited = false;  // Its run began under another leader or holder, which saw how.
-  float unheard_s = 0;     // Of the run, in which too few witnesses looked. It is credited as they do.
-  bool lasted =
-      false;  // The phantom has had a long run. It only teaches this region, so it isn't stored either.
+  bool inherited = false;        // Its run began under another leader or holder, which saw how.
+  float unheard_s = 0;           // Of the run, that couldn't be judged. It is credited as later looks are.
+  std::optional<float> grace_s;  // Of a run of misses, as when it began.
+  bool lasted = false;           // The phantom has had a long run, which teaches the region.
 
   float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
   void fields(auto& io) {

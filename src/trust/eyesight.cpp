@@ -23,7 +23,7 @@ constexpr ByRung kRoundPriors{0, 0.01F, 0.1F, 0.3F, 0.5F};
 constexpr ByRung kOverPriors{0.2F, 0.25F, 0.3F, 0.4F, 0.5F};
 // In samples. More makes a new region slower to blame, and less likely to trust a view by luck.
 constexpr float kExcessPriorSamples = 8;
-constexpr float kBlindPriorSamples = 4;
+constexpr float kBlindPriorSamples = 1.3F;
 constexpr float kOwnBlindPriorSamples = 50;
 constexpr float kOpticsPriorSamples = 4;
 constexpr float kOpenPriorSamples = 200;
@@ -32,9 +32,9 @@ constexpr float kLadderMemory = 20000;
 
 // The blindness that a rung may have and be blamed in full, and that the next one down may have. More
 // catches more liars in broken view, and flags more honest vehicles.
-constexpr float kRoundBlind = 0.01F;
+constexpr float kRoundBlind = 0.004F;
 constexpr float kNextRoundBlind = 0.07F;
-constexpr float kOverBlind = 0.015F;
+constexpr float kOverBlind = 0.0045F;
 constexpr float kNextOverBlind = 0.05F;
 // The worst views over lower objects tell soonest whether those hide anything. This is the blindness that
 // they may have, for each rung.
@@ -137,7 +137,7 @@ void Eyesight::grade_over(std::size_t family) {
       worst += lower.blind;
     clarity = std::min({clarity, clarity_at(rungs[index].blind, kOverBlind),
                         clarity_at(rungs[std::min(index + 1, kRungs - 1)].blind, kNextOverBlind),
-                        clarity_at(worst.mean(0, kBlindPriorSamples), kWorstOverBlind[index])});
+                        clarity_at(worst.mean(0, kExcessPriorSamples), kWorstOverBlind[index])});
     rungs[index].clarity = clarity;
   }
 }

@@ -12,14 +12,12 @@ namespace {
 constexpr float kFirstLookS = 0.1F;
 // A sighting that the others share takes at least this much a second off its pair.
 constexpr float kVindicatedNatsPerS = 1.5F;
-// The most of a run's time without a verdict that is put by. A miss counts as such if its view is this likely
-// to have shown the object.
+// The most of a run's unjudged time that is put by.
 constexpr float kMostUnheardS = 0.8F;
+// A new leader's first looks lack witnesses. Their time is put by if the view should have shown the object.
 constexpr float kLikelySeenMissRate = 0.1F;
 // The least that an open pair holds. A pair with nothing against it is over.
 constexpr float kTraceNats = 0.001F;
-// A pair's Beta fades by a share of each second's witnessed evidence: this many seconds fade it by about e.
-constexpr float kPairMemoryS = 30;
 constexpr float kLongestFlashS = 0.55F;
 // A return lies this near the last flash, and this near the vehicle: far detections come and go by
 // themselves.
@@ -33,7 +31,7 @@ constexpr float kLaterReturnShare = 1.5F;
 // class and range. More catches hopping between targets sooner, and flags sensors that lapse often.
 constexpr float kLongLapseS = 0.55F;
 constexpr float kLongLapseNatsPerS = 7;
-// The slow sum drains by this with each second of agreement on each object.
+// The slow sum drains by this with each second of agreement on each object, and faster with coarse sensors.
 constexpr float kSlowDrainNatsPerS = 0.008F;
 
 // A vehicle that agrees on less than kHealthyShare of its other looks has a bad sensor or pose, which is tier
@@ -59,7 +57,8 @@ class Hearing {
         step_s_(step_of(examination)),
         health_(health_of(agreement)),
         docket_(examination, step_s_, dossier) {
-    dossier.slow_sum = std::max(dossier.slow_sum - kSlowDrainNatsPerS * step_s_ * agreement.agreeing, 0.0F);
+    const float drain = kSlowDrainNatsPerS * fusion::square(examination.conditions.coarseness());
+    dossier.slow_sum = std::max(dossier.slow_sum - drain * step_s_ * agreement.agreeing, 0.0F);
   }
 
   float run() {
@@ -92,37 +91,35 @@ class Hearing {
       forgive(*pair, look);
     } else if (pair->kind == FlagKind::kPhantom && look.claim >= 0) {
       hear_undecided_phantom(*pair, look);
-    } else if ((verdict == Verdict::kDisagrees || pair->inherited) && look.finding == Finding::kMissed &&
-               look.miss_rate < kLikelySeenMissRate && pair->run_s > 0) {
+    } else if (pair->inherited && look.finding == Finding::kMissed && look.miss_rate < kLikelySeenMissRate &&
+               pair->run_s > 0) {
       pair->quiet_s = 0;
       put_by(*pair, step_s_);
     }
   }
 
-  // How long a ghost or a lapse lasts is what tells against it, whoever looks. So time without a verdict is
-  // put by, and each look that has one draws on it for up to its own length.
+  // How long an error lasts is what tells against it, whoever looks. So time that can't be judged yet is put
+  // by, and each look that counts draws on it for up to its own length.
   static void put_by(Pair& pair, float span_s) {
-    if (pair.run_s > 0) pair.unheard_s = std::min(pair.unheard_s + span_s, kMostUnheardS);
+    pair.unheard_s = std::min(pair.unheard_s + span_s, kMostUnheardS);
   }
 
-  float lengthen(Pair& pair) const {
-    if (pair.run_s == 0) {
-      pair.unheard_s = 0;
-      return kFirstLookS;
-    }
-    const float drawn_s = std::min(pair.unheard_s, step_s_);
+  float lengthen(Pair& pair, float clarity) const {
+    const float drawn_s = std::min(pair.unheard_s, step_s_) * clarity;
     pair.unheard_s -= drawn_s;
-    return step_s_ + drawn_s;
+    return (pair.run_s == 0 ? kFirstLookS : step_s_) * clarity + drawn_s;
   }
+
+  static void end_run(Pair& pair) { pair.run_s = pair.unheard_s = 0; }
 
   void hear_undecided_phantom(Pair& pair, const Look& look) {
     const bool alone = look.others.seen == 0;
     if (!alone && look.others.missed < 2) return forgive(pair, look);
     if (pair.quiet_s < kReturnAfterS) {
-      if (alone) put_by(pair, step_s_);
+      if (alone && pair.run_s > 0) put_by(pair, step_s_);
     } else if (alone && comes_back(pair, look)) {
       pair.returns += pair.returns < 255;
-      pair.run_s = 0;
+      end_run(pair);
     } else {
       return;
     }
@@ -139,7 +136,7 @@ class Hearing {
   float return_nats(Pair& pair, const Look& look, const Weighed& weighed) const {
     if (weighed.kind != FlagKind::kPhantom || pair.kind != weighed.kind || pair.quiet_s <= kReturnAfterS)
       return 0;
-    pair.run_s = 0;
+    end_run(pair);
     if (weighed.grace_s > 0 || !comes_back(pair, look)) return 0;
     pair.returns += pair.returns < 255;
     // Where ghosts last longer they are also more, and chance puts more of them in one place.
@@ -167,9 +164,15 @@ class Hearing {
     if (weighed.kind == FlagKind::kPhantom) {
       clarity *= std::exchange(weighed.reference, 1.0F);
       if (look.others.seen == 0) put_by(pair, step_s_ * (1 - clarity));
+    } else if (weighed.kind == FlagKind::kHidden) {
+      if (clarity == 0 && fusion::family_of(look.object) == fusion::Family::kLarge)
+        put_by(pair, step_s_ * look.clarity_after_jump);
+      // One curve serves a whole run, or a view that changes could skip its steep part, or climb it twice.
+      if (pair.run_s == 0 || !pair.grace_s) pair.grace_s = weighed.grace_s;
+      weighed.grace_s = *pair.grace_s;
     }
     float nats = return_nats(pair, look, weighed) * clarity;
-    const float run_s = pair.run_s + lengthen(pair) * clarity;
+    const float run_s = pair.run_s + lengthen(pair, clarity);
     nats += (run_surprise(run_s, weighed) - run_surprise(pair.run_s, weighed)) * clarity;
     // An error that honest drift could give is itself a sign of honesty.
     if (look.finding == Finding::kMoved || look.finding == Finding::kResized)
@@ -185,7 +188,8 @@ class Hearing {
     if (pair.tier == Tier::kFlagged) return;
     if (pair.kind == FlagKind::kHidden && pair.jumped && look.steady && pair.run_s > kLongLapseS &&
         pair.run_s < 2 * kLongLapseS)
-      dossier_.slow_sum += kLongLapseNatsPerS * step_s_ * clarity;
+      dossier_.slow_sum +=
+          kLongLapseNatsPerS * step_s_ * clarity / fusion::square(examination_.conditions.coarseness());
     charge(pair, nats, weighed.reference * health_);
   }
 
@@ -225,7 +229,7 @@ class Hearing {
   void forgive(Pair& pair, const Look& look) {
     // A phantom that moves on leaves its last track behind, and not claiming that is no agreement.
     if (pair.tier == Tier::kFlagged || pair.quiet_s == 0) return;
-    pair.run_s = 0;
+    end_run(pair);
     pair.jumped = pair.inherited = false;
     const float nats =
         step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw && pair.kind == FlagKind::kPhantom

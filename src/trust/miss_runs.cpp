@@ -6,7 +6,7 @@ namespace {
 // A run is blind from this far in: if it began abruptly, and if the object had only just come into view.
 constexpr int kBlindAfterReports = 7;
 constexpr int kUnconfirmedReports = 4;
-// A run that began abruptly may be a lie, so it teaches only once it has ended or outlasted a conviction.
+// A run that is blamed may be a lie, so it teaches only once it has ended or outlasted a conviction.
 // Else a liar's own lie would excuse it.
 constexpr int kReportsPastConviction = 40;
 // Two lasting misses within 14 degrees of each other share a shadow.
@@ -39,7 +39,8 @@ void MissRun::move_to(Vec2 offset, bool blamed) {
 
 void MissRun::teach(const fusion::Glimpse& glimpse, Eyesight& eyesight) {
   lessons.push_back(glimpse);
-  if (!abrupt || reports >= kReportsPastConviction) pass_on_lessons(*this, eyesight);
+  const bool may_be_lie = abrupt || swept || is_open(glimpse);
+  if (!may_be_lie || reports >= kReportsPastConviction) pass_on_lessons(*this, eyesight);
 }
 
 const MissRun* MissRuns::find(ObjectId track) const {

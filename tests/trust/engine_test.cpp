@@ -216,6 +216,19 @@ TEST_F(EngineTest, TwoMissesOnOneBearingMayShareAShadowButNotForEver) {
   EXPECT_NE(time_to_catch(30s), std::nullopt);
 }
 
+TEST_F(EngineTest, ATruckIsKnownByItsBoxInAFleetThatSendsNoClasses) {
+  const auto strip = [](Report& report, int) {
+    for (Detection& object : report.objects) object.kind = ObjectClass::kUnknown;
+  };
+  for (auto& [name, driver] : drivers) driver.tamper = strip;
+  run(1s);
+  liar().tamper = [&](Report& report, int round) {
+    hide(report, kTruck);
+    strip(report, round);
+  };
+  EXPECT_THAT(time_to_catch(), in_time());
+}
+
 TEST_F(EngineTest, AVehicleInTwoPlacesAtOnceIsDownWeighted) {
   liar().tamper = [](Report& report, int round) { report.position.lon += round % 2 * 0.002; };
   EXPECT_THAT(time_to_catch(), in_time());
