@@ -11,8 +11,10 @@ constexpr float kSeenPastTurns = 8.0F / 360;
 // A vehicle that sees this far round, past what it claims, sees all round. Otherwise nothing that it saw
 // would ever make it answer for what is straight behind.
 constexpr float kBehindTurns = 125.0F / 360;
-// A list this long may hold only the nearest objects, though its range doesn't say so.
+// A list this long may hold only the nearest objects, though its range doesn't say so. So may a shorter one,
+// down to the second length, that is as long as any of its sender's.
 constexpr std::size_t kMayBeCutShort = 24;
+constexpr std::size_t kShortestCut = 8;
 // Sensors are taken to stand only this far above the roof. More blames views over cars that a low one lacks.
 constexpr float kMastM = 0.05F;
 
@@ -39,7 +41,7 @@ bool Reach::faces(Vec2 offset, float radius_turns) const {
 }
 
 Reach reach_of(const Report& report, const SensorProfile& profile, const View& view,
-               const Associator& matches, const Tracks& tracks) {
+               const Associator& matches, const Tracks& tracks, std::size_t longest_list) {
   Reach reach{.range_m = std::max(report.range_m, profile.min_range_m),
               .ahead = kDirections[view.claims.front().heading],
               .half_fov_turns = std::max(report.fov_deg, profile.min_fov_deg) / 720,
@@ -58,7 +60,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, const View& v
     widest.add(turns_off(reach.ahead, offset) - radius_turns);
   }
   reach.range_m = std::max(reach.range_m, std::sqrt(confirmed.second));
-  if (report.objects.size() >= kMayBeCutShort) {
+  if (report.objects.size() >= std::clamp(longest_list, kShortestCut, kMayBeCutShort)) {
     reach.range_m = std::min(reach.range_m, std::max(std::sqrt(listed.second), profile.min_range_m));
   }
   reach.range_m -= kRangeMarginM;

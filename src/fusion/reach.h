@@ -18,8 +18,9 @@ struct Reach {
 };
 
 // What the report claims, widened to what its profile certifies and to what it goes on seeing past the claim,
-// and narrowed to the end of a list that may have been cut short.
+// and narrowed to the end of a list that may have been cut short. `longest_list` is the vehicle's longest
+// lately.
 Reach reach_of(const Report& report, const SensorProfile& profile, const View& view,
-               const Associator& matches, const Tracks& tracks);
+               const Associator& matches, const Tracks& tracks, std::size_t longest_list);
 
 }  // namespace harborline::fusion

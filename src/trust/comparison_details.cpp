@@ -149,9 +149,9 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   const float moved_m = moved_distance_m(matched, look.claim, family, growth);
   ++(squared_m < square(kCloseShare * moved_m) ? fit.close : fit.astray);
   const bool detected = claim.stance == Stance::kSaw;
-  // A cyclist taken for a pedestrian gets a pedestrian's box.
+  // Pedestrians and riders are taken for each other, and get each other's boxes.
   const float wrong_size =
-      is_small(called) && is_small(family) && called != family ? 0 : size_error(claim, others);
+      is_small(called) && is_small(family) && !implausible(claim) ? 0 : size_error(claim, others);
   const float resized_at = kResizedSigmas * conditions_.size_sigma(family);
   if (squared_m > square(moved_m)) {
     blame_move(matched, claim, moved_m, 1, look);

@@ -57,8 +57,9 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const bool paced = arrival.measured - file.paced >= kLeastLessonGap;
   if (paced) file.paced = arrival.measured;
   const bool sampled = paced && ++file.reports % kSampleEvery == 0 && !committed.down_weighted() && !was_lost;
+  file.longest_list = std::max(file.longest_list, report.objects.size());
   const fusion::Reach reach =
-      reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks);
+      reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks, file.longest_list);
   const Fit fit = state.comparison.compare(
       {report, arrival.sender.profile, voter, file.miss_runs, file.displacement, dossier.pairs, state.matches,
        state.forecast,

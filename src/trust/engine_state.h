@@ -13,6 +13,7 @@ struct Case {
   Vec2 position;
   Instant paced;  // The last report that counted in `reports`.
   std::uint32_t reports = 0;
+  std::size_t longest_list = 0;
   Load load;
   MissRuns miss_runs;
   Displacement displacement;

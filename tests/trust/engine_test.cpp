@@ -229,6 +229,16 @@ TEST_F(EngineTest, ATruckIsKnownByItsBoxInAFleetThatSendsNoClasses) {
   EXPECT_THAT(time_to_catch(), in_time());
 }
 
+TEST_F(EngineTest, AListThatAlwaysStopsAtItsNearestEightIsNotBlamedForTheRest) {
+  things.push_back({ObjectClass::kTruck, {14, -30}});
+  liar().tamper = [](Report& report, int) {
+    std::ranges::sort(report.objects, {}, [](const Detection& object) { return norm(object.offset); });
+    report.objects.resize(8);
+  };
+  fail_over();  // So that no longer list of its own is known.
+  EXPECT_EQ(time_to_catch(20s), std::nullopt);
+}
+
 TEST_F(EngineTest, AVehicleInTwoPlacesAtOnceIsDownWeighted) {
   liar().tamper = [](Report& report, int round) { report.position.lon += round % 2 * 0.002; };
   EXPECT_THAT(time_to_catch(), in_time());
