@@ -146,7 +146,8 @@ void write_tables(const Script& script, std::size_t runs_above_bytes, Bytes& out
 }
 
 void read_tables(Reader& reader, Script& script) {
-  const bool runs = std::ranges::equal(reader.rest() | std::views::take(kRunsFollow.size()), kRunsFollow);
+  const ByteView start = reader.rest().first(std::min(reader.rest().size(), kRunsFollow.size()));
+  const bool runs = std::ranges::equal(start, kRunsFollow);
   if (runs) reader.take(kRunsFollow.size());
   for (Columns* table : {&script.added, &script.kept}) (runs ? unpack_runs : unpack)(reader, *table);
 }
