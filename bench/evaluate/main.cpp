@@ -40,7 +40,7 @@ void run_studies(const Arguments& arguments) {
 
 int run(int argc, char** argv) {
   Arguments arguments;
-  CLI::App app("Measures detection on both sensor models, and prints one line of JSON for each study.",
+  CLI::App app("Measures detection on every generator, and prints one line of JSON for each study.",
                "evaluate");
   app.add_option("--seed", arguments.seed, "The first seed")->capture_default_str();
   app.add_option("--scale", arguments.scale, "A factor on every sample size")->check(CLI::PositiveNumber);

@@ -7,8 +7,8 @@ from typing import Any
 
 from matplotlib.figure import Figure
 
-from results import (SOURCES, Estimate, Studies, ablation, flags_per_hour, median_s, read_studies, seconds,
-                     share)
+from results import (ABLATED, SOURCES, Estimate, Studies, ablation, flags_per_hour, median_s, read_studies,
+                     seconds, share)
 
 Values = list[float]
 
@@ -18,8 +18,8 @@ SCRIPTS_DRAWN = 10
 
 
 def draw_catches(studies: Studies) -> Figure:
-    figure = Figure(figsize=(11, 4.2), layout="constrained")
-    for axes, source in zip(figure.subplots(1, len(SOURCES), sharey=True), SOURCES):
+    figure = Figure(figsize=(11, 8), layout="constrained")
+    for axes, source in zip(figure.subplots(2, 2, sharey=True).flat, SOURCES):
         for product in studies.get(f"{source}/production/lies", []):
             # The scripts that have a target are the ones told most often.
             lies = sorted(product["detection"]["lies"].items(), key=lambda lie: -len(lie[1]["times_s"]))
@@ -60,8 +60,8 @@ def draw_trade_off(studies: Studies, source: str, share_axes: Any, time_axes: An
 
 def draw_ablation(studies: Studies) -> Figure:
     figure = Figure(figsize=(11, 8), layout="constrained")
-    grid = figure.subplots(2, len(SOURCES), sharex=True, sharey="row")
-    for column, source in enumerate(SOURCES):
+    grid = figure.subplots(2, len(ABLATED), sharex=True, sharey="row")
+    for column, source in enumerate(ABLATED):
         draw_trade_off(studies, source, *grid[:, column])
     grid[0, 0].legend(fontsize="small")
     return figure

@@ -9,7 +9,8 @@ from typing import Any
 Json = dict[str, Any]
 Studies = dict[str, list[Json]]  # Each study's contenders, by the study's name.
 
-SOURCES = ("simulator", "held-out")
+SOURCES = ("simulator", "held-out", "flatland", "raycast")
+ABLATED = SOURCES[:2]
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
-from results import SOURCES, Estimate, Json, Studies, ablation, flags_per_hour, median_s, read_studies, share
+from results import ABLATED, Estimate, Json, Studies, ablation, flags_per_hour, median_s, read_studies, share
 
 Row = Sequence[object]
 
@@ -85,7 +85,7 @@ def print_tables(studies: Studies) -> None:
                   lie_rows(product))
     table("Scenes", ("study", "error fused, single, m", "ids kept", "covered verified", "verified unreal",
                      "second tier", "reports", "breaches"), scene_rows(studies))
-    for source in SOURCES:
+    for source in ABLATED:
         table(f"{source}/ablation", ("method", "false flags per hour", *catch_heads, "dossier, bytes",
                                      "judging, µs", "replay, µs", "error, m"), ablation_rows(studies, source))
 

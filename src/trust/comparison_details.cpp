@@ -41,6 +41,7 @@ constexpr float kTakeoverS = 0.3F;
 // How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
 constexpr float kMaybeGhostLikeness = 0.9F;
 
+constexpr float kLikelyCostShare = 0.1F;
 constexpr float kMovingMps = 2;
 // Farther off, a sighting is often placed on a neighbour of the object seen.
 constexpr float kFarthestBlamedM = 56;
@@ -180,11 +181,15 @@ Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) 
   float least = square(kFarthestMoveM);
   matched.forecast.around(offset, kFarthestMoveM, nearby_);
   for (const Slot slot : nearby_) {
-    const float squared_m = norm_squared(matched.forecast.offset(slot) - offset);
-    if (squared_m >= least || matched.matches.claim_on(slot) >= 0) continue;
     const Track& track = tracks_[slot];
-    if (track.tally.ballot.seen == 0 || !fusion::confusable(track.kind, claim.kind)) continue;
-    least = squared_m;
+    if (matched.matches.claim_on(slot) >= 0 || track.tally.ballot.seen == 0 ||
+        !fusion::confusable(track.kind, claim.kind))
+      continue;
+    // In a queue, a neighbour that the vehicle never saw may be nearer than the object that it moved.
+    const bool likely = track.id == matched.displacement.track || matched.voter.saw(track.id);
+    const float cost = norm_squared(matched.forecast.offset(slot) - offset) * (likely ? kLikelyCostShare : 1);
+    if (cost >= least) continue;
+    least = cost;
     nearest = slot;
   }
   return nearest;
