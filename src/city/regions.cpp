@@ -1,6 +1,7 @@
 #include "city/regions.h"
 
 #include <array>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -178,7 +179,25 @@ std::size_t assign_regions(std::vector<Segment>& segments) {
     for (const std::size_t member : group.members) segments[member].region = static_cast<RegionId>(count);
     ++count;
   }
+  std::vector<Segment*> all;
+  for (Segment& segment : segments) all.push_back(&segment);
+  renumber_regions(all);
   return count;
+}
+
+void renumber_regions(std::span<Segment* const> segments) {
+  Bounds box;
+  for (const Segment* segment : segments) box.add(middle_of(segment->line));
+  std::map<RegionId, std::uint32_t> ranks;
+  for (const Segment* segment : segments) {
+    std::uint32_t& least = ranks.try_emplace(segment->region, UINT32_MAX).first->second;
+    least = std::min(least, hilbert_rank(middle_of(segment->line), box));
+  }
+  std::vector<std::pair<RegionId, std::uint32_t>> by_rank(ranks.begin(), ranks.end());
+  std::ranges::stable_sort(by_rank, {}, &std::pair<RegionId, std::uint32_t>::second);
+  std::map<RegionId, RegionId> renumbered;
+  for (auto next = by_rank.begin(); const auto& [id, rank] : ranks) renumbered[(next++)->first] = id;
+  for (Segment* segment : segments) segment->region = renumbered[segment->region];
 }
 
 }  // namespace harborline

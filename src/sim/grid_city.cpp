@@ -31,6 +31,7 @@ void add_segments(const StreetPlan& plan, const std::string& prefix, std::vector
 // be those at each other junction. The rest are cut along each street, into as many regions as the district's
 // length calls for.
 void group_round_hot_spot(const StreetPlan& plan, std::span<Segment> segments, std::uint16_t& region_count) {
+  const RegionId hot_region{region_count};
   std::vector<Vec2> centres{plan.junctions[plan.middle_junction].centre};
   for (const auto& junction : plan.junctions) {
     if (plan.grid.whole_junctions && junction.centre != centres.front()) centres.push_back(junction.centre);
@@ -60,6 +61,12 @@ void group_round_hot_spot(const StreetPlan& plan, std::span<Segment> segments, s
     regions_left -= regions;
     segments_left -= size;
   }
+  if (!plan.grid.whole_junctions) return;
+  std::vector<Segment*> others;
+  for (Segment& segment : segments) {
+    if (segment.region != hot_region) others.push_back(&segment);
+  }
+  renumber_regions(others);
 }
 
 // One side of a street between two places along it.

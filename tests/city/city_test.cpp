@@ -161,6 +161,22 @@ TEST(City, AJunctionsArmsAreOneRegionIfTheyEndInMidBlock) {
               testing::UnorderedElementsAre(SegmentId{0}, SegmentId{3}, SegmentId{6}, SegmentId{9}));
 }
 
+TEST(City, RegionsAreNumberedByPlaceAndNotJunctionsFirst) {
+  std::vector<Segment> segments;
+  for (int junction = 0; junction < 8; ++junction) {
+    const Vec2 centre{1020.0F * static_cast<float>(junction), 0};
+    for (const Vec2 arm : {Vec2{170, 0}, Vec2{0, 170}, Vec2{-170, 0}, Vec2{0, -170}})
+      segments.push_back({std::to_string(segments.size()), {centre, centre + arm}});
+    segments.push_back({std::to_string(segments.size()), {centre + Vec2{170, 0}, centre + Vec2{850, 0}}});
+  }
+  const City city(kOrigin, segments);
+  ASSERT_EQ(city.region_count(), 16);
+  std::size_t segments_in_first_half = 0;
+  for (std::uint16_t region = 0; region < 8; ++region)
+    segments_in_first_half += city.segments_of(RegionId{region}).size();
+  EXPECT_NEAR(segments_in_first_half, segments.size() / 2, 3);
+}
+
 TEST(City, OneLongLineIsOneRegionThatHoldsAllOfIt) {
   const City city(kOrigin, {{"long", {{-20'000, -20'000}, {20'000, 20'000}}}});
   EXPECT_EQ(city.region_count(), 1);
