@@ -16,7 +16,10 @@ namespace {
 constexpr std::size_t kBlockBytes = 256 << 10;
 // In flight. They ride out a burst of scenes to write.
 constexpr int kBatchesPerThread = 16;
-constexpr int kMostBatches = 192;
+// One each to parse, to fuse and to write, and more for many regions, until the busiest region sets the pace.
+constexpr int kLeastThreads = 3;
+constexpr int kRegionsPerThread = 4;
+constexpr int kMostThreads = 16;
 
 // A stretch of the recording on its way down the pipeline.
 struct Batch {
@@ -92,10 +95,15 @@ void sum_up(const Tally& tally, const Replay& replay) {
   fmt::print(stderr, "replayed {} reports: {} flags{}\n", tally.reports, tally.flags, refusals);
 }
 
-}  // namespace
+// A step has work for only so many. Idle threads spin, and slow those that have work.
+int threads_for(const City& city) {
+  const int wanted =
+      std::min(kLeastThreads + static_cast<int>(city.region_count()) / kRegionsPerThread, kMostThreads);
+  return std::min(wanted, tbb::this_task_arena::max_concurrency());
+}
 
-void replay_file(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
-                 const std::filesystem::path& log) {
+void stream(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
+            const std::filesystem::path& log) {
   records::LineReader reader(reports);
   records::VehicleNames names;
   records::LogWriter writer(log, {city, names});
@@ -103,8 +111,8 @@ void replay_file(const City& city, const trust::SensorModel& model, const std::f
   Tally tally;
 
   // Batches finish in order, so one is free again by the time its turn comes round.
-  std::vector<Batch> batches(
-      std::min(kBatchesPerThread * tbb::this_task_arena::max_concurrency(), kMostBatches));
+  std::vector<Batch> batches(static_cast<std::size_t>(kBatchesPerThread) *
+                             tbb::this_task_arena::max_concurrency());
   std::size_t batches_read = 0;
   const auto read = [&](tbb::flow_control& control) {
     Batch* batch = &batches[batches_read++ % batches.size()];
@@ -136,6 +144,13 @@ void replay_file(const City& city, const trust::SensorModel& model, const std::f
   if (tally.reports == 0 && tally.broken_lines.count() > 0)
     throw Error("{}: no line is a report", reports.string());
   sum_up(tally, replay);
+}
+
+}  // namespace
+
+void replay_file(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
+                 const std::filesystem::path& log) {
+  tbb::task_arena(threads_for(city)).execute([&] { stream(city, model, reports, log); });
 }
 
 }  // namespace harborline::replay
