@@ -125,8 +125,9 @@ void Mesh::set_cluster(cluster::ClusterFile file) {
   }
 }
 
-void Mesh::close_idle() {
+void Mesh::close_idle(std::size_t turn, std::size_t turns) {
   for (const auto& [id, peer] : peers_) {
+    if ((raw(id) + turn) % turns != 0) continue;
     for (const Link& link : peer.links) {
       if (link.connection->take_used()) continue;
       link.connection->can_send() ? link.connection->say_goodbye()

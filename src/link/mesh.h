@@ -36,8 +36,9 @@ class Mesh {
   void admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement);
   // Cuts off nodes that the file revokes, and tells the rest of it.
   void set_cluster(cluster::ClusterFile file);
-  // Closes, with nothing lost, the links that have carried nothing since the last call.
-  void close_idle();
+  // Closes, with nothing lost, the links that have carried nothing since their last turn. Each peer has one
+  // of every `turns` turns.
+  void close_idle(std::size_t turn = 0, std::size_t turns = 1);
 
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;

@@ -147,8 +147,8 @@ void Lane::set_cluster(cluster::ClusterFile file) {
   });
 }
 
-void Lane::close_idle_links() {
-  asio::post(io_, [this] { mesh_.close_idle(); });
+void Lane::close_idle_links(std::size_t turn, std::size_t turns) {
+  asio::post(io_, [this, turn, turns] { mesh_.close_idle(turn, turns); });
 }
 
 std::future<LaneSnapshot> Lane::snapshot() {

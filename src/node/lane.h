@@ -41,7 +41,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void with_host(std::function<void(host::Host&, Now)> action);
   void admit(NodeId from, link::Admitted caller);
   void set_cluster(cluster::ClusterFile file);
-  void close_idle_links();
+  void close_idle_links(std::size_t turn, std::size_t turns);
   std::future<LaneSnapshot> snapshot();
   bool leads_any() const { return leads_any_; }
 

@@ -22,6 +22,8 @@ constexpr std::size_t kLargeShare = 6;
 
 // A link that is unused for one to two of these is closed. Less costs handshakes, and more costs memory.
 constexpr Duration kIdleLinkInterval = 60s;
+// Links take turns at it, or nodes that started together would close all of a city's in the same second.
+constexpr int kIdleLinkTurns = 60;
 constexpr Duration kResolveInterval = 5s;
 // The longest that a stopping node waits for others to take its regions.
 constexpr Duration kHandoverTimeout = 2s;
@@ -76,8 +78,10 @@ class Node {
   Ending run() {
     signals_.async_wait([this](asio::error_code, int signal) { signal == SIGTERM ? retire() : io_.stop(); });
     every(1s, [this] { disk_->watch(); });
-    every(kIdleLinkInterval, [this] {
-      for (const auto& lane : lanes_) lane->close_idle_links();
+    // Counting from its own id keeps the nodes from all calling on the same peers at once.
+    every(kIdleLinkInterval / kIdleLinkTurns, [this, turn = std::size_t{raw(self_.id)}]() mutable {
+      for (const auto& lane : lanes_) lane->close_idle_links(turn, kIdleLinkTurns);
+      ++turn;
     });
     every(kResolveInterval, [this] { resolve_again(); });
     io_.run();

@@ -121,6 +121,21 @@ TEST_F(MeshTest, ClosesAnIdleLinkWithNothingLost) {
   link_up();
 }
 
+TEST_F(MeshTest, AnIdleLinkIsClosedOnlyInItsPeersTurn) {
+  link_up();
+  const auto take_turns = [&](std::initializer_list<std::size_t> turns) {
+    for (const std::size_t turn : turns) {
+      a->mesh->close_idle(turn, 3);
+      ASSERT_TRUE(run_until([&, polls = 0]() mutable { return ++polls > 5; }));
+    }
+  };
+  take_turns({0, 1, 2, 3, 4, 6, 7});
+  EXPECT_EQ(a->mesh->link_count(), 1);
+  take_turns({8});
+  EXPECT_TRUE(run_until([&] { return a->mesh->link_count() == 0; }));
+  EXPECT_TRUE(a->losses.empty() && b->losses.empty());
+}
+
 TEST_F(MeshTest, DropsFleetingMessagesAndThenBreaksTheLinkWhenThePeerStopsReading) {
   link_up();
   b_is_paused = true;
