@@ -42,3 +42,5 @@ view and small ones within 27 m, and allowed cars less flicker. At d58c6d5, on f
 | no boxes or headings | 3 | 1 | 80% |
 
 With the exemptions, the same seeds gave 2, 5 and 4 false flags for the first, third and fourth rows.
+
+**Replaced.** These kinds gave way to [ladders of views](ladders-of-views.md).
