@@ -55,4 +55,4 @@ False flags for hiding a truck or bus, and hidden trucks caught in 3 s, on rayca
 The last row mended a fault. A run that began in a broken view, with a grace, and went on in an open one skipped the steep start of the curve.
 
 Capping what one run may teach, so that liars couldn't spoil a rung, was the worst mistake: 61 false flags for trucks in 675 drives, against 9
-without the cap. A standing truck that is seen teaches for ever, so one that is missed must too.
+once it was lifted, along with two smaller changes. A standing truck that is seen teaches for ever, so one that is missed must too.
