@@ -180,6 +180,7 @@ std::size_t assign_regions(std::vector<Segment>& segments) {
     ++count;
   }
   std::vector<Segment*> all;
+  all.reserve(segments.size());
   for (Segment& segment : segments) all.push_back(&segment);
   renumber_regions(all);
   return count;

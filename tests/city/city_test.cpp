@@ -174,7 +174,7 @@ TEST(City, RegionsAreNumberedByPlaceAndNotJunctionsFirst) {
   std::size_t segments_in_first_half = 0;
   for (std::uint16_t region = 0; region < 8; ++region)
     segments_in_first_half += city.segments_of(RegionId{region}).size();
-  EXPECT_NEAR(segments_in_first_half, segments.size() / 2, 3);
+  EXPECT_NEAR(segments_in_first_half, 20, 3);
 }
 
 TEST(City, OneLongLineIsOneRegionThatHoldsAllOfIt) {
