@@ -111,14 +111,17 @@ void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
 }
 
 // Two machines die together, so some regions are left with only a follower. Every vehicle is still answered.
+// Some outages last long enough for the convoy to drive right through such a region, and leave dossiers
+// there.
 void stranding(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
   await(world, kRecoverWithin, [&] { return lapse(testbed); });
   world.run_for(world.between(kLoansWithin, 2s));
   const int first = world.below(kMachines);
+  const Duration longer = world.chance(0.4) ? world.between(3s, 15s) : Duration{};
   for (const int machine : {first, (first + 1 + world.below(kMachines - 1)) % kMachines}) {
     world.tally.count(Fault::kKill);
-    nemesis.take_down(testbed.machines[machine], kStandInWithin + world.between(1s, 2s));
+    nemesis.take_down(testbed.machines[machine], kStandInWithin + longer + world.between(1s, 2s));
   }
   world.run_for(kStandInWithin);
   for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
