@@ -23,6 +23,7 @@ constexpr std::array<Size, kFamilyCount> kLargest{
 
 // How far beyond its class's typical box each end of an unmeasured object may reach.
 constexpr std::array<float, kFamilyCount> kGuessedOverhangM{0, 0, 0.3F, 2.5F};
+constexpr float kOwnHalfLengthM = 2;
 constexpr float kLeastHeightShare = 0.7F;  // Of its class's.
 constexpr float kLeastHeightM = 0.5F;
 
@@ -49,12 +50,18 @@ Size size_of(const Track& track) {
 
 // With no known heading it lies along the vehicle's own road.
 Box box_of(const Track& track, Vec2 offset, Vec2 ahead, bool reported) {
-  return {offset,
+  Box box{offset,
           track.has_heading ? kDirections[track.heading] : ahead,
           size_of(track),
           kMarginM + kThinMarginM / static_cast<float>(2 + track.tally.ballot.seen),
           matter_of(track, reported),
           track.measured ? 0 : kGuessedOverhangM[raw(family_of(track.kind))]};
+  if (std::abs(cross(offset, box.axis)) > box.size.width / 2 + box.margin_m) return box;
+  // In the vehicle's own lane, a guessed length must not swallow the sensor and so hide everything.
+  const float gap_m = std::abs(dot(offset, box.axis)) - box.size.length / 2 - kOwnHalfLengthM;
+  box.overhang_m = std::min(box.overhang_m, track.measured ? 0 : std::max(gap_m, -box.size.length / 4));
+  if (gap_m < -kOwnHalfLengthM && !reported) box.matter = Matter::kNone;  // A second track of its own body.
+  return box;
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   matched.miss_runs.settle(matched.matches, matched.trust >= kDownWeightedBelow, conditions_);
   int moved = 0;
   for (const std::size_t index : lone_) {
-    join_moved(matched, view, looks_[index]);
+    if (!join_renamed(matched, view, looks_[index])) join_moved(matched, view, looks_[index]);
     moved += looks_[index].finding == Finding::kMoved && looks_[index].others.seen >= 2;
   }
   // An object out of place is a lone sighting and a miss, though about half of the misses are in poor view,

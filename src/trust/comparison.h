@@ -70,6 +70,7 @@ class Comparison {
   void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
                        std::vector<fusion::Slot>& slots);
   fusion::Slot nearest_unreported(const Matched& matched, const fusion::Claim& claim) const;
+  bool join_renamed(const Matched& matched, const fusion::View& view, Look& lone);
   void join_moved(const Matched& matched, const fusion::View& view, Look& lone);
 
   const Area& judged_;

@@ -41,6 +41,7 @@ constexpr float kTakeoverS = 0.3F;
 // How far a false sighting by an object out of the vehicle's sight counts as that object. It may be a ghost.
 constexpr float kMaybeGhostLikeness = 0.9F;
 
+constexpr float kRenamedWithinM = 1.5F;
 constexpr float kLikelyCostShare = 0.1F;
 constexpr float kMovingMps = 2;
 // Farther off, a sighting is often placed on a neighbour of the object seen.
@@ -193,6 +194,30 @@ Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) 
     nearest = slot;
   }
   return nearest;
+}
+
+// A vehicle called a person, or the reverse, may get a track of its own, which then excuses the miss of the
+// real one.
+bool Comparison::join_renamed(const Matched& matched, const fusion::View& view, Look& lone) {
+  const Claim& claim = view.claims[lone.claim];
+  matched.forecast.around(claim.position - matched.forecast.standpoint, kRenamedWithinM, nearby_);
+  for (const Slot slot : nearby_) {
+    if (matched.matches.claim_on(slot) != fusion::Associator::kExcused || claim.stance != Stance::kSaw)
+      continue;
+    const Track& track = tracks_[slot];
+    const fusion::Tally& others = voters_.others(matched.voter, slot);
+    if (!reclassified(claim.kind, track.kind, others) || lone.range_m > kFarthestBlamedM) continue;
+    lone = {.track = track.id,
+            .slot = slot,
+            .finding = Finding::kReclassified,
+            .object = track.kind,
+            .claim = lone.claim,
+            .clarity = conditions_.reclassify_clarity(fusion::family_of(track.kind)),
+            .position = claim.position,
+            .others = others.ballot};
+    return true;
+  }
+  return false;
 }
 
 // An object moved beyond its gate shows as a lone sighting and an unreported track. They are one disagreement

@@ -26,6 +26,8 @@ constexpr float kGhostPriorS = 800;
 constexpr float kTimelyGhostStretch = 1.2F;
 constexpr float kGhostExcessPerStretch = 2;
 constexpr float kGhostMemoryS = 20000;
+// For sensors that are fully dim. More flags fewer of a research-grade fleet, and catches later in fog.
+constexpr float kDimStretch = 4;
 constexpr float kOffsetPriorSamples = 100;
 
 constexpr float fourth_power(float value) { return fusion::square(fusion::square(value)); }
@@ -84,6 +86,7 @@ void Conditions::read_first_format(Reader& reader) {
 void Conditions::refresh() {
   if (long_ghosts_.samples > kGhostMemoryS) long_ghosts_ = {long_ghosts_.samples / 2, long_ghosts_.total / 2};
   eyesight_.refresh();
+  stretch_ = std::lerp(1.0F, kDimStretch, eyesight_.dimness());
   const float blind = blind_.mean(0, kLongMissPriorSamples);
   least_miss_limit_s_ = std::max(std::min(kMissLimitPerRootBlindS * std::sqrt(blind), kTimelyMissLimitS),
                                  kMissLimitPerBlindS * blind);
@@ -99,7 +102,7 @@ void Conditions::refresh() {
 float Conditions::coarseness() const {
   const float miss_s = std::max(model_->of(Family::kCar).miss_limit_s[0], least_miss_limit_s_);
   const float ghost_s = model_->of(Family::kPedestrian).ghost_limit_s * ghost_stretch_;
-  return std::max({miss_s / kTimelyLimitS, ghost_s / kTimelyLimitS, 1.0F});
+  return std::max({miss_s / kTimelyLimitS, ghost_s / kTimelyLimitS, stretch_});
 }
 
 bool Conditions::connected_are_listed() const { return connected_.mean(0.5F, 4) < kListedBelowMissRate; }

@@ -43,6 +43,8 @@ class Conditions {
   float ghost_stretch() const { return ghost_stretch_; }
   // What the length of honest misses in open view calls for, whatever the model says.
   float least_miss_limit_s() const { return least_miss_limit_s_; }
+  // At least 1: what to multiply every limit by. Sensors that miss often also err for long.
+  float stretch() const { return stretch_; }
   // At least 1: how many times as long as a production tracker's the sensors' misses or ghosts may last.
   float coarseness() const;
   const Rate& ghost_returns() const { return ghost_returns_; }
@@ -69,6 +71,7 @@ class Conditions {
 
   ByFamily<float> position_sigma_m_{};
   ByFamily<float> size_sigma_{};
+  float stretch_ = 1;
   float ghost_stretch_ = 1;
   float least_miss_limit_s_ = 0;
 };

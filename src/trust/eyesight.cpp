@@ -51,6 +51,11 @@ constexpr float kPeopleHideExcess = 0.06F;
 
 // Misses in the open count in full until they are this multiple of the model's rate.
 constexpr float kToleratedOpenMisses = 3.5F;
+// Sensors start to be dim at these multiples of the model's miss rates, and are fully so at kFullyDim times
+// those.
+constexpr float kDimPedestrians = 2.5F;
+constexpr float kDimCars = 1.2F;
+constexpr float kFullyDim = 1.5F;
 // A miss is a vote where honest sensors miss less often than the first. It makes a witness below the second,
 // if no more than the third is the view's doing.
 constexpr float kVoteBelowMissRate = 0.4F;
@@ -153,6 +158,15 @@ void Eyesight::refresh() {
     grade_round(family);
     grade_over(family);
   }
+}
+
+float Eyesight::dimness() const {
+  const auto excess = [&](Family family, std::size_t band, float from) {
+    const float ratio = open_rates_[raw(family)][band] / model_->of(family).miss_rate[band];
+    return std::clamp((ratio / from - 1) / (kFullyDim - 1), 0.0F, 1.0F);
+  };
+  return std::min(excess(Family::kPedestrian, 1, kDimPedestrians),
+                  std::max(excess(Family::kCar, 1, kDimCars), excess(Family::kCar, 2, kDimCars)));
 }
 
 Eyesight::Rung Eyesight::rung_of(const Glimpse& glimpse, bool height_known) const {

@@ -41,6 +41,8 @@ class Eyesight {
   fusion::Optics optics() const { return optics_; }
   // Unless two vehicles agree on its height, an object is not taken to show over others.
   MissWorth worth(const fusion::Glimpse& glimpse, bool height_known) const;
+  // From 0 to 1: how far both pedestrians and cars are missed in the open more often than the model says.
+  float dimness() const;
   const OpenMisses& open_misses() const { return open_misses_; }
 
   void fields(auto& io) { io(open_misses_, round_, over_, wide_shadows_, people_hide_); }

@@ -152,6 +152,7 @@ class Hearing {
                                         examination_.conditions.ghost_stretch());
     if (weighed.kind == FlagKind::kHidden)
       weighed.limit_s = std::max(weighed.limit_s, examination_.conditions.least_miss_limit_s());
+    weighed.limit_s *= examination_.conditions.stretch();
     return weighed;
   }
 

@@ -224,6 +224,11 @@ TEST_F(FusionTest, AViewJustPastABusTestsWhetherShadowsAreWide) {
   EXPECT_LT(exposure_of(car).flat, 0.5);
 }
 
+TEST_F(FusionTest, ASecondTrackOfTheVehiclesOwnBodyHidesNothing) {
+  add(ObjectClass::kTruck, {2.5, 0});
+  EXPECT_EQ(exposure_of(add(ObjectClass::kCar, {-25, 0})).flat, 1);
+}
+
 TEST_F(FusionTest, ARefutedBoxCastsNoShadow) {
   const Slot car = add(ObjectClass::kCar, {35, 0});
   const Slot invented = add(ObjectClass::kBus, {15, 0}, 1);

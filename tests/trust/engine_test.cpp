@@ -239,6 +239,19 @@ TEST_F(EngineTest, AListThatAlwaysStopsAtItsNearestEightIsNotBlamedForTheRest) {
   EXPECT_EQ(time_to_catch(20s), std::nullopt);
 }
 
+TEST_F(EngineTest, ACarCalledAPedestrianIsCaughtThoughThatHasATrackOfItsOwn) {
+  constexpr Vec2 kCar{-21, 22};
+  int reports = 0;
+  liar().tamper = [&](Report& report, int) {
+    report.objects.push_back(phantom(kCar + Vec2{1.2F, 0}));
+    report.objects.back().size = typical_size(ObjectClass::kCar);
+    if (++reports > 2) hide(report, kCar);
+  };
+  EXPECT_THAT(time_to_catch(), in_time());
+  ASSERT_FALSE(flags.empty());
+  EXPECT_EQ(flags[0].flag.kind, FlagKind::kAltered);
+}
+
 TEST_F(EngineTest, AVehicleInTwoPlacesAtOnceIsDownWeighted) {
   liar().tamper = [](Report& report, int round) { report.position.lon += round % 2 * 0.002; };
   EXPECT_THAT(time_to_catch(), in_time());

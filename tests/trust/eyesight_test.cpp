@@ -29,7 +29,7 @@ class EyesightTest : public testing::Test {
   const Glimpse mostly_over_cars = truck(0, 0.85F, 1);
   const Glimpse half_over_cars = truck(0, 0.57F, 1);
   const Glimpse barely_over_a_van = truck(0, 0.3F, 1);
-  const SensorModel model;
+  const SensorModel model{};
   Eyesight eyesight{model};
 };
 
@@ -37,6 +37,13 @@ TEST_F(EyesightTest, FogMakesMissesCountForNothing) {
   ASSERT_EQ(clarity(open), 1);
   learn(open, 250);
   EXPECT_EQ(clarity(open), 0);
+}
+
+TEST_F(EyesightTest, SensorsAreDimOnlyIfTheyMissBothPedestriansAndCars) {
+  learn({.family = Family::kPedestrian, .band = 1, .exposure = open.exposure}, 300);
+  EXPECT_EQ(eyesight.dimness(), 0);
+  learn({.family = Family::kCar, .band = 1, .exposure = open.exposure}, 60);
+  EXPECT_EQ(eyesight.dimness(), 1);
 }
 
 TEST_F(EyesightTest, ClearWeatherNeverMakesAMissCountForMoreThanTheModelSays) {
