@@ -72,3 +72,17 @@ In a 40 s replay of 500 vehicles, that moved the time with `null` trust from 0.5
   region's knowledge of a dossier to be long out of date, which the convoy seldom brings about.
   Neither needed a rarer story. Both did happen, and healed before anything showed, so each now has a rule of its own, on
   the home's pointer and on the stamps that a holder sends.
+- A third, the stale hint of the holder, then went unfound in 40,000. It needs a dossier left in a region that the vehicle has
+  driven through, so some strandings now last that long.
+
+## The runs
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| 9b3a7f5 | 100,000 | the four above |
+| e89eba3 | 100,000 | none |
+| a0ca9e5 | 30,000 | nine in which a follower had no loan yet (f4072ea), and one late catch after wrong clocks that was not diagnosed |
+| 1673816 | 60,000 | 106773 |
+
+In 106773 a vehicle's clock is wrong for 2.6 s, which leaves misplaced copies of the cars as tracks that nobody sees. For a second
+after the faults the hider is asked about those, and never about the truck. They probably cast shadows until they die. That is not mended.
