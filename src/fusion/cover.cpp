@@ -23,15 +23,19 @@ constexpr std::array<Size, kFamilyCount> kLargest{
 
 // How far beyond its class's typical box each end of an unmeasured object may reach.
 constexpr std::array<float, kFamilyCount> kGuessedOverhangM{0, 0, 0.3F, 2.5F};
+constexpr float kBelievedExistence = 0.6F;
+// More rides out the lapse of an occluder that only one vehicle sees, and lets what has gone hide a lie.
+constexpr float kShadowLingersS = 0.4F;
 constexpr float kOwnHalfLengthM = 2;
 constexpr float kLeastHeightShare = 0.7F;  // Of its class's.
 constexpr float kLeastHeightM = 0.5F;
 
-// A refuted object casts no shadow. Nor does one that has only ever been a passing claim of someone else's.
-Matter matter_of(const Track& track, bool reported) {
+// A refuted object casts no shadow. Nor does one that no witness sees now, unless it was believed a moment
+// ago.
+Matter matter_of(const Track& track, bool reported, float unseen_s) {
   const Ballot& ballot = track.tally.ballot;
-  if (ballot.denied() || (!reported && ballot.seen == 0 && track.existence.mean() <= 0.6F))
-    return Matter::kNone;
+  const bool gone = track.existence.mean() <= kBelievedExistence || unseen_s > kShadowLingersS;
+  if (ballot.denied() || (!reported && ballot.seen == 0 && gone)) return Matter::kNone;
   return track.kind == ObjectClass::kPedestrian ? Matter::kPerson : Matter::kVehicle;
 }
 
@@ -49,12 +53,12 @@ Size size_of(const Track& track) {
 }
 
 // With no known heading it lies along the vehicle's own road.
-Box box_of(const Track& track, Vec2 offset, Vec2 ahead, bool reported) {
+Box box_of(const Track& track, Vec2 offset, Vec2 ahead, bool reported, float unseen_s) {
   Box box{offset,
           track.has_heading ? kDirections[track.heading] : ahead,
           size_of(track),
           kMarginM + kThinMarginM / static_cast<float>(2 + track.tally.ballot.seen),
-          matter_of(track, reported),
+          matter_of(track, reported, unseen_s),
           track.measured ? 0 : kGuessedOverhangM[raw(family_of(track.kind))]};
   if (std::abs(cross(offset, box.axis)) > box.size.width / 2 + box.margin_m) return box;
   // In the vehicle's own lane, a guessed length must not swallow the sensor and so hide everything.
@@ -93,7 +97,8 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
   });
   shadows_.clear();
   for (const Slot slot : near_)
-    shadows_.add(box_of(tracks[slot], forecast.offset(slot), reach.ahead, matches.claim_on(slot) > 0));
+    shadows_.add(box_of(tracks[slot], forecast.offset(slot), reach.ahead, matches.claim_on(slot) > 0,
+                        forecast.since_epoch_s - tracks.since_epoch_s(tracks[slot].seen)));
   add_walls(city, forecast.standpoint, range_m + kOverhangM);
   shadows_.project(reach.sensor_height_m);
 
