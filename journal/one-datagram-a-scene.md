@@ -4,7 +4,7 @@
 
 The 300-vehicle intersection on one-core machines had a p99 of 25 ms in one run and 83 ms in another. In the bad run the
 leader's machine was 76% busy, and the node's own process only 29%. The other 47% went with about 9,400 datagrams a
-second, so **a datagram costs that machine about 50 us**, half of all that the node spends on a report. Two in three of them were
+second, so we reckoned 50 us a datagram, half of all that the node spends on a report. Two in three of them were
 answers: a delta was 1,305 bytes, and a datagram holds 1,140. At 200 vehicles, where answers took 1.4 datagrams, p99 was 14 ms.
 
 ## Options
@@ -45,6 +45,15 @@ shared 32-core AMD EPYC virtual machine at a load of about 20. The nodes ran und
 | blocks | 1.92 to 2.00 | 66 to 71% | 16.0 to 17.8 |
 | runs | 1.03 to 1.08 | 51 to 58% | 14.4 to 16.7 |
 
-The model has the real machines' load and not their stalls, so it shows headroom and not that the stalls are gone.
+**Real machines did not bear the model out.** On three sets of one-core machines, the leader's was 54, 54 and 19% busy before,
+and 58, 48 and 22% after, and both versions had a p99 under 20 ms. The model only repeated our guess that every datagram
+costs the same. An answer's two datagrams leave in one system call, and the second seems to be nearly free. Nor did a real-time
+thread that woke every 4 ms see those machines stall once. The bad run of 83 ms looks like a slower machine, or busier
+neighbours, and one run in six still has a p99 of 55 ms that we can't explain.
 
-The gain is a step. Past about 370 objects in a scene, answers take two datagrams again, and then the arms must be split.
+Runs stay, for a smaller reason than they were built for: a vehicle at the junction receives a fifth fewer bytes in nearly half the
+datagrams, each of which a radio may lose. Past about 370 objects in a scene, answers take two again.
+
+In the pilot the same junction also serves neighbours and follows other regions. Its leader's machine was then 81 to 87% busy,
+and 5 to 7% of its reports were late, against none with its arms split. The product does not split a junction by itself,
+since a segment's region is fixed when the map is made.

@@ -37,8 +37,29 @@ nothing up to ten homes. With 260, the last hears after 2.6 s, which is inside t
 Storing whether a home has answered would end the repeats altogether. It costs a write for every handoff and a new stored
 format, and was not built.
 
+## The run on a thousand machines
+
+[The figures](../docs/figures.md#40000-vehicles-on-1000-machines) are of ba8a3fc. Cost held, the checker coped, and between
+troubles 99.96% of reports were fresh. But the run found what the rehearsal, on loopback and with a fortieth of the vehicles, could not.
+
+**A slow network made the links all-to-all.** We expected about a hundred links a node. At 85 s the median was 934. That network holds
+up the first packets between two machines, and all 40,000 vehicles appeared in one instant, so few were answered at first. A
+vehicle that isn't served asks another of its eight seeds every 300 ms. The seed relays the report, and when that goes unanswered it asks the
+region's members and spares for their leader. A node is a seed to 350 vehicles all over the city, so it soon had
+dialled everyone, and each dial was more work for the jammed network. Nodes relayed 10,000 reports each, and the jam lasted 36 s.
+This chain is read from the code and those counts, and was not reproduced.
+
+**Then they all closed at once.** At 101 s, with no fault, 97% of reports went unanswered, and links timed out all over the city.
+It was 180 s after the nodes had started, together, and each closed its idle links every 60 s from its start. That sweep was
+the first to find the jam's 400,000 links idle. Goodbyes to cold peers would jam the network again, and the seeds then remade the links.
+The timing is the only evidence. Links now take turns, a sixtieth each second (8a9a8e1). On 20 local nodes they
+closed over about 40 s. **The large run was not repeated**, so whether that is enough is not known.
+
 ## What is left
 
+- The all-to-all links themselves. Asking seeds ever more slowly, and not looking among spares for the sake of a relay, would
+  bound them. Both slow the finding of a region that has moved, so they need the fault tests' full attention, and were not built.
+- Liars in the large scenario start within 15 s, so that run says little of detection. The next should let the fleet appear gradually.
 - Followers and homes are drawn from the whole city, whatever the distance. That suits one city's network, and no wider one.
 - Every node holds the whole map, and looks up every node's host name when it starts.
 - Placement knows nothing of traffic. With fewer nodes than regions, a hot junction's leader may lead a second region.
