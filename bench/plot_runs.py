@@ -22,7 +22,7 @@ def over_time(axes: Any, verdicts: list[Any]) -> None:
         if busy:
             times = [second["t"] - seconds[0]["t"] for second in busy]
             axes.plot(times, [shown(second[place]["p99_ms"]) for second in busy], label=label, linewidth=1)
-    axes.set(xlabel="seconds", ylabel="each second's p99, ms")
+    axes.set(xlabel="seconds after the warm-up", ylabel="each second's p99, ms")
 
 
 def over_load(axes: Any, verdicts: list[Any]) -> None:
@@ -46,7 +46,7 @@ def main() -> None:
     axes.set_yscale("log")
     axes.set_yticks([5, 10, 25, 50, DEADLINE_MS, UNANSWERED_MS], ["5", "10", "25", "50", "150", "no answer"])
     axes.minorticks_off()
-    axes.legend(frameon=False, loc="upper left")
+    axes.legend(frameon=False, loc="lower left", ncols=3)
     figure.savefig(options.image, dpi=110)
 
 
