@@ -4,7 +4,8 @@
 
 The pilot cost 149 to 170 us of node CPU a report, against a limit of 100 and an aim of 50. The profile was flat: no
 function had over 7%. But within the largest, about half of the samples fell on the first load of a track or of a vote. A
-lane serves many regions, sleeps between turns, and finds its caches cold each time. **The limit is still missed.**
+lane serves many regions, sleeps between turns, and finds its caches cold each time. The first steps below did not reach the limit.
+[The second pass](#the-second-pass) did, narrowly, and **the aim is missed.**
 
 ## Before and after
 
@@ -55,15 +56,40 @@ None of these was kept, and none is in the history.
 | Naps of 10 ms in place of 5 | 6% less CPU in two runs of three. But p50 rose by 2 ms, and time with null trust from 1.8% to 2.5% |
 | Publishing to the feed on the frames' beat | A quarter fewer turns, and a gain within the noise. Cutting a frame also expires votes, and three scripted liars were then caught less often |
 
+## The second pass
+
+Commit 91dc79c cost 126 to 147 us, and f81e573 costs 86 to 95, or 94 to 100 on the same regions as before. Association and cover
+gained about 6 us of new work in between. [Figures](../docs/figures.md) has the runs.
+
+**I was wrong that it all waits for memory.** A replay in steps of 100 ms, which finds each region's tracks cached, fused a report
+in 33 us against 38. The time was in branches that can't be predicted, in chains of steps that each wait for the last, and in
+copying structs that had just been written field by field. Steps in fusion were checked by a replay's log, which stayed the same to
+the byte, and timed side by side on a busy machine.
+
+| step | commit | us a report saved |
+| --- | --- | --- |
+| [Keep a junction's arms in one region](map-and-areas.md#regions) | 33c96d3 | 7 to 10 |
+| [One lane a node](lanes-and-naps.md), and the feed in batches | e21de37 | 10 |
+| Search the slots in vector passes. Match in passes with no branches, and sort only what is contested | 677d02a | 5 in a replay, and more live |
+| Cast 32 boxes' rays in turn | 82d4510 | 3 |
+| Decode in place, and ask for each track eight turns before its use | 9cc9b3a | 2 |
+| [One stored row for a round](storage-library.md#one-row-for-a-round) | 3526453 | 1, within the noise |
+
+| failed, and not kept | result |
+| --- | --- |
+| [Frames 15 or 20 ms apart](lanes-and-naps.md#longer-beats-again) | 1 to 6%, for up to twice the latency |
+| Link-time optimisation, x86-64-v3 throughout, and library calls for `rep stos` | Each within 1% again |
+| OpenSSL's ChaCha20-Poly1305 for datagrams | 0.9 us against libsodium's 1.2 at 750 bytes, and slower at 100. Not worth a second library in vehicles |
+| Packing a scene's blocks with vectors | 0.2 us |
+| Building a JSON object's fields without clearing them first | 0.4 us of a replay's 52, and 3 us worse with `std::optional` |
+
 ## What is left
 
-With one lane, the CPU goes roughly thus: 13% to cutting and encoding frames, 10% to association, 7% to withdrawing and counting
-votes, 8% to working out cover, 11% to the lane's system calls, 8% to the disk and 4% to ciphers. A second lane adds
-15%, most likely by doubling the cold turns. No one of these is worth the fifth that is missing. Untried:
+The CPU goes roughly thus: 16% to cover, 13% to the lane's system calls, 12% to cutting and encoding frames, 9% to the disk, 7% to
+association, 6% to withdrawing and counting votes, and 6% to ciphers. No function has over 4%. Half of it can't be had by tuning:
+it would take judging fewer reports, or a cheaper model of sight. Untried:
 
-- Running a lightly loaded node's lanes on one thread.
-- Sending each round to one follower, and to the other only every few. It would cut the disk's work by up to a third, and
-  makes the loss of the first follower a stall.
-- Sending a neighbour only every other view of a vehicle, which changes what the detector decides.
+- Narrowing the tracking margin from 80 m to about 64, which would crop views by a fifth and leave far phantoms near a boundary unjudged.
+- Placing regions by their load and not their count, which would give the busiest lane room.
 
-Replay spends a fifth of its time on JSON. Five times real time needs 40 us a report in all, and it takes about 85.
+A quarter of a replay is parsing JSON. Five times real time on eight cores needs 40 us a report in all, and it takes about 75.

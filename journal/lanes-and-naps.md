@@ -46,5 +46,25 @@ A lane naps only once a wait has ended within half a beat, and stops when a nap 
 
 I first gave a node a lane for each core. At 800 vehicles, one, two and four lanes cost 269, 347 and 450 us a report, all
 at a p99 of 11 ms: each lane has its own turns, links and syncs, and adjacent regions fall on different lanes. On the 5 ms
-beat, four lanes still cost 305 us against 234. So the default is a lane for each eight regions led, and at least two where
-there are the regions and cores for them.
+beat, four lanes still cost 305 us against 234. So the default was a lane for each eight regions led.
+
+The pilot on eight nodes then had two lanes a node, at 96 to 105 us against 86 to 95 with one (f81e573, an idle machine). I had
+blamed cold caches, and planned to run light lanes on one thread. But the profiles showed the same time in our own code: the
+second lane's cost was in the kernel's link writes and the disk's syncs, which a shared thread would keep. So it was not built.
+The default is now a lane for each 16 regions, and at least two for a node with over a sixth of the city (e21de37). The price is
+room: the pilot's busiest lane is two thirds full, and a lane that is full sheds reports while other cores idle.
+
+## Longer beats, again
+
+At a0ca9e5, six runs of each on an idle machine, with the pilot's junctions split:
+
+| frame gap, nap | mean CPU a report | p99 | time with null trust |
+| --- | --- | --- | --- |
+| **10, 5 ms** | 103 us | 14 ms | 2.5% |
+| 10, 10 ms | 99 | 17 | 3.4% |
+| 15, 5 ms | 101 | 20 | 2.6% |
+| 20, 5 ms | 99 | 25 | 2.6% |
+| 20, 10 ms | 96 | 26 | 3.4% |
+
+Runs of one variant differed by up to 15%. Nearly every answer is a delta against its own base, so fewer frames save only the cut.
+All of the latency that there was to trade would buy 6%, and the beats stay.

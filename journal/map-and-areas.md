@@ -19,6 +19,9 @@ are wrong by five parts in a million, far below any sensor. It won. It has two t
 was dropped, which a paraboloid gives to under a centimetre at 50 km. And the far side of the Earth lands on the city
 itself, so a liar's antipode would have been on a road: such places are now sent far off the map.
 
+Going back was then 6% of a replay. The log's writer now projects six places for a scene, and interpolates the rest to within a
+millimetre (ad44d40).
+
 ## Areas
 
 A scene holds what belongs to its segment, which is a Voronoi cell of a line, clipped at 1 km, joined with a 50 m margin.
@@ -49,3 +52,19 @@ Indexing the 600 km city takes 6 ms, and its plan is 680 KiB.
 Greedy growth from seeds along a Hilbert curve gives compact regions with near ids, and is deterministic. It can't
 promise a count, though, and the pilot is 240 segments of 250 m that must make exactly 120. So a city file may state its
 regions, which also lets an operator split a hot junction by hand (2f96c02).
+
+Those seeds ignored junctions, where traffic queues, and each region with an arm of one fuses all of its traffic. Counting
+showed 1.4 views a report in the pilot, whose simulator put every junction's arms in four regions. A junction whose arms end in
+mid-block now seeds a region first (33c96d3). One core of a busy machine replayed each recording both ways:
+
+| streets, with no regions stated | regions | views a report | CPU, s |
+| --- | --- | --- | --- |
+| the pilot's, 5 s | 120 to 101 | 1.08 to 0.65 | 15.1 to 11.8 |
+| `streets.toml`, 30 s | 16 | 1.07 to 0.57 | 9.0 to 7.1 |
+| `town.toml`, 30 s | 3 to 5 | 0.70 to 0.59 | 1.8 to 1.7 |
+
+Of the scripted liars, 428 of 606 were caught in 3 s before and 428 of 607 after, with 9 and then 6 of 4,510 honest vehicles flagged.
+The pilot's scenario is drawn the same way, still in 120 regions. That changes the benchmark, so its figures are given both ways.
+
+The first version numbered the junctions first. A node leads a run of ids, so two of eight nodes had all 30, and the busiest
+filled its lane and missed deadlines. Regions are now numbered along the curve after they are made (e13f8ea).

@@ -24,3 +24,21 @@ value only once, so defaults, letter case and messages that quote the bad value 
 Writing an object's ten numbers with fmt's fixed precision took 1.4 us. Rounding to an integer and printing that takes
 0.32 us for the whole object, 0.22 us of it the projection. Trust is the exception, and is written exactly: rounded,
 0.49999 would read as not down-weighted.
+
+## Keeping the cores busy
+
+Regions advance in steps of 10 ms, and a step lasts as long as its busiest region, so that one now starts first. Most segments
+publish in the same step, and one thread used to format them all (ad44d40). The pilot then keeps 7.6 of 8 cores busy. On 32 it
+reaches 3.8 times real time, where the hot intersection sets the pace.
+
+More threads can be worse, since idle ones spin. Six runs each of 30 s of the town, on an idle 32-core machine:
+
+| threads | seconds | user CPU, s |
+| --- | --- | --- |
+| 32 | 1.0-1.2 | 8.0-8.6 |
+| 8 | 0.8-1.0 | 3.6-4.2 |
+| 4 | 0.7-0.8 | 2.4-2.7 |
+| 3, with all regions on one | 1.3-1.6 | 2.5-2.9 |
+
+So a replay takes three threads and one for every four regions, up to 16 (50f1e35). I expected a region to run faster if it kept to
+the thread that last had it. It made no difference, and was not kept.

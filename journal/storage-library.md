@@ -27,6 +27,25 @@ SQLite is near the best on every count, and reports damage as an error.
 Real values were nearer 30 KB. At six a sync, pages of 4, 8, 16 and 32 KiB cost 137, 115, 109 and 100 us. Alone, they wrote
 1.5, 1.8, 2.4 and 1.6 times the value. The store used 8 KiB until a round [shrank to 15 KB](cpu-per-report.md), and now uses 4.
 
+## One row for a round
+
+A round was three rows of changing sizes, and the header a fourth. Each rewrite freed and took pages, and touched leaves that it
+shared. They are now one row, padded to whole pages, which SQLite overwrites in place (3526453). It must be an upsert: after
+`REPLACE` the log still had the free list's pages in every commit. With 1,400 vehicles on three nodes, writes fell from 9.0 to
+7.8 MB/s, and on 120 nodes from 94 GB a day to 52, with the regions redrawn too. I expected half on the former. I had taken a round
+for 9 KB from a count that included the start, and it is 15: what is left is 1.4 bytes for each byte stored.
+
+So the rest must come from the round, of which tracks are over half.
+
+| option | result |
+| --- | --- |
+| Tracks and existence beliefs in every second commit (873f577) | 19% fewer bytes. But a ghost is refuted only once that is committed: those shown rose from 9.7% to 11.1% of objects at the intersection |
+| In every third | 24% fewer, and 12.4% |
+| Tracks as changes to an earlier round's | Not built. In a rolling upgrade an older node would take over from the earlier round |
+| Sending the second follower every fifth round | Not built. It would save up to a quarter, and leave the third copy behind just when two disks are lost |
+
+Scenes come before disks, so every commit still has the tracks.
+
 ## One checksum for a replica
 
 SQLite checks its log but not its pages. A checksum on each row would miss a lost row, and a copy of a running store, whose
