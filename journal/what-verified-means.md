@@ -59,14 +59,34 @@ sensors the figure is 0.1 to 0.9.
 
 The service passed all three as it was.
 
+## The last missing objects
+
+`evaluate --seed 12000000` still found 13 reported objects in no scene. We logged each vote near them, and played research-grade
+traffic with up to 150 ms more jitter, which gave 18 in 1.5 million reports. Every case that we opened was the service's fault, and
+none the checker's.
+
+| cause | remedy |
+| --- | --- |
+| Most: at a handoff, the old region accepts a report, and the next goes straight to the new region. The first one's view arrives second, and was refused as late | A refused view casts no votes, but its sightings are owed to the scenes |
+| A lone sighting's track is taken, within tens of milliseconds, by a sighting with another velocity | For 100 ms, each scene is checked against the sightings that it owes. One with nothing near gets a track with no votes |
+| Alignment moves a far sighting 2.4 to 2.9 m, and a neighbour's gate adds 2 m. Only the holder knew where it was reported, and it looked only at its own tracks | Sightings moved over 1.2 m follow the view, as reported |
+| A ghost over 50 m from its road is fused 0.8 m away, just outside its segment's area | Areas overlap by 6 m |
+
+Our earlier guess for the second, a gate on velocity between unlike classes, mended nothing: the classes were alike. For the third,
+putting the alignment in each view would be plainer, but a node of 0.1.0 would refuse such views during an upgrade, whereas it
+passes over a repeat. Owing costs 1 to 2% of the service's CPU by `perf`, since a sighting close to a track with three witnesses is not watched.
+With research-grade sensors, second copies and ghosts went from 29.05% to 29.06% of objects.
+
+## Phantoms verified by ghosts
+
+We had put the last verified phantoms down to two colluders. All three cases had one liar. Honest vehicles missed the phantom in
+a fair view, which doesn't lower existence, so the liar alone raised it to 0.97. Then two others had a ghost within 1.5 m in the same
+100 ms, which made three sightings. Now, while anyone misses an object, three sightings must have stood at the ends of two rounds.
+
 ## What is left
 
-- With research-grade sensors, two colluders and an honest vehicle's ghost on the same spot are three sightings. That verified a
-  phantom for a few scenes in 5 of 60 runs of the simulator, each of 30 s. It did in none of 40 on the other two generators, and none of 130
-  with production-grade sensors.
-- Two of those 60 runs each lack one ghost, from a late report with the next within 20 ms. In one, the next report gave its track to a
-  passing car. In the other, the segment's region never fused the late report, probably because the next overtook it at a handoff. Our
-  guess, a gate on velocity between unlike classes, mended neither, and was not kept.
+- Ghosts that last for two rounds on a phantom's spot, two of them or one beside two colluders, would still verify it.
+- A sighting whose track has three witnesses is trusted to stay within 1.2 m for 100 ms, and is not watched.
 - Identities 2 m apart count as independent, though two cars can't stand so.
 
 Figures "per 10,000" are from a throwaway scorer that pairs true and shown objects one to one.

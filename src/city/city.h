@@ -54,7 +54,7 @@ class City {
   const Area& scene_area(SegmentId segment) const;
   const Area& tracked_area(RegionId region) const;  // Includes the scene areas of its segments.
   // Appends, in rising order, each region whose tracked area may come within `radius_m` of the place.
-  // Never too few.
+  // Never too few, but for where a tracked area overlaps what belongs to another region.
   void regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const;
   // Appends, once each, the walls that may come within `radius_m` of the place.
   void walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const;

@@ -78,9 +78,10 @@ class Survey {
       candidate.distance_m = norm(candidate.offset);
     }
     const Candidate best = std::ranges::min(candidates, {}, &Candidate::distance_m);
+    const Square overlapping{square.centre, square.half_m + kOverlapM};
     for (Candidate& candidate : candidates) {
       candidate.contends = candidate.contends && candidate.distance_m - square.radius_m() <= reach_m_ &&
-                           !is_beaten_everywhere(candidate, best, square);
+                           !is_beaten_everywhere(candidate, best, candidate.own ? overlapping : square);
     }
     std::erase_if(candidates, [&](const Candidate& candidate) {
       return !candidate.contends && !(candidate.own && candidate.distance_m - square.radius_m() <= margin_m_);

@@ -40,7 +40,8 @@ bool borne_out(const Track& track, int witnesses, Instant now) {
   const int otherwise = track.named ? seen_otherwise(track) : 0;
   const int seen = ballot.seen - otherwise;
   const bool lapse = now < track.corroborated_until - kCorroboration + kThirdMayLapse;
-  return witnesses - otherwise >= 2 && seen >= (lapse ? 2 : 3) && seen > ballot.doubted &&
+  const bool outlasts_doubt = ballot.doubted == 0 || track.rounds_corroborated >= kRoundsToOutlastDoubt;
+  return witnesses - otherwise >= 2 && seen >= (lapse ? 2 : 3) && seen > ballot.doubted && outlasts_doubt &&
          track.rounds >= kRoundsToBeHeard && track.committed_existence > kVerifiedAbove;
 }
 

@@ -10,8 +10,6 @@ constexpr Vec2 kNowhere{1e9F, 1e9F};
 constexpr float kHeadingFromSpeedMps = 2;
 // One poor sensor may give a parked car this speed. More keeps a known heading longer in a slow turn.
 constexpr float kLoneSpeedErrorMps = 3;
-// Two ends of rounds have a whole round between them, and so a scene on the feed.
-constexpr std::uint8_t kRoundsOwed = 2;
 // A derived velocity is too noisy to give a heading before this many strides.
 constexpr int kStridesToDerive = 4;
 // The share of each round's strides that goes into a derived velocity. More follows a turn sooner, with more
@@ -146,8 +144,12 @@ void Tracks::advance(Slot slot, Duration step) {
   if (tally.reporters > 0 && tally.velocities == tally.reporters) track.derived_velocity = motion;
   place(slot, here, motion);
 
-  if (tally.ballot.seen >= 3 && tally.ballot.seen > tally.ballot.missed)
+  if (tally.ballot.seen >= 3 && tally.ballot.seen > tally.ballot.missed) {
     track.corroborated_until = epoch_ + kCorroboration;
+    track.rounds_corroborated += track.rounds_corroborated < kRoundsToOutlastDoubt;
+  } else if (epoch_ >= track.corroborated_until) {
+    track.rounds_corroborated = 0;
+  }
   // Only one vehicle's echo is ever put on a track, so a second witness has seen something there.
   if (tally.ballot.seen >= 2) track.echo = false;
   track.rounds += track.rounds < 255;

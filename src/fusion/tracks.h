@@ -21,6 +21,11 @@ inline constexpr Duration kSpotLifetime = 500ms;
 inline constexpr Duration kCorroboration = 4s;
 // By this many rounds from its birth, each vehicle in view of a track has had a report in which to deny it.
 inline constexpr std::uint8_t kRoundsToBeHeard = 2;
+// What some vehicle doubts is verified only once three sightings have stood at the ends of this many rounds,
+// which one report's ghost seldom does. More holds out against longer ghosts, and is slower to verify.
+inline constexpr std::uint8_t kRoundsToOutlastDoubt = 2;
+// Two ends of rounds have a whole round between them, and so a scene on the feed.
+inline constexpr std::uint8_t kRoundsOwed = 2;
 
 // The existence Beta, in rounds of one full witness. The uniform prior is kept apart, so that it never fades.
 struct Existence {
@@ -77,7 +82,8 @@ struct alignas(kCacheLineBytes) Track {
   bool pending = false;
   bool superseded : 1 = false;  // Since its last sighting, one on its spot has gone to another track.
   std::uint8_t rounds_owed : 2 =
-      0;                          // Counts down from a sighting's arrival, however late. It shows till then.
+      0;  // Counts down from a sighting's arrival, however late. It shows till then.
+  std::uint8_t rounds_corroborated : 2 = 0;  // Since it last was not corroborated. It saturates.
   std::uint8_t rounds_apart = 0;  // Counts down from a report that listed both it and another on its spot.
 
   ObjectClass apparent_kind() const { return apparent_class(kind, size.length); }

@@ -34,6 +34,10 @@ void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Ve
     if (!engine.write_last_view(*neighbour.tracked, view_)) continue;
     Writer{neighbour.views}(header, view_);
     anything_queued_ = true;
+    // As a repeat with no stamp, it casts no votes, and a node of release 0.1.0 passes over it.
+    view_.clear();
+    if (engine.write_last_moved(*neighbour.tracked, view_))
+      Writer{neighbour.views}(ViewHeader{header.vehicle, header.group, header.measured, std::nullopt}, view_);
   }
 }
 

@@ -82,6 +82,7 @@ class Region {
                               Now now);
   std::optional<Stamp> judge(const trust::Arrival& arrival, const Stamp& weight, Held& held, Instant now);
   void fuse_views(RegionId from, const ViewBatch& batch, Now now);
+  void show_refused(ByteView view, WallTime measured, Refusal refusal, Now now);
   Instant place_in_time(WallTime measured, Now now);
 
   // region_errands.cpp

@@ -110,13 +110,24 @@ void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
       visitor.holder = from;
       commit_early_ |= !weight && header.stamp->down_weighted();
     }
-    if (visitor.admit(header.measured, header.stamp.has_value(), now)) continue;
+    if (const auto refusal = visitor.admit(header.measured, header.stamp.has_value(), now)) {
+      show_refused(view, header.measured, *refusal, now);
+      continue;
+    }
     if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
     engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
                       now.mono);
     if (weight) engine_.expire_by(header.vehicle, weight_until);
     ++counters_.views;
   }
+}
+
+// The neighbour accepted the report, so its objects must show. At a handoff, the vehicle's next report may
+// come straight here and overtake it. A repeat says where the sightings that alignment moved were reported.
+void Region::show_refused(ByteView view, WallTime measured, Refusal refusal, Now now) {
+  if (now.wall - measured > kOldestReport) return;
+  const auto placing = refusal == Refusal::kRepeated ? trust::Placing::kAsReported : trust::Placing::kAligned;
+  engine_.show_view(view, placing, place_in_time(measured, now), now.mono);
 }
 
 Instant Region::place_in_time(WallTime measured, Now now) {

@@ -90,6 +90,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   state.vote(voter, judgement.stamp, arrival.measured);
   if (judgement.stamp) state.mark_unwitnessed(voter);
   state.voters.cast(voter, now);
+  state.owe_report(alignment, 1 + report.objects.size(), arrival.measured, now);
   state.view->displaced = voter.displaced;
   const auto sums =
       static_cast<std::uint32_t>(std::ranges::count(dossier.pairs, Tier::kScreened, &Pair::tier));
@@ -106,6 +107,7 @@ void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
   state.take_matched_slots();
   state.vote(voter, std::nullopt, arrival.measured);
   state.voters.cast(voter, now);
+  state.owe_report(alignment, state.slots.size(), arrival.measured, now);
 }
 
 float Engine::last_reach_m() const {
@@ -120,6 +122,10 @@ bool Engine::write_last_view(const Area& area, Bytes& out) const {
   return write_view(state_->last_view, area, out);
 }
 
+bool Engine::write_last_moved(const Area& area, Bytes& out) const {
+  return write_view(state_->last_moved, area, out);
+}
+
 bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                        const std::optional<Stamp>& committed, Instant now) {
   State& state = *state_;
@@ -132,7 +138,16 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   state.take_matched_slots();
   state.vote(voter, committed, measured);
   state.voters.cast(voter, now);
+  state.owe_view(Placing::kAligned, measured, now);
   return true;
+}
+
+void Engine::show_view(ByteView view, Placing placing, Instant measured, Instant now) {
+  State& state = *state_;
+  if (!read_view(view, state.foreign_view)) return;
+  state.view = &state.foreign_view;
+  state.slots.assign(state.view->claims.size(), fusion::kNoSlot);
+  state.owe_view(placing, measured, now);
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
@@ -152,6 +167,7 @@ void Engine::close(VehicleId vehicle, Dossier& dossier, Instant /*now*/) {
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   state_->voters.expire(now);
+  state_->settle_owed(now);
   cut_scene(state_->tracks, state_->city.scene_area(segment), now, degraded, objects);
   return now >= state_->overflow_until;
 }
@@ -163,6 +179,7 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 Load Engine::end_round(Instant now) {
   State& state = *state_;
   state.voters.end_round(now);
+  state.owed.expire(now);
   state.tracks.end_round(now);
   state.conditions.refresh();
   Load load;
@@ -205,6 +222,7 @@ bool Engine::restore(ByteView saved, Duration age, Instant now) {
   if (format == 0 || format > kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
   // What was fused before now rests on tracks that are gone.
   state.voters.clear();
+  state.owed.clear();
   state.cases.clear();
   state.tracks = std::move(tracks);
   state.conditions = conditions;

@@ -32,6 +32,9 @@ struct Load {
   std::uint32_t second_tier = 0;
 };
 
+// Where the sightings of a view are.
+enum class Placing : std::uint8_t { kAligned, kAsReported };
+
 // Fusion and both tiers of trust for one region: no I/O, no clock, and the same calls give the same results.
 //
 // A vehicle's weight is the stamp passed in with its report, which is committed and never the dossier's own.
@@ -51,10 +54,14 @@ class Engine {
   float last_reach_m() const;
   // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
   bool write_last_view(const Area& area, Bytes& out) const;
+  // The same for only those of its sightings that alignment moved far, each where it was reported.
+  bool write_last_moved(const Area& area, Bytes& out) const;
   // Fuses a neighbour's view. It replaces the vehicle's last, even one of the same instant. False if
   // malformed.
   bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                  const std::optional<Stamp>& committed, Instant now);
+  // Sees that the next scenes show the sightings of a view that casts no votes.
+  void show_view(ByteView view, Placing placing, Instant measured, Instant now);
 
   // Changes the weight of the vehicle's current report, if it has any, without waiting for its next.
   void restamp(VehicleId vehicle, const Stamp& committed);

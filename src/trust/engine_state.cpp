@@ -21,6 +21,11 @@ constexpr float kShortestStrideS = 0.04F;
 constexpr float kLongestStrideS = 0.6F;
 // A scene has an object this near each reported one. Less shows more objects twice.
 constexpr float kShownWithinM = 2.9F;
+// The same for a track that strays after the report. It is wider, so that a track at the edge stays alone.
+constexpr float kOwedWithinM = 3.6F;
+// Neighbours are also told where a sighting was reported if alignment moved it this far, and allow the rest
+// that much less. Less sends more, and more shows more objects twice.
+constexpr float kMovedFarM = 1.2F;
 // A scene says that it is incomplete for this long after a sighting found no room.
 constexpr Duration kOverflowNotice = 300ms;
 
@@ -146,6 +151,31 @@ void Engine::State::echo_strays(const fusion::Alignment& alignment, std::size_t 
     if (slots.back() != fusion::kNoSlot) tracks[slots.back()].echo = true;
     view->claims.push_back(echo);
   }
+}
+
+void Engine::State::owe_report(const fusion::Alignment& alignment, std::size_t sightings, Instant measured,
+                               Instant now) {
+  last_moved.standpoint = view->standpoint;
+  last_moved.claims.clear();
+  for (std::size_t index = 0; index < sightings; ++index) {
+    const fusion::Claim& claim = view->claims[index];
+    const Vec2 reported = as_reported(claim, alignment, view->standpoint);
+    owed.add(claim, reported, kOwedWithinM, slots[index], measured, now);
+    if (norm_squared(reported - claim.position) > fusion::square(kMovedFarM))
+      last_moved.claims.emplace_back(claim).position = reported;
+  }
+}
+
+void Engine::State::owe_view(Placing placing, Instant measured, Instant now) {
+  const float within_m = kOwedWithinM - (placing == Placing::kAligned ? kMovedFarM : 0);
+  for (std::size_t index = 0; index < view->claims.size(); ++index) {
+    const fusion::Claim& claim = view->claims[index];
+    if (affirms(claim.stance)) owed.add(claim, claim.position, within_m, slots[index], measured, now);
+  }
+}
+
+void Engine::State::settle_owed(Instant now) {
+  if (!owed.settle(now)) overflow_until = now + kOverflowNotice;
 }
 
 void Engine::State::vote(fusion::Voter& voter, const std::optional<Stamp>& stamp, Instant measured) {

@@ -1,6 +1,7 @@
 // What an Engine holds, and the steps that a report takes through it.
 #pragma once
 
+#include "fusion/owed.h"
 #include "trust/clips.h"
 #include "trust/comparison.h"
 #include "trust/engine.h"
@@ -45,6 +46,13 @@ struct Engine::State {
   // at both places, so that nothing reported is ever missing.
   void echo_strays(const fusion::Alignment& alignment, std::size_t sightings, Instant measured);
 
+  // Owes scenes each sighting of the report where it was reported, and keeps in `last_moved` those that
+  // alignment moved far.
+  void owe_report(const fusion::Alignment& alignment, std::size_t sightings, Instant measured, Instant now);
+  // Owes scenes each sighting of a neighbour's view, whose tracks are `slots`.
+  void owe_view(Placing placing, Instant measured, Instant now);
+  void settle_owed(Instant now);
+
   // Replaces the voter's votes with the view's claims on `slots`.
   void vote(fusion::Voter& voter, const std::optional<Stamp>& stamp, Instant measured);
   void take_matched_slots();
@@ -58,6 +66,7 @@ struct Engine::State {
   std::unique_ptr<Examiner> examiner;
   fusion::Tracks tracks;
   fusion::Voters voters{tracks};
+  fusion::Owed owed{tracks};
   Conditions conditions{model};
   absl::flat_hash_map<VehicleId, Case> cases;
   Instant overflow_until;
@@ -70,6 +79,7 @@ struct Engine::State {
   static inline thread_local fusion::Cover cover;
 
   fusion::View last_view;
+  fusion::View last_moved;
   fusion::View* view = &last_view;  // The one being fused.
   Comparison comparison{area, model, tracks, voters, conditions};
   std::vector<fusion::Slot> slots;

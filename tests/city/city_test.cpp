@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "city/city_file.h"
+#include "city/territory.h"
 
 namespace harborline {
 namespace {
@@ -85,10 +86,19 @@ TEST_F(Tangle, AreasHoldWhatBelongsAndWhatIsNearAndLittleElse) {
       const float distance_m = distance_to(city_.segment(id), place);
       const bool in_scene = city_.scene_area(id).contains(place);
       ASSERT_TRUE(in_scene || (owner != id && distance_m > kSceneMarginM));
-      ASSERT_TRUE(!in_scene || distance_m < std::max(kSceneMarginM, owner_m) + 12);
+      ASSERT_TRUE(!in_scene || distance_m < std::max(kSceneMarginM + 12, owner_m + 12 + 3 * kOverlapM));
       ASSERT_TRUE(city_.tracked_area(city_.segment(id).region).contains(place) ||
                   (!in_scene && distance_m > kTrackingMarginM));
     }
+  }
+}
+
+TEST_F(Tangle, ASceneHoldsAnObjectThatIsFusedJustOutsideTheSegmentWhereItWasReported) {
+  for (int trial = 0; trial < 20'000; ++trial) {
+    const Vec2 reported = anywhere(1000);
+    const Vec2 fused = reported + anywhere(4);
+    const auto owner = city_.segment_at(reported);
+    ASSERT_TRUE(!owner || !city_.segment_at(fused) || city_.scene_area(*owner).contains(fused));
   }
 }
 

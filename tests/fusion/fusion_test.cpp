@@ -136,6 +136,24 @@ TEST_F(FusionTest, WhatAsManyMissInAFairViewAsSeeIsNotVerified) {
   EXPECT_THAT(statuses, testing::ElementsAre(Status::kVerified, Status::kVerified, Status::kUnverified));
 }
 
+TEST_F(FusionTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubts) {
+  const Slot slot = add(ObjectClass::kPedestrian, {20, 0}, 1);
+  tracks.count({{.stance = Stance::kDoubted}, tracks[slot].id, slot, 200}, 0, 1);
+  const auto status_after_a_round = [&] {
+    tracks.end_round(kNow);
+    weigh_existence(tracks, 1);
+    commit_existence(tracks);
+    std::vector<SceneObject> objects;
+    cut_scene(tracks, city.scene_area(SegmentId{0}), kNow, false, objects);
+    return objects.at(0).status;
+  };
+  for (int round = 0; round < 10; ++round) ASSERT_EQ(status_after_a_round(), Status::kUnverified);
+  for (int other = 0; other < 2; ++other)
+    tracks.count({claim_of(ObjectClass::kPedestrian, {20, 0}), tracks[slot].id, slot, 200}, 0, 1);
+  EXPECT_EQ(status_after_a_round(), Status::kUnverified);
+  EXPECT_EQ(status_after_a_round(), Status::kVerified);
+}
+
 TEST_F(FusionTest, OneNoisyVelocityDoesNotTurnAParkedCar) {
   const Claim claim = claim_of(ObjectClass::kCar, {20, 0}, {0, 2.5F});
   const Slot slot = tracks.start(claim, kNow);
