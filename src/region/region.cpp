@@ -53,6 +53,8 @@ void Region::restore(const State& committed, Now now) {
     // What the last leader heard after its last commit is gone.
     incomplete_until_ = now.mono + kIncompleteFor;
   }
+  if (const ByteView ladders = value_of(committed, kLaddersKey); !ladders.empty())
+    readable = readable && engine_.restore_ladders(ladders);
   if (!readable) throw Error("the stored state of region r{} can't be read", raw(setup_.id));
   note_own_stamps(now.mono);
 }
@@ -166,6 +168,7 @@ void Region::save_round(Changes& changes, Now now) {
   changes.push_back({kDossiersKey, std::move(dossiers)});
   changes.push_back({kStampsKey, std::move(stamps)});
   changes.push_back({kTracksKey, std::move(tracks)});
+  changes.push_back({kLaddersKey, engine_.save_ladders()});
 }
 
 void Region::committed(Now now) {

@@ -30,6 +30,15 @@ constexpr float kGhostMemoryS = 20000;
 constexpr float kDimStretch = 4;
 constexpr float kOffsetPriorSamples = 100;
 
+// The layout has eight kinds of sight. The first is the open one, and the rest are left empty.
+struct SavedSights {
+  using BySight = std::array<Rate, 8>;
+  Eyesight::ByFamily<std::array<BySight, fusion::kBandCount>> misses{};
+  Eyesight::ByFamily<BySight> blind{};
+
+  void fields(auto& io) { io(misses, blind); }
+};
+
 constexpr float fourth_power(float value) { return fusion::square(fusion::square(value)); }
 
 // Of a normal error with a sigma of 1.
@@ -68,17 +77,25 @@ bool Conditions::is_long_ghost(float run_s) const {
   return run_s >= kLongGhostShare * model_->of(Family::kPedestrian).ghost_limit_s;
 }
 
-void Conditions::read_first_format(Reader& reader) {
-  using BySight = std::array<Rate, 8>;
-  ByFamily<std::array<BySight, fusion::kBandCount>> misses{};
-  ByFamily<BySight> blind{};
-  Rate unmeasured;
-  reader(misses, blind, connected_, unmeasured, offsets_, sizes_, labels_, ghost_returns_, long_ghosts_);
+void Conditions::write(Writer& writer) const {
+  SavedSights sights;
+  for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
+    for (std::size_t band = 0; band < fusion::kBandCount; ++band)
+      sights.misses[family][band][0] = eyesight_.open_misses()[family][band];
+  }
+  sights.blind[raw(Family::kCar)][0] = blind_;
+  writer(sights, connected_, Rate{}, offsets_, sizes_, labels_, ghost_returns_, long_ghosts_);
+}
+
+void Conditions::read(Reader& reader) {
+  SavedSights sights;
+  Rate unused;
+  reader(sights, connected_, unused, offsets_, sizes_, labels_, ghost_returns_, long_ghosts_);
   Eyesight::OpenMisses open_misses;
   for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
-    std::ranges::transform(misses[family], open_misses[family].begin(),
-                           [](const BySight& rates) { return rates[0]; });
-    if (!is_small(static_cast<Family>(family))) blind_ += blind[family][0];
+    for (std::size_t band = 0; band < fusion::kBandCount; ++band)
+      open_misses[family][band] = sights.misses[family][band][0];
+    if (!is_small(static_cast<Family>(family))) blind_ += sights.blind[family][0];
   }
   eyesight_ = Eyesight(*model_, open_misses);
 }

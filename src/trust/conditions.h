@@ -49,11 +49,9 @@ class Conditions {
   float coarseness() const;
   const Rate& ghost_returns() const { return ghost_returns_; }
 
-  // Takes over what was saved with kinds of sight in place of ladders. Only the open kind has a counterpart.
-  void read_first_format(Reader& reader);
-  void fields(auto& io) {
-    io(eyesight_, blind_, connected_, offsets_, sizes_, labels_, ghost_returns_, long_ghosts_);
-  }
+  // All but the eyesight's ladders, in a layout that a node of 0.1.0 can take over in a rolling upgrade.
+  void write(Writer& writer) const;
+  void read(Reader& reader);
 
  private:
   template <class T>

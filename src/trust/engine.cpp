@@ -10,7 +10,7 @@
 namespace harborline::trust {
 namespace {
 
-constexpr std::uint8_t kSavedFormat = 2;
+constexpr std::uint8_t kSavedFormat = 1;
 constexpr float kRoundS = 0.1F;
 
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
@@ -200,7 +200,8 @@ void Engine::prepare_commit(Instant now, Bytes* out) {
   state.weighed = now;
   if (out == nullptr) return;
   Writer writer(*out);
-  writer(kSavedFormat, state.conditions);
+  writer(kSavedFormat);
+  state.conditions.write(writer);
   save_tracks(state.tracks, now, writer);
 }
 
@@ -213,13 +214,9 @@ bool Engine::restore(ByteView saved, Duration age, Instant now) {
   Conditions conditions(state.model);
   fusion::Tracks tracks;
   reader(format);
-  if (format == 1) {
-    conditions.read_first_format(reader);
-  } else {
-    reader(conditions);
-  }
+  conditions.read(reader);
   restore_tracks(reader, now - age, tracks);
-  if (format == 0 || format > kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
+  if (format != kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
   // What was fused before now rests on tracks that are gone.
   state.voters.clear();
   state.owed.clear();
@@ -227,6 +224,18 @@ bool Engine::restore(ByteView saved, Duration age, Instant now) {
   state.tracks = std::move(tracks);
   state.conditions = conditions;
   end_round(now);
+  return true;
+}
+
+Bytes Engine::save_ladders() const { return encode(state_->conditions.eyesight()); }
+
+bool Engine::restore_ladders(ByteView saved) {
+  Reader reader(saved);
+  Eyesight eyesight = state_->conditions.eyesight();
+  reader(eyesight);
+  if (!reader.ok() || !reader.rest().empty()) return false;
+  state_->conditions.eyesight() = eyesight;
+  state_->conditions.refresh();
   return true;
 }
 

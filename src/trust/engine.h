@@ -86,6 +86,9 @@ class Engine {
   void committed();
   // Adopts the tracks that an earlier leader saved `age` ago, as committed. False if malformed.
   bool restore(ByteView saved, Duration age, Instant now);
+  // What the region has learnt of views that are partly blocked. It is restored after the tracks.
+  Bytes save_ladders() const;
+  bool restore_ladders(ByteView saved);
 
  private:
   struct State;

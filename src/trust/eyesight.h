@@ -45,7 +45,8 @@ class Eyesight {
   float dimness() const;
   const OpenMisses& open_misses() const { return open_misses_; }
 
-  void fields(auto& io) { io(open_misses_, round_, over_, wide_shadows_, people_hide_); }
+  // The open misses are saved with the conditions.
+  void fields(auto& io) { io(round_, over_, wide_shadows_, people_hide_); }
 
  private:
   struct Lessons {

@@ -84,7 +84,7 @@ TEST_F(EyesightTest, ShadowsAreWideUntilSensorsSeeThroughThem) {
   EXPECT_FALSE(eyesight.optics().wide_shadows);
 }
 
-TEST_F(EyesightTest, FogThatTheFirstFormatSavedIsStillFog) {
+TEST_F(EyesightTest, FogIsReadAndWrittenAsTheFirstReleaseSavedIt) {
   // Misses by family, band and eight kinds of sight, blindness by family and kind, and then 16 more rates.
   std::array<Rate, 4 * 4 * 8 + 4 * 8 + 16> rates{};
   rates[std::size_t{raw(Family::kLarge)} * 4 * 8] = {2000, 500};
@@ -93,11 +93,16 @@ TEST_F(EyesightTest, FogThatTheFirstFormatSavedIsStillFog) {
 
   Conditions conditions(model);
   Reader reader(saved);
-  conditions.read_first_format(reader);
+  conditions.read(reader);
   ASSERT_TRUE(reader.ok() && reader.rest().empty());
   conditions.refresh();
   EXPECT_EQ(conditions.eyesight().worth(open, true).clarity, 0);
   EXPECT_GT(conditions.ghost_stretch(), 2);
+
+  Bytes written;
+  Writer writer(written);
+  conditions.write(writer);
+  EXPECT_EQ(written, saved);
 }
 
 }  // namespace

@@ -50,6 +50,7 @@ void Junction::run(Duration span) {
     engine->end_round(now);
     saved_.clear();
     engine->prepare_commit(now, &saved_);
+    saved_ladders_ = engine->save_ladders();
     engine->committed();
   }
 }
@@ -66,7 +67,8 @@ std::optional<Duration> Junction::time_to_catch(Duration most) {
 void Junction::fail_over() {
   now += 1000h;
   engine = std::make_unique<Engine>(city, RegionId{0}, SensorModel{});
-  if (!engine->restore(saved_, {}, now)) throw std::logic_error("the engine can't read what it saved");
+  if (!engine->restore(saved_, {}, now) || !engine->restore_ladders(saved_ladders_))
+    throw std::logic_error("the engine can't read what it saved");
   for (auto& [name, driver] : drivers) {
     const auto stored = decode<Dossier>(encode(driver.dossier));
     if (!stored) throw std::logic_error("a dossier can't be read back");

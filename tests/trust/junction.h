@@ -59,6 +59,7 @@ class Junction {
   WallTime wall_ = from_unix_seconds(1'800'000'000);
   int round_ = 0;
   Bytes saved_;
+  Bytes saved_ladders_;
 };
 
 }  // namespace harborline::trust
