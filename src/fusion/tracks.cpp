@@ -173,7 +173,8 @@ void Tracks::end_round(Instant now) {
   const Duration step = now - epoch_;
   epoch_ = now;
   std::erase_if(order_, [&](Slot slot) {
-    if (tracks_[slot].tally.reporters > 0 || now - tracks_[slot].seen <= kTrackLifetime) {
+    if (tracks_[slot].tally.reporters > 0 || now - tracks_[slot].seen <= kTrackLifetime ||
+        now < spared_until_) {
       advance(slot, step);
       return false;
     }

@@ -142,6 +142,7 @@ class Tracks {
 
   // Moves the epoch to `now`, ends tracks that nobody has seen for long, and refreshes boxes and velocities.
   void end_round(Instant now);
+  void end_none_before(Instant time) { spared_until_ = time; }
 
   // Track ids go on from here.
   std::uint32_t next_id() const { return next_id_; }
@@ -157,6 +158,7 @@ class Tracks {
   void advance(Slot slot, Duration step);
 
   Instant epoch_;
+  Instant spared_until_ = Instant::min();
   std::uint32_t next_id_ = 1;
   std::vector<Track> tracks_;
   // Motion at the epoch, apart from the rest: every report reads all of it.

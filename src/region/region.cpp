@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "fusion/tracks.h"
 #include "region/frame_number.h"
 #include "region/rhythm.h"
 #include "region/round_keys.h"
@@ -11,6 +12,9 @@
 
 namespace harborline::region {
 namespace {
+
+// Tracks saved longer ago than this may lapse within a leader's lease and the takeover that follows it.
+constexpr Duration kTracksNearlyLapsed = fusion::kTrackLifetime - 2 * kTrustLease - kRound;
 
 ByteView value_of(const State& state, const Key& key) {
   const auto found = state.find(key);
@@ -49,7 +53,11 @@ void Region::restore(const State& committed, Now now) {
   if (Reader tracks(value_of(committed, kTracksKey)); !tracks.rest().empty()) {
     WallTime saved;
     tracks(saved);
-    readable = readable && engine_.restore(tracks.rest(), std::max(now.wall - saved, Duration{}), now.mono);
+    const Duration age = std::max(now.wall - saved, Duration{});
+    readable = readable && engine_.restore(tracks.rest(), age, now.mono);
+    // A successor would find them too old to inherit, so their beliefs are not relied on until saved again.
+    if (age > kTracksNearlyLapsed && age <= fusion::kTrackLifetime)
+      commit_sent_ = proposal_sent_ = now.mono - kTrustLease;
     // What the last leader heard after its last commit is gone.
     incomplete_until_ = now.mono + kIncompleteFor;
   }

@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::uint8_t kSavedFormat = 1;
 constexpr float kRoundS = 0.1F;
+// The last leader may have seen a track again after it saved it, so an inherited one has this long to be
+// seen.
+constexpr Duration kInheritedFor = 500ms;
 
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
 constexpr float kLongestAbsenceS = 5;
@@ -217,6 +220,7 @@ bool Engine::restore(ByteView saved, Duration age, Instant now) {
   conditions.read(reader);
   restore_tracks(reader, now - age, tracks);
   if (format != kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
+  if (age <= fusion::kTrackLifetime) tracks.end_none_before(now + kInheritedFor);
   // What was fused before now rests on tracks that are gone.
   state.voters.clear();
   state.owed.clear();

@@ -126,6 +126,35 @@ TEST_F(RegionTest, ANewLeadersFirstReportDoesNotTradeABelievedTrackForItsTwin) {
   }));
 }
 
+TEST(Outage, ABeliefThatANewLeaderPublishesOutlivesThatLeader) {
+  const auto believes = [](const Scene& scene) {
+    return !scene.degraded && std::ranges::any_of(scene.objects, [](const SceneObject& object) {
+      return object.kind == ObjectClass::kTruck && object.existence > 0.9F;
+    });
+  };
+  int published = 0;
+  for (Duration outage = 500ms; outage < 1500ms; outage += 50ms) {
+    for (const Duration commits_for : {0ms, 10ms}) {
+      Street street;
+      Street::Site& site = street.sites[0];
+      street.gather(-250, 2s);
+      site.stalled = true;
+      street.wait(outage);
+      street.fail_over(0);
+      street.wait(commits_for);
+      site.stalled = true;
+      street.gather(-250, 200ms);
+      if (!believes(site.answers.back().second)) continue;
+      ++published;
+      street.wait(150ms);
+      street.fail_over(0);
+      street.gather(-250, 100ms);
+      EXPECT_TRUE(believes(site.answers.back().second)) << "after an outage of " << outage / 1ms << " ms";
+    }
+  }
+  EXPECT_GT(published, 10);
+}
+
 TEST_F(RegionTest, ScenesSayWhenVehiclesFallSilentWhileAMemberThatCouldAnswerThemIsCutOff) {
   for (const bool member_absent : {false, true}) {
     gather(-250, 2s);
