@@ -19,7 +19,7 @@ are wrong by five parts in a million, far below any sensor. It won. It has two t
 was dropped, which a paraboloid gives to under a centimetre at 50 km. And the far side of the Earth lands on the city
 itself, so a liar's antipode would have been on a road: such places are now sent far off the map.
 
-Going back was then 6% of a replay. The log's writer now projects six places for a scene, and interpolates the rest to within a
+Going back was then 5% of a replay. The log's writer now projects six places for a scene, and interpolates the rest to within a
 millimetre (ad44d40).
 
 ## Areas

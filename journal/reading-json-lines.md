@@ -28,8 +28,8 @@ Writing an object's ten numbers with fmt's fixed precision took 1.4 us. Rounding
 ## Keeping the cores busy
 
 Regions advance in steps of 10 ms, and a step lasts as long as its busiest region, so that one now starts first. Most segments
-publish in the same step, and one thread used to format them all (ad44d40). The pilot then keeps 7.6 of 8 cores busy. On 32 it
-reaches 3.8 times real time, where the hot intersection sets the pace.
+publish in the same step, and one thread used to format them all (ad44d40). The pilot then keeps 7.6 of 8 cores busy. With 32 threads it
+reached 3.8 times real time, where the hot intersection sets the pace.
 
 More threads can be worse, since idle ones spin. Six runs each of 30 s of the town, on an idle 32-core machine:
 
