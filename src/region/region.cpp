@@ -91,7 +91,9 @@ Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (now.mono - last_input_ < kIdleAfter) {
     if (!trusted(now.mono)) note_absent_member(commit_sent_, now.mono);
-    if (may_be_answered_elsewhere(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
+    // While this leader was paused, a follower may have answered vehicles that it has never heard of.
+    const bool woke = !trusted(now.mono) && now.mono - next_round_ > kRound;
+    if (woke || may_be_answered_elsewhere(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
     const FrameMarks marks{.degraded = !trusted(now.mono),
                            .truncated = setup_.stands_in || incomplete_until_ > now.mono,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};

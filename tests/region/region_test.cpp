@@ -180,6 +180,15 @@ TEST_F(RegionTest, ALeaderWithNoMajoritySaysWhenAReportHasGoneElsewhere) {
   EXPECT_TRUE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ALeaderThatWakesFromAPauseSaysThatObjectsMayBeMissing) {
+  wait(200ms);
+  now = {now.mono + 1s, now.wall + 1s};
+  send(0, "v", report_at({-250, 0}));
+  west.region->work(now);
+  ASSERT_EQ(west.answers.size(), 1U);
+  EXPECT_TRUE(west.answers.back().second.truncated);
+}
+
 TEST_F(RegionTest, ScenesSayWhenAVehicleCrossesOverAndItsLastViewWasLost) {
   for (int report = 0; report < 10; ++report) {
     east.cut_off = report == 9;
