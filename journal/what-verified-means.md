@@ -77,11 +77,15 @@ putting the alignment in each view would be plainer, but a node of 0.1.0 would r
 passes over a repeat. Owing costs 1 to 2% of the service's CPU by `perf`, since a sighting close to a track with three witnesses is not watched.
 With research-grade sensors, second copies and ghosts went from 29.05% to 29.06% of objects.
 
+The same studies and seeds then lacked none in 33.7 million reports. Nor did fresh seeds: 4.5 million research-grade reports of the
+ray caster, and 4.6 million of all three generators with the added jitter.
+
 ## Phantoms verified by ghosts
 
 We had put the last verified phantoms down to two colluders. All three cases had one liar. Honest vehicles missed the phantom in
 a fair view, which doesn't lower existence, so the liar alone raised it to 0.97. Then two others had a ghost within 1.5 m in the same
 100 ms, which made three sightings. Now, while anyone misses an object, three sightings must have stood at the ends of two rounds.
+The same runs then verified none, and well-covered objects verified went from 96.234% to 96.229%.
 
 ## What is left
 
