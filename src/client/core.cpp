@@ -22,8 +22,13 @@ constexpr Duration kPatienceInRestraint = 95ms;  // Just before the next report,
 // Resends are what tells followers of a dead leader, so even in restraint one report in this many is resent
 // on time. Fewer find it sooner, and load a slow one more.
 constexpr std::uint32_t kScoutEvery = 16;
-// With no service for this long, a seed is asked too. Sooner finds a moved region faster, and costs relays.
-constexpr Duration kAskSeedEvery = 300ms;
+// With no service for this long, a seed is asked too. Sooner finds a moved region faster.
+constexpr Duration kAskSeedAfter = 300ms;
+// Each later wait is up to twice as long, as far as this. Longer spares a slow network, and is slower to get
+// past dead seeds.
+constexpr Duration kLongestSeedGap = 2s;
+// After a scene. Shorter finds a moved region sooner, and may draw a vehicle away in the midst of a failover.
+constexpr Duration kContactsOutrankSeeds = 1s;
 // Fallbacks hear of a vehicle at a random time within this of its being steered, so that vehicles steered
 // together don't come together. Shorter protects an earlier failover.
 constexpr Duration kIntroduceWithin = 1s;
@@ -100,9 +105,8 @@ Instant Core::next_deadline() const {
 
 void Core::send_new(Pending& pending, Instant now) {
   const bool in_doubt = itinerary_.first_in_doubt();
-  const bool seed_due = now >= ask_seed_at_;
+  const bool seed_due = take_seed_turn(now);
   const std::optional<NodeId> answered_by = std::exchange(answered_by_, std::nullopt);
-  ask_seed_at_ = seed_due ? now + kAskSeedEvery : std::min(ask_seed_at_, now + kAskSeedEvery);
   // A fallback's answers may settle every report before any timer finds that the ticket is dead.
   if (in_doubt) sealer_.drop_ticket(itinerary_.first().node);
 
@@ -113,6 +117,22 @@ void Core::send_new(Pending& pending, Instant now) {
   if (in_doubt && budget_.can_pay() && itinerary_.steering().contacts.size() > 1)
     send(pending, itinerary_.next_fallback(), now);
   if (seed_due) send(pending, itinerary_.next_seed(), now);
+}
+
+// The waits are random, so that vehicles that lost service together don't ask together.
+bool Core::take_seed_turn(Instant now) {
+  if (ask_seed_at_ == Instant::max()) {
+    seed_gap_ = kAskSeedAfter;
+    ask_seed_at_ = now + seed_gap_;
+  }
+  if (now < ask_seed_at_) return false;
+  seed_gap_ = std::min(2 * seed_gap_, kLongestSeedGap);
+  ask_seed_at_ = now + seed_gap_ - random_within(seed_gap_ / 2);
+  return true;
+}
+
+Duration Core::random_within(Duration span) {
+  return Duration{static_cast<Duration::rep>(driver_.random() % span.count())};
 }
 
 void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
@@ -170,7 +190,7 @@ void Core::introduce(std::size_t first_contact, Instant now) {
 
 bool Core::follow(std::optional<wire::Steering>& steering, Instant now) {
   if (!steering || !itinerary_.steer(std::move(*steering))) return false;
-  introduce_at_ = now + Duration{static_cast<Duration::rep>(driver_.random() % kIntroduceWithin.count())};
+  introduce_at_ = now + random_within(kIntroduceWithin);
   return true;
 }
 
@@ -188,8 +208,14 @@ void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Ins
 }
 
 void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now) {
-  driver_.refused(cause);
-  const bool steered = follow(opened.answer.steering, now);
+  std::optional<wire::Steering>& steering = opened.answer.steering;
+  const bool only_directed = cause == Refusal::kUnserved && steering;
+  if (!only_directed) driver_.refused(cause);
+  // A seed knows only where the region was placed, which is no news while one of its nodes gives scenes.
+  if (only_directed && steering->region == itinerary_.steering().region && now < hearing_until_ &&
+      !contains(itinerary_.steering().contacts, opened.node, &wire::Contact::node))
+    return;
+  const bool steered = follow(steering, now);
   if (cause != Refusal::kUnserved) {
     // Any other node would say the same. The report stays open, since another copy may yet be answered.
     pending.resend_at = Instant::max();
@@ -218,6 +244,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
     return;
   }
   follow(opened.answer.steering, now);
+  hearing_until_ = now + kContactsOutrankSeeds;
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (first_of_segment || head.number > last->second) {

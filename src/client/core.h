@@ -74,6 +74,8 @@ class Core {
   };
 
   void send_new(Pending& pending, Instant now);
+  bool take_seed_turn(Instant now);
+  Duration random_within(Duration span);
   // Nothing, if it is a copy that the budget can't pay for.
   void send(Pending& pending, const wire::Contact& to, Instant now);
   void resend(Pending& pending, Instant now);
@@ -100,6 +102,8 @@ class Core {
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
   Instant ask_seed_at_ = Instant::max();
+  Duration seed_gap_{};
+  Instant hearing_until_ = Instant::min();  // Shortly after the last scene, degraded or not.
   Instant restrained_until_ = Instant::min();
 };
 

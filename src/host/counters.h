@@ -8,6 +8,7 @@ struct Counters {
   region::Counters regions;  // Summed over every region that the lane has led.
   std::uint64_t datagrams = 0;
   std::uint64_t relayed = 0;
+  std::uint64_t steered = 0;
   std::uint64_t takeovers = 0;
   std::uint64_t malformed_messages = 0;
 

@@ -57,6 +57,10 @@ class Host : private replica::Environment {
 
   // host_traffic.cpp
   bool should_shed(ByteView datagram, Duration waited, Instant now);
+  bool has_replica(RegionId region) const;
+  // For a report that names none of this lane's regions. Only a member or a spare of the region that its
+  // vehicle is in relays it. Any other node tells the vehicle where to send.
+  void direct(const wire::Request& request, const Caller& caller, Now now);
   void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);

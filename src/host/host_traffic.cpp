@@ -1,4 +1,5 @@
 // Getting each datagram and message to the region that it is for.
+#include "base/contains.h"
 #include "base/overloaded.h"
 #include "host/host.h"
 
@@ -34,17 +35,40 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   const wire::Request& request = *std::get<const wire::Request*>(opened);
   if (!request.resent) clock_.observe(request.sender.group, request.sent, {now.mono, now.wall - waited});
   const Caller caller{{context_.self, context_.lane.address(), from}, now.mono - waited};
-  if (context_.has_region(request.region)) {
+  if (has_replica(request.region)) {
     dispatch(request, request.region, caller, now);
-  } else if (const City& city = *context_.cluster->city;
-             const auto segment = city.segment_at(city.plane().to_plane(request.report.position))) {
-    dispatch(request, city.segment(*segment).region, caller, now);
   } else {
-    refuse(kNoRegion, Refusal::kOffMap);
-    door_.answer(request.sender.vehicle, caller.path,
-                 {.sequence = request.sequence, .refusal = Refusal::kOffMap});
+    direct(request, caller, now);
   }
   follow_registers(now);
+}
+
+bool Host::has_replica(RegionId region) const {
+  return leaderships_.contains(region) ||
+         (context_.has_region(region) && context_.lane.has(region) && registers_.route(region));
+}
+
+// A node is a seed to vehicles all over the city. If it relayed for them, a slow network would have it dial
+// every other node, which slows the network more. The spares are named too, as the region may have moved.
+void Host::direct(const wire::Request& request, const Caller& caller, Now now) {
+  const City& city = *context_.cluster->city;
+  const Vec2 place = city.plane().to_plane(request.report.position);
+  const auto segment = context_.has_region(request.region) ? city.serving_segment(place, request.region)
+                                                           : city.segment_at(place);
+  if (!segment) {
+    refuse(kNoRegion, Refusal::kOffMap);
+    return door_.answer(request.sender.vehicle, caller.path,
+                        {.sequence = request.sequence, .refusal = Refusal::kOffMap});
+  }
+  const RegionId region = city.segment(*segment).region;
+  const Route placed{.region = region, .members = context_.cluster->preferred_nodes(region)};
+  if (contains(placed.members, context_.self) || has_replica(region))
+    return dispatch(request, region, caller, now);
+  ++context_.counters.steered;
+  door_.answer(request.sender.vehicle, caller.path,
+               {.sequence = request.sequence,
+                .refusal = Refusal::kUnserved,
+                .steering = door_.steering(placed, request.route_digest)});
 }
 
 // A client that was not answered sends its certificate, which says whose turn it claims. Anyone can name a
@@ -129,6 +153,7 @@ void Host::refuse(RegionId region, Refusal cause) {
 
 void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
   now = clock_.correct(now);
+  router_.heard_node(from);
   auto decoded = decode<PeerMessage>(message);
   const bool for_region = context_.has_region(region);
   if (!decoded) {

@@ -19,10 +19,6 @@ constexpr Duration kInterest = 1s;
 // A report is passed to the regions within its sensors' reach.
 constexpr float kNeighbourhoodM = 100;
 
-void add_missing(std::vector<NodeId>& nodes, NodeId node) {
-  if (!contains(nodes, node)) nodes.push_back(node);
-}
-
 }  // namespace
 
 Router::Known& Router::known(RegionId region) {
@@ -117,19 +113,26 @@ Instant Router::probe(Instant now) {
     Known& entry = known(region);
     if (now < entry.next_probe) continue;
     entry.next_probe = now + kProbeGap;
-    // The leader alone at first, since most silences are only mail that needed no answer.
-    std::vector<NodeId> asked;
-    if (best.leader) asked.push_back(*best.leader);
-    if (entry.unanswered_probes++ > 0 || asked.empty()) {
-      for (const NodeId node : best.members) add_missing(asked, node);
-    }
-    if (entry.unanswered_probes > kProbesOfTheMembers) {
-      for (const NodeId node : context_.cluster->preferred_nodes(region)) add_missing(asked, node);
-    }
-    for (const NodeId node : asked)
-      context_.send(node, region, Locate{context_.lane.address()}, Delivery::kFleeting);
+    search(best, entry.unanswered_probes++, now);
   }
   return next_look_;
+}
+
+void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant now) {
+  // The leader alone at first, since most silences are only mail that needed no answer.
+  std::vector<NodeId> asked;
+  if (best.leader || !best.members.empty())
+    asked.push_back(best.leader ? *best.leader : best.members.front());
+  const auto widen = [&](const std::vector<NodeId>& nodes, SearchWindow::Rank rank) {
+    for (const NodeId node : nodes) {
+      if (!contains(asked, node) && window_.admit(node, rank, now)) asked.push_back(node);
+    }
+  };
+  if (unanswered_probes > 0 || !best.leader) widen(best.members, SearchWindow::Rank::kMember);
+  if (unanswered_probes >= kProbesOfTheMembers)
+    widen(context_.cluster->preferred_nodes(best.region), SearchWindow::Rank::kSpare);
+  for (const NodeId node : asked)
+    context_.send(node, best.region, Locate{context_.lane.address()}, Delivery::kFleeting);
 }
 
 }  // namespace harborline::host

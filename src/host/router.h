@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "host/context.h"
+#include "host/search_window.h"
 #include "replica/registers.h"
 
 namespace harborline::host {
@@ -22,6 +23,7 @@ class Router {
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
+  void heard_node(NodeId node) { window_.heard(node); }
   void learn(NodeId from, const Route& route);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
@@ -40,11 +42,13 @@ class Router {
 
   Known& known(RegionId region);
   void answered(Known& entry);
+  void search(const Route& best, std::uint32_t unanswered_probes, Instant now);
 
   Context& context_;
   const replica::Registers& registers_;
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
+  SearchWindow window_;
   Instant next_look_;
 };
 

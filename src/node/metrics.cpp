@@ -34,6 +34,7 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"reports_total", "Reports accepted from vehicles.", FIELD(host.regions.reports)},
     LaneMetric{"views_total", "Reports passed on by neighbouring regions.", FIELD(host.regions.views)},
     LaneMetric{"relayed_reports_total", "Reports relayed to a region's leader.", FIELD(host.relayed)},
+    LaneMetric{"steered_reports_total", "Reports answered only with where to send.", FIELD(host.steered)},
     LaneMetric{"wrong_clock_reports_total", "Reports dated in the future.",
                FIELD(host.regions.wrong_clock_reports)},
     LaneMetric{"frames_total", "Frames cut.", FIELD(host.regions.frames)},

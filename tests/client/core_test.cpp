@@ -153,6 +153,16 @@ TEST_F(ClientCore, FindsARegionThatHasMovedThroughASeed) {
   EXPECT_THAT(latencies(), ElementsAre(std::nullopt, std::nullopt, std::nullopt, 5ms, 5ms, 5ms));
 }
 
+TEST_F(ClientCore, AsksSeedsEverMoreSlowlyAndKeepsTryingItsContacts) {
+  rig_.nodes[0].alive = rig_.nodes[1].alive = rig_.nodes[2].alive = false;
+  rig_.nodes[3].refusal = Refusal::kUnserved;
+  rig_.drive(300);
+  EXPECT_THAT(rig_.nodes[3].requests.size(), testing::AllOf(testing::Ge(15), testing::Le(30)));
+  rig_.nodes[0].alive = true;
+  rig_.drive(6);
+  EXPECT_TRUE(std::ranges::any_of(rig_.records, fresh));
+}
+
 TEST_F(ClientCore, FollowsTheSteeringOfARefusalAtOnce) {
   rig_.nodes[0].refusal = Refusal::kUnserved;
   rig_.route_to({2, 1, 0});

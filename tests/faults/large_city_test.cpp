@@ -1,0 +1,84 @@
+// What only a city of many nodes shows: most are strangers to any one region.
+#include <gtest/gtest.h>
+
+#include "tests/faults/long_road.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr int kNodes = 40;
+constexpr int kRegion = 20;
+
+std::size_t median_links(const LongRoad& road) {
+  std::vector<std::size_t> links;
+  for (const LongRoad::Node& node : road.nodes) links.push_back(node.links.size());
+  std::ranges::sort(links);
+  return links[links.size() / 2];
+}
+
+// The median node's, by the time that every car is served.
+std::size_t links_after_a_start(int nodes, int cars_a_region, Duration dial) {
+  LongRoad road(nodes);
+  road.dial = dial;
+  for (int car = 0; car < nodes * cars_a_region; ++car) road.add_car(car % nodes);
+  road.world.run_for(dial + 1s);
+  for (const LongRoad::Car& car : road.cars) EXPECT_GT(car.fresh, 0);
+  return median_links(road);
+}
+
+// A node needs about 35 links here: to its regions' members, their neighbours and its cars' homes.
+TEST(LargeCity, ASlowNetworkDoesNotMakeEveryNodeDialEveryOther) {
+  EXPECT_LT(links_after_a_start(120, 6, 2s), 55);
+}
+
+TEST(LargeCity, LinksDoNotGrowWithTheCity) {
+  EXPECT_LT(links_after_a_start(240, 3, 2s), links_after_a_start(120, 3, 2s) + 6);
+}
+
+TEST(LargeCity, ACarThatKnowsOnlyItsSeedsMissesNoReport) {
+  LongRoad road(kNodes);
+  for (int region = 0; region < kNodes; ++region) road.add_car(region);
+  road.world.run_for(2s);
+  for (const LongRoad::Car& car : road.cars) {
+    EXPECT_EQ(car.missed + car.degraded, 0);
+    EXPECT_GE(car.fresh, 19);
+  }
+}
+
+TEST(LargeCity, ACarFindsARegionThatHasLeftAllItsMembersForItsSpares) {
+  LongRoad road(kNodes);
+  for (std::size_t place = 0; place < cluster::kReplicasPerRegion; ++place) {
+    road.preferred_node(kRegion, place).alive = false;
+    road.world.run_for(45s);
+  }
+  const LongRoad::Car& car = road.add_car(kRegion);
+  road.world.run_for(3s);
+  EXPECT_GE(car.fresh, 26);
+}
+
+TEST(LargeCity, ACarThatDrivesOutOfADeadRegionIsServedByTheNext) {
+  LongRoad road(kNodes);
+  LongRoad::Car& car = road.add_car(kRegion);
+  road.world.run_for(2s);
+  for (std::size_t place = 0; place < cluster::kReplicasPerRegion; ++place)
+    road.preferred_node(kRegion, place).alive = false;
+  road.world.run_for(10s);
+  car.fresh = 0;
+  car.region += 2;
+  road.world.run_for(5s);
+  EXPECT_GT(car.fresh, 25);
+}
+
+TEST(LargeCity, SeedsDoNotDrawCarsAwayFromALoneFollower) {
+  LongRoad road(kNodes);
+  for (int car = 0; car < 10; ++car) road.add_car(kRegion);
+  road.world.run_for(3s);
+  road.preferred_node(kRegion, 0).alive = road.preferred_node(kRegion, 1).alive = false;
+  road.world.run_for(2s);
+  for (LongRoad::Car& car : road.cars) car.degraded = 0;
+  road.world.run_for(10s);
+  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.degraded, 99);
+}
+
+}  // namespace
+}  // namespace harborline::faults
