@@ -37,6 +37,11 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
   if (status.trouble.empty() && context_.disk.keeps_stalling(now)) {
     status.trouble = fmt::format("its disk keeps taking over {} ms to sync", kStall / 1ms);
   }
+  // Nobody may take another member away on the strength of this one. Older operators know no better role.
+  if (context_.retiring && status.role != Role::kOut) {
+    status.role = Role::kRecovering;
+    status.trouble = "is handing over, and will then stop";
+  }
   return status;
 }
 

@@ -1,6 +1,7 @@
 """Changing a running cluster's nodes, map and operators."""
 
 import json
+import signal
 
 import convoy
 from rig import Cluster, harborline
@@ -47,6 +48,13 @@ def test_a_rolling_restart_keeps_every_vehicle_served(trio):
     deliveries = drive.finish()["delivery"]
     assert not before & {trio.pid(node) for node in trio.names}
     assert sum(delivery["latency_ms"] is None for delivery in deliveries) <= len(deliveries) // 100
+
+
+def test_a_cluster_is_not_settled_while_nodes_are_stopping(trio):
+    for node in trio.names:
+        trio.signal(node, signal.SIGTERM)
+    status = trio.run("status", "--wait", 0.3, check=False)
+    assert status.returncode == 1 and "will then stop" in status.stdout
 
 
 def test_one_node_grows_into_a_protected_cluster(tmp_path, city):
