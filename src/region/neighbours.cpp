@@ -41,6 +41,11 @@ void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Ve
   }
 }
 
+bool Neighbours::is_awaited(RegionId region, Instant now) const {
+  const auto found = neighbours_.find(region);
+  return took_over_ && now - *took_over_ < kMissedFor && (found == neighbours_.end() || !found->second.heard);
+}
+
 bool Neighbours::follows_a_break(RegionId from, const ViewBatch& batch, Instant now) const {
   const auto found = neighbours_.find(from);
   const std::optional<ClockLead> best = found != neighbours_.end() ? found->second.clock : std::nullopt;

@@ -14,6 +14,9 @@ class Neighbours {
 
   // Queues the report that the engine fused last.
   void share(const trust::Engine& engine, const ViewHeader& header, Vec2 position);
+  void note_takeover(Instant now) { took_over_ = now; }
+  // Whether this leader is new and has yet to hear from the neighbour, whose views may have been lost so far.
+  bool is_awaited(RegionId region, Instant now) const;
   // Whether views may have died with the sender's last leader, or be stuck behind this batch, which was slow.
   bool follows_a_break(RegionId from, const ViewBatch& batch, Instant now) const;
   // Returns when the batch's stamps lapse, which may be past.
@@ -54,6 +57,7 @@ class Neighbours {
   RegionId self_;
   Epoch epoch_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
+  std::optional<Instant> took_over_;
   bool anything_queued_ = false;
   Instant next_flush_;
   std::vector<RegionId> near_;

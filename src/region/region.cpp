@@ -59,6 +59,7 @@ void Region::restore(const State& committed, Now now) {
     if (age > kTracksNearlyLapsed && age <= fusion::kTrackLifetime)
       commit_sent_ = proposal_sent_ = now.mono - kTrustLease;
     // What the last leader heard after its last commit is gone.
+    neighbours_.note_takeover(now.mono);
     incomplete_until_ = now.mono + kIncompleteFor;
   }
   if (const ByteView ladders = value_of(committed, kLaddersKey); !ladders.empty())

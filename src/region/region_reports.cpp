@@ -92,8 +92,8 @@ std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& w
 
 void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
   const bool too_old = now.wall - batch.sent > kOldestReport;
-  if (!batch.views.empty() && (too_old || neighbours_.follows_a_break(from, batch, now.mono)))
-    incomplete_until_ = now.mono + kIncompleteFor;
+  const bool broken = !batch.views.empty() && (too_old || neighbours_.follows_a_break(from, batch, now.mono));
+  if (broken || neighbours_.is_awaited(from, now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
   const Instant weight_until = neighbours_.heard(from, batch, now.mono);
   if (too_old) return;
   Reader reader(batch.views);

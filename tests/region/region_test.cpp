@@ -213,6 +213,18 @@ TEST_F(RegionTest, ScenesSayWhenANeighboursViewsAreCutOffAndNotWhenTheyEnd) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ANewLeaderSaysThatViewsMayBeMissingWhenItFirstHearsANeighbour) {
+  gather(0, 1s);
+  east.cut_off = true;
+  fail_over(0);
+  gather(0, 800ms);
+  east.cut_off = false;
+  gather(0, 200ms);
+  EXPECT_TRUE(west.answers.back().second.truncated);
+  gather(0, 300ms);
+  EXPECT_FALSE(west.answers.back().second.truncated);
+}
+
 TEST_F(RegionTest, ALiarThatLosesItsLeaderEverySecondIsStillCaught) {
   gather(-250, 2s);
   for (int second = 0; second < 4; ++second) {
