@@ -19,6 +19,8 @@ constexpr float kContinuityCost = 0.5F;
 // More rounds keep apart two people whom few tell apart, and let a ghost split an object for longer.
 constexpr std::array<float, kFamilyCount> kTwinM{0.6F, 0.8F, 1.7F, 2.3F};
 constexpr std::uint8_t kRoundsApart = 10;
+// Less lets fewer beliefs be lost to a twin at a takeover, and briefly mixes up more real neighbours.
+constexpr float kClearlyMoreBelieved = 0.2F;
 
 // A search is this much wider than its gates, which covers rounding far from the plane's origin.
 constexpr float kRoundingM = 0.05F;
@@ -43,6 +45,11 @@ bool holds_a_spot(const Voter& voter, const Tracks& tracks) {
 bool outlives(const Track& one, const Track& other) {
   return one.tally.reporters > 0 && std::tie(one.tally.ballot.seen, one.tally.reporters, other.id) >
                                         std::tie(other.tally.ballot.seen, other.tally.reporters, one.id);
+}
+
+// A new leader has no votes to go by, so of two twins it keeps the one that its predecessor believed in.
+bool is_heir(const Track& one, const Track& other) {
+  return one.inherited && one.committed_existence > other.committed_existence + kClearlyMoreBelieved;
 }
 
 }  // namespace
@@ -172,8 +179,9 @@ void Associator::settle_twins(std::span<const Claim> claims, const Tracks& track
       continue;
     if (claim_on_[other] >= 0) {
       if (affirms(claims[claim_on_[other]].stance)) twins_.push_back({other, true});
-    } else if (tracks[other].rounds_apart == 0 || tracks[taken].rounds_apart == 0) {
-      const bool moves = outlives(tracks[other], tracks[taken]);
+    } else if (const bool heir = is_heir(tracks[other], tracks[taken]);
+               heir || tracks[other].rounds_apart == 0 || tracks[taken].rounds_apart == 0) {
+      const bool moves = heir || outlives(tracks[other], tracks[taken]);
       twins_.push_back({moves ? taken : other, false});
       if (!moves) continue;
       slot_of_[index] = other;

@@ -98,6 +98,7 @@ void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks) {
     track.rounds = kRoundsToBeHeard;
     // Until its vehicles have been heard again, nothing says whether it or a twin is the better supported.
     track.rounds_apart = kRoundsToBeHeard + 1;
+    track.inherited = true;
   }
   tracks.set_next_id(next_id + kIdsSkipped);
 }

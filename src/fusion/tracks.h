@@ -80,6 +80,7 @@ struct alignas(kCacheLineBytes) Track {
   ObjectId split_from{};
   bool ever_committed = false;
   bool pending = false;
+  bool inherited : 1 = false;   // From the last leader, and its vehicles have yet to be heard.
   bool superseded : 1 = false;  // Since its last sighting, one on its spot has gone to another track.
   std::uint8_t rounds_owed : 2 =
       0;  // Counts down from a sighting's arrival, however late. It shows till then.

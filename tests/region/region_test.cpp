@@ -122,7 +122,7 @@ TEST_F(RegionTest, ANewLeadersFirstReportDoesNotTradeABelievedTrackForItsTwin) {
   send(0, "passer", report_of_trucks({2}));
   wait(20ms);
   EXPECT_TRUE(std::ranges::any_of(west.answers.back().second.objects, [](const SceneObject& object) {
-    return object.kind == ObjectClass::kTruck && object.existence > 0.9F;
+    return object.kind == ObjectClass::kTruck && object.existence > 0.9F && object.age_s < 0.05F;
   }));
 }
 
