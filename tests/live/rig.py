@@ -14,9 +14,9 @@ WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER
 
 
-def harborline(*arguments, check=True, timeout=120, stdin=None):
+def harborline(*arguments, check=True, timeout=120, stdin=None, program=PROGRAM):
     result = subprocess.run(
-        [PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, input=stdin
+        [program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, input=stdin
     )
     assert not check or result.returncode == 0, result.stdout + result.stderr
     return result
@@ -43,7 +43,9 @@ def eventually(condition, timeout=30):
 class Cluster:
     """Node processes on this machine, for the length of a `with` block."""
 
-    def __init__(self, folder, city, nodes, base_port=BASE_PORT):
+    def __init__(self, folder, city, nodes, base_port=BASE_PORT, program=PROGRAM):
+        # It runs the commands, and so is what the nodes that start from now on run.
+        self.program = program
         self.dir = Path(folder) / "cluster"
         self.names = [f"n{index}" for index in range(nodes)]
         self._first_start = ["--city", city, "--nodes", nodes, "--base-port", base_port]
@@ -60,7 +62,7 @@ class Cluster:
         self.run("down", check=False)
 
     def run(self, command, *arguments, **options):
-        return harborline(*command.split(), "--dir", self.dir, *arguments, **options)
+        return harborline(*command.split(), "--dir", self.dir, *arguments, program=self.program, **options)
 
     def status(self):
         return json.loads(self.run("status", "--json").stdout)
@@ -88,16 +90,16 @@ class Cluster:
             self.signal(node, signal.SIGKILL)
 
     def drive(self, reports, log):
-        return Drive(self.dir, reports, log)
+        return Drive(self.program, self.dir, reports, log)
 
 
 class Drive:
     """A recording being played, from the moment that its first report leaves."""
 
-    def __init__(self, folder, reports, log):
+    def __init__(self, program, folder, reports, log):
         self.log = log
         self.process = subprocess.Popen(
-            [PROGRAM, "drive", "--dir", folder, "--reports", reports, "--out", log],
+            [program, "drive", "--dir", folder, "--reports", reports, "--out", log],
             stderr=subprocess.PIPE,
             text=True,
         )

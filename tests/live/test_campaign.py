@@ -7,13 +7,11 @@ import random
 import signal
 import time
 from contextlib import ExitStack
-from types import SimpleNamespace
 
 import pytest
 from network import VEHICLES, WiredCluster
 from platoons import Platoons
-from rig import ROOT, harborline
-from trial import SEEDS, Trial, copy_disk, end, paused, swap_disk
+from trial import SEEDS, Trial, copy_disk, end, paused, simulated, swap_disk
 
 FIRST, COUNT = map(int, (SEEDS or "0:2").split(":"))
 SECONDS, HEALING_S = 45, 7
@@ -91,30 +89,13 @@ class Nemesis:
             assert time.monotonic() < deadline, status.stdout
 
 
-def simulated_town(folder, seed):
-    town = SimpleNamespace(city=folder / "city.geojson", reports=folder / "reports.jsonl", seconds=SECONDS)
-    harborline(
-        "simulate",
-        "--scenario",
-        ROOT / "scenarios" / "town.toml",
-        "--set",
-        "traffic.connected=50",
-        "--seed",
-        seed,
-        "--duration",
-        SECONDS,
-        "--city",
-        town.city,
-        "--reports",
-        town.reports,
-    )
-    return town
-
-
 @pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
 def test_random_faults_break_no_promise(tmp_path, seed):
     is_simulated = seed % 3 == 0
-    traffic = simulated_town(tmp_path, seed) if is_simulated else Platoons(tmp_path, SECONDS, 8, region_m=60)
+    if is_simulated:
+        traffic = simulated(tmp_path, "town", SECONDS, seed, connected=50)
+    else:
+        traffic = Platoons(tmp_path, SECONDS, 8, region_m=60)
     with WiredCluster(tmp_path, traffic.city, nodes=3 + seed % 4) as cluster:
         with Trial(cluster, traffic) as trial:
             nemesis = Nemesis(cluster, seed)

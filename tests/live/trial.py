@@ -7,12 +7,13 @@ import signal
 import time
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 
 import promises
 import pytest
 from convoy import START
 from platoons import THIN_SEGMENT
-from rig import eventually, harborline
+from rig import ROOT, eventually, harborline
 
 # The end of each recording is left free of faults, to show that the cluster healed.
 CALM_S = 2
@@ -99,6 +100,17 @@ class Trial:
 
     def assert_every_liar_caught(self):
         assert self.record.down_weighted() == {lie.vehicle for lie in self.traffic.lies}
+
+
+def simulated(folder, scenario, seconds, seed, connected):
+    """Traffic with the simulator's sensors, whose errors make promise 5 a matter of rates."""
+    traffic = SimpleNamespace(city=folder / "city.geojson", reports=folder / "reports.jsonl", seconds=seconds)
+    harborline(
+        "simulate",
+        *("--scenario", ROOT / "scenarios" / f"{scenario}.toml", "--set", f"traffic.connected={connected}"),
+        *("--seed", seed, "--duration", seconds, "--city", traffic.city, "--reports", traffic.reports),
+    )
+    return traffic
 
 
 def flagged_vehicles(cluster):

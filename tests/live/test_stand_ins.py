@@ -1,0 +1,118 @@
+"""Followers that are left alone answer with borrowed frame numbers, which must mislead nobody."""
+
+import time
+
+import pytest
+from convoy import START
+from network import VEHICLES, WiredCluster
+from platoons import THIN_SEGMENT, Platoons
+from promises import is_fresh
+from rig import Cluster
+from trial import Trial, campaign_only, end
+
+pytestmark = campaign_only
+
+COUNTER_BITS = 28
+
+
+@pytest.fixture(scope="module")
+def traffic(tmp_path_factory):
+    return Platoons(tmp_path_factory.mktemp("platoons"), seconds=16)
+
+
+@pytest.fixture
+def cluster(tmp_path, traffic):
+    with WiredCluster(tmp_path, traffic.city, nodes=3) as running:
+        yield running
+
+
+def loners(trial, since, until):
+    return [
+        one
+        for one in trial.record.deliveries
+        if one["vehicle"] == "loner0" and since < one["t"] - START < until
+    ]
+
+
+def assert_stood_in(trial, since, until):
+    deliveries = loners(trial, since, until)
+    answered = [one for one in deliveries if one["latency_ms"]]
+    assert len(answered) > 0.8 * len(deliveries) and all(one["degraded"] for one in answered)
+
+
+def assert_trusted_again(trial, since, until):
+    deliveries = loners(trial, since, until)
+    assert sum(map(is_fresh, deliveries)) > 0.8 * len(deliveries)
+
+
+def test_vehicles_that_heard_a_cut_off_follower_take_the_leaders_frames_again(cluster, traffic):
+    cuts = []
+    with Trial(cluster, traffic) as trial:
+        for second, rank in ((2.3, 1), (8, 2)):
+            trial.at(second)
+            follower = trial.replicas("loner0")[rank]
+            with cluster.split([follower, VEHICLES], cluster.others(follower)):
+                began = trial.drive.elapsed()
+                time.sleep(2.5)
+            cuts.append((began, trial.drive.elapsed()))
+    trial.assert_promises_kept()
+    for began, healed in cuts:
+        assert_stood_in(trial, began + 1, healed - 0.3)
+        assert_trusted_again(trial, healed + 1, healed + 3)
+
+
+def test_three_members_that_are_each_alone_never_share_a_number(cluster, traffic):
+    with Trial(cluster, traffic) as trial:
+        trial.at(2.3)
+        members = trial.replicas("loner0")
+        for heard in members:
+            others = cluster.others(heard)
+            apart = {node: cluster.others(node) for node in members}
+            with cluster.deafened(apart | {node: [*apart[node], VEHICLES] for node in others}):
+                time.sleep(2)
+        healed = trial.drive.elapsed()
+    trial.assert_promises_kept()
+    assert any(one["degraded"] for one in loners(trial, 3, healed) if one["latency_ms"])
+    assert_trusted_again(trial, healed + 2, healed + 5)
+
+
+def test_a_follower_that_restarts_alone_has_forgotten_its_loan(cluster, traffic):
+    with Trial(cluster, traffic) as trial:
+        trial.at(2.3)
+        *others, follower = trial.replicas("loner0")
+        with cluster.split([follower, VEHICLES], others):
+            began = trial.drive.elapsed()
+            trial.at(began + 2.5)
+            end(cluster, follower)
+            killed = trial.drive.elapsed()
+            cluster.start_missing()
+            trial.at(killed + 2)
+    trial.assert_promises_kept()
+    assert_stood_in(trial, began + 1, began + 2.2)
+    alone = [
+        scene
+        for scene in trial.record.scenes
+        if scene["segment"] == THIN_SEGMENT and scene["degraded"] and 1 < scene["t"] - START - began < 2.2
+    ]
+    assert alone and all(scene.get("truncated") for scene in alone)
+    assert {one["latency_ms"] for one in loners(trial, killed, killed + 1.7)} == {None}
+
+
+def test_a_leader_that_has_lent_every_block_takes_a_new_epoch_and_lends_again(tmp_path):
+    traffic = Platoons(tmp_path, seconds=40, count=2)
+    with Cluster(tmp_path, traffic.city, nodes=3) as cluster:
+        with Trial(cluster, traffic) as trial:
+            trial.at(1)
+            leader, other, follower = trial.replicas("loner0")
+            while trial.drive.elapsed() < 31:
+                end(cluster, follower)
+                cluster.run("up")
+                time.sleep(0.2)
+            time.sleep(1.5)
+            end(cluster, leader, other)
+            began = trial.drive.elapsed()
+            trial.at(began + 2.5)
+            cluster.run("up")
+        trial.assert_promises_kept()
+    assert len({one["frame"] >> COUNTER_BITS for one in loners(trial, 1, 31) if one["latency_ms"]}) > 1
+    assert_stood_in(trial, began + 1, began + 2.2)

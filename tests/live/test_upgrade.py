@@ -1,0 +1,157 @@
+"""A cluster of the last release is upgraded, loses power and is taken back, under load and with flags.
+
+HARBORLINE_RELEASED is the path of that release's program. `scripts/fault-campaign` builds it.
+"""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from convoy import START
+from platoons import Platoons
+from rig import PROGRAM, Cluster, eventually
+from trial import Trial, end, flagged_vehicles, pause, simulated, swap_disk
+
+RELEASED = os.environ.get("HARBORLINE_RELEASED")
+pytestmark = pytest.mark.skipif(not RELEASED, reason="left to scripts/fault-campaign")
+
+FIRST_LIARS = {"hider0", "inventor0"}
+
+
+@pytest.fixture(scope="module")
+def traffic(tmp_path_factory):
+    return Platoons(tmp_path_factory.mktemp("platoons"), seconds=30, count=8)
+
+
+@pytest.fixture
+def cluster(tmp_path, traffic):
+    with Cluster(tmp_path, traffic.city, nodes=4, program=RELEASED) as running:
+        yield running
+
+
+def program_of(cluster, node):
+    return Path(f"/proc/{cluster.pid(node)}/exe").resolve()
+
+
+def assert_all_run(cluster, program):
+    assert {program_of(cluster, node) for node in cluster.names} == {Path(program).resolve()}
+
+
+def await_first_flags(cluster):
+    eventually(lambda: flagged_vehicles(cluster) >= FIRST_LIARS)
+
+
+def crash(cluster, node):
+    """It comes back as the version that it was."""
+    cluster.program = program_of(cluster, node)
+    end(cluster, node)
+    time.sleep(0.5)
+    cluster.run("up")
+
+
+def start_alone(cluster, node, program):
+    return subprocess.Popen(
+        [program, "node", "--dir", cluster.dir, "--name", node], stderr=subprocess.PIPE, text=True
+    )
+
+
+def dossiers(cluster, vehicles):
+    return [json.loads(cluster.run("dossier", name, "--json").stdout) | {"holder": 0} for name in vehicles]
+
+
+@pytest.mark.parametrize("client", [RELEASED, PROGRAM], ids=["old vehicles", "new vehicles"])
+def test_a_rolling_upgrade_answers_every_vehicle_and_keeps_every_flag(cluster, traffic, client):
+    cluster.program = client
+    with Trial(cluster, traffic) as trial:
+        await_first_flags(cluster)
+        cluster.program = PROGRAM
+        for turn, node in enumerate(cluster.names):
+            trial.at(5 + 5 * turn)
+            cluster.run("nodes restart", node)
+    assert_all_run(cluster, PROGRAM)
+    trial.assert_promises_kept()
+    trial.assert_every_liar_caught()
+    deliveries = trial.record.deliveries
+    assert sum(delivery["latency_ms"] is None for delivery in deliveries) <= len(deliveries) // 100
+
+
+def test_old_and_new_nodes_take_over_from_each_other(cluster, traffic):
+    with Trial(cluster, traffic) as trial:
+        await_first_flags(cluster)
+        cluster.program = PROGRAM
+        for node in ("n0", "n2"):
+            cluster.run("nodes restart", node)
+        for node in cluster.names:
+            crash(cluster, node)
+            pause(cluster, node, seconds=0.8)
+        # A new follower may stand in, above an old leader's numbers.
+        for pair in (["n0", "n1"], ["n1", "n3"], ["n2", "n3"]):
+            pause(cluster, *pair, seconds=1)
+            time.sleep(0.5)
+    assert len({program_of(cluster, node) for node in cluster.names}) == 2
+    trial.assert_promises_kept()
+
+
+def test_power_is_cut_under_load_and_the_new_program_starts_on_the_old_data(cluster, traffic):
+    with Trial(cluster, traffic) as trial:
+        await_first_flags(cluster)
+        trial.at(9)
+        flagged = flagged_vehicles(cluster)
+        end(cluster, *cluster.names)
+        cluster.program = PROGRAM
+        cluster.run("up")
+        assert flagged_vehicles(cluster) >= flagged
+    assert_all_run(cluster, PROGRAM)
+    assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
+    trial.assert_promises_kept()
+
+
+def test_power_cuts_during_the_migration_change_no_dossier_flag_or_region(tmp_path):
+    """The town's map states no regions, and the two programs would draw different ones."""
+    town = simulated(tmp_path, "town", seconds=20, seed=1, connected=50)
+    with Cluster(tmp_path, town.city, nodes=3, program=RELEASED) as cluster:
+        with Trial(cluster, town) as trial:
+            pass
+
+        def stored():
+            regions = {entry["segment"]: entry["region"] for entry in cluster.status()["segments"]}
+            flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
+            return regions, flags, dossiers(cluster, trial.record.group)
+
+        cluster.program = PROGRAM
+        before = stored()
+        assert before[1], "nothing was flagged"
+        end(cluster, *cluster.names)
+        for node in cluster.names:
+            for milliseconds in range(60):
+                process = start_alone(cluster, node, PROGRAM)
+                time.sleep(milliseconds / 1000)
+                process.kill()
+                process.communicate()
+        cluster.run("up")
+        assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
+        assert stored() == before
+
+
+def test_the_old_program_leaves_new_data_alone_and_goes_back_by_blank_disks(cluster, traffic):
+    cluster.program = PROGRAM
+    cluster.run("nodes restart")
+    with Trial(cluster, traffic) as trial:
+        await_first_flags(cluster)
+        cluster.program = RELEASED
+        end(cluster, "n0")
+        refusing = start_alone(cluster, "n0", RELEASED)
+        assert "format 2" in refusing.communicate(timeout=10)[1]
+        assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
+        for node in cluster.names:
+            if node != "n0":
+                end(cluster, node)
+            swap_disk(cluster, node)
+            cluster.run("up")
+            cluster.settle()
+    assert_all_run(cluster, RELEASED)
+    trial.assert_promises_kept()
+    assert any(flag["t"] < START + 7 for flag in trial.record.flags)
