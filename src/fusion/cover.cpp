@@ -31,11 +31,12 @@ constexpr float kLeastHeightShare = 0.7F;  // Of its class's.
 constexpr float kLeastHeightM = 0.5F;
 
 // A refuted object casts no shadow. Nor does one that no witness sees now, unless it was believed a moment
-// ago.
+// ago. A vehicle's own word makes none against two others', though only one of them has a clear view.
 Matter matter_of(const Track& track, bool reported, float unseen_s) {
   const Ballot& ballot = track.tally.ballot;
   const bool gone = track.existence.mean() <= kBelievedExistence || unseen_s > kShadowLingersS;
-  if (ballot.denied() || (!reported && ballot.seen == 0 && gone)) return Matter::kNone;
+  const bool disputed = ballot.seen <= 1 && ballot.missed >= 1 && ballot.doubted >= 2;
+  if (ballot.denied() || (reported ? disputed : ballot.seen == 0 && gone)) return Matter::kNone;
   return track.kind == ObjectClass::kPedestrian ? Matter::kPerson : Matter::kVehicle;
 }
 
