@@ -22,8 +22,8 @@ had `null` trust, which the definition of that time leaves out.
 
 **A wrong guess.** The fault simulator excuses a lost belief in a track that its leader had shown for under 250 ms, which
 looked too kind. Without the excuse 6 seeds of 8,000 failed. In the three that were traced, a leader died moments after
-taking over, and the next found the saved track about 1.3 s old, which is its lifetime. The excuse stays, and the limit is in
-`docs/promises.md`.
+taking over, and the next found the saved track about 1.3 s old, which is its lifetime. The excuse stayed. Real nodes later met
+the same case, which is mended below.
 
 **Overload on any machine.** Three times a real node's capacity takes several cores of vehicles, and a different number on
 each machine. The test measures what the node uses, and then pauses it whenever it is over a third of that.
@@ -47,3 +47,24 @@ tell them apart, so its first report merged them into whichever it happened to m
 the new judge proved again that the view was clear. A moved car lost more, as only the old judge knew that the copy had split from
 the original. A pair whose run was under way is now marked as inherited. It needs no second proof, and the time without witnesses is
 credited as the run goes on. Moved cars caught in 3 s under a fault every 1.5 s went from 16 to 18 of 20.
+
+**Seeds that nobody had run.** The named tests and seeds 1 to 12 all passed at c0649ca. New seeds and new tests found six faults.
+A seed fixes the faults and not their timing, so a pass after a fix proves little. The five from seeds each have a scripted test that
+failed before its fix.
+
+| found by | what the record showed | cause | fix |
+| --- | --- | --- | --- |
+| `test_upgrade.py` | A third of the regions unserved, once a node of 0.1.0 took over from a new one | The ladders of views changed the layout of the saved tracks. A calm rolling upgrade passed, as no old node took over | The first layout is back, and the ladders have their own key. It adds about 1.2 KB to a commit |
+| seeds 101, 104 | A truck at 0.976 was at 0.5 a takeover later | After 1.2 s with no leader, one inherited the track, saw it again and died before committing that | Inherited tracks have 500 ms to be seen, and a leader that inherits old ones is degraded until it has saved them |
+| seed 135 | The same, with no outage | Kept apart, a newborn twin still drew the first sightings | They go to the twin that was believed |
+| seed 102 | Objects missing from an unmarked scene | A follower had answered a newcomer while the leader was paused | A leader that wakes marks its scenes |
+| seed 123 | The same | Two neighbours took new leaders across a cut, and neither knew of the other | First contact after a takeover marks them |
+| seed 125 | Two liars never caught | `status --wait` returned 0 while three nodes of five were stopping, so nothing restarted them | A stopping node doesn't count |
+
+A longer life for inherited tracks would not have been enough alone: whatever the limit, one leader can take over just inside it and
+the next just outside. Marking every scene while a member is absent would close the gap that promise 3 still has during a cut, but a
+cluster of three with one dead node would then never give a whole scene.
+
+Without its excuse, the fault simulator then lost a belief in 1 seed of 30,000. In 18084 a region had three leaders in 70 ms, after a
+second with none. The second saw a truck again and died before committing that. The likely cause is that the third's track, carried
+on for 1.3 s, missed the truck. That was not confirmed, and the excuse stays.
