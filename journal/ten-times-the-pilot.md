@@ -47,7 +47,7 @@ up the first packets between two machines, and all 40,000 vehicles appeared in o
 vehicle that isn't served asks another of its eight seeds every 300 ms. The seed relays the report, and when that goes unanswered it asks the
 region's members and spares for their leader. A node is a seed to 350 vehicles all over the city, so it soon had
 dialled everyone, and each dial was more work for the jammed network. Nodes relayed 10,000 reports each, and the jam lasted 36 s.
-This chain is read from the code and those counts, and was not reproduced.
+This chain was read from the code and those counts. The growth of links was [later reproduced, and bounded](seeds-only-steer.md).
 
 **Then they all closed at once.** At 101 s, with no fault, 97% of reports went unanswered, and links timed out all over the city.
 It was 180 s after the nodes had started, together, and each closed its idle links every 60 s from its start. That sweep was
@@ -57,8 +57,7 @@ closed over about 40 s. **The large run was not repeated**, so whether that is e
 
 ## What is left
 
-- The all-to-all links themselves. Asking seeds ever more slowly, and not looking among spares for the sake of a relay, would
-  bound them. Both slow the finding of a region that has moved, so they need the fault tests' full attention, and were not built.
+- Another run on a thousand machines. One on 384 passed the sweeps with no stop.
 - Liars in the large scenario start within 15 s, so that run says little of detection. The next should let the fleet appear gradually.
 - Followers and homes are drawn from the whole city, whatever the distance. That suits one city's network, and no wider one.
 - Every node holds the whole map, and looks up every node's host name when it starts.
