@@ -83,6 +83,8 @@ In a 40 s replay of 500 vehicles, that moved the time with `null` trust from 0.5
 | e89eba3 | 100,000 | none |
 | a0ca9e5 | 30,000 | nine in which a follower had no loan yet (f4072ea), and one late catch after wrong clocks that was not diagnosed |
 | 1673816 | 60,000 | 106773 |
+| 130a69a | 100,000, those 60,000 among them | none |
 
 In 106773 a vehicle's clock is wrong for 2.6 s, which leaves misplaced copies of the cars as tracks that nobody sees. For a second
-after the faults the hider is asked about those, and never about the truck. They probably cast shadows until they die. That is not mended.
+after the faults the hider is asked about those, and never about the truck. A dead copy of the truck cast a shadow
+until it died. Since 7dd490a, an object that nobody sees casts one for 0.4 s at most.

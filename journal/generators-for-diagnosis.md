@@ -54,6 +54,15 @@ simulator, mostly because the stretches for doubtful ghosts then passed 3 s.
 - That research-grade sensors were safe after `calibrate`. On these generators they flagged 16 to 24%, through a slow sum that
   drained at a production tracker's rate, and limits for trucks and boxes that had too few long runs to fit. Both now follow the
   limits for cars, which gave 0 of 292 drives on the simulator, 2 of 394 on flatland and 11 of 427 on raycast.
+- That one set of seeds settles a rate. The held-out model gave 1.55% at 4fee6ec, and we took the promise for kept. Fresh seeds at 3a3010c
+  gave 3.45%. The first seeds at 3a3010c gave 1.55% again, so the code had not changed it: 1,500 drives are only 15 draws of a sensor.
 
-The held-out model was run twice during this work, for totals only: once in the middle (2.75% of 764 drives, at 0d57545), and once for
-[the published figures](../docs/detection.md).
+The held-out model was run for totals only: in the middle of this work (2.75% of 764 drives, at 0d57545), on the three occasions above, and
+once to count objects missing from scenes. Seeds 12000000 of the other generators were also used to check later rules.
+
+## An excuse that the ladders opened
+
+A partly blocked view no longer makes a witness in a new region. So an invented bus that one vehicle missed plainly, and another at 69%,
+was never refuted, and hid a real truck from its inventor for good. `test_an_invented_bus_casts_no_shadow` failed from 0d57545 until 130a69a,
+which counts the weaker miss against the shadow, though not towards a flag. Two misses are needed, so that one liar can't take away an
+honest vehicle's occluder. On the same recordings of raycast and flatland, false flags went from 132 to 138 of 3,082 drives.

@@ -8,8 +8,8 @@ Screening, a second tier and leave-one-out each cost code. One pooled score for 
 
 `bench/evaluate/run --seed 7000000 --only ablation`, at c7cb2a7. Every variant replaces only the examiner, so all share the
 product's fusion, and each gets the same recordings. Its trust feeds back into its own scenes. Each runs at three settings, to
-give a curve: run limits of 0.5, 1 and 1.4 times the default, or three thresholds for the pooled score. The tables at the default
-setting and the curves are in [docs/detection.md](../docs/detection.md#the-two-tiers). The variants are in `bench/variants`.
+give a curve: run limits of 0.5, 1 and 1.4 times the default, or three thresholds for the pooled score. Today's tables
+and curves are in [docs/detection.md](../docs/detection.md#the-two-tiers). The variants are in `bench/variants`.
 
 Share caught within 3 s at the default setting, as simulator / held out:
 
@@ -32,6 +32,12 @@ Share caught within 3 s at the default setting, as simulator / held out:
 - **The second tier's gain is small: 4 to 5 points, all in hidden trucks, with no fewer false flags.** With the first detector
   (ff56207) it had halved false flags on the held-out model, from 63 of 187 short drives to 29, by discounting weak references.
   Later work moved that caution into the evidence itself, which the variant shares.
+
+## Again, with the ladders of views
+
+At 3a3010c and `--seed 13000000`, on the simulator / held out, the product caught 96% / 81% of the three lies in 3 s. Without the second tier
+it caught 95% / 77%, without leave-one-out 86% / 72%, and without screening 27% / 28%. A pooled score caught 4% at best. So leave-one-out
+now lies clear of its interval on the simulator, and the second tier's gain is within chance on both.
 
 ## What it doesn't show
 

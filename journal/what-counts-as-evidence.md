@@ -56,6 +56,6 @@ of 128. The kept rule catches 88 and 120. It still costs never-reported trucks: 
 that slips behind something that nobody reports. We found nothing in a report that tells that from hiding.
 The last row gives a little back on purpose: without it, a vehicle that hid two neighbours taught the region to excuse it, and was never flagged.
 
-**It mostly didn't transfer.** We then ran the held-out model once ([figures](../docs/detection.md#since-the-full-evaluation)). False flags fell by a
+**It mostly didn't transfer.** We then ran the held-out model once, at c643e31. False flags fell by a
 fifth, which is within chance, and a quarter fewer hidden trucks were caught in 3 s. Most of our gain was against short range, so that is
 probably not what goes wrong there. We changed nothing after seeing this.
