@@ -28,8 +28,8 @@ The median node's links a second after the first dials end. Ten vehicles a regio
 - **Asking seeds ever more slowly** changes no link, as the last row shows. It spares the seeds the certificates, and leaves more of an
   unserved vehicle's reports for its own contacts.
 
-A seed knows only the cluster file, so its steering may name a dead leader. In our first version, that cost three of ten vehicles an extra report as
-a lone follower stood in. The client now ignores a seed for a second after any scene of that region.
+A seed knows only the cluster file, so its steering may name a dead leader. So the client ignores a seed for a second after any scene of
+that region. With 300 ms, our first try, three of ten vehicles lost an extra report as a lone follower stood in.
 
 The new tests also found an older fault. A seed relayed to the region that the client named, so a vehicle that drove out of a region with all
 three nodes down was never served again until one came back. A node without that region now goes by the vehicle's position.
@@ -39,7 +39,7 @@ but for seed 105039, at 3.1 s, where a replica was slow to catch up. We did not 
 
 ## On separate machines
 
-[A run on 384 machines](../docs/figures.md#12000-vehicles-on-384-machines) had a median of 196 links at 10 s, against 347 of a possible 359
+[A run on 384 machines](../docs/figures.md#12000-vehicles-on-384-machines) had a median of 196 links at 10 s, against 347
 before. That is far more than the 105 that the test gives for 400 nodes and as many vehicles a region. The likely cause is that 329 leaders
 changed in the jam, and each new one wrote to its vehicles' homes. In steady running a node keeps about 110, which we take to be mostly homes.
 
