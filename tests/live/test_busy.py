@@ -38,7 +38,7 @@ def test_a_crowded_junctions_packed_scenes_survive_loss_stalls_and_takeovers(tmp
 
 
 def test_leaders_die_while_every_node_has_half_the_processor_that_it_needs(tmp_path):
-    traffic = Platoons(tmp_path, seconds=16, count=12)
+    traffic = Platoons(tmp_path, seconds=24, count=12)
     with Cluster(tmp_path, traffic.city, nodes=3) as cluster:
 
         def pids():

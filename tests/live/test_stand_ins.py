@@ -13,6 +13,8 @@ from trial import Trial, campaign_only, end
 pytestmark = campaign_only
 
 COUNTER_BITS = 28
+# A follower that was slow to come back is lent nothing until it has kept up for this long.
+STEADY_S = 2.3
 
 
 @pytest.fixture(scope="module")
@@ -99,20 +101,19 @@ def test_a_follower_that_restarts_alone_has_forgotten_its_loan(cluster, traffic)
 
 
 def test_a_leader_that_has_lent_every_block_takes_a_new_epoch_and_lends_again(tmp_path):
-    traffic = Platoons(tmp_path, seconds=40, count=2)
+    traffic = Platoons(tmp_path, seconds=71, count=2)
     with Cluster(tmp_path, traffic.city, nodes=3) as cluster:
         with Trial(cluster, traffic) as trial:
             trial.at(1)
             leader, other, follower = trial.replicas("loner0")
-            while trial.drive.elapsed() < 31:
+            while trial.drive.elapsed() < 60:
                 end(cluster, follower)
                 cluster.run("up")
-                time.sleep(0.2)
-            time.sleep(1.5)
+                time.sleep(STEADY_S)
             end(cluster, leader, other)
             began = trial.drive.elapsed()
             trial.at(began + 2.5)
             cluster.run("up")
         trial.assert_promises_kept()
-    assert len({one["frame"] >> COUNTER_BITS for one in loners(trial, 1, 31) if one["latency_ms"]}) > 1
+    assert len({one["frame"] >> COUNTER_BITS for one in loners(trial, 1, 60) if one["latency_ms"]}) > 1
     assert_stood_in(trial, began + 1, began + 2.2)
