@@ -26,7 +26,7 @@ struct SensorModel {
   std::array<FamilyModel, fusion::kFamilyCount> families{{
       {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 2.15F},            // Pedestrians.
       {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 2.6F},             // Two-wheelers.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.6F, 2.6F, 9, 10}, 2.6F},       // Cars.
+      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.6F, 2.6F, 9, 10}, 2.6F},         // Cars.
       {{0.02F, 0.02F, 0.02F, 0.03F}, {2.15F, 2.15F, 2.2F, 2.3F}, 2.6F},  // Trucks and buses.
   }};
   float position_sigma_m = 0.33F;  // On each axis, between an aligned detection and its reference.
