@@ -68,3 +68,14 @@ cluster of three with one dead node would then never give a whole scene.
 Without its excuse, the fault simulator then lost a belief in 1 seed of 30,000. In 18084 a region had three leaders in 70 ms, after a
 second with none. The second saw a truck again and died before committing that. The likely cause is that the third's track, carried
 on for 1.3 s, missed the truck. That was not confirmed, and the excuse stays.
+
+**One that is open.** At 7da73f5, `check` found one object of 804,912 missing in seed 6. A view reached its neighbour about 275 ms late.
+The vehicle's previous report had been 62 ms late, so the neighbour still listed the vehicle, and `check` took that as proof that the
+view had come. Scenes are marked only after 300 ms of silence, because the empty batch that ends a run of views can take 250 ms.
+Sending that batch sooner would narrow the gap, and risks marks in calm runs. Neither that nor the checker was changed. The seed's
+later pass is timing, and no mend.
+
+**Two new tests that were wrong.** Both failed on a busy machine with every promise kept, and were replaced in 866cf28. One restarted a
+follower every 0.4 s to use up its leader's blocks, but after one slow restart it was rightly lent no more. It now waits 2.3 s each time,
+so no test restarts a follower that quickly for that long. In the other, `up` took two seconds after each kill of a starved node, and
+the kills outlasted the recording, which is now longer.
