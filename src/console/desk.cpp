@@ -34,8 +34,8 @@ Desk::Desk(const cluster::Directory& directory, Duration patience)
 
 std::string Desk::operator_name() const {
   const auto cluster = client_.cluster();
-  const auto found = std::ranges::find(cluster->operators, key_, &cluster::Operator::key);
-  return found == cluster->operators.end() ? "" : found->name;
+  const cluster::Operator* found = cluster->operator_with(key_);
+  return found == nullptr ? "" : found->name;
 }
 
 VehicleId Desk::vehicle_named(std::string_view name) {
@@ -109,7 +109,8 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
     ask_for_flags();  // The region may have a new leader.
     return false;
   });
-  if (!answered) throw Error("region r{}, which keeps the evidence, did not answer", raw(flag->region));
+  if (!answered)
+    throw Error("region {}, which keeps the evidence, did not answer", region_name(flag->region));
   return {*flag, std::move(clip)};
 }
 
