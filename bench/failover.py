@@ -4,7 +4,8 @@
   kill, stop, term   SIGKILL, SIGSTOP or SIGTERM to the first region's leader, again and again
   power              SIGKILL to every node, timed from the last one's restart
   clock              the leader's clock is set an hour ahead, and back. It needs small_machine.c
-  heir-clock         a follower's clock is set an hour ahead, and then SIGTERM to the leader. So does this
+  heir-clock         the followers' clocks are set an hour ahead, and then SIGTERM to the leader. It
+                     needs small_machine.c too
   stalls             two pauses of the leader that are just long enough to depose it, and then SIGSTOP
   hunt               every 1.5 s the leader is killed and restarted or, each third time, paused for 0.6 s
   operate            no faults, but an operator restarts every node, and adds, drains and replaces one

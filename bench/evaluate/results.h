@@ -5,7 +5,7 @@
 
 namespace harborline::evaluate {
 
-// Results on the held-out model name no vehicle, place or time, so that nobody is tempted to study them.
+// Only the simulator's results name a vehicle, place or time, so that nobody studies a held-out case.
 check::Json results_of(const Study& study, const std::vector<Outcome>& outcomes);
 
 }  // namespace harborline::evaluate

@@ -102,8 +102,8 @@ void Sight::look(std::span<const Body> bodies, int viewer, float fov_deg, std::v
   for (int i = 0; i < std::ssize(bodies); ++i) {
     const float squared = norm_squared(bodies[i].position - self.position);
     if (squared > range_m_ * range_m_ || i == viewer || bodies[i].nature == Nature::kAbsent) continue;
-    order_.push_back(static_cast<std::uint32_t>(std::sqrt(squared) * 100) << 16 |
-                     i);  // Centimetres, then the body.
+    // Centimetres, then the body.
+    order_.push_back(static_cast<std::uint32_t>(std::sqrt(squared) * 100) << 16 | i);
   }
   std::ranges::sort(order_);
   shade_buildings(self.position);
