@@ -3,8 +3,7 @@
 // back.
 //
 //   cc -O2 -shared -fPIC -o build/small_machine.so bench/small_machine.c
-//   LD_PRELOAD=$PWD/build/small_machine.so FIRST_CORE=0 SLOWDOWN=2 PACKET_US=20 bench/failover.py
-//   ...
+//   LD_PRELOAD=$PWD/build/small_machine.so FIRST_CORE=0 SLOWDOWN=2 PACKET_US=20 bench/failover.py ...
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <sched.h>

@@ -18,7 +18,7 @@ class Calibration {
 
   // In order of arrival.
   void feed(RecordedReport report);
-  // Call it once, last. Throws Error if too little of the recording was witnessed.
+  // Call it once, last. Throws Error if the recording has too little driving on the city's roads.
   trust::SensorModel finish();
 
  private:

@@ -21,8 +21,8 @@ class DeliveryCheck {
  private:
   struct Wait {
     WallTime last_report;
-    Duration
-        since_fresh{};   // At that report's time. Negative if the scene that ended the last wait came later.
+    // At that report's time. Negative if the scene that ended the last wait came later.
+    Duration since_fresh{};
     bool served = true;  // That report had a fresh answer.
   };
 
