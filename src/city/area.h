@@ -29,8 +29,6 @@ class Area {
     for (const std::int32_t cell : cells) *out++ = has_cell(words, cell);
   }
 
-  // At a city's edge this reaches far from the road, as the places that belong to it do.
-
  private:
   static bool has_cell(const std::uint64_t* words, std::uint32_t cell) {
     return (words[cell / 64] >> cell % 64 & 1) != 0;
