@@ -11,8 +11,8 @@ class Associator {
  public:
   // What a track is to the latest view, besides the index of the claim that it took.
   static constexpr std::int16_t kUnclaimed = -1;
-  static constexpr std::int16_t kExcused =
-      -2;  // A sighting so near took another track that it may be this one.
+  // A sighting that took another track lies so near that it may be of this one.
+  static constexpr std::int16_t kExcused = -2;
 
   // `slack_m` widens every gate. The vehicle's own votes must be out of the tallies.
   void match(std::span<const Claim> claims, const Voter& voter, const Tracks& tracks,

@@ -23,8 +23,8 @@ struct Survey {
 
 class Cover {
  public:
-  // The tracks in reach of which the vehicle may see a fair part, and that it didn't report. Valid until the
-  // next call.
+  // The tracks in reach of which the vehicle may see a fair part. Those that it reported are left out, unless
+  // the survey has `reported_too`. Valid until the next call.
   std::span<const Glimpse> survey(const City& city, const Survey& survey, const Associator& matches,
                                   const Tracks& tracks, const Forecast& forecast);
 

@@ -68,8 +68,8 @@ HARBORLINE_VECTORISED void aim(Rays& rays, Vec2 centre, Vec2 diagonal) {
 // Returns how many rays have yet met nothing that surely stops them.
 HARBORLINE_VECTORISED int shade(Rays& __restrict rays, const Occluder& given, float sensor_height_m,
                                 float levels_per_m) {
-  const Occluder occluder =
-      given;  // A field that is loaded only for some rays would stop the loop vectorising.
+  // A copy, since a field that is loaded only for some rays would stop the loop vectorising.
+  const Occluder occluder = given;
   const float along = dot(occluder.centre, occluder.axis);
   const float across = cross(occluder.centre, occluder.axis);
   int open = 0;

@@ -82,8 +82,8 @@ struct alignas(kCacheLineBytes) Track {
   bool pending = false;
   bool inherited : 1 = false;   // From the last leader, and its vehicles have yet to be heard.
   bool superseded : 1 = false;  // Since its last sighting, one on its spot has gone to another track.
-  std::uint8_t rounds_owed : 2 =
-      0;  // Counts down from a sighting's arrival, however late. It shows till then.
+  // Counts down from a sighting's arrival, however late. The track shows until it reaches zero.
+  std::uint8_t rounds_owed : 2 = 0;
   std::uint8_t rounds_corroborated : 2 = 0;  // Since it last was not corroborated. It saturates.
   std::uint8_t rounds_apart = 0;  // Counts down from a report that listed both it and another on its spot.
 

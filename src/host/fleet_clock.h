@@ -35,8 +35,8 @@ class FleetClock {
   void follow(Duration age, int& late, Instant now);
 
   Duration offset_{};
-  std::optional<Duration>
-      node_origin_;  // The node's time of day less its monotonic time, which a jump changes.
+  // The node's time of day less its monotonic time, which a jump changes.
+  std::optional<Duration> node_origin_;
   absl::flat_hash_map<GroupId, Duration> ages_;  // One vote a group, so that sending more buys no more say.
   Instant next_decision_;
   int late_windows_ = 0;  // In a row, in which most reports came too long after they were sent.
