@@ -48,8 +48,8 @@ constexpr std::string_view name_of(FlagKind kind) {
 
 struct FlagRecord {
   VehicleId vehicle{};
-  std::uint32_t serial =
-      0;  // Counts the vehicle's flags from 1, cleared ones too. The id is "<name>-<serial>".
+  // Counts the vehicle's flags from 1, cleared ones too. The id is "<name>-<serial>".
+  std::uint32_t serial = 0;
   WallTime time;
   FlagKind kind{};
   ObjectClass object{};

@@ -38,7 +38,7 @@ constexpr const char* kSetUp = R"(
 )";
 
 // By SQLite's file format, a row with a blob of this size fills one page, and this much more fills each
-// other.
+// further page.
 constexpr std::size_t kFirstPageBytes = 4040;
 constexpr std::size_t kLaterPageBytes = 4092;
 // A row shrinks only by more than this. Resizing it writes twice the pages, and its padding is never

@@ -69,8 +69,8 @@ class VehicleSocket {
 
   asio::ip::udp::socket socket_;
   bool waking_ = false;
-  bool segmenting_ =
-      true;  // The kernel cuts a run of datagrams apart, which some network devices don't allow.
+  // The kernel cuts a run of datagrams apart, which some network devices don't allow.
+  bool segmenting_ = true;
   Instant last_found_empty_ = read_clocks().mono;
   SocketCounters counters_;
 

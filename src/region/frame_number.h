@@ -11,8 +11,8 @@ namespace harborline::region {
 inline constexpr int kEpochBits = 25;
 inline constexpr int kCounterBits = 28;  // A month of the busiest segment's frames.
 inline constexpr std::uint32_t kCounterLimit = 1U << kCounterBits;
-// An epoch's counters come in blocks, each of which one node uses. Larger ones last a lone follower longer,
-// which is now eleven hours, and an epoch for fewer of its followers' faults.
+// An epoch's counters come in blocks, each of which one node uses. One lasts a lone follower eleven hours.
+// Larger ones last it longer, and use up an epoch in fewer of its followers' faults.
 inline constexpr int kBlockBits = 22;
 inline constexpr std::uint32_t kBlockSize = 1U << kBlockBits;
 inline constexpr std::uint32_t kBlockCount = kCounterLimit / kBlockSize;

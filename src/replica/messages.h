@@ -9,7 +9,7 @@
 
 namespace harborline::replica {
 
-// Leads every message and header.
+// The first byte of every message and header.
 inline constexpr std::uint8_t kFormat = 1;
 
 struct Header {
