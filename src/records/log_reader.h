@@ -21,7 +21,6 @@ class LogReader {
   std::optional<Record> next();
 
   const VehicleNames& names() const { return names_; }
-  std::uint64_t bytes_read() const { return lines_.bytes_read(); }
 
  private:
   LineReader lines_;
