@@ -18,7 +18,6 @@ class Reporter {
   void step(const Moment& moment, const Plane& plane, const Witnesses& witnesses, bool note_clear_views,
             Workspace& workspace);
 
-  const TrueVehicle& identity() const { return identity_; }
   VehicleId vehicle() const { return vehicle_; }
   int fleet() const { return sensor_.rig().fleet; }
   BodyId body() const { return twin_of_ ? twin_of_->twin() : body_; }

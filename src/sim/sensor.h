@@ -39,7 +39,7 @@ class Sensor {
 
  private:
   struct Track {
-    BodyId body = kNoBody;  // None once it is no longer in range.
+    BodyId body = kNoBody;
     std::uint32_t id = 0;
     Vec2 error;  // Both in standard deviations.
     Vec2 velocity_error;

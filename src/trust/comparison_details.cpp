@@ -31,7 +31,7 @@ constexpr float kFarthestUnprovenMoveM = 6;  // Where the one didn't turn into t
 constexpr float kTailClip = 1.15F;
 // From this many times, they teach nothing.
 constexpr float kUntaught = 1.7F;
-// Within this many times the moved distance, it is taken to be, with no further proof.
+// Within this many times the moved distance, a lone sighting is the unreported object, with no further proof.
 constexpr float kSurelySame = 1.55F;
 
 // A lone sighting this near an unreported object may be that object, badly placed.
@@ -275,7 +275,6 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
           .finding = Finding::kSaw,
           .object = track.apparent_kind(),
           .claim = lone.claim,
-
           .position = place,
           .others = voters_.others(matched.voter, nearest).ballot};
   if (!is_small(family) || neighbours_witnesses(matched, nearest) < 2)

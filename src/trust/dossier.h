@@ -68,8 +68,8 @@ struct BroadBeta {
 // Whether the vehicle knows where it is.
 struct Bearings {
   fusion::Alignment alignment;
-  std::uint8_t reports_to_recover =
-      0;                    // Above zero, it is lost until this many reports in a row have fitted.
+  // Above zero, it is lost until this many reports in a row have fitted.
+  std::uint8_t reports_to_recover = 0;
   float recent_losses = 0;  // It fades as reports agree.
 
   bool lost() const { return reports_to_recover > 0; }

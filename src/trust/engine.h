@@ -67,7 +67,7 @@ class Engine {
   void restamp(VehicleId vehicle, const Stamp& committed);
   // The vehicle's current report stops counting at this instant, if it hasn't before.
   void expire_by(VehicleId vehicle, Instant latest);
-  // The dossier is leaving. Moves into it whatever evidence is kept beside it, and drops the rest.
+  // The dossier is leaving. Unties its pairs from this region's tracks, and drops what is kept beside it.
   void close(VehicleId vehicle, Dossier& dossier, Instant now);
 
   // The segment's objects at `now`, in rising order of id, with their committed existence. With `degraded`,
