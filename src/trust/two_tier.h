@@ -10,7 +10,7 @@ namespace harborline::trust {
 // weighed there.
 inline constexpr float kPromotionNats = 4;
 
-// How one report agreed with the others, each look counted by its clarity.
+// How one report agreed with the others, each disagreeing look counted by its clarity.
 struct Agreement {
   float agreeing = 0;
   float disagreeing = 0;

@@ -42,8 +42,9 @@ class Gateway {
   struct Run;
   struct Sender;
 
-  // Only a check that fails is charged, so enrolled vehicles never use these up. The first keeps one forger
-  // from spending the second, which holds forgeries from every address together to a tenth of a core.
+  // A check that fails is charged to both, and a known vehicle's change of certificate to the first, so a
+  // vehicle with one good certificate never uses these up. The first keeps one forger from spending the
+  // second, which holds forgeries from every address together to a tenth of a core.
   static constexpr Rate kFailedChecksPerAddress{.per_second = 5, .burst = 5};
   static constexpr Rate kFailedChecks{.per_second = 1000, .burst = 50};
   static constexpr std::size_t kAddressBuckets = 4096;

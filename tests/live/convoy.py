@@ -38,10 +38,6 @@ def centre(second):
     return 420 + SPEED * second if second < 60 else 2600 + SPEED * (second - 90)
 
 
-def segment_at(second):
-    return f"road-{int(centre(second) // SEGMENT_M)}"
-
-
 def write_city(path):
     def line(index):
         ends = [lat_lon(SEGMENT_M * end, 0)[::-1] for end in (index, index + 1)]
