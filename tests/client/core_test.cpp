@@ -7,7 +7,7 @@
 namespace harborline::client {
 namespace {
 
-bool fresh(const DeliveryRecord& record) { return record.latency && !record.stale && !record.degraded; }
+bool fresh(const DeliveryRecord& record) { return record.is_fresh(); }
 
 class ClientCore : public testing::Test {
  protected:

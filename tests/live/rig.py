@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -12,6 +13,8 @@ PROGRAM = ROOT / "build" / "harborline"
 # Tests that run side by side get a hundred ports each.
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER
+# Opens a page whatever proxy the environment names.
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def harborline(*arguments, check=True, timeout=120, stdin=None, program=PROGRAM):

@@ -6,7 +6,6 @@ import random
 import socket
 import statistics
 import time
-import urllib.request
 from pathlib import Path
 
 import convoy
@@ -14,7 +13,7 @@ import promises
 import pytest
 from convoy import START
 from platoons import Platoons
-from rig import BASE_PORT, ROOT, Cluster, eventually
+from rig import BASE_PORT, DIRECT, ROOT, Cluster, eventually
 from trial import Trial, cpu_s, starve
 
 NODE = ("127.0.0.1", BASE_PORT)
@@ -50,7 +49,7 @@ def captured(node, tmp_path, monkeypatch):
 
 
 def metric(cluster, name):
-    with urllib.request.urlopen(f"http://{cluster.node('n0')['metrics']}/metrics") as page:
+    with DIRECT.open(f"http://{cluster.node('n0')['metrics']}/metrics") as page:
         return next(
             float(line.split()[1])
             for line in page.read().decode().splitlines()

@@ -4,13 +4,11 @@ import re
 import socket
 import subprocess
 import urllib.error
-import urllib.request
 
 import convoy
-from rig import BASE_PORT, ROOT, eventually
+from rig import BASE_PORT, DIRECT, ROOT, eventually
 
 RULES = ROOT / "packaging" / "prometheus"
-DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def get(cluster, node, path):

@@ -13,7 +13,7 @@ import urllib.request
 
 import convoy
 import pytest
-from rig import PROGRAM, Cluster, harborline
+from rig import DIRECT, PROGRAM, Cluster, harborline
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
@@ -122,7 +122,7 @@ def test_the_console_gives_nothing_without_its_secret(address, path, headers):
     body = b"why" if path == "clear" else None
     request = urllib.request.Request(f"{address.split('#')[0]}api/{path}", body, headers)
     with pytest.raises(urllib.error.HTTPError, match="401"):
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+        DIRECT.open(request)
 
 
 def test_a_second_console_cannot_share_the_port(cluster, address):
