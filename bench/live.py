@@ -49,7 +49,8 @@ class Bench:
 
     def harborline(self, *arguments: object) -> str:
         result = subprocess.run(self.command(*arguments), capture_output=True, text=True)
-        if result.returncode not in (0, 1):
+        # These two give their verdict as a status of 1.
+        if result.returncode not in ((0, 1) if arguments[0] in ("status", "check") else (0,)):
             sys.exit(result.stderr.strip())
         return result.stdout
 
