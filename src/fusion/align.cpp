@@ -32,8 +32,8 @@ PackedSize box_of(Size given, ObjectClass kind) {
 
 // A report doesn't name its sender's class.
 ObjectClass class_by_length(float length_m) {
-  if (length_m >= 7) return ObjectClass::kTruck;
-  return length_m > 0 && length_m < 2.7F ? ObjectClass::kMotorcycle : ObjectClass::kCar;
+  if (length_m >= kLongestCarM) return ObjectClass::kTruck;
+  return length_m > 0 && length_m < kShortestCarM ? ObjectClass::kMotorcycle : ObjectClass::kCar;
 }
 
 // Solves a symmetric positive definite system, which needs no pivoting.

@@ -19,10 +19,11 @@ inline constexpr std::array<Family, kObjectClassCount> kFamilies{
 
 constexpr Family family_of(ObjectClass kind) { return kFamilies[raw(kind)]; }
 
+constexpr float kShortestCarM = 2.7F;
+constexpr float kLongestCarM = 7;
+
 // The class, or where none is given, what a box of this length would be.
 constexpr ObjectClass apparent_class(ObjectClass kind, float length_m) {
-  constexpr float kShortestCarM = 2.7F;
-  constexpr float kLongestCarM = 7;
   if (kind != ObjectClass::kUnknown || length_m < kShortestCarM) return kind;
   return length_m < kLongestCarM ? ObjectClass::kCar : ObjectClass::kTruck;
 }
