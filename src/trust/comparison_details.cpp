@@ -200,13 +200,13 @@ Slot Comparison::nearest_unreported(const Matched& matched, const Claim& claim) 
 // real one.
 bool Comparison::join_renamed(const Matched& matched, const fusion::View& view, Look& lone) {
   const Claim& claim = view.claims[lone.claim];
+  if (claim.stance != Stance::kSaw || lone.range_m > kFarthestBlamedM) return false;
   matched.forecast.around(claim.position - matched.forecast.standpoint, kRenamedWithinM, nearby_);
   for (const Slot slot : nearby_) {
-    if (matched.matches.claim_on(slot) != fusion::Associator::kExcused || claim.stance != Stance::kSaw)
-      continue;
+    if (matched.matches.claim_on(slot) != fusion::Associator::kExcused) continue;
     const Track& track = tracks_[slot];
     const fusion::Tally& others = voters_.others(matched.voter, slot);
-    if (!reclassified(claim.kind, track.kind, others) || lone.range_m > kFarthestBlamedM) continue;
+    if (!reclassified(claim.kind, track.kind, others)) continue;
     lone = {.track = track.id,
             .slot = slot,
             .finding = Finding::kReclassified,
@@ -256,7 +256,7 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   } else if (alike && is_small(family)) {
     likeness = denied ? missed : 0;
   } else if (alike && apart_m < kFarthestUnprovenMoveM) {
-    likeness = std::max(missed, denied || overlaps(track, place - claim.position) ? kMaybeGhostLikeness : 0);
+    likeness = std::max(missed, denied || overlaps(track, shift) ? kMaybeGhostLikeness : 0);
     // With sensors whose ghosts and misses are long, the two meet by chance.
     likeness /= conditions_.coarseness();
   }

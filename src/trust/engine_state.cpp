@@ -1,5 +1,6 @@
 #include "trust/engine_state.h"
 
+#include "base/contains.h"
 #include "trust/weighing.h"
 
 namespace harborline::trust {
@@ -144,8 +145,7 @@ void Engine::State::echo_strays(const fusion::Alignment& alignment, std::size_t 
     echo.stance = fusion::Stance::kSaw;
     const auto earlier = std::ranges::find_if(tracks.in_id_order(), [&](fusion::Slot slot) {
       return slot < forecast.x.size() && tracks[slot].echo && tracks[slot].tally.reporters == 0 &&
-             std::ranges::find(slots, slot) == slots.end() &&
-             norm_squared(forecast.offset(slot) - offset) < 1;
+             !contains(slots, slot) && norm_squared(forecast.offset(slot) - offset) < 1;
     });
     slots.push_back(earlier != tracks.in_id_order().end() ? *earlier : tracks.start(echo, measured));
     if (slots.back() != fusion::kNoSlot) tracks[slots.back()].echo = true;

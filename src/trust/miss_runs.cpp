@@ -1,5 +1,7 @@
 #include "trust/miss_runs.h"
 
+#include "base/contains.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -55,7 +57,7 @@ MissRun& MissRuns::go_on(const fusion::Glimpse& glimpse, ObjectId track, const f
                              .slot = glimpse.slot,
                              .family = glimpse.family,
                              .abrupt = voter.saw(track),
-                             .scarred = std::ranges::count(scars_, track, &Scar::track) > 0});
+                             .scarred = contains(scars_, track, &Scar::track)});
   }
   run->absences = 0;
   return *run;
