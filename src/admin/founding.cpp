@@ -24,12 +24,11 @@ void write_genesis(const cluster::Directory& directory, const cluster::Cluster& 
 
 }  // namespace
 
-void enlist(const cluster::Directory& directory, cluster::Node node, cluster::Cluster& cluster) {
+void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster) {
   require_distinct(node, cluster.nodes);
   if (cluster.nodes.size() == kMaxNodes)
     throw Error("over the limit of {} nodes, revoked ones too", kMaxNodes);
   const cluster::MemberKey key{{wire::random_seed()}, cluster.authority};
-  const cluster::NodeFolder folder = directory.node(node.name);
   std::filesystem::create_directories(folder.root());
   folder.write_key(key);
   sync_path(folder.root().parent_path());
@@ -47,7 +46,8 @@ void write_cluster(const cluster::Directory& directory, const cluster::Cluster& 
 }
 
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
-                               const trust::SensorModel& sensor_model, std::vector<cluster::Node> nodes) {
+                               const trust::SensorModel& sensor_model,
+                               const std::vector<cluster::Node>& nodes) {
   std::filesystem::create_directories(directory.root());
   // Making the folder is also what keeps two foundings from running at once.
   if (directory.has_cluster() || !std::filesystem::create_directory(directory.nodes_path())) {
@@ -65,7 +65,7 @@ cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
                            .sensor_model = sensor_model,
                            .authority = authority.public_key(),
                            .operators = {{kFirstOperator, operator_key.secret.public_key()}}};
-  for (cluster::Node& node : nodes) enlist(directory, std::move(node), cluster);
+  for (const cluster::Node& node : nodes) enlist(directory.node(node.name), node, cluster);
   cluster.place_regions();
   for (const cluster::Node& node : cluster.nodes) write_genesis(directory, cluster, node);
   write_cluster(directory, cluster, authority);  // Last, so that no node can start from half a founding.

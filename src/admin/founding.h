@@ -8,10 +8,11 @@ namespace harborline::admin {
 // if the directory has any part of a cluster in it. It resolves no host name, so it works away from the
 // nodes.
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
-                               const trust::SensorModel& sensor_model, std::vector<cluster::Node> nodes);
+                               const trust::SensorModel& sensor_model,
+                               const std::vector<cluster::Node>& nodes);
 
-// Gives the node the next id and a new key, which it writes to the node's folder, and lists it.
-void enlist(const cluster::Directory& directory, cluster::Node node, cluster::Cluster& cluster);
+// Gives the node the next id and a new key, which it writes to `folder`, and lists it.
+void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster);
 
 // Signs the cluster file and puts it in the directory.
 void write_cluster(const cluster::Directory& directory, const cluster::Cluster& cluster,

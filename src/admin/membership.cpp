@@ -5,6 +5,7 @@
 #include "admin/processes.h"
 #include "base/contains.h"
 #include "base/error.h"
+#include "base/replace_file.h"
 #include "node/node.h"
 
 namespace harborline::admin {
@@ -28,14 +29,28 @@ void require_dispensable(const Survey& survey, const cluster::Node& node) {
 }
 
 // Its data is kept for the record, out of the way of a node that takes its name.
-void archive_folder(const cluster::Directory& directory, const cluster::Node& node) {
-  const cluster::NodeFolder folder = directory.node(node.name);
+void archive_folder(const cluster::Directory& directory, const std::string& name) {
+  const cluster::NodeFolder folder = directory.node(name);
   if (!std::filesystem::exists(folder.root())) return;
   stop_nodes({folder}, Stop::kAfterHandover);
   const std::filesystem::path archive = directory.root() / "revoked";
   std::filesystem::create_directories(archive);
   std::filesystem::rename(folder.root(),
-                          archive / fmt::format("{}-{:.3f}", node.name, unix_seconds(read_clocks().wall)));
+                          archive / fmt::format("{}-{:.3f}", name, unix_seconds(read_clocks().wall)));
+}
+
+// The key is on disk before any file lists it, and waits aside until one does.
+void admit(Publication& next, const cluster::Node& node) {
+  const cluster::Directory& directory = next.directory();
+  const cluster::NodeFolder waiting(directory.root() / "joining" / node.name);
+  enlist(waiting, node, next.draft());
+  sync_path(directory.root());
+  next.once_stored([&directory, waiting] {
+    archive_folder(directory, waiting.name());
+    std::filesystem::create_directories(directory.nodes_path());
+    std::filesystem::rename(waiting.root(), directory.node(waiting.name()).root());
+    sync_path(directory.nodes_path());
+  });
 }
 
 }  // namespace
@@ -44,10 +59,7 @@ void add_node(Publication& next, const std::string& name, const std::string& add
   cluster::Cluster& draft = next.draft();
   if (address.empty() && !std::ranges::all_of(draft.nodes, node::is_local))
     throw Error("this cluster is on several machines: give the new node's address");
-  cluster::Node node = address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address);
-  require_distinct(node, draft.nodes);
-  archive_folder(next.directory(), node);
-  enlist(next.directory(), std::move(node), draft);
+  admit(next, address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address));
   draft.place_regions();
 }
 
@@ -71,7 +83,7 @@ void revoke_node(Publication& next, const std::string& name, Risk risk) {
   if (risk == Risk::kRefuse) require_dispensable(next.before(), node);
   node.standing = cluster::Standing::kRevoked;
   next.draft().place_regions();
-  archive_folder(next.directory(), node);
+  next.once_stored([&directory = next.directory(), name = node.name] { archive_folder(directory, name); });
 }
 
 void replace_node(Publication& next, const std::string& name, const std::string& address, Risk risk) {
@@ -81,9 +93,7 @@ void replace_node(Publication& next, const std::string& name, const std::string&
   cluster::Node heir = address.empty() ? old : node_at(name, address);
   heir.standing = cluster::Standing::kActive;
   node_named(next, name).standing = cluster::Standing::kRevoked;
-  require_distinct(heir, draft.nodes);
-  archive_folder(next.directory(), old);
-  enlist(next.directory(), std::move(heir), draft);
+  admit(next, heir);
   for (std::vector<NodeId>& preferred : draft.placement)
     std::ranges::replace(preferred, old.id, draft.nodes.back().id);
   draft.place_regions();

@@ -44,6 +44,7 @@ Publication::Publication(cluster::Directory directory)
 Survey Publication::publish() {
   ++draft_.version;
   write_cluster(directory_, draft_, authority_);
+  for (const auto& step : steps_) step();
   return survey_in_agreement(directory_);
 }
 

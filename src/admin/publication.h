@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "admin/survey.h"
 #include "base/file.h"
 
@@ -16,6 +18,9 @@ class Publication {
   const Survey& before() const { return before_; }
   cluster::Cluster& draft() { return draft_; }
 
+  // For what must not happen unless the draft is stored. It runs before any node is told.
+  void once_stored(std::function<void()> step) { steps_.push_back(std::move(step)); }
+
   // Signs and stores the draft, and returns once every node within reach uses it. The others get it from
   // their peers when they return.
   Survey publish();
@@ -26,6 +31,7 @@ class Publication {
   FileHandle lock_;
   Survey before_;
   cluster::Cluster draft_;
+  std::vector<std::function<void()>> steps_;
 };
 
 // The nodes that don't use the survey's cluster file yet.

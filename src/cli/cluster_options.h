@@ -48,11 +48,10 @@ struct FoundingOptions {
     app.add_option("--sensor-model", sensor_model, "A model that `calibrate` fitted");
   }
 
-  cluster::Cluster found(const cluster::Directory& directory, std::vector<cluster::Node> nodes) const {
+  cluster::Cluster found(const cluster::Directory& directory, const std::vector<cluster::Node>& nodes) const {
     return admin::found_cluster(
         directory, read_city(city),
-        sensor_model.empty() ? trust::SensorModel{} : trust::read_sensor_model(sensor_model),
-        std::move(nodes));
+        sensor_model.empty() ? trust::SensorModel{} : trust::read_sensor_model(sensor_model), nodes);
   }
 
   std::filesystem::path city;

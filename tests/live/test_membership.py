@@ -4,7 +4,8 @@ import json
 import signal
 
 import convoy
-from rig import Cluster, harborline
+import pytest
+from rig import PROGRAM, Cluster, harborline
 
 
 def holders(cluster):
@@ -75,6 +76,23 @@ def test_changes_that_would_stop_a_region_are_refused(trio):
     assert "--force" in trio.run("nodes replace", "n0", check=False).stderr
     assert "left running" in trio.run("nodes restart", "n0", "--timeout", 1, check=False).stderr
     assert trio.status()["cluster_version"] == 1
+
+
+@pytest.mark.parametrize("change", ["revoke --node n1", "nodes replace n1"])
+def test_a_change_that_cannot_be_stored_leaves_the_node_as_it_was(trio, change):
+    before = trio.pid("n1"), (trio.folder("n1") / "key").read_text()
+    room = (trio.dir / "cluster").stat().st_size // 2
+    failed = harborline(f"--fsize={room}", PROGRAM, *change.split(), "--dir", trio.dir, program="prlimit",
+                        check=False)
+    assert "cluster: can't be written" in failed.stderr
+    assert (trio.pid("n1"), (trio.folder("n1") / "key").read_text()) == before
+    trio.settle()
+
+    trio.run(change)
+    trio.run("up")
+    trio.settle()
+    [archived] = (trio.dir / "revoked").iterdir()
+    assert (archived / "key").read_text() == before[1]
 
 
 def test_a_new_map_is_served_with_rising_frames_and_the_same_flags(trio, city):
