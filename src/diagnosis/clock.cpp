@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace harborline::diagnosis {
 namespace {
 
 // No link delivers before the first, and a report after the second can't be answered in time.
 constexpr Duration kEarliest = -50ms;
 constexpr Duration kLatest = 2 * kDeadline;
+constexpr std::size_t kMostDelays = 512;
 // One step of the votes, the farthest that they reach, and the steps that honest sightings scatter over.
 constexpr float kStepS = 0.02F;
 constexpr float kLongestLeadS = 2;
@@ -30,10 +33,12 @@ Verdict offset_of(double ahead_s, const char* of_what) {
 }  // namespace
 
 void ClockCheck::add_delay(Duration arrival_less_measured) {
-  ++delays_;
-  early_ += arrival_less_measured < kEarliest ? 1 : 0;
-  late_ += arrival_less_measured > kLatest ? 1 : 0;
-  total_delay_s_ += seconds(arrival_less_measured);
+  if (delays_seen_++ % stride_ != 0) return;
+  delays_.push_back(arrival_less_measured);
+  if (delays_.size() < kMostDelays) return;
+  for (std::size_t index = 0; index < kMostDelays / 2; ++index) delays_[index] = delays_[2 * index];
+  delays_.resize(kMostDelays / 2);
+  stride_ *= 2;
 }
 
 void ClockCheck::add_sighting(float lead_s) {
@@ -50,9 +55,13 @@ Verdict ClockCheck::by_sightings() const {
 }
 
 Verdict ClockCheck::verdict() const {
-  if (std::max(early_, late_) > delays_ / 2) return offset_of(-total_delay_s_ / delays_, "their arrival");
+  if (delays_.empty()) return by_sightings();
+  std::vector<Duration> delays = delays_;
+  const auto median = delays.begin() + std::ssize(delays) / 2;
+  std::ranges::nth_element(delays, median);
+  if (*median < kEarliest || *median > kLatest) return offset_of(-seconds(*median), "their arrival");
   const Verdict seen = by_sightings();
-  return seen.checked || delays_ == 0 ? seen : Verdict::sound();
+  return seen.checked ? seen : Verdict::sound();
 }
 
 }  // namespace harborline::diagnosis

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/time.h"
 #include "diagnosis/verdict.h"
 #include "diagnosis/votes.h"
@@ -17,10 +19,9 @@ class ClockCheck {
  private:
   Verdict by_sightings() const;
 
-  double delays_ = 0;
-  double early_ = 0;
-  double late_ = 0;
-  double total_delay_s_ = 0;
+  std::vector<Duration> delays_;  // Every `stride_`th, so that they span the drive in bounded memory.
+  std::uint64_t stride_ = 1;
+  std::uint64_t delays_seen_ = 0;
   Votes leads_;
 };
 

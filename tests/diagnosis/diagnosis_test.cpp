@@ -5,6 +5,8 @@
 #include <functional>
 #include <random>
 
+#include "diagnosis/clock.h"
+
 namespace harborline::diagnosis {
 namespace {
 
@@ -124,6 +126,13 @@ TEST(Diagnosis, AWrongHeadingConventionIsNamed) {
 TEST(Diagnosis, AClockOffsetShowsAgainstArrival) {
   EXPECT_THAT(Ring(8).faults([](RecordedReport& r) { r.report.measured += 18s; }),
               ElementsAre("v0 clock: its times are 18.00 s ahead of their arrival: GPS time, perhaps"));
+}
+
+TEST(Diagnosis, OneWildTimeDoesNotMoveAClocksOffset) {
+  ClockCheck clock;
+  clock.add_delay(WallTime{1799150000s}.time_since_epoch());
+  for (int report = 0; report < 6000; ++report) clock.add_delay(-18s);
+  EXPECT_EQ(clock.verdict().fault, "its times are 18.00 s ahead of their arrival: GPS time, perhaps");
 }
 
 TEST(Diagnosis, WithNoArrivalTimesAClockOffsetShowsInWhereOthersSeeIt) {
