@@ -92,6 +92,12 @@ def test_an_object_comes_back_where_and_as_it_was_reported(kit, credentials):
     assert (seen.status, seen.witnesses) == (kit.Status.UNVERIFIED, 0)
 
 
+def test_track_numbers_of_any_size_stay_apart_and_a_negative_one_is_none(kit):
+    sent = [kit._struct_of(kit.Detection(1, 2, id=given)) for given in (7, 2**32 + 7, 2**70 + 7, -1, None)]
+    assert [item.has_id for item in sent] == [True, True, True, False, False]
+    assert sent[0].id == 7 and len({item.id for item in sent[:3]}) == 3
+
+
 def test_a_scene_that_is_held_goes_stale(kit, credentials):
     with kit.Client(credentials) as client:
         scene = scene_for(kit, client)

@@ -6,6 +6,7 @@ Units are metres, seconds and degrees. Positions are WGS84, and headings run clo
 import enum
 import os
 import weakref
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Any
@@ -38,7 +39,10 @@ class Status(enum.IntEnum):
 
 @dataclass(frozen=True)
 class Detection:
-    """An object that the vehicle detects, placed from the vehicle's position. None takes the default."""
+    """An object that the vehicle detects, placed from the vehicle's position. None takes the default.
+
+    `id` is the sender's own track number, of any size. A negative one means none.
+    """
 
     east: float
     north: float
@@ -169,9 +173,16 @@ def _filled(struct: Any, given: Detection | Report) -> Any:
     return struct
 
 
+def _track_number(given: int) -> int:
+    """It is only a hint, so one that doesn't fit is hashed, as in a recording."""
+    return given if given < 2**32 else zlib.crc32(str(given).encode())
+
+
 def _struct_of(detection: Detection) -> Any:
     struct = _filled(library.hl_default_detection(), detection)
-    struct.has_id = detection.id is not None
+    if detection.id is not None and detection.id >= 0:
+        struct.has_id = True
+        struct.id = _track_number(int(detection.id))
     struct.has_velocity = detection.v_east is not None and detection.v_north is not None
     struct.has_heading = detection.heading is not None
     return struct
