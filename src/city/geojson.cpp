@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/wgs84.h"
 
 namespace harborline {
 namespace {
@@ -38,7 +39,7 @@ LatLon read_position(const json& position) {
     throw Error("a position is not [longitude, latitude]");
   }
   const LatLon place{position[1].get<double>(), position[0].get<double>()};
-  if (std::abs(place.lat) > 90 || std::abs(place.lon) > 180) {
+  if (!is_wgs84(place)) {
     throw Error("[{}, {}] is not a WGS84 [longitude, latitude]", place.lon, place.lat);
   }
   return place;

@@ -5,6 +5,7 @@
 #include "base/counted.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "base/wgs84.h"
 #include "city/city_file.h"
 #include "cli/command.h"
 #include "importer/import.h"
@@ -37,8 +38,7 @@ void run_import(Arguments& arguments) {
   if (!arguments.polygons.empty()) arguments.options.sumo_polygons = read_source(arguments.polygons);
   if (!arguments.origin.empty()) {
     const LatLon origin{arguments.origin[0], arguments.origin[1]};
-    if (!(std::abs(origin.lat) <= 90 && std::abs(origin.lon) <= 180))
-      throw Error("--origin is not a latitude and a longitude");
+    if (!is_wgs84(origin)) throw Error("--origin is not a latitude and a longitude");
     arguments.options.sumo_origin = origin;
   }
   const City city = importer::import_city(read_source(arguments.input), arguments.options);

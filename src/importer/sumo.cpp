@@ -10,6 +10,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "base/wgs84.h"
 #include "city/geojson.h"
 
 namespace harborline::importer {
@@ -84,21 +85,26 @@ class Location {
     offset_ = file.point(node, node.attribute("netOffset").value());
   }
 
-  GeoLine on_earth(const std::vector<Point>& points) const {
+  // The points are those of `node`, which a fault names.
+  GeoLine on_earth(const std::vector<Point>& points, const XmlFile& file, pugi::xml_node node) const {
     GeoLine line;
-    for (const Point point : points) {
-      LatLon& place = line.emplace_back();
-      if (plane_) {
-        place = plane_->to_lat_lon({static_cast<float>(point.x), static_cast<float>(point.y)});
-      } else {
-        GeographicLib::UTMUPS::Reverse(zone_, north_, point.x - offset_.x, point.y - offset_.y, place.lat,
-                                       place.lon);
-      }
+    try {
+      for (const Point point : points) line.push_back(on_earth(point));
+    } catch (const GeographicLib::GeographicErr& error) {
+      throw file.fault(node, error.what());
     }
     return line;
   }
 
  private:
+  LatLon on_earth(Point point) const {
+    if (plane_) return plane_->to_lat_lon({static_cast<float>(point.x), static_cast<float>(point.y)});
+    LatLon place;
+    GeographicLib::UTMUPS::Reverse(zone_, north_, point.x - offset_.x, point.y - offset_.y, place.lat,
+                                   place.lon);
+    return place;
+  }
+
   std::optional<Plane> plane_;
   int zone_ = 0;
   bool north_ = true;
@@ -147,8 +153,10 @@ Feature buildings_in(const XmlFile& file, const Location& location) {
     if (polygon.attribute("geo").as_bool()) {
       for (const Point point : file.shape(polygon)) outline.push_back({point.y, point.x});
     } else {
-      outline = location.on_earth(file.shape(polygon));
+      outline = location.on_earth(file.shape(polygon), file, polygon);
     }
+    if (!std::ranges::all_of(outline, is_wgs84))
+      throw file.fault(polygon, "its shape is not in longitude and latitude");
     buildings.polygons.push_back({outline});
   }
   return buildings;
@@ -173,11 +181,7 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
     if (!is_road(edge)) continue;
     map.streets.push_back(
         {edge.attribute("id").value(), {}, edge.attribute("from").value(), edge.attribute("to").value()});
-    try {
-      roads.push_back({.lines = {location.on_earth(line_of(edge, junctions, file))}});
-    } catch (const GeographicLib::GeographicErr& error) {
-      throw file.fault(edge, error.what());
-    }
+    roads.push_back({.lines = {location.on_earth(line_of(edge, junctions, file), file, edge)}});
   }
   map.origin = centre_of(roads);
   const Plane plane(map.origin);

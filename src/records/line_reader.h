@@ -46,6 +46,7 @@ class LineReader {
   // Valid until the next call. Don't mix it with next_block.
   std::optional<Line> next();
 
+  const std::string& name() const { return file_.name(); }
   std::uint64_t bytes_read() const { return bytes_read_; }  // For showing progress.
 
  private:

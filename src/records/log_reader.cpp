@@ -1,7 +1,7 @@
 #include "records/log_reader.h"
 
 #include "base/whole_number.h"
-#include "records/json_fields.h"
+#include "records/placed.h"
 
 namespace harborline::records {
 namespace {
@@ -32,10 +32,7 @@ class RecordParser {
   }
 
  private:
-  Vec2 place(const Field& lat, const Field& lon) const {
-    if (std::abs(lat.number()) > 90) lat.refuse("from -90 to 90");
-    return city_.plane().to_plane({lat.number(), lon.number()});
-  }
+  Vec2 place(const Field& lat, const Field& lon) const { return read_place(lat, lon, city_.plane()); }
 
   SegmentId segment_in(const Field& name) const {
     const auto segment = city_.segment_named(name.name());

@@ -2,23 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "records/json_text.h"
 #include "records/local_chart.h"
+#include "records/placed.h"
 
 namespace harborline::records {
 namespace {
 
 constexpr std::size_t kUsualItemBytes = 240;
 
-// Seven decimals are about a centimetre.
-void put_place(LatLon place, JsonText& json) {
-  json.fixed<7>(R"(,"lat":)", place.lat).fixed<7>(R"(,"lon":)", place.lon);
-}
-
 void put(const SceneObject& object, const Plane& plane, const LocalChart& chart, JsonText& json) {
-  const float north_deg = plane.north_heading_deg(object.position);
-  const Vec2 velocity = turned_clockwise(object.velocity, -north_deg);
-  const float heading_deg = object.heading_deg - north_deg;
   json.item()
       .integer(R"({"id":")", raw(object.id), 16)
       .raw(R"(","class":")")
@@ -27,10 +19,8 @@ void put(const SceneObject& object, const Plane& plane, const LocalChart& chart,
   put_place(chart.to_lat_lon(object.position), json);
   json.raw(R"(,"status":")").raw(name_of(object.status));
   json.fixed<3>(R"(","existence":)", object.existence).integer(R"(,"witnesses":)", object.witnesses);
-  json.fixed<2>(R"(,"v_east":)", velocity.x).fixed<2>(R"(,"v_north":)", velocity.y);
-  json.fixed<1>(R"(,"heading":)", heading_deg - 360 * std::floor((heading_deg + 0.05F) / 360));
-  json.fixed<2>(R"(,"length":)", object.size.length).fixed<2>(R"(,"width":)", object.size.width);
-  json.fixed<2>(R"(,"height":)", object.size.height).fixed<3>(R"(,"age":)", object.age_s).raw("}");
+  put_motion(object, plane, json);
+  json.fixed<3>(R"(,"age":)", object.age_s).raw("}");
 }
 
 // Trust is not rounded, which could carry it across the threshold.

@@ -2,29 +2,16 @@
 
 #include <absl/strings/match.h>
 
-#include "records/json_fields.h"
-#include "records/json_text.h"
+#include "records/placed.h"
 
 namespace harborline::records {
 namespace {
 
-void append_place(Vec2 place, const Plane& plane, JsonText& json) {
-  const LatLon position = plane.to_lat_lon(place);
-  json.fixed<7>(R"(,"lat":)", position.lat).fixed<7>(R"(,"lon":)", position.lon);
-}
-
 void append_object(const TrueObject& object, const Plane& plane, const VehicleNames& names, JsonText& json) {
-  const float north_deg = plane.north_heading_deg(object.position);
-  const Vec2 velocity = turned_clockwise(object.velocity, -north_deg);
   json.item().integer(R"({"id":)", object.id).text(R"(,"class":)", name_of(object.kind));
-  append_place(object.position, plane, json);
-  json.fixed<2>(R"(,"v_east":)", velocity.x)
-      .fixed<2>(R"(,"v_north":)", velocity.y)
-      .fixed<1>(R"(,"heading":)", object.heading_deg - north_deg)
-      .fixed<2>(R"(,"length":)", object.size.length)
-      .fixed<2>(R"(,"width":)", object.size.width)
-      .fixed<2>(R"(,"height":)", object.size.height)
-      .integer(R"(,"seen_clearly_by":)", object.seen_clearly_by);
+  put_place(plane.to_lat_lon(object.position), json);
+  put_motion(object, plane, json);
+  json.integer(R"(,"seen_clearly_by":)", object.seen_clearly_by);
   if (object.vehicle) json.text(R"(,"vehicle":)", names.name_of(*object.vehicle));
   json.raw("}");
 }
@@ -36,8 +23,13 @@ void append_lie(const Lie& lie, const Plane& plane, const VehicleNames& names, J
       .text(R"(,"script":)", lie.script)
       .text(R"(,"class":)", name_of(lie.target));
   if (lie.object) json.integer(R"(,"object":)", *lie.object);
-  append_place(lie.place, plane, json);
+  put_place(plane.to_lat_lon(lie.place), json);
   json.boolean(R"(,"active":)", lie.active).boolean(R"(,"witnessed":)", lie.witnessed).raw("}");
+}
+
+std::uint32_t object_id(const Field& id) {
+  if (id.count() > UINT32_MAX) id.refuse("under 2^32");
+  return static_cast<std::uint32_t>(id.count());
 }
 
 TrueVehicle read_vehicle(JsonElement element) {
@@ -49,10 +41,10 @@ TrueObject read_object(JsonElement element, const Plane& plane) {
   const auto [id, kind, lat, lon, v_east, v_north, heading, length, width, height, seen_by, vehicle] =
       pick(element, {"id", "class", "lat", "lon", "v_east", "v_north", "heading", "length", "width", "height",
                      "seen_clearly_by", "vehicle"});
-  const Vec2 position = plane.to_plane({lat.number(), lon.number()});
+  const Vec2 position = read_place(lat, lon, plane);
   const float north_deg = plane.north_heading_deg(position);
   return {
-      .id = static_cast<std::uint32_t>(id.count()),
+      .id = object_id(id),
       .kind = kind.object_class(),
       .position = position,
       .velocity = turned_clockwise({v_east.real_or(0), v_north.real_or(0)}, north_deg),
@@ -74,8 +66,8 @@ Lie read_lie(JsonElement element, const Plane& plane) {
           .kind = static_cast<LieKind>(known - kLieKindNames.begin()),
           .script = std::string(script ? script.text() : *known),
           .target = target.object_class(),
-          .object = object ? std::optional(object.small_count_or_zero()) : std::nullopt,
-          .place = plane.to_plane({lat.number(), lon.number()}),
+          .object = object ? std::optional(object_id(object)) : std::nullopt,
+          .place = read_place(lat, lon, plane),
           .active = active.is_true(),
           .witnessed = witnessed.is_true()};
 }

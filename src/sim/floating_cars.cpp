@@ -5,6 +5,7 @@
 
 #include <pugixml.hpp>
 
+#include "base/wgs84.h"
 #include "records/line_reader.h"
 #include "sim/random.h"
 
@@ -96,7 +97,7 @@ class FloatingCars final : public Traffic {
       if (text_.size() > kMaxStepBytes) throw first->broken("this step is over 64 MB");
     }
     if (first) throw first->broken("the file ends inside this step");
-    if (!last_time_s_) throw Error("the floating-car data has no <timestep>");
+    if (!last_time_s_) throw Error("{}: it has no <timestep>", lines_.name());
     return std::nullopt;
   }
 
@@ -135,7 +136,7 @@ class FloatingCars final : public Traffic {
 
   Body body_at(pugi::xml_node node, const VehicleType& type) {
     const LatLon place{number_in(node, "y"), number_in(node, "x")};
-    if (std::abs(place.lat) > 90 || std::abs(place.lon) > 180) {
+    if (!is_wgs84(place)) {
       throw Error("x and y are not longitude and latitude: run SUMO with --fcd-output.geo");
     }
     const std::string name = fmt::format("{}:{}", node.name(), node.attribute("id").value());

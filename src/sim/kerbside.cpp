@@ -23,6 +23,7 @@ Kerbside::Kerbside(const StreetPlan& plan, const City& city, const Scenario& sce
   const TrafficSpec& traffic = scenario.traffic;
   add_weavers(city, traffic.weavers);
   park(traffic.parked_per_km, traffic.truck_share / 3);
+  int hot_streets = 0;
   for (std::size_t index = 0; index < plan.streets.size(); ++index) {
     const Street& street = plan.streets[index];
     const auto along_street = [&](float per_km) { return static_cast<int>(per_km * street.length_m / 1000); };
@@ -32,9 +33,10 @@ Kerbside::Kerbside(const StreetPlan& plan, const City& city, const Scenario& sce
     const auto middle = std::ranges::find(street.junctions, plan.middle_junction);
     if (!scenario.hot_spot || middle == street.junctions.end()) continue;
     const float centre_m = plan.junction_along_m(middle - street.junctions.begin());
+    // Two streets cross there, and share the crowd.
+    const int count = (scenario.hot_spot->pedestrians + hot_streets++) / 2;
     add_pacers(ObjectClass::kPedestrian, index, std::max(0.0F, centre_m - scenario.hot_spot->radius_m),
-               std::min(street.length_m, centre_m + scenario.hot_spot->radius_m),
-               scenario.hot_spot->pedestrians / 2);
+               std::min(street.length_m, centre_m + scenario.hot_spot->radius_m), count);
   }
 }
 

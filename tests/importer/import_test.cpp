@@ -131,5 +131,14 @@ TEST(Sumo, AFaultNamesTheLine) {
               ThrowsMessage<Error>(HasSubstr("net.xml:4: the edge's 'to'")));
 }
 
+TEST(Sumo, ABuildingOffTheEarthNamesItsLine) {
+  for (const char* attributes : {R"(shape="9e9,9 30,9 30,30")", R"(geo="1" shape="9,95 30,9 30,30")"}) {
+    const SourceText polygons{
+        fmt::format("<additional>\n<poly type='building' {}/></additional>", attributes), "poly.xml"};
+    EXPECT_THAT([&] { import_city(network("+proj=utm +zone=32"), {.sumo_polygons = polygons}); },
+                ThrowsMessage<Error>(HasSubstr("poly.xml:2: ")));
+  }
+}
+
 }  // namespace
 }  // namespace harborline::importer

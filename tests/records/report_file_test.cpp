@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "records/report_reader.h"
 #include "records/report_writer.h"
+#include "tests/base/error_of.h"
 
 namespace harborline::records {
 namespace {
@@ -23,12 +24,7 @@ RecordedReport parsed(std::string_view text) {
 std::string with(std::string_view fields) { return fmt::format("{{{},{}}}", kRequired, fields); }
 
 std::string refusal_of(std::string_view text) {
-  try {
-    parsed(text);
-  } catch (const BrokenLine& error) {
-    return error.what();
-  }
-  return "accepted";
+  return error_of<BrokenLine>([&] { parsed(text); });
 }
 
 std::filesystem::path file_with(std::string_view text) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/error.h"
+#include "tests/base/error_of.h"
 #include "tests/sim/playback.h"
 
 namespace harborline::sim {
@@ -26,12 +26,7 @@ std::vector<std::vector<Body>> read_trace(std::string_view steps) {
 }
 
 std::string refusal_of(std::string_view steps) {
-  try {
-    read_trace(steps);
-  } catch (const Error& error) {
-    return error.what();
-  }
-  return "accepted";
+  return error_of([&] { read_trace(steps); });
 }
 
 TEST(FloatingCars, TakesCentresTrueHeadingsAndClassesAndLeavesOutPassengers) {
@@ -71,7 +66,7 @@ TEST(FloatingCars, RefusalsNameTheLineAndTheCure) {
   EXPECT_THAT(refusal_of("<timestep time=\"0\"/>\n<timestep time=\"1\"/>\n"),
               HasSubstr("fcd.xml:3: steps must be"));
   EXPECT_THAT(refusal_of("<timestep time=\"0\">\n"), HasSubstr("the file ends inside this step"));
-  EXPECT_THAT(refusal_of(""), HasSubstr("has no <timestep>"));
+  EXPECT_THAT(refusal_of(""), HasSubstr("fcd.xml: it has no <timestep>"));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "base/error.h"
+#include "tests/base/error_of.h"
 #include "tests/sim/playback.h"
 
 namespace harborline::sim {
@@ -9,12 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 std::string refusal_of(std::string_view text) {
-  try {
-    load_scenario(write_file("bad.toml", text));
-  } catch (const Error& error) {
-    return error.what();
-  }
-  return "accepted";
+  return error_of([&] { load_scenario(write_file("bad.toml", text)); });
 }
 
 TEST(Scenario, EveryShippedOneLoads) {

@@ -86,6 +86,18 @@ TEST(Traffic, ASaturatedIntersectionQueuesButEveryVehicleMovesAndSomeTurnLeft) {
   EXPECT_GT(std::ranges::count_if(turned_left, [](const auto& entry) { return entry.second; }), 5);
 }
 
+TEST(Traffic, AHotSpotHasAsManyPedestriansAsAskedFor) {
+  for (const int asked : {1, 6, 7}) {
+    const Scenario scenario{.traffic = {.pedestrians_per_km = 0},
+                            .hot_spot = HotSpotSpec{.pedestrians = asked}};
+    std::ptrdiff_t found = 0;
+    watch(scenario, 1, [&](const std::vector<Body>& bodies) {
+      found = std::ranges::count(bodies, ObjectClass::kPedestrian, &Body::kind);
+    });
+    EXPECT_EQ(found, asked);
+  }
+}
+
 TEST(Traffic, GatesHoldTheHotSpotsNumberWhileVehiclesComeAndGo) {
   const Scenario scenario{.grid = {.spacing_m = 800},
                           .traffic = {.connected = 160, .unconnected = 10, .pedestrians_per_km = 0},

@@ -4,10 +4,13 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "records/truth_file.h"
+#include "tests/base/error_of.h"
 #include "tests/sim/playback.h"
 
 namespace harborline::sim {
 namespace {
+
+using testing::HasSubstr;
 
 Scenario eventful(double duration_s) {
   Scenario scenario = village(duration_s);
@@ -166,6 +169,20 @@ TEST(TruthFile, ReadsBackWhatWasWritten) {
   }
   EXPECT_FALSE(read.lies.empty());
   EXPECT_FALSE(reader.next(read));
+}
+
+TEST(TruthFile, RefusesAPlaceOffTheEarthAndAnIdThatDoesNotFit) {
+  const auto refusal_in = [](std::string_view lists) {
+    const auto file = write_file("truth.jsonl", fmt::format(R"({{"t":1,{}}})", lists));
+    TruthFrame frame;
+    return error_of([&] { records::TruthReader(file, Plane({53, 9})).next(frame); });
+  };
+  EXPECT_THAT(refusal_in(R"("objects":[{"id":1,"lat":91,"lon":9}])"),
+              HasSubstr(R"(truth.jsonl:1: "lat" must be from -90 to 90)"));
+  EXPECT_THAT(refusal_in(R"("lies":[{"liar":"a","kind":"hidden","lat":53,"lon":189}])"), HasSubstr("lon"));
+  EXPECT_THAT(refusal_in(R"("objects":[{"id":4294967297,"lat":53,"lon":9}])"), HasSubstr("under 2^32"));
+  EXPECT_THAT(refusal_in(R"("lies":[{"liar":"a","kind":"hidden","object":4294967297,"lat":53,"lon":9}])"),
+              HasSubstr("under 2^32"));
 }
 
 }  // namespace
