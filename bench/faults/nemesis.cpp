@@ -116,13 +116,13 @@ void Nemesis::inflict(Fault fault, Duration span) {
       return spoil_weather(span);
     case Fault::kClockJump:
       world_.trace("n{}'s clock is set wrong", machine.number());
-      machine.set_clock_error(clock_error(span));
+      machine.set_clock_error(clock_error());
       return undo_after(span, [&machine] { machine.set_clock_error({}); });
     case Fault::kDrain:
       return drain(world_.between(span, kLongestDrain));
     case Fault::kVehicleClockJump:
       world_.trace("v{}'s clock is set wrong", raw(vehicle.id()));
-      vehicle.set_clock_error(clock_error(span));
+      vehicle.set_clock_error(clock_error());
       return undo_after(span, [&vehicle] { vehicle.set_clock_error({}); });
     case Fault::kVehiclePause:
       return vehicle.pause(span);
@@ -248,8 +248,7 @@ void Nemesis::inquire() {
   victim().ask(request);
 }
 
-Duration Nemesis::clock_error(Duration span) {
-  testbed_.referee.expect_wrong_clocks(span);
+Duration Nemesis::clock_error() {
   const Duration error = world_.scattered(10ms, 1h);
   return world_.chance(0.5) ? error : -error;
 }

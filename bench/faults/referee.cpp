@@ -18,10 +18,6 @@ constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
 constexpr Duration kInheritWithin = 350ms;
 
-// Positions are used before they are committed. After this long, some that were this fresh have been.
-constexpr Duration kCommittedWithin = 250ms;
-constexpr Duration kClocksSettleWithin = 6s;
-
 constexpr std::size_t kFramesKept = 200;
 
 // Returns the entry, and whether it is new. The oldest make room first, so that a long run stays small.
@@ -51,10 +47,6 @@ void Referee::on_reply(ByteView reply) {
 std::uint64_t Referee::asking_about(VehicleId vehicle) {
   asked_about_.push_back(vehicle);
   return asked_about_.size() - 1;
-}
-
-void Referee::expect_wrong_clocks(Duration span) {
-  clocks_right_from_ = std::max(clocks_right_from_, world_.now() + span + kClocksSettleWithin);
 }
 
 void Referee::on_dossier(VehicleId vehicle, const host::DossierReply& reply) const {
@@ -119,16 +111,12 @@ void Referee::check_objects(const Scene& scene, Reel& reel) {
 
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
   if (last && truck.frame < last->frame) return;
-  truck.believed_since = world_.now();
-  if (last && last->existence >= kStrongBelief && world_.now() - last->seen <= kInheritWithin) {
-    if (leader_of(last->frame) == leader_of(truck.frame)) {
-      truck.believed_since = last->believed_since;
-    } else if (last->seen - last->believed_since >= kCommittedWithin && world_.now() >= clocks_right_from_) {
-      world_.tally.count(Event::kBeliefInherited);
-      require(truck.existence > kNearPrior,
-              "no lost belief: segment {}'s truck fell from {:.2f} to {:.2f} in a takeover", raw(segment),
-              last->existence, truck.existence);
-    }
+  if (last && last->existence >= kStrongBelief && world_.now() - last->seen <= kInheritWithin &&
+      leader_of(last->frame) != leader_of(truck.frame)) {
+    world_.tally.count(Event::kBeliefInherited);
+    require(truck.existence > kNearPrior,
+            "no lost belief: segment {}'s truck fell from {:.2f} to {:.2f} in a takeover", raw(segment),
+            last->existence, truck.existence);
   }
   last = truck;
 }

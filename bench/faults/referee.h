@@ -20,10 +20,6 @@ class Referee {
   // A vehicle's application read the frame just now.
   void on_read(const wire::FrameHead& frame, bool stale);
 
-  // Only the time of day can tell a new leader how old the saved tracks are, so with a wrong one it may drop
-  // them.
-  void expect_wrong_clocks(Duration span);
-
   // When a scene last gave the vehicle a weight, high or low.
   Duration last_weighed(VehicleId vehicle) const;
   // When a flag of the liar's was first published.
@@ -34,7 +30,6 @@ class Referee {
     FrameNumber frame{};
     Duration seen{};
     float existence = 0;
-    Duration believed_since{};  // Without a break, by this frame's leader.
   };
 
   struct Reel {
@@ -64,7 +59,6 @@ class Referee {
   std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
-  Duration clocks_right_from_{};
   std::vector<VehicleId> asked_about_;
 };
 

@@ -1,5 +1,7 @@
 #include "fusion/saved_tracks.h"
 
+#include "fusion/inheritance.h"
+
 namespace harborline::fusion {
 namespace {
 
@@ -10,6 +12,13 @@ constexpr float kStepsPerM = 8;
 constexpr float kStepsPerMps = 4;
 constexpr float kAgeStepsPerS = 100;
 constexpr std::uint8_t kHasHeading = 8;
+// The last leader may have seen a track again after it saved it, so an inherited one has this long to be
+// seen.
+constexpr Duration kInheritedFor = 500ms;
+// Tracks that seem older than this, or from the future, are long lost. More lets a leader publish a belief
+// that its successor can't find again, and less degrades more first scenes.
+constexpr Duration kSurelyRecent = 700ms;
+constexpr Duration kClockSkew = 100ms;
 
 // What is written as a step from the track before, which is near in both. The arithmetic wraps.
 struct Spot {
@@ -72,7 +81,9 @@ void save_tracks(const Tracks& tracks, Instant now, Writer& writer) {
   writer(tracks.next_id(), saved);
 }
 
-void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks) {
+void restore_tracks(Reader& reader, Duration age, Instant now, Tracks& tracks) {
+  const bool recent = age >= -kClockSkew && age <= kSurelyRecent;
+  const Instant saved_at = age > Duration{} && age <= kTrackLifetime ? now - age : now;
   std::uint32_t next_id = 0;
   std::vector<SavedTrack> all;
   reader(next_id, all);
@@ -91,7 +102,8 @@ void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks) {
     const Slot slot = tracks.start(claim, saved_at);
     if (slot == kNoSlot) return reader.fail();
     Track& track = tracks[slot];
-    track.seen = saved_at - from_seconds(static_cast<float>(saved.age) / kAgeStepsPerS);
+    track.seen =
+        saved_at - (recent ? from_seconds(static_cast<float>(saved.age) / kAgeStepsPerS) : kLongLost);
     track.existence = saved.existence.value();
     track.committed_existence = track.pending_existence = track.existence.mean();
     track.ever_committed = track.pending = true;
@@ -101,6 +113,7 @@ void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks) {
     track.inherited = true;
   }
   tracks.set_next_id(next_id + kIdsSkipped);
+  tracks.end_none_before(now + kInheritedFor);
 }
 
 }  // namespace harborline::fusion

@@ -7,8 +7,8 @@
 namespace harborline::fusion {
 
 void save_tracks(const Tracks& tracks, Instant now, Writer& writer);
-// Adds to an empty table the tracks saved at `saved_at`, as committed. Fails the reader if they are
-// malformed.
-void restore_tracks(Reader& reader, Instant saved_at, Tracks& tracks);
+// Adds the saved tracks to an empty table, as committed. `age` is by the time of day, so however wrong it is,
+// no belief is dropped for it. Fails the reader if they are malformed.
+void restore_tracks(Reader& reader, Duration age, Instant now, Tracks& tracks);
 
 }  // namespace harborline::fusion

@@ -4,7 +4,6 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/overloaded.h"
-#include "fusion/tracks.h"
 #include "region/frame_number.h"
 #include "region/rhythm.h"
 #include "region/round_keys.h"
@@ -12,9 +11,6 @@
 
 namespace harborline::region {
 namespace {
-
-// Tracks saved longer ago than this may lapse within a leader's lease and the takeover that follows it.
-constexpr Duration kTracksNearlyLapsed = fusion::kTrackLifetime - 2 * kTrustLease - kRound;
 
 ByteView value_of(const State& state, const Key& key) {
   const auto found = state.find(key);
@@ -53,11 +49,7 @@ void Region::restore(const State& committed, Now now) {
   if (Reader tracks(value_of(committed, kTracksKey)); !tracks.rest().empty()) {
     WallTime saved;
     tracks(saved);
-    const Duration age = std::max(now.wall - saved, Duration{});
-    readable = readable && engine_.restore(tracks.rest(), age, now.mono);
-    // A successor would find them too old to inherit, so their beliefs are not relied on until saved again.
-    if (age > kTracksNearlyLapsed && age <= fusion::kTrackLifetime)
-      commit_sent_ = proposal_sent_ = now.mono - kTrustLease;
+    readable = readable && engine_.restore(tracks.rest(), now.wall - saved, now.mono);
     // What the last leader heard after its last commit is gone.
     neighbours_.note_takeover(now.mono);
     incomplete_until_ = now.mono + kIncompleteFor;
@@ -95,7 +87,7 @@ Instant Region::work(Now now) {
     // While this leader was paused, a follower may have answered vehicles that it has never heard of.
     const bool woke = !trusted(now.mono) && now.mono - next_round_ > kRound;
     if (woke || may_be_answered_elsewhere(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
-    const FrameMarks marks{.degraded = !trusted(now.mono),
+    const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),
                            .truncated = setup_.stands_in || incomplete_until_ > now.mono,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
@@ -143,7 +135,9 @@ void Region::publish_load(Now now) {
 
 Instant Region::commit_due() const {
   const Instant round_ends = next_beat(proposal_sent_, kRound, setup_.round_phase);
-  return commit_early_ ? std::min(round_ends, proposal_sent_ + kEarlyCommitGap) : round_ends;
+  return commit_early_ || engine_.inheritance().wants_commit()
+             ? std::min(round_ends, proposal_sent_ + kEarlyCommitGap)
+             : round_ends;
 }
 
 Changes Region::prepare_commit(Now now) {

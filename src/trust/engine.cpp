@@ -12,9 +12,6 @@ namespace {
 
 constexpr std::uint8_t kSavedFormat = 1;
 constexpr float kRoundS = 0.1F;
-// The last leader may have seen a track again after it saved it, so an inherited one has this long to be
-// seen.
-constexpr Duration kInheritedFor = 500ms;
 
 // A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
 constexpr float kLongestAbsenceS = 5;
@@ -201,6 +198,7 @@ void Engine::prepare_commit(Instant now, Bytes* out) {
   state.voters.expire(now);
   weigh_existence(state.tracks, std::min(static_cast<float>(seconds(now - state.weighed)) / kRoundS, 1.0F));
   state.weighed = now;
+  state.inheritance.prepare_commit();
   if (out == nullptr) return;
   Writer writer(*out);
   writer(kSavedFormat);
@@ -208,7 +206,12 @@ void Engine::prepare_commit(Instant now, Bytes* out) {
   save_tracks(state.tracks, now, writer);
 }
 
-void Engine::committed() { commit_existence(state_->tracks); }
+void Engine::committed() {
+  commit_existence(state_->tracks);
+  state_->inheritance.committed();
+}
+
+const fusion::Inheritance& Engine::inheritance() const { return state_->inheritance; }
 
 bool Engine::restore(ByteView saved, Duration age, Instant now) {
   State& state = *state_;
@@ -218,14 +221,14 @@ bool Engine::restore(ByteView saved, Duration age, Instant now) {
   fusion::Tracks tracks;
   reader(format);
   conditions.read(reader);
-  restore_tracks(reader, now - age, tracks);
+  restore_tracks(reader, age, now, tracks);
   if (format != kSavedFormat || !reader.ok() || !reader.rest().empty()) return false;
-  if (age <= fusion::kTrackLifetime) tracks.end_none_before(now + kInheritedFor);
   // What was fused before now rests on tracks that are gone.
   state.voters.clear();
   state.owed.clear();
   state.cases.clear();
   state.tracks = std::move(tracks);
+  state.inheritance = fusion::Inheritance(state.tracks);
   state.conditions = conditions;
   end_round(now);
   return true;

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "city/city.h"
+#include "fusion/inheritance.h"
 #include "model/evidence.h"
 #include "model/report.h"
 #include "trust/examiner.h"
@@ -84,8 +85,9 @@ class Engine {
   void prepare_commit(Instant now, Bytes* out);
   // What prepare_commit set aside is now safe to use.
   void committed();
-  // Adopts the tracks that an earlier leader saved `age` ago, as committed. False if malformed.
+  // Adopts the tracks that an earlier leader saved, as committed. `age` is a guess. False if malformed.
   bool restore(ByteView saved, Duration age, Instant now);
+  const fusion::Inheritance& inheritance() const;
   // What the region has learnt of views that are partly blocked. It is restored after the tracks.
   Bytes save_ladders() const;
   bool restore_ladders(ByteView saved);

@@ -85,7 +85,13 @@ void Engine::State::borrow_velocities(const fusion::Voter& voter, Instant measur
 }
 
 void Engine::State::start_tracks(Instant measured, Instant now) {
+  const std::uint32_t first_new_id = tracks.next_id();
   if (!matches.start_tracks(view->claims, measured, tracks, forecast)) overflow_until = now + kOverflowNotice;
+  for (std::size_t index = 0; index < view->claims.size() && !inheritance.empty(); ++index) {
+    const fusion::Slot slot = matches.slot_of(index);
+    if (slot != fusion::kNoSlot && raw(tracks[slot].id) - first_new_id < view->claims.size())
+      inheritance.pass_to(slot, view->claims[index], measured, tracks);
+  }
 }
 
 void Engine::State::try_other_clocks(const Arrival& arrival, const fusion::Voter& voter,

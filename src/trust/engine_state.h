@@ -1,6 +1,7 @@
 // What an Engine holds, and the steps that a report takes through it.
 #pragma once
 
+#include "fusion/inheritance.h"
 #include "fusion/owed.h"
 #include "trust/clips.h"
 #include "trust/comparison.h"
@@ -67,6 +68,7 @@ struct Engine::State {
   fusion::Tracks tracks;
   fusion::Voters voters{tracks};
   fusion::Owed owed{tracks};
+  fusion::Inheritance inheritance;
   Conditions conditions{model};
   absl::flat_hash_map<VehicleId, Case> cases;
   Instant overflow_until;

@@ -81,7 +81,6 @@ TEST_P(Scripted, RestartingEveryMachineInTurnCostsNoReport) {
 TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
   settle();
   const std::vector<Machine*> before = members();
-  testbed_.referee.expect_wrong_clocks(1h);
   for (Machine* follower : {before[1], before[2]}) follower->set_clock_error(1h);
   world_.run_for(8s);
   before[0]->retire();

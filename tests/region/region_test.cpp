@@ -126,12 +126,89 @@ TEST_F(RegionTest, ANewLeadersFirstReportDoesNotTradeABelievedTrackForItsTwin) {
   }));
 }
 
+bool believes(const Scene& scene) {
+  return !scene.degraded && std::ranges::any_of(scene.objects, [](const SceneObject& object) {
+    return object.kind == ObjectClass::kTruck && object.existence > 0.9F;
+  });
+}
+
+// Three cars take turns to report a truck on a bend, from the given second of its drive.
+void watch_truck(Street& street, std::size_t reports, float& second) {
+  constexpr float kRadiusM = 50;
+  constexpr float kSpeedMps = 12;
+  for (std::size_t car = 0; car < reports; ++car, second += 0.035F) {
+    const float degrees = kSpeedMps * second / kRadiusM / static_cast<float>(kRadiansPerDegree) - 30;
+    const Vec2 truck = Vec2{-250, -kRadiusM} + direction_of(degrees) * kRadiusM;
+    const Vec2 place{-270.0F + 20 * static_cast<float>(car % 3), 15};
+    Report report = street.report_at(place);
+    report.objects.push_back({.kind = ObjectClass::kTruck,
+                              .offset = truck - place,
+                              .velocity = direction_of(degrees + 90) * kSpeedMps});
+    street.send(0, std::array{"a", "b", "c"}.at(car % 3), report);
+    street.wait(35ms);
+  }
+}
+
+TEST(Takeover, ABeliefIsInheritedWhateverTheNewLeadersTimeOfDay) {
+  for (const Duration error : std::initializer_list<Duration>{-1h, -2s, 600ms, 1200ms, 2s, 1h}) {
+    Street street;
+    float second = 0;
+    watch_truck(street, 60, second);
+    street.wait(300ms);
+    second += 0.3F;
+    street.now.wall += error;
+    street.fail_over(0);
+    street.sites[0].answers.clear();
+    watch_truck(street, 9, second);
+    for (const auto& [ticket, scene] : street.sites[0].answers)
+      EXPECT_TRUE(scene.degraded || believes(scene)) << error / 1ms << " ms out";
+    EXPECT_FALSE(street.sites[0].answers.back().second.degraded);
+  }
+}
+
+TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
+  Street street;
+  street.gather(-250, 2s);
+  street.fail_over(0);
+  Report report = street.report_at({-265, -6});
+  report.objects.push_back({.kind = ObjectClass::kTruck, .offset = {15, -4}, .velocity = Vec2{}});
+  street.send(0, "liar", report);
+  street.wait(10ms);
+  EXPECT_TRUE(
+      std::ranges::any_of(street.sites[0].answers.back().second.objects, [](const SceneObject& object) {
+        return object.kind == ObjectClass::kTruck && object.position.y < -9 && object.existence == 0.5F;
+      }));
+}
+
+TEST(Outage, ABeliefInAMovingTruckThatANewLeaderPublishesOutlivesThatLeader) {
+  int published = 0;
+  for (Duration outage = 500ms; outage < 3s; outage += 20ms) {
+    Street street;
+    Street::Site& site = street.sites[0];
+    float second = 0;
+    watch_truck(street, 60, second);
+    site.stalled = true;
+    street.wait(outage);
+    second += static_cast<float>(seconds(outage));
+    street.fail_over(0);
+    street.wait(10ms);
+    site.stalled = outage / 20ms % 2 == 0;
+    watch_truck(street, 3, second);
+    if (!believes(site.answers.back().second)) continue;
+    ++published;
+    site.stalled = true;
+    street.wait(200ms);
+    second += 0.2F;
+    street.fail_over(0);
+    site.answers.clear();
+    watch_truck(street, 6, second);
+    for (const auto& [ticket, scene] : site.answers)
+      EXPECT_TRUE(scene.degraded || believes(scene)) << "after an outage of " << outage / 1ms << " ms";
+  }
+  EXPECT_GT(published, 30);
+}
+
 TEST(Outage, ABeliefThatANewLeaderPublishesOutlivesThatLeader) {
-  const auto believes = [](const Scene& scene) {
-    return !scene.degraded && std::ranges::any_of(scene.objects, [](const SceneObject& object) {
-      return object.kind == ObjectClass::kTruck && object.existence > 0.9F;
-    });
-  };
   int published = 0;
   for (Duration outage = 500ms; outage < 1500ms; outage += 50ms) {
     for (const Duration commits_for : {0ms, 10ms}) {

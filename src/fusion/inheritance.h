@@ -1,0 +1,44 @@
+// Beliefs from the last leader whose objects have yet to be seen again.
+#pragma once
+
+#include <utility>
+
+#include "fusion/tracks.h"
+
+namespace harborline::fusion {
+
+// A restored track that may be far out of date counts as unseen for this long, the most that a save holds.
+inline constexpr Duration kLongLost = 2550ms;
+
+// Only the time of day says how far a saved track should be carried on, and it may be wrong. The object may
+// also have turned meanwhile. So its sighting may start a new track, which then takes the old one's belief.
+class Inheritance {
+ public:
+  Inheritance() = default;
+  // Of tracks that have just been restored.
+  explicit Inheritance(const Tracks& tracks);
+
+  bool empty() const { return bequests_.empty(); }
+  // Gives a track that `sighting` has just started the belief of an unseen one whose path leads there.
+  void pass_to(Slot newborn, const Claim& sighting, Instant measured, Tracks& tracks);
+
+  // Whether a belief has been passed on from a long-lost track, and no commit has that yet. The next leader
+  // might not find the way from one to the other, so until then nobody may rely on it.
+  bool unsaved() const { return open_ || proposed_; }
+  bool wants_commit() const { return open_; }
+  void prepare_commit() { proposed_ = std::exchange(open_, false); }
+  void committed() { proposed_ = false; }
+
+ private:
+  struct Bequest {
+    Slot slot = kNoSlot;
+    ObjectId id{};
+    Instant seen;
+  };
+
+  std::vector<Bequest> bequests_;
+  bool open_ = false;
+  bool proposed_ = false;
+};
+
+}  // namespace harborline::fusion
