@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <charconv>
 #include <cstring>
 #include <string>
@@ -11,25 +12,37 @@ namespace harborline::records {
 
 // Appends JSON to a string, fast enough for millions of objects a second. Each call takes the literal text
 // that goes before the value. The string is whole again once this is destroyed.
+//
+// No call that stays out of line is given `this`. So a writer that is flattened keeps it in registers, and
+// need not load it again after every character that it stores.
 class JsonText {
  public:
-  explicit JsonText(std::string& out) : out_(out), size_(out.size()) {}
+  explicit JsonText(std::string& out) : out_(out), at_(out.data() + out.size()), end_(at_) {}
   JsonText(const JsonText&) = delete;
   JsonText& operator=(const JsonText&) = delete;
-  ~JsonText() { out_.resize(size_); }
+  ~JsonText() { out_.resize(at_ - out_.data()); }
 
+  // Also leaves room for a number.
   JsonText& raw(std::string_view text) {
-    std::memcpy(room_for(text.size()), text.data(), text.size());
-    size_ += text.size();
+    if (static_cast<std::size_t>(end_ - at_) < text.size() + kLongestNumber) [[unlikely]] {
+      at_ = grow(out_, at_, text.size() + kLongestNumber);
+      end_ = out_.data() + out_.size();
+    }
+    std::memcpy(at_, text.data(), text.size());
+    at_ += text.size();
     return *this;
   }
   // Begins an item of the list that is open.
-  JsonText& item() { return out_[size_ - 1] == '[' ? *this : raw(","); }
+  JsonText& item() { return at_[-1] == '[' ? *this : raw(","); }
   JsonText& boolean(std::string_view before, bool value) { return raw(before).raw(value ? "true" : "false"); }
-  JsonText& text(std::string_view before, std::string_view value);
-  JsonText& integer(std::string_view before, std::uint64_t value, int base = 10) {
-    return chars(before, value, base);
+  JsonText& text(std::string_view before, std::string_view value) {
+    return is_plain(value) ? raw(before).raw("\"").raw(value).raw("\"") : raw(before).raw(quoted(value));
   }
+  JsonText& integer(std::string_view before, std::uint64_t value) {
+    at_ = put_whole(raw(before).at_, value);
+    return *this;
+  }
+  JsonText& hexadecimal(std::string_view before, std::uint32_t value) { return chars(before, value, 16); }
   // The shortest text that reads back as the same number.
   JsonText& exact(std::string_view before, float value) { return chars(before, value); }
 
@@ -50,37 +63,54 @@ class JsonText {
     return exponent == 0 ? 1 : 10 * power_of_ten(exponent - 1);
   }
 
-  char* room_for(std::size_t size) {
-    constexpr std::size_t kSpare = 2048;
-    if (size_ + size > out_.size()) out_.resize(size_ + size + kSpare);
-    return out_.data() + size_;
+  // Three digits are copied at once, and only some of them kept, so that no branch depends on them.
+  struct Digits {
+    std::array<char, 3> text;
+    std::uint8_t kept;
+  };
+  static const std::array<Digits, 1000> kWholes;     // Without leading zeros.
+  static const std::array<Digits, 1000> kFractions;  // Trailing zeros are not kept.
+
+  static bool is_plain(std::string_view value);
+  static std::string quoted(std::string_view value);
+  // Returns where `at` has moved to.
+  static char* grow(std::string& out, const char* at, std::size_t room);
+  static char* put_large(char* at, std::uint64_t value);
+
+  static char* put_whole(char* at, std::uint64_t value) {
+    if (value >= kWholes.size()) return put_large(at, value);
+    std::memcpy(at, &kWholes[value], sizeof(Digits));
+    return at + kWholes[value].kept;
   }
 
   JsonText& chars(std::string_view before, auto... number) {
-    char* at = raw(before).room_for(kLongestNumber);
-    size_ = std::to_chars(at, at + kLongestNumber, number...).ptr - out_.data();
+    raw(before);
+    at_ = std::to_chars(at_, at_ + kLongestNumber, number...).ptr;
     return *this;
   }
 
   template <int kDecimals>
   JsonText& units(std::string_view before, std::int64_t value) {
-    char* at = raw(before).room_for(kLongestNumber);
+    constexpr int kGroups = (kDecimals + 2) / 3;
+    char* at = raw(before).at_;
     *at = '-';
-    at += value < 0 ? 1 : 0;
     const auto size = static_cast<std::uint64_t>(std::abs(value));
-    at = std::to_chars(at, at + kLongestNumber - 1, size / power_of_ten(kDecimals)).ptr;
-    if (std::uint64_t fraction = size % power_of_ten(kDecimals); fraction != 0) {
-      *at = '.';
-      for (int place = kDecimals; place > 0; --place, fraction /= 10)
-        at[place] = static_cast<char>('0' + fraction % 10);
-      for (at += kDecimals + 1; at[-1] == '0';) --at;
+    at_ = at = put_whole(at + (value < 0 ? 1 : 0), size / power_of_ten(kDecimals));
+    *at++ = '.';
+    const std::uint64_t fraction = size % power_of_ten(kDecimals) * power_of_ten(3 * kGroups - kDecimals);
+    std::uint64_t scale = power_of_ten(3 * kGroups - 3);
+#pragma GCC unroll 3
+    for (int group = 0; group < kGroups; ++group, scale /= 1000, at += 3) {
+      const Digits& digits = kFractions[fraction / scale % 1000];
+      std::memcpy(at, &digits, sizeof digits);
+      at_ = digits.kept > 0 ? at + digits.kept : at_;
     }
-    size_ = at - out_.data();
     return *this;
   }
 
   std::string& out_;
-  std::size_t size_;
+  char* at_;
+  char* end_;
 };
 
 }  // namespace harborline::records

@@ -12,7 +12,7 @@ constexpr std::size_t kUsualItemBytes = 240;
 
 void put(const SceneObject& object, const Plane& plane, const LocalChart& chart, JsonText& json) {
   json.item()
-      .integer(R"({"id":")", raw(object.id), 16)
+      .hexadecimal(R"({"id":")", raw(object.id))
       .raw(R"(","class":")")
       .raw(name_of(object.kind))
       .raw("\"");
@@ -40,7 +40,7 @@ void LogFormat::append(const Record& record, std::string& out) const {
   std::visit([&](const auto& body) { append(body, out); }, record);
 }
 
-void LogFormat::append(const SceneRecord& record, std::string& out) const {
+[[gnu::flatten]] void LogFormat::append(const SceneRecord& record, std::string& out) const {
   const Scene& scene = record.scene;
   const Plane& plane = city.plane();
   const LocalChart chart(plane, scene.objects.empty() ? Vec2{} : scene.objects.front().position);
@@ -53,8 +53,9 @@ void LogFormat::append(const SceneRecord& record, std::string& out) const {
   json.raw(R"(,"objects":[)");
   for (const SceneObject& object : scene.objects) put(object, plane, chart, json);
   json.raw(R"(],"vehicles":[)");
+  const VehicleNames::Lookup lookup(names);
   for (const Contributor& contributor : record.vehicles) {
-    json.item().text(R"({"vehicle":)", names.name_of(contributor.vehicle));
+    json.item().text(R"({"vehicle":)", lookup.name_of(contributor.vehicle));
     put(contributor.stamp, json);
     put_place(chart.to_lat_lon(contributor.position), json);
     json.raw("}");

@@ -28,7 +28,7 @@ void put(const Detection& object, JsonText& json) {
 
 }  // namespace
 
-void append_report(const RecordedReport& recorded, std::string& out) {
+[[gnu::flatten]] void append_report(const RecordedReport& recorded, std::string& out) {
   const Report& report = recorded.report;
   JsonText json(out);
   json.time(R"({"t":)", report.measured);

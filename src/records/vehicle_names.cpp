@@ -19,10 +19,9 @@ VehicleId VehicleNames::add(std::string_view name) {
   return vehicle;
 }
 
-std::string VehicleNames::name_of(VehicleId vehicle) const {
-  const std::shared_lock lock(mutex_);
-  const auto found = names_.find(vehicle);
-  return found == names_.end() ? fmt::format("{:016x}", raw(vehicle)) : found->second;
+std::string VehicleNames::Lookup::name_of(VehicleId vehicle) const {
+  const auto found = names_.names_.find(vehicle);
+  return found == names_.names_.end() ? fmt::format("{:016x}", raw(vehicle)) : found->second;
 }
 
 }  // namespace harborline::records

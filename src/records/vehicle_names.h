@@ -15,7 +15,18 @@ class VehicleNames {
   // Quick for a name that it already has.
   VehicleId add(std::string_view name);
   // The id in hexadecimal, if the name was never added.
-  std::string name_of(VehicleId vehicle) const;
+  std::string name_of(VehicleId vehicle) const { return Lookup(*this).name_of(vehicle); }
+
+  // For many names under one lock. Nothing can be added while it lasts.
+  class Lookup {
+   public:
+    explicit Lookup(const VehicleNames& names) : names_(names), lock_(names.mutex_) {}
+    std::string name_of(VehicleId vehicle) const;
+
+   private:
+    const VehicleNames& names_;
+    std::shared_lock<std::shared_mutex> lock_;
+  };
 
  private:
   mutable std::shared_mutex mutex_;
