@@ -1,31 +1,25 @@
 #include "records/report_reader.h"
 
+#include "records/given_detection.h"
 #include "records/json_fields.h"
+#include "records/object_scanner.h"
 
 namespace harborline::records {
 namespace {
 
-// A track number is only a hint, so one that doesn't fit is hashed. Trackers say -1 for "none".
-std::optional<std::uint32_t> track_number(const Field& id) {
-  if (!id) return std::nullopt;
-  if (const auto whole = id.if_it_is<std::int64_t>(); whole && *whole <= UINT32_MAX) {
-    return *whole < 0 ? std::nullopt : std::optional(static_cast<std::uint32_t>(*whole));
-  }
-  return static_cast<std::uint32_t>(std::hash<std::string>{}(id.name()));
-}
-
 void read_detection(JsonElement element, Detection& out) {
-  const auto [id, kind, east, north, v_east, v_north, heading, length, width, height, sigma, confidence] =
-      pick(element, {"id", "class", "east", "north", "v_east", "v_north", "heading", "length", "width",
-                     "height", "sigma", "confidence"});
-  out.id = track_number(id);
-  out.kind = kind.object_class();
-  out.offset = {east.real(), north.real()};
-  if (v_east && v_north) out.velocity = Vec2{v_east.real(), v_north.real()};
-  if (heading) out.heading_deg = heading.real();
-  out.size = {length.real_or(0), width.real_or(0), height.real_or(0)};
-  out.sigma_m = sigma.real_or(out.sigma_m);
-  out.confidence = confidence.real_or(out.confidence);
+  using enum GivenDetection::Key;
+  const auto fields = pick(element, GivenDetection::kKeys);
+  GivenDetection given{.kind = fields[kClass].object_class()};
+  if (const auto whole = fields[kId].if_it_is<std::int64_t>()) {
+    given.set_id(*whole);
+  } else if (fields[kId]) {
+    given.set_id(fields[kId].name());
+  }
+  for (std::size_t key = kEast; key < kKeyCount; ++key) {
+    if (fields[key] || key <= kNorth) given.set(key, fields[key].real());
+  }
+  given.fill(out);
 }
 
 void read_detections(const Field& objects, std::vector<Detection>& out) {
@@ -43,7 +37,8 @@ void read_detections(const Field& objects, std::vector<Detection>& out) {
   }
 }
 
-void read_report(JsonElement element, RecordedReport& out) {
+// Returns the field "objects", unread.
+Field read_sender(JsonElement element, RecordedReport& out) {
   const auto [t, arrives, vehicle, group, lat, lon, heading, speed, sigma, length, width, height, range, fov,
               objects] = pick(element, {"t", "arrives", "vehicle", "group", "lat", "lon", "heading", "speed",
                                         "sigma", "length", "width", "height", "range", "fov", "objects"});
@@ -61,14 +56,35 @@ void read_report(JsonElement element, RecordedReport& out) {
   report.size = {length.real_or(0), width.real_or(0), height.real_or(0)};
   report.range_m = range.real_or(defaults.range_m);
   report.fov_deg = fov.real_or(defaults.fov_deg);
-  read_detections(objects, report.objects);
+  return objects;
+}
+
+// Scans the line's first list, and parses the line without that list's content. If no other list is left, and
+// "objects" is one, then the one scanned was the objects.
+bool read_by_short_cut(std::string_view line, RecordedReport& out) try {
+  const std::size_t open = line.find('[');
+  if (open == std::string_view::npos || line.size() > kMaxLineBytes) return false;
+  thread_local std::string text;
+  thread_local std::vector<Detection> scanned;
+  text.assign(line).append(kScannerPadding, '\0');
+  const char* end = scan_objects(&text[open], scanned);
+  if (end == nullptr) return false;
+  const std::string_view rest = line.substr(end - text.data() - 1);
+  if (rest.find('[') != std::string_view::npos) return false;
+  text.resize(open + 1);
+  if (!read_sender(parse_json(text.append(rest)), out).if_it_is<simdjson::dom::array>()) return false;
+  out.report.objects = scanned;
+  return true;
+} catch (const Error&) {
+  return false;
 }
 
 }  // namespace
 
 void parse_report(const Line& line, RecordedReport& out) {
   try {
-    read_report(parse_json(line.text), out);
+    if (!read_by_short_cut(line.text, out))
+      read_detections(read_sender(parse_json(line.text), out), out.report.objects);
   } catch (const Error& error) {
     throw line.broken(error.what());
   }

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/codec.h"
+#include "records/object_scanner.h"
 #include "records/report_reader.h"
 #include "records/report_writer.h"
 #include "tests/base/error_of.h"
@@ -88,6 +90,65 @@ TEST(Reports, WhatIsWrittenReadsBackTheSame) {
   EXPECT_EQ(std::tie(copy.vehicle, copy.group, copy.arrives),
             std::tie(original.vehicle, original.group, original.arrives));
   EXPECT_EQ(encode(copy.report), encode(original.report));
+}
+
+// Another list in the line keeps it from the scanner, so that the JSON parser reads all of it.
+void expect_the_parsers_result(const std::string& line) {
+  const std::string for_parser = R"({"other":[],)" + line.substr(1);
+  const bool accepted = refusal_of(line) == "accepted";
+  ASSERT_EQ(accepted, refusal_of(for_parser) == "accepted") << line;
+  if (!accepted) return;
+  ASSERT_EQ(encode(parsed(line).report), encode(parsed(for_parser).report)) << line;
+}
+
+bool is_scanned(std::string_view list) {
+  std::vector<Detection> objects;
+  const std::string text = std::string(list).append(kScannerPadding, '\0');
+  return scan_objects(text.data(), objects) == text.data() + list.size();
+}
+
+constexpr std::array<std::string_view, 3> kUsualLists{
+    R"([{"id":3,"class":"bus","east":-0.05,"north":3.4,"v_east":-8,"v_north":0.1,"heading":271.5,"length":12.25,)"
+    R"("width":2.55,"height":3,"sigma":0.25,"confidence":0.9},{"east":1,"north":-0},{"id":-1,"north":2,"east":0}])",
+    R"([{"id": "t-1", "class": "Car", "east": 31.234567890123457, "north": -100.125, "v_east": -0.0}, )"
+    R"({"id": 4294967296, "class": "tram", "east": 1.5, "north": 2.5, "sigma": null, "heading": 1234567.5}])",
+    R"([ { "east" : 1.25 , "north" : 2 , "a_field_of_the_makers_own" : "x y" , "real" : true , "age" : 0.5 } ])"};
+
+TEST(Scanner, TakesWhatProgramsUsuallyWriteAndAgreesWithTheParser) {
+  for (const std::string_view list : kUsualLists) {
+    EXPECT_TRUE(is_scanned(list)) << list;
+    expect_the_parsers_result(with(fmt::format(R"("objects":{})", list)));
+  }
+}
+
+TEST(Scanner, RoundsEveryNumberAsTheParserDoes) {
+  std::mt19937 random(1);
+  std::uniform_real_distribution<double> metres(-600, 600);
+  for (int count = 0; count < 20'000; ++count) {
+    expect_the_parsers_result(with(fmt::format(R"("objects":[{{"east":{:.{}f},"north":{:.{}f}}}])",
+                                               metres(random), count % 18, metres(random) / 100, count % 7)));
+  }
+}
+
+TEST(Scanner, AgreesWithTheParserOnSpoiltLines) {
+  constexpr std::string_view kLetters = "0123456789-+.eE,:\"\\{}[] \t/nNat\x80\xff";
+  std::mt19937 random(2);
+  for (std::size_t count = 0; count < 30'000 && !HasFailure(); ++count) {
+    std::string fields = fmt::format(R"("objects":{})", kUsualLists[count % kUsualLists.size()]);
+    for (std::size_t edits = 1 + random() % 2; edits > 0; --edits) {
+      const std::size_t at = random() % fields.size();
+      const std::size_t removed = random() % 2;
+      const std::size_t added = random() % 2;
+      fields.replace(at, removed, added, kLetters[random() % kLetters.size()]);
+    }
+    expect_the_parsers_result(with(fields));
+  }
+}
+
+TEST(Scanner, TakesNoOtherListForTheObjects) {
+  const std::string_view list = R"([{"east":1,"north":2}])";
+  EXPECT_TRUE(parsed(with(fmt::format(R"("old":{{"objects":{}}})", list))).report.objects.empty());
+  EXPECT_TRUE(parsed(with(fmt::format(R"("old":{},"objects":[])", list))).report.objects.empty());
 }
 
 TEST(Lines, KeepTheirNumbersThroughMarksBlanksAndAnyBlockSize) {
