@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <tbb/global_control.h>
 
 #include <CLI/CLI.hpp>
 #include <future>
@@ -51,7 +50,6 @@ void explain(const Arguments& arguments, double at_s) {
 
 void run_studies(const Arguments& arguments) {
   // Trials run side by side, each on one thread, so that each can measure its own CPU time.
-  const tbb::global_control one_thread_each(tbb::global_control::max_allowed_parallelism, 1);
   Cores cores(arguments.cores);
   const std::regex wanted(arguments.only);
   std::vector<std::future<void>> running;

@@ -1,2 +1,1 @@
-find_package(TBB REQUIRED)
-harborline_library(replay hl_region hl_records TBB::tbb)
+harborline_library(replay hl_region hl_records absl::function_ref Threads::Threads)

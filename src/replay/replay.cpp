@@ -1,10 +1,5 @@
 #include "replay/replay.h"
 
-#include <tbb/parallel_for.h>
-#include <tbb/task_arena.h>
-
-#include <atomic>
-
 #include "region/rhythm.h"
 
 namespace harborline::replay {
@@ -19,15 +14,16 @@ constexpr Duration kRunOut = 2 * region::kRound;
 // A report that arrives this long after the one that follows it has a wrong date, and must not move the
 // clock.
 constexpr Duration kMisdated = region::kOldestReport / 2;
-// A step wakes a thread for each this many reports. Fewer would cost more than they save.
-constexpr std::size_t kReportsPerWorker = 4;
+// A step with fewer reports and regions than this takes less time than handing it round would.
+constexpr std::size_t kLeastToShare = 6;
 // Bounds memory when a recording puts very many reports in one step.
 constexpr std::size_t kMostQueued = 1 << 15;
 
 }  // namespace
 
-Replay::Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner)
-    : city_(city), model_(model), make_examiner_(std::move(make_examiner)) {}
+Replay::Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner,
+               Crew* crew)
+    : city_(city), model_(model), make_examiner_(std::move(make_examiner)), crew_(crew) {}
 
 void Replay::feed(RecordedReport report) {
   if (ahead_) {
@@ -54,10 +50,10 @@ void Replay::finish() {
 void Replay::start(WallTime time) {
   last_arrival_ = time;
   step_ends_ = time + kStep;
-  for (std::size_t id = 0; id < city_.region_count(); ++id) {
-    stages_.push_back(
-        std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_examiner_));
-  }
+  stages_.resize(city_.region_count());
+  for_each(stages_.size(), true, [&](std::size_t id) {
+    stages_[id] = std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_examiner_);
+  });
 }
 
 void Replay::place(RecordedReport report, bool misdated) {
@@ -95,19 +91,17 @@ void Replay::step(WallTime until) {
     if (stage->has_work_by(until)) busy_.push_back(stage.get());
   }
   // The step lasts at least as long as its busiest region takes, so that one starts first.
-  std::vector<Stage*> queue = busy_;
-  std::ranges::sort(queue, std::greater{}, [](const Stage* stage) { return stage->arrivals.size(); });
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&](std::size_t /*worker*/) {
-    for (std::size_t index = next++; index < queue.size(); index = next++) queue[index]->run(until);
-  };
-  const auto workers =
-      std::min<std::size_t>({queue.size(), 1 + queued_ / kReportsPerWorker,
-                             static_cast<std::size_t>(tbb::this_task_arena::max_concurrency())});
-  // Isolated, or this thread would take up a caller's long task while it waits, and hold up every later step.
-  tbb::this_task_arena::isolate([&] { tbb::parallel_for(std::size_t{0}, workers, work); });
+  busiest_first_ = busy_;
+  std::ranges::sort(busiest_first_, std::greater{}, &Stage::backlog);
+  for_each(busy_.size(), queued_ + busy_.size() >= kLeastToShare,
+           [&](std::size_t index) { busiest_first_[index]->run(until); });
   queued_ = 0;
   for (Stage* stage : busy_) collect(*stage);
+}
+
+void Replay::for_each(std::size_t count, bool is_worth_sharing, absl::FunctionRef<void(std::size_t)> work) {
+  if (crew_ != nullptr && is_worth_sharing) return crew_->step(count, work);
+  for (std::size_t index = 0; index < count; ++index) work(index);
 }
 
 void Replay::collect(Stage& stage) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "replay/crew.h"
 #include "replay/stage.h"
 
 namespace harborline::replay {
@@ -12,8 +13,9 @@ namespace harborline::replay {
 // sender. So the same reports give the same records on any number of threads.
 class Replay {
  public:
-  // Both must outlive it.
-  Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner = {});
+  // The city, the model and the crew must outlive it. With no crew, all runs on the caller's thread.
+  Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner = {},
+         Crew* crew = nullptr);
 
   // In order of arrival. A vehicle is enrolled with the default profile and the group of its first report.
   void feed(RecordedReport report);
@@ -32,11 +34,13 @@ class Replay {
   void start(WallTime time);
   void advance_to(WallTime time);
   void step(WallTime until);
+  void for_each(std::size_t count, bool is_worth_sharing, absl::FunctionRef<void(std::size_t)> work);
   void collect(Stage& stage);
 
   const City& city_;
   const trust::SensorModel& model_;
   region::ExaminerMaker make_examiner_;
+  Crew* crew_;
   std::vector<std::unique_ptr<Stage>> stages_;
   absl::flat_hash_map<std::string, Identity> enrolled_;
   absl::flat_hash_map<VehicleId, RegionId> steering_;
@@ -46,6 +50,7 @@ class Replay {
   std::size_t queued_ = 0;
   std::size_t malformed_ = 0;
   std::vector<Stage*> busy_;
+  std::vector<Stage*> busiest_first_;
   std::vector<Record> records_;
 };
 

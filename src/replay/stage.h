@@ -22,6 +22,8 @@ class Stage : private region::Outlet {
         const region::ExaminerMaker& make_examiner);
 
   bool has_work_by(WallTime time) const;
+  // Roughly how long the next run will take.
+  std::size_t backlog() const { return arrivals.size() + inbox.size(); }
   // Takes the mail and the arrivals, and does all that falls due up to `until`.
   void run(WallTime until);
   // Passes over an idle stretch without its rounds.

@@ -1,10 +1,12 @@
 """`replay`, on files as people really make them."""
 
 import json
+import os
 
 import convoy
 import pytest
-from rig import harborline, read_log
+from rig import PROGRAM, harborline, read_log
+from trial import simulated
 
 
 @pytest.fixture(scope="module")
@@ -25,6 +27,24 @@ def records(result, kind):
 def test_the_same_input_gives_the_same_log(files):
     city, reports = files
     assert replay(city, reports).stdout == replay(city, "\ufeff" + reports.replace("\n", "\r\n\r\n")).stdout
+
+
+def test_the_log_is_the_same_on_any_number_of_cores(tmp_path):
+    town = simulated(tmp_path, "town", seconds=5, seed=1, connected=120)
+    cores = sorted(os.sched_getaffinity(0))
+    logs = {
+        harborline("-c", ",".join(map(str, cores[:count])), PROGRAM, "replay", "--city", town.city,
+                   "--reports", town.reports, "--out", "-", program="taskset").stdout
+        for count in (1, 2, len(cores))
+    }
+    assert len(logs) == 1 and logs.pop().count('"scene"') > 500
+
+
+def test_a_full_disk_ends_it_with_the_cause(files):
+    city, reports = files
+    result = harborline("replay", "--city", city, "--reports", "-", "--out", "/dev/full", stdin=reports,
+                        check=False)
+    assert result.returncode == 2 and "/dev/full: No space left" in result.stderr
 
 
 def test_liars_are_flagged_and_stay_so_across_town(files, tmp_path):

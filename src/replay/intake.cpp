@@ -1,0 +1,44 @@
+#include "replay/intake.h"
+
+#include "records/report_reader.h"
+
+namespace harborline::replay {
+namespace {
+
+// Larger pieces cost fewer reads, and keep a thread from the next step for longer.
+constexpr std::size_t kPieceBytes = 64 << 10;
+// Three steps of the pilot. More ride out a slow disk, and leave the cache before they are used.
+constexpr std::size_t kPiecesAhead = 128;
+
+}  // namespace
+
+Intake::Intake(const std::filesystem::path& path, records::VehicleNames& names)
+    : reader_(path), names_(names), pieces_(kPiecesAhead) {}
+
+bool Intake::parse_some() {
+  if (ended_ || pieces_.full()) return false;
+  std::unique_lock lock(reading_, std::try_to_lock);
+  if (!lock || pieces_.full()) return false;
+  thread_local records::LineBlock block;
+  ended_ = !reader_.next_block(block, kPieceBytes);
+  if (ended_) return true;
+  const std::size_t place = pieces_.reserve();
+  lock.unlock();
+
+  Piece& piece = pieces_[place];
+  piece.clear();
+  for (const records::Line& line : block.lines) {
+    try {
+      RecordedReport report;
+      records::parse_report(line, report);
+      names_.add(report.vehicle);
+      piece.emplace_back(std::move(report));
+    } catch (const records::BrokenLine& broken) {
+      piece.emplace_back(broken.what());
+    }
+  }
+  pieces_.mark_filled(place);
+  return true;
+}
+
+}  // namespace harborline::replay

@@ -1,0 +1,1 @@
+harborline_test(replay hl_replay)
