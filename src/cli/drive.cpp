@@ -1,16 +1,21 @@
 #include "drive/drive.h"
 
+#include "base/cores.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
 
 namespace harborline::cli {
 namespace {
 
+// On so few, the nodes reach their limit long before one thread does, and a second only wakes as often again.
+constexpr std::size_t kFewCores = 4;
+
 Action declare(CLI::App& app) {
   auto options = std::make_shared<drive::Options>();
   app.add_option("--dir", options->directory, "The cluster's directory")->required();
   app.add_option("--reports", options->reports, "The recording, as JSON Lines")->required();
   app.add_option("--out", options->log, "Where to write the log")->required();
+  if (available_cores() <= kFewCores) options->fleet.threads = 1;
   add_client_options(app, options->fleet);
   return [options] {
     drive::play(*options);

@@ -51,7 +51,7 @@ class Fleet {
   // Introduces the vehicle to the nodes. With `steering`, its first report goes straight to its region, and
   // else through a seed. Enrol each once, and all with seeds of one IP version.
   void enrol(wire::Credentials credentials, std::optional<wire::Steering> steering = std::nullopt);
-  // Sends the report at `due`, on read_clocks().mono. Submit at least 2 ms ahead. It blocks while
+  // Sends the report at `due`, on read_clocks().mono. Submit at least 20 ms ahead. It blocks while
   // kMaxWaitingReports are waiting on the vehicle's thread.
   void submit(VehicleId vehicle, Report report, Instant due);
 

@@ -8,10 +8,11 @@ namespace harborline::client {
 namespace {
 
 // How often an idle thread looks for new reports. Longer wakes it less, and needs them further ahead.
-constexpr Duration kLongestSleep = 1ms;
-// A thread wakes no more often than this. Waking costs more than a report does, and the wait counts in the
-// latency of what it delays, in both directions.
+constexpr Duration kLongestSleep = 10ms;
+// A thread wakes no more often than this, except for a few turns saved up while idle. Waking costs more than
+// a report does, and the wait counts in the latency of what it delays, in both directions.
 constexpr Duration kShortestTurn = 400us;
+constexpr Duration kTurnsSavedFor = 4 * kShortestTurn;
 // Sending and receiving take turns, so that a backlog of one doesn't starve the other.
 constexpr int kReportsPerTurn = 64;
 constexpr int kBatchesPerTurn = 8;
@@ -53,7 +54,7 @@ FleetCounters FleetWorker::counters() const {
 }
 
 void FleetWorker::run(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
+  for (Instant next_turn; !stop.stop_requested();) {
     exchange();
     const Instant began = now_ = read_clocks().mono;
     if (socket_ == nullptr) {
@@ -68,7 +69,8 @@ void FleetWorker::run(const std::stop_token& stop) {
       enrol_next();
       continue;
     }
-    std::this_thread::sleep_until(began + kShortestTurn);
+    next_turn = std::max(next_turn, began - kTurnsSavedFor) + kShortestTurn;
+    std::this_thread::sleep_until(next_turn);
     if (const Duration idle = next_event() - read_clocks().mono; idle > Duration{})
       socket_->await_input(idle);
   }
