@@ -158,7 +158,8 @@ void Ledger::check_message(ByteView message) const {
   if (batch == nullptr || mail->forwarded) return;
   const auto& leaders = regions_.at(raw(mail->from)).confirmed;
   if (leaders.upper_bound(mail->epoch) != leaders.end()) return;
-  for (Reader reader(batch->views); !reader.rest().empty(); reader.take(reader.varint())) {
+  for (Reader reader(batch->views); reader.rest().size() > region::Postscript::kBytes;
+       reader.take(reader.varint())) {
     region::ViewHeader header;
     reader(header);
     const Record* record = find(header.vehicle);

@@ -101,6 +101,8 @@ void Network::pump(int from, int to) {
                                                                            : link_timeout_;
     const Duration wait = pumped.in_flight.front().arrives + patience - world_.now();
     if (wait > 0us) return pump_after(from, to, wait);
+    if (!blocked && blocks_[to][from] == 0 && power_[to] == Power::kRefusing)
+      stations_[from]->on_peer_stopped(to);
     if (!open) return break_link(from, to);
     Message message = std::move(pumped.in_flight.front());
     pumped.in_flight.pop_front();

@@ -15,6 +15,7 @@ class Station {
   virtual void on_datagram(int from, Bytes datagram) = 0;
   virtual void on_message(int /*from*/, RegionId /*region*/, Bytes&& /*message*/) {}
   virtual void on_link_lost(int /*peer*/) {}
+  virtual void on_peer_stopped(int /*peer*/) {}
 };
 
 Endpoint endpoint_of(int station);

@@ -68,6 +68,7 @@ void Vehicle::deliver(const client::Delivered& scene) {
   require(frame.number > std::exchange(last_frames_[frame.segment], frame.number),
           "frame numbers: v{} was given {} of segment {} out of order", raw(id_), raw(frame.number),
           raw(frame.segment));
+  ++(frame.truncated ? outcomes_.truncated : outcomes_.whole);
   when_awake(ties_.world.between(Duration{}, kSlowestRead), [this, scene] { read(scene); });
 }
 

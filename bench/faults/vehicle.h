@@ -23,6 +23,8 @@ class Vehicle final : public Station, client::Driver {
     int fresh = 0;
     int degraded = 0;  // In time.
     int missed = 0;
+    int whole = 0;  // Scenes delivered, by whether they were marked truncated.
+    int truncated = 0;
   };
 
   Vehicle(Ties ties, int car, const wire::Credentials& credentials);

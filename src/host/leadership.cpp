@@ -1,8 +1,15 @@
 #include "host/leadership.h"
 
 #include "region/rhythm.h"
+#include "replica/timing.h"
 
 namespace harborline::host {
+namespace {
+
+// A follower is asked within a round of hearing its leader, and its silence is noticed within another.
+constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
+
+}  // namespace
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
     : services_(services),
@@ -32,14 +39,20 @@ void Leadership::settle(region::Finding finding) {
                                    : ReplyBody{Failed{std::move(finding.refusal)}});
 }
 
+// A member that is cut off looks just like one that has lost its power.
+bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) const {
+  const bool silent = !follower.version || (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
+  return silent && follower.fitness != replica::Fitness::kFailedDisk &&
+         !services_.router.has_stopped(follower.node);
+}
+
 void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
   const auto followers = services_.registers.peers(id_);
-  const auto quietest = std::ranges::min_element(followers, {}, &replica::Peer::last_well);
-  if (quietest != followers.end() &&
-      (!quietest->version || now.mono - quietest->last_well >= region::kTrustLease))
-    region_.note_absent_member(quietest->last_well, now.mono);
+  if (std::ranges::any_of(followers,
+                          [&](const replica::Peer& peer) { return may_answer_alone(peer, now.mono); }))
+    region_.note_lost_input(now.mono);
   lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();
   region_.committed(now);

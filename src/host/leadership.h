@@ -36,6 +36,7 @@ class Leadership : private region::Outlet {
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 
+  bool may_answer_alone(const replica::Peer& follower, Instant now) const;
   void follow_lender();
 
   Services services_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/contains.h"
+#include "region/neighbours.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
@@ -67,6 +68,11 @@ void Router::heard(RegionId region, Epoch epoch, NodeId leader) {
   answered(entry);
 }
 
+void Router::heard_node(NodeId node) {
+  window_.heard(node);
+  stopped_.erase(node);
+}
+
 void Router::learn(NodeId from, const Route& route) {
   if (!context_.has_region(route.region) || !route.leader) return;
   Known& entry = known(route.region);
@@ -86,18 +92,8 @@ void Router::link_lost(NodeId peer) {
 }
 
 void Router::announce(RegionId region) {
-  const City& city = *context_.cluster->city;
-  std::vector<RegionId> near;
-  for (const SegmentId segment : city.segments_of(region)) {
-    const std::vector<Vec2>& line = city.segment(segment).line;
-    for (std::size_t index = 1; index < line.size(); ++index) {
-      const Vec2 half = (line[index] - line[index - 1]) * 0.5F;
-      city.regions_near(line[index] - half, norm(half) + kNeighbourhoodM, near);
-    }
-  }
   const Route news = route(region);
-  for (const RegionId neighbour : absl::btree_set<RegionId>(near.begin(), near.end())) {
-    if (neighbour == region) continue;
+  for (const RegionId neighbour : region::regions_around(*context_.cluster->city, region, kNeighbourhoodM)) {
     for (const NodeId member : route(neighbour).members)
       context_.send(member, neighbour, news, Delivery::kOrdered);
   }

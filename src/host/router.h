@@ -23,7 +23,10 @@ class Router {
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
-  void heard_node(NodeId node) { window_.heard(node); }
+  void heard_node(NodeId node);
+  void note_stopped(NodeId node) { stopped_.insert(node); }
+  // Whether the node's process is known to have ended since it last said anything.
+  bool has_stopped(NodeId node) const { return stopped_.contains(node); }
   void learn(NodeId from, const Route& route);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
@@ -48,6 +51,7 @@ class Router {
   const replica::Registers& registers_;
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
+  absl::btree_set<NodeId> stopped_;
   SearchWindow window_;
   Instant next_look_;
 };

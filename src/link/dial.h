@@ -15,12 +15,13 @@ struct Caller {
   std::uint16_t lane = 0;
 };
 
-// One try at a link to a node: connects, and shakes hands. It calls exactly one handler, unless cancelled.
+// One try at a link to a node: connects, and shakes hands. It links or fails, unless cancelled.
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
   struct Handlers {
     std::function<void(Socket, const Agreement&)> on_linked;
     std::function<void(const std::string& cause)> on_failed;
+    std::function<void()> on_refused;  // Before on_failed, if nothing listens at the node's address.
   };
 
   // `node` is empty for one that the cluster file doesn't admit, and then the dial fails.

@@ -17,11 +17,6 @@ struct Visitor {
   // copy.
   std::optional<Refusal> admit(WallTime report_measured, bool judged, Now now);
 
-  // Whether a report that should have come before this one has not.
-  bool skips_to(WallTime report_measured) const {
-    return on_time.measured != WallTime::min() && report_measured - on_time.measured > kDeadline;
-  }
-
   struct Newest {
     WallTime measured = WallTime::min();
     bool was_judged = false;

@@ -27,13 +27,26 @@ struct LeaderTime {
   void fields(auto& io) { io(epoch, instant); }
 };
 
-// Reports, cropped to what the receiver tracks. An empty batch only shows that the sender is alive.
+// Follows a batch's views. It is too short to be one, so a node of an earlier release passes over it.
+struct Postscript {
+  static constexpr std::size_t kBytes = 13;
+
+  std::uint32_t batches = 0;  // With views, from this leader to this region, this one included.
+  bool listens = false;       // The sender shows scenes, and wants a batch every kPulse.
+  // The views of all that the sender's region accepted before this have been sent. It is on the same clock as
+  // the batch's `weight_until`, and means nothing without that.
+  Instant vouched;
+
+  void fields(auto& io) { io(batches, listens, vouched); }
+};
+
+// Reports, cropped to what the receiver tracks. There may be none.
 struct ViewBatch {
   WallTime sent;
   LeaderTime sender_time;
   // When the stamps lapse, on the receiver's clock. Empty until the sender has had a reading of it.
   std::optional<LeaderTime> weight_until;
-  Bytes views;  // Each is a ViewHeader, a size and the view.
+  Bytes views;  // Each is a ViewHeader, a size and the view. Then the Postscript.
 
   void fields(auto& io) { io(sent, sender_time, weight_until, views); }
 };

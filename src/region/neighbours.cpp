@@ -11,17 +11,45 @@ constexpr Duration kReplyGap = 100ms;
 // A dossier sent to a region that is down is out of reach until it returns, so one goes only to a region
 // heard from this recently.
 constexpr Duration kJustHeard = 300ms;
-// Longer than between a vehicle's reports. With a round added it is under kJustHeard.
-constexpr Duration kViewsEndAfter = 130ms;
-// A neighbour that was cut off is missed for this long. Longer marks more of a long outage's scenes, and more
-// after a takeover that lost only the last batch.
-constexpr Duration kMissedFor = 30s;
+// A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
+// after its last view. Longer makes fewer requests, and more needless pulses.
+constexpr Duration kListenFor = 1s;
+// A leader vouches for no later than this after its last commit, since it may then have a successor. It must
+// exceed a round.
+constexpr Duration kVouchFor = 130ms;
+// A leader of an earlier release vouches for nothing, and only answers batches. It is given this much longer.
+constexpr Duration kOlderLeadersLeeway = 200ms;
+constexpr float kRoadSampleM = 20;
 // Two monotonic clocks drift apart by up to a millisecond a second, so the best reading of a neighbour's
 // gives way to any newer one after the first of these, and is dropped after the second.
 constexpr Duration kRelearnAfter = 1s;
 constexpr Duration kForgetClockAfter = 4s;
 
 }  // namespace
+
+std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m) {
+  std::vector<RegionId> near;
+  for (const SegmentId segment : city.segments_of(region)) {
+    const std::vector<Vec2>& line = city.segment(segment).line;
+    for (std::size_t index = 1; index < line.size(); ++index) {
+      const Vec2 stretch = line[index] - line[index - 1];
+      const int pieces = 1 + static_cast<int>(norm(stretch) / kRoadSampleM);
+      const Vec2 half = stretch * (0.5F / static_cast<float>(pieces));
+      for (int piece = 0; piece < pieces; ++piece)
+        city.regions_near(line[index - 1] + half * static_cast<float>(2 * piece + 1), norm(half) + radius_m,
+                          near);
+    }
+  }
+  std::ranges::sort(near);
+  near.erase(std::ranges::unique(near).begin(), near.end());
+  std::erase(near, region);
+  return near;
+}
+
+Neighbours::Neighbours(const City& city, RegionId self, Epoch epoch)
+    : city_(city), self_(self), epoch_(epoch) {
+  for (const RegionId region : regions_around(city, self, 0)) neighbours_[region].adjoins = true;
+}
 
 void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Vec2 position) {
   near_.clear();
@@ -41,78 +69,100 @@ void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Ve
   }
 }
 
-bool Neighbours::is_awaited(RegionId region, Instant now) const {
-  const auto found = neighbours_.find(region);
-  return took_over_ && now - *took_over_ < kMissedFor && (found == neighbours_.end() || !found->second.heard);
-}
-
-bool Neighbours::follows_a_break(RegionId from, const ViewBatch& batch, Instant now) const {
-  const auto found = neighbours_.find(from);
-  const std::optional<ClockLead> best = found != neighbours_.end() ? found->second.clock : std::nullopt;
-  if (!best || now - best->learnt >= kForgetClockAfter) return false;
-  return best->epoch != batch.sender_time.epoch ||
-         best->at_least - (batch.sender_time.instant - now) > kRound;
-}
-
-bool Neighbours::any_cut_off(Instant now) const { return any_silent_for(kJustHeard, now); }
-
-bool Neighbours::any_overdue(Instant now) const { return any_silent_for(kRound, now); }
-
-bool Neighbours::any_silent_for(Duration least, Instant now) const {
-  return std::ranges::any_of(neighbours_, [=](const auto& entry) {
-    const Neighbour& neighbour = entry.second;
-    const Duration silence = now - neighbour.heard.value_or(now);
-    return neighbour.heard_views && silence >= least && silence < kMissedFor;
-  });
-}
-
-void Neighbours::end_round(Instant now) {
-  for (auto& [region, neighbour] : neighbours_) {
-    if (neighbour.sent_views && now - neighbour.sent > kViewsEndAfter)
-      anything_queued_ = neighbour.owed_reply = true;
-  }
-}
-
 Instant Neighbours::heard(RegionId from, const ViewBatch& batch, Instant now) {
-  Neighbour& neighbour = neighbours_[from];
-  neighbour.heard = now;
-  neighbour.heard_views = !batch.views.empty();
+  std::optional<ClockLead>& best = neighbours_[from].clock;
   const ClockLead lead{batch.sender_time.epoch, batch.sender_time.instant - now, now};
-  std::optional<ClockLead>& best = neighbour.clock;
   if (!best || now - best->learnt > kRelearnAfter ||
       std::tie(lead.epoch, lead.at_least) > std::tie(best->epoch, best->at_least)) {
     best = lead;
   }
+  const bool knows_our_clock = batch.weight_until && batch.weight_until->epoch == epoch_;
+  return knows_our_clock ? batch.weight_until->instant : Instant::min();
+}
+
+bool Neighbours::account_for(RegionId from, const ViewBatch& batch, bool had_views,
+                             const std::optional<Postscript>& postscript, Instant now) {
+  Neighbour& neighbour = neighbours_[from];
+  const bool was_awaited = awaits(neighbour);
+  neighbour.heard = now;
+  if (had_views) neighbour.heard_views = now;
+  if (!was_awaited && awaits(neighbour)) {
+    neighbour.vouched = now;
+    owe_reply(neighbour);
+  }
 
   const bool knows_our_clock = batch.weight_until && batch.weight_until->epoch == epoch_;
-  if (!batch.views.empty() && (!knows_our_clock || now - neighbour.sent >= kReplyGap))
-    anything_queued_ = neighbour.owed_reply = true;
-  return knows_our_clock ? batch.weight_until->instant : Instant::min();
+  if (had_views && (!knows_our_clock || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
+
+  const Epoch leader = batch.sender_time.epoch;
+  if (neighbour.leader > leader) return !had_views;
+  const bool same_leader = std::exchange(neighbour.leader, leader).value_or(leader) == leader;
+  if (!postscript) {
+    neighbour.vouched = now + kOlderLeadersLeeway;
+    return same_leader;
+  }
+  if (postscript->listens) {
+    if (now >= neighbour.listens_until || !same_leader) owe_reply(neighbour);
+    neighbour.listens_until = now + kListenFor;
+  }
+  if (knows_our_clock) neighbour.vouched = std::max(neighbour.vouched, postscript->vouched);
+  const std::uint32_t before = std::exchange(neighbour.batches_heard, postscript->batches);
+  return same_leader && postscript->batches == before + (had_views ? 1 : 0);
 }
 
 bool Neighbours::just_heard(RegionId region, Instant now) const {
   const auto found = neighbours_.find(region);
-  return found != neighbours_.end() && found->second.heard && now - *found->second.heard < kJustHeard;
+  return found != neighbours_.end() && now - found->second.heard < kJustHeard;
+}
+
+bool Neighbours::awaits(const Neighbour& neighbour) const {
+  return listening_ && (neighbour.adjoins || neighbour.heard - neighbour.heard_views < kListenFor);
+}
+
+void Neighbours::owe_reply(Neighbour& neighbour) { anything_queued_ = neighbour.owed_reply = true; }
+
+void Neighbours::listen(bool listening) {
+  if (std::exchange(listening_, listening) == listening) return;
+  for (auto& [region, neighbour] : neighbours_) {
+    if (awaits(neighbour)) owe_reply(neighbour);
+  }
+}
+
+bool Neighbours::any_overdue(Instant now) const {
+  return std::ranges::any_of(neighbours_, [&](const auto& entry) {
+    return now - entry.second.vouched > kViewsDueWithin && awaits(entry.second);
+  });
 }
 
 Instant Neighbours::flush(Outlet& outlet, Instant commit_sent, Now now) {
-  if (!anything_queued_) return Instant::max();
-  if (now.mono < next_flush_) return next_flush_;
+  const Instant due = anything_queued_ ? next_flush_ : next_pulse_;
+  if (now.mono < due) return due;
+  next_pulse_ = Instant::max();
   for (auto& [region, neighbour] : neighbours_) {
-    if (neighbour.views.empty() && !neighbour.owed_reply) continue;
-    std::optional<LeaderTime> weight_until;
-    if (const auto& clock = neighbour.clock; clock && now.mono - clock->learnt < kForgetClockAfter) {
-      weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
-    }
-    outlet.send(region, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);
-    neighbour.sent_views = !neighbour.views.empty();
-    neighbour.views.clear();
-    neighbour.owed_reply = false;
-    neighbour.sent = now.mono;
+    const auto pulse_due = [&sent = neighbour.sent] { return next_beat(sent + kPulse - kViewGap, kViewGap); };
+    const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
+    if (!neighbour.views.empty() || neighbour.owed_reply || (pulses && now.mono >= pulse_due()))
+      send(region, neighbour, outlet, commit_sent, now);
+    if (pulses) next_pulse_ = std::min(next_pulse_, pulse_due());
   }
   anything_queued_ = false;
   next_flush_ = next_beat(now.mono, kViewGap);
-  return Instant::max();
+  return next_pulse_;
+}
+
+void Neighbours::send(RegionId to, Neighbour& neighbour, Outlet& outlet, Instant commit_sent, Now now) {
+  neighbour.batches_sent += neighbour.views.empty() ? 0 : 1;
+  Postscript postscript{.batches = neighbour.batches_sent, .listens = awaits(neighbour)};
+  std::optional<LeaderTime> weight_until;
+  if (const auto& clock = neighbour.clock; clock && now.mono - clock->learnt < kForgetClockAfter) {
+    weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
+    postscript.vouched = std::min(now.mono, commit_sent + kVouchFor) + clock->at_least;
+  }
+  Writer{neighbour.views}(postscript);
+  outlet.send(to, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);
+  neighbour.views.clear();
+  neighbour.owed_reply = false;
+  neighbour.sent = now.mono;
 }
 
 }  // namespace harborline::region

@@ -7,27 +7,28 @@
 
 namespace harborline::region {
 
-// Batches a region's reports for the regions that track what they saw, and knows which of those are alive.
+// In rising order, the other regions whose tracked areas may come within `radius_m` of this one's roads.
+std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m);
+
+// Batches a region's reports for the regions that track what they saw, and knows whether it has all of
+// theirs. Silence can't tell a quiet neighbour from one that is cut off, so a region that shows scenes
+// listens to its neighbours, and they then send a batch at least every kPulse, with views or without.
 class Neighbours {
  public:
-  Neighbours(const City& city, RegionId self, Epoch epoch) : city_(city), self_(self), epoch_(epoch) {}
+  Neighbours(const City& city, RegionId self, Epoch epoch);
 
   // Queues the report that the engine fused last.
   void share(const trust::Engine& engine, const ViewHeader& header, Vec2 position);
-  void note_takeover(Instant now) { took_over_ = now; }
-  // Whether this leader is new and has yet to hear from the neighbour, whose views may have been lost so far.
-  bool is_awaited(RegionId region, Instant now) const;
-  // Whether views may have died with the sender's last leader, or be stuck behind this batch, which was slow.
-  bool follows_a_break(RegionId from, const ViewBatch& batch, Instant now) const;
   // Returns when the batch's stamps lapse, which may be past.
   Instant heard(RegionId from, const ViewBatch& batch, Instant now);
+  // Follows heard(). False if earlier views were lost, or may have died with the sender's last leader.
+  bool account_for(RegionId from, const ViewBatch& batch, bool had_views,
+                   const std::optional<Postscript>& postscript, Instant now);
   bool just_heard(RegionId region, Instant now) const;
-  // Whether a neighbour's views have stopped without the empty batch that ends them.
-  bool any_cut_off(Instant now) const;
-  // Whether they may have: it is too soon to tell.
+
+  void listen(bool listening);
+  // While listening: whether a report that a neighbour accepted over kViewsDueWithin ago may not have come.
   bool any_overdue(Instant now) const;
-  // Queues that empty batch for each neighbour that has had no views lately.
-  void end_round(Instant now);
 
   // Sends what is due, and returns when more will be.
   Instant flush(Outlet& outlet, Instant commit_sent, Now now);
@@ -42,24 +43,34 @@ class Neighbours {
 
   struct Neighbour {
     const Area* tracked = nullptr;
-    Bytes views;
-    std::optional<Instant> heard;
+    bool adjoins = false;  // A vehicle on its roads can see ours.
     std::optional<ClockLead> clock;
+
+    Bytes views;
     Instant sent{-1h};
+    std::uint32_t batches_sent = 0;  // With views.
     bool owed_reply = false;
-    bool heard_views = false;  // In the last batch from it.
-    bool sent_views = false;   // In the last batch to it.
+    Instant listens_until{-1h};
+
+    Instant heard{-1h};
+    Instant heard_views{-2h};
+    std::optional<Epoch> leader;
+    std::uint32_t batches_heard = 0;  // With views, from that leader.
+    Instant vouched{-1h};             // It has sent all that it accepted before this.
   };
 
-  bool any_silent_for(Duration least, Instant now) const;
+  bool awaits(const Neighbour& neighbour) const;
+  void owe_reply(Neighbour& neighbour);
+  void send(RegionId to, Neighbour& neighbour, Outlet& outlet, Instant commit_sent, Now now);
 
   const City& city_;
   RegionId self_;
   Epoch epoch_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
-  std::optional<Instant> took_over_;
+  bool listening_ = false;
   bool anything_queued_ = false;
   Instant next_flush_;
+  Instant next_pulse_ = Instant::max();
   std::vector<RegionId> near_;
   Bytes view_;
 };

@@ -51,8 +51,7 @@ void Region::restore(const State& committed, Now now) {
     tracks(saved);
     readable = readable && engine_.restore(tracks.rest(), now.wall - saved, now.mono);
     // What the last leader heard after its last commit is gone.
-    neighbours_.note_takeover(now.mono);
-    incomplete_until_ = now.mono + kIncompleteFor;
+    note_lost_input(now.mono);
   }
   if (const ByteView ladders = value_of(committed, kLaddersKey); !ladders.empty())
     readable = readable && engine_.restore_ladders(ladders);
@@ -82,13 +81,13 @@ void Region::receive(RegionId from, Message message, Now now) {
 
 Instant Region::work(Now now) {
   Instant next = Instant::max();
-  if (now.mono - last_input_ < kIdleAfter) {
-    if (!trusted(now.mono)) note_absent_member(commit_sent_, now.mono);
-    // While this leader was paused, a follower may have answered vehicles that it has never heard of.
-    const bool woke = !trusted(now.mono) && now.mono - next_round_ > kRound;
-    if (woke || may_be_answered_elsewhere(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
+  const bool shows_scenes = now.mono - last_input_ < kIdleAfter;
+  neighbours_.listen(shows_scenes && setup_.durable);
+  // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
+  if (!trusted(now.mono)) note_lost_input(now.mono);
+  if (shows_scenes) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),
-                           .truncated = setup_.stands_in || incomplete_until_ > now.mono,
+                           .truncated = incomplete_until_ > now.mono || neighbours_.any_overdue(now.mono),
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
@@ -101,23 +100,9 @@ void Region::end_round(Now now) {
   next_round_ = next_beat(now.mono, kRound, setup_.round_phase);
   load_ = engine_.end_round(now.mono);
   admission_.forget_absent(now.mono);
-  neighbours_.end_round(now.mono);
-  if (neighbours_.any_cut_off(now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
   custody_.tick(now.mono);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
-}
-
-void Region::note_absent_member(Instant since, Instant now) {
-  member_absent_since_ = since;
-  member_absent_until_ = now + kVehiclesReturnWithin;
-}
-
-bool Region::may_be_answered_elsewhere(Instant now) const {
-  return now < member_absent_until_ && std::ranges::any_of(holdings_.all(), [&](const auto& entry) {
-           const Instant heard = entry.second.last_report;
-           return heard > member_absent_since_ - kIncompleteFor && now - heard >= kIncompleteFor;
-         });
 }
 
 void Region::publish_load(Now now) {

@@ -5,6 +5,7 @@
 #include "region/framer.h"
 #include "region/holdings.h"
 #include "region/neighbours.h"
+#include "region/rhythm.h"
 #include "region/stamp_book.h"
 
 namespace harborline::region {
@@ -17,7 +18,7 @@ struct Setup {
   RegionId id{};
   Epoch epoch{};
   Duration round_phase{};       // Spreads different nodes' commits over the round.
-  bool durable = true;          // False where nothing can crash, so that a round need not be encoded.
+  bool durable = true;          // False where nothing can crash or be lost: no saved rounds, and no pulses.
   ExaminerMaker make_examiner;  // For benchmarks. Empty means the two tiers.
   bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };
@@ -47,9 +48,8 @@ class Region {
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
   // A report for this region that was refused before it got here.
   void count_refusal(Refusal cause);
-  // A fellow member has been out of touch since then. If it is only cut off, it may be answering vehicles
-  // that this leader doesn't hear.
-  void note_absent_member(Instant since, Instant now);
+  // Reports may have been answered for this region, or sent to it, that it has not had.
+  void note_lost_input(Instant now) { incomplete_until_ = now + kIncompleteFor; }
   void receive(RegionId from, Message message, Now now);
 
   // Does what is due, and returns when more will be, commits aside.
@@ -82,6 +82,7 @@ class Region {
                               Now now);
   std::optional<Stamp> judge(const trust::Arrival& arrival, const Stamp& weight, Held& held, Instant now);
   void fuse_views(RegionId from, const ViewBatch& batch, Now now);
+  void fuse_view(RegionId from, const ViewHeader& header, ByteView view, Instant weight_until, Now now);
   void show_refused(ByteView view, WallTime measured, Refusal refusal, Now now);
   Instant place_in_time(WallTime measured, Now now);
 
@@ -97,7 +98,6 @@ class Region {
   void note_own_stamps(Instant now);
   void save_round(Changes& changes, Now now);
   void end_round(Now now);
-  bool may_be_answered_elsewhere(Instant now) const;
 
   Setup setup_;
   Outlet& outlet_;
@@ -122,8 +122,6 @@ class Region {
   Instant last_input_;
   Instant newest_measured_;
   Instant incomplete_until_;  // Input was lost, and what it saw may be missing until then.
-  Instant member_absent_since_;
-  Instant member_absent_until_;
   Instant next_round_;
   Instant next_load_record_;
   trust::Load load_;

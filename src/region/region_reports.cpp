@@ -24,12 +24,6 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   // Good for one report. The holder renews it with each stamp, so a wrong one can't mislead for ever.
   const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
-  // The skipped report may have been answered across a cut, by a fellow member or by the last region.
-  if (visitor.skips_to(report.measured) &&
-      (now.mono < member_absent_until_ || (!left && neighbours_.any_overdue(now.mono)))) {
-    incomplete_until_ = now.mono + kIncompleteFor;
-  }
-
   Held* held = holdings_.find(sender.vehicle);
   if (const auto refusal = fuse(sender, report, position, held, now)) {
     count_refusal(*refusal);
@@ -92,34 +86,36 @@ std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& w
 
 void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
   const bool too_old = now.wall - batch.sent > kOldestReport;
-  const bool broken = !batch.views.empty() && (too_old || neighbours_.follows_a_break(from, batch, now.mono));
-  if (broken || neighbours_.is_awaited(from, now.mono)) incomplete_until_ = now.mono + kIncompleteFor;
   const Instant weight_until = neighbours_.heard(from, batch, now.mono);
-  if (too_old) return;
+  const bool had_views = batch.views.size() > Postscript::kBytes;
   Reader reader(batch.views);
-  while (!reader.rest().empty()) {
+  while (reader.rest().size() > Postscript::kBytes) {
     ViewHeader header;
     reader(header);
     const ByteView view = reader.take(reader.varint());
-    if (!reader.ok()) return;
-
-    Visitor& visitor = admission_.visitor(header.vehicle);
-    std::optional<Stamp> weight;
-    if (header.stamp) {
-      weight = stamps_.see(header.vehicle, *header.stamp, now.mono);
-      visitor.holder = from;
-      commit_early_ |= !weight && header.stamp->down_weighted();
-    }
-    if (const auto refusal = visitor.admit(header.measured, header.stamp.has_value(), now)) {
-      show_refused(view, header.measured, *refusal, now);
-      continue;
-    }
-    if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
-    engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
-                      now.mono);
-    if (weight) engine_.expire_by(header.vehicle, weight_until);
-    ++counters_.views;
+    if (reader.ok() && !too_old) fuse_view(from, header, view, weight_until, now);
   }
+  const bool in_step =
+      neighbours_.account_for(from, batch, had_views, decode<Postscript>(reader.rest()), now.mono);
+  if (!in_step || (had_views && too_old)) note_lost_input(now.mono);
+}
+
+void Region::fuse_view(RegionId from, const ViewHeader& header, ByteView view, Instant weight_until,
+                       Now now) {
+  Visitor& visitor = admission_.visitor(header.vehicle);
+  std::optional<Stamp> weight;
+  if (header.stamp) {
+    weight = stamps_.see(header.vehicle, *header.stamp, now.mono);
+    visitor.holder = from;
+    commit_early_ |= !weight && header.stamp->down_weighted();
+  }
+  if (const auto refusal = visitor.admit(header.measured, header.stamp.has_value(), now))
+    return show_refused(view, header.measured, *refusal, now);
+  if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
+  engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
+                    now.mono);
+  if (weight) engine_.expire_by(header.vehicle, weight_until);
+  ++counters_.views;
 }
 
 // The neighbour accepted the report, so its objects must show. At a handoff, the vehicle's next report may

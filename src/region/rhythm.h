@@ -22,6 +22,12 @@ inline constexpr Duration kFrameGap = 10ms;
 // Between batches of views to a neighbour. Longer sends fewer messages, and ages what is seen over a
 // boundary.
 inline constexpr Duration kViewGap = 20ms;
+// The longest between batches to a neighbour that listens. Longer sends fewer messages, and leaves less room
+// for a late one.
+inline constexpr Duration kPulse = 60ms;
+// A scene has every report that a neighbour accepted this long before, or is marked truncated. Shorter marks
+// more scenes on a busy machine.
+inline constexpr Duration kViewsDueWithin = 100ms;
 // The longest between a segment's frames on the feed. Under 100 ms, so that a late timer still meets that.
 inline constexpr Duration kFeedGap = 90ms;
 
@@ -32,8 +38,6 @@ inline constexpr Duration kClockTolerance = 250ms;
 // Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
 // has been heard again.
 inline constexpr Duration kIncompleteFor = kRound + kDeadline;
-// After a cut has healed, the vehicles that were on its other side have found the leader within this.
-inline constexpr Duration kVehiclesReturnWithin = 1s;
 // A region with no input for this long has nothing left to show or to save.
 inline constexpr Duration kIdleAfter = 3s;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each

@@ -24,7 +24,8 @@ class Scripted : public testing::TestWithParam<int> {
     Vehicle::Outcomes sum;
     for (Vehicle& vehicle : testbed_.vehicles) {
       const Vehicle::Outcomes one = vehicle.take_outcomes();
-      sum = {sum.fresh + one.fresh, sum.degraded + one.degraded, sum.missed + one.missed};
+      sum = {sum.fresh + one.fresh, sum.degraded + one.degraded, sum.missed + one.missed,
+             sum.whole + one.whole, sum.truncated + one.truncated};
     }
     return sum;
   }
@@ -38,9 +39,10 @@ class Scripted : public testing::TestWithParam<int> {
     world_.run_for(span);
     return testbed_.vehicles[Convoy::kLiar].take_outcomes();
   }
-  // Of the liar's region, the leader first.
-  std::vector<Machine*> members() {
-    const RegionId region = testbed_.ledger.find(testbed_.liar)->place;
+  RegionId region_of(const Vehicle& vehicle) const { return testbed_.ledger.find(vehicle.id())->place; }
+  // Of the car's region, the leader first.
+  std::vector<Machine*> members(int car = Convoy::kLiar) {
+    const RegionId region = region_of(testbed_.vehicles[car]);
     std::vector found{testbed_.leader_of(region)};
     for (Machine& machine : testbed_.machines) {
       if (&machine != found.front() && machine.status(region)) found.push_back(&machine);
@@ -131,6 +133,49 @@ TEST_P(Scripted, AFollowerThatIsCutOffDoesNotShutItsLeaderOut) {
   world_.run_for(2s);
   const Vehicle::Outcomes after = outcomes_of(3s);
   EXPECT_EQ(after.degraded + after.missed, 0);
+}
+
+TEST_P(Scripted, NoSceneIsMarkedTruncatedWithoutAFault) {
+  settle();
+  EXPECT_EQ(outcomes_of(10s).truncated, 0);
+}
+
+// The leader has long forgotten the car, and can't know that it is back.
+TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut) {
+  // Each two stand close, and one boundary can part only one of them.
+  constexpr std::array<std::pair<int, int>, 2> kPairs{{{0, 2}, {1, 3}}};
+  settle();
+  std::deque<Vehicle>& cars = testbed_.vehicles;
+  const auto [newcomer, resident] = kPairs.at(region_of(cars[0]) == region_of(cars[2]) ? 0 : 1);
+  ASSERT_EQ(region_of(cars[newcomer]), region_of(cars[resident]));
+  const Machine& lone = *members(newcomer)[GetParam() % 2];
+  cars[newcomer].fall_silent(13s);
+  world_.run_for(12s);
+  cut_off_from_machines(lone);
+  for (int machine = 0; machine < kMachines; ++machine) {
+    if (machine != lone.number()) testbed_.network.block(kMachines + newcomer, machine);
+  }
+  world_.run_for(2s);
+  outcomes();
+  world_.run_for(20s);
+  EXPECT_GT(cars[newcomer].take_outcomes().degraded, 50);
+  const Vehicle::Outcomes with_leader = cars[resident].take_outcomes();
+  EXPECT_GT(with_leader.fresh, 150);
+  EXPECT_EQ(with_leader.whole, 0);
+}
+
+TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {
+  settle();
+  members()[GetParam() % 3]->crash(Machine::Crash::kKill, std::nullopt);
+  world_.run_for(1s);
+  EXPECT_EQ(outcomes_of(10s).truncated, 0);
+}
+
+TEST_P(Scripted, ScenesAreWholeAgainOnceASilentMemberIsReplaced) {
+  settle();
+  members()[GetParam() % 3]->crash(Machine::Crash::kPowerLoss, std::nullopt);
+  world_.run_for(33s);
+  EXPECT_EQ(outcomes_of(3s).truncated, 0);
 }
 
 TEST_P(Scripted, ALiarWhoseClockIsWrongIsCaughtInTime) {

@@ -36,6 +36,7 @@ struct End : Mesh::Events {
     heard.emplace_back(message.begin(), message.end());
   }
   void on_link_lost(NodeId, const std::string& cause, bool) override { losses.push_back(cause); }
+  void on_peer_stopped(NodeId) override { ++refusals; }
   void on_link_restored(NodeId) override {}
   void on_cluster_file(Bytes file) override { files.push_back(std::move(file)); }
 
@@ -46,6 +47,7 @@ struct End : Mesh::Events {
   std::vector<Bytes> heard;
   std::vector<std::string> losses;
   std::vector<Bytes> files;
+  int refusals = 0;
 };
 
 class MeshTest : public testing::Test {
@@ -104,6 +106,16 @@ TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {
   ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
   b.emplace(1, listing.nodes[1].endpoint.port).start(listing);
   link_up();
+}
+
+TEST_F(MeshTest, TellsAStoppedPeerFromAPausedOne) {
+  b_is_paused = true;
+  a->send(1, {0});
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_EQ(a->refusals, 0);
+  b.reset();
+  a->send(1, {0});
+  EXPECT_TRUE(run_until([&] { return a->refusals > 0; }));
 }
 
 TEST_F(MeshTest, ClosesAnIdleLinkWithNothingLost) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "region/rhythm.h"
 #include "tests/region/street.h"
 
@@ -232,29 +233,110 @@ TEST(Outage, ABeliefThatANewLeaderPublishesOutlivesThatLeader) {
   EXPECT_GT(published, 10);
 }
 
-TEST_F(RegionTest, ScenesSayWhenVehiclesFallSilentWhileAMemberThatCouldAnswerThemIsCutOff) {
-  for (const bool member_absent : {false, true}) {
-    gather(-250, 2s);
-    const Instant cut = now.mono;
-    for (int round = 0; round < 10; ++round) {
-      if (member_absent) west.region->note_absent_member(cut, now.mono);
-      send(0, "liar", report_at({-250, 0}));
-      wait(100ms);
-    }
-    EXPECT_EQ(west.answers.back().second.truncated, member_absent);
-  }
+TEST_F(RegionTest, ALeaderWithNoMajoritySaysThatReportsMayHaveGoneElsewhere) {
+  gather(-250, 1s);
+  west.stalled = true;
+  gather(-250, 300ms);
+  west.answers.clear();
+  gather(-250, 12s);
+  EXPECT_TRUE(std::ranges::all_of(west.answers, [](const auto& answer) { return answer.second.truncated; }));
+  west.stalled = false;
   gather(-250, 500ms);
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
-TEST_F(RegionTest, ALeaderWithNoMajoritySaysWhenAReportHasGoneElsewhere) {
-  gather(-250, 1s);
-  west.stalled = true;
-  gather(-250, 1s);
-  EXPECT_FALSE(west.answers.back().second.truncated);
-  wait(100ms);
-  gather(-250, 100ms);
-  EXPECT_TRUE(west.answers.back().second.truncated);
+// A car in the east reports a cyclist in the west, once. Returns how long after that the west still gave a
+// scene that neither had the cyclist nor was marked.
+Duration cyclist_dropped_for(
+    Street& street, const std::function<void()>& once_reported = [] {}) {
+  Report report = street.report_at({20, 0});
+  report.objects.push_back({.kind = ObjectClass::kCyclist, .offset = {-45, 3}, .velocity = Vec2{}});
+  street.send(1, "across", report);
+  const WallTime accepted = street.now.wall;
+  Duration dropped_for{};
+  for (int step = 0; step < 12; ++step) {
+    street.send(0, "watcher", street.report_at({-250, 0}));
+    street.wait(20ms);
+    if (step == 0) once_reported();
+    const Scene& scene = street.sites[0].answers.back().second;
+    if (contains(scene.objects, ObjectClass::kCyclist, &SceneObject::kind)) break;
+    if (!scene.truncated) dropped_for = scene.time - accepted;
+  }
+  return dropped_for;
+}
+
+void drive_on_both_sides(Street& street, Duration span, bool across) {
+  for (Duration driven{}; driven < span; driven += 100ms) {
+    if (across) street.send(1, "across", street.report_at({20, 0}));
+    street.send(0, "watcher", street.report_at({-250, 0}));
+    street.wait(100ms);
+  }
+}
+
+TEST(Views, ASceneThatLacksANeighboursReportFor100MsSaysSo) {
+  for (const bool neighbour_was_busy : {true, false}) {
+    for (const Duration delay : {120ms, 275ms, 400ms, 5000ms}) {
+      for (Duration phase{}; phase < 100ms; phase += 15ms) {
+        Street street;
+        drive_on_both_sides(street, 5s, neighbour_was_busy);
+        street.wait(phase);
+        street.sites[1].mail_delay = delay;
+        EXPECT_LE(cyclist_dropped_for(street), 100ms) << delay / 1ms << " ms late, at " << phase / 1ms;
+      }
+    }
+  }
+}
+
+TEST(Views, ALinkThatIsAlwaysSlowNeverPassesForAQuickOne) {
+  Street street;
+  street.sites[1].mail_delay = 275ms;
+  drive_on_both_sides(street, 6s, true);
+  EXPECT_LE(cyclist_dropped_for(street), 100ms);
+}
+
+TEST(Views, ScenesSayWhenOneBatchIsLost) {
+  Street street;
+  drive_on_both_sides(street, 2s, true);
+  street.sites[1].cut_off = true;
+  EXPECT_LE(cyclist_dropped_for(street, [&] { street.sites[1].cut_off = false; }), 100ms);
+}
+
+TEST(Views, ANeighbourThatStaysCutOffIsNeverForgotten) {
+  Street street;
+  drive_on_both_sides(street, 1s, true);
+  street.sites[1].cut_off = true;
+  drive_on_both_sides(street, 40s, true);
+  EXPECT_LE(cyclist_dropped_for(street), 100ms);
+}
+
+TEST(Views, ALeaderThatMayHaveASuccessorVouchesForNothing) {
+  Street street;
+  drive_on_both_sides(street, 1s, false);
+  street.sites[1].stalled = true;
+  drive_on_both_sides(street, 400ms, false);
+  EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
+}
+
+TEST(Views, NoSceneIsMarkedForANeighbourThatIsOnlyQuiet) {
+  Street street;
+  street.sites[1].mail_delay = 15ms;
+  street.sites[0].mail_delay = 15ms;
+  drive_on_both_sides(street, 200ms, false);
+  street.sites[0].answers.clear();
+  for (const Duration span : {100ms, 300ms, 1100ms, 5000ms}) {
+    drive_on_both_sides(street, span, true);
+    drive_on_both_sides(street, span, false);
+  }
+  for (const auto& [ticket, scene] : street.sites[0].answers) EXPECT_FALSE(scene.truncated);
+}
+
+TEST(Views, IdleRegionsSendNothing) {
+  Street street;
+  drive_on_both_sides(street, 1s, true);
+  street.wait(15s);
+  for (Street::Site& site : street.sites) site.mail_delay = 1h;
+  street.wait(5s);
+  for (const Street::Site& site : street.sites) EXPECT_TRUE(site.in_flight.empty());
 }
 
 TEST_F(RegionTest, ALeaderThatWakesFromAPauseSaysThatObjectsMayBeMissing) {
@@ -278,6 +360,7 @@ TEST_F(RegionTest, ScenesSayWhenAVehicleCrossesOverAndItsLastViewWasLost) {
 }
 
 TEST_F(RegionTest, ScenesSayWhenANeighboursViewsAreCutOffAndNotWhenTheyEnd) {
+  wait(50ms);  // The leaders have yet to hear of each other.
   gather(0, 1s);
   gather(-250, 1s);
   EXPECT_TRUE(std::ranges::none_of(west.answers, [](const auto& answer) { return answer.second.truncated; }));
@@ -334,7 +417,8 @@ TEST_F(RegionTest, TheFlagFollowsTheLiarToAnotherRegionAndOutlastsParking) {
 
 ViewHeader last_view_sent(const Street::Site& site) {
   ViewHeader header;
-  for (Reader views(std::get<ViewBatch>(site.outbox.at(0).second).views); !views.rest().empty();) {
+  for (Reader views(std::get<ViewBatch>(site.outbox.at(0).second).views);
+       views.rest().size() > Postscript::kBytes;) {
     views(header);
     views.take(views.varint());
   }

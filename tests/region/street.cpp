@@ -40,7 +40,11 @@ void Street::step() {
     if (!site.pending && now.mono >= site.region->commit_due())
       site.pending = site.region->prepare_commit(now);
     if (site.cut_off) site.outbox.clear();
-    for (auto& [to, message] : std::exchange(site.outbox, {})) {
+    for (auto& [to, message] : std::exchange(site.outbox, {}))
+      site.in_flight.emplace_back(now.mono + site.mail_delay, to, std::move(message));
+    for (; !site.in_flight.empty() && std::get<Instant>(site.in_flight.front()) <= now.mono;
+         site.in_flight.pop_front()) {
+      auto& [due, to, message] = site.in_flight.front();
       sites[to == ids_[0] ? 0 : 1].region->receive(ids_[index], std::move(message), now);
     }
   }

@@ -1,6 +1,8 @@
 // Two regions along one street, with commits and mail that the test controls.
 #pragma once
 
+#include <deque>
+
 #include "region/region.h"
 
 namespace harborline::region {
@@ -29,6 +31,8 @@ class Street {
     std::uint32_t epoch = 0;
     bool stalled = false;  // Its commits wait.
     bool cut_off = false;  // Its mail is lost.
+    Duration mail_delay{};
+    std::deque<std::tuple<Instant, RegionId, Message>> in_flight;
     State committed;
     std::optional<Changes> pending;
     Counters counters;
