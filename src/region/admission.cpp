@@ -44,6 +44,13 @@ std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now
   return std::nullopt;
 }
 
+bool Visitor::floods_with(WallTime report_measured) const {
+  const auto follows = [&](const Newest& last) {
+    return report_measured > last.measured && report_measured - kReportCost < last.measured;
+  };
+  return follows(on_time) || follows(ahead);
+}
+
 void Admission::forget_absent(Instant now) {
   absl::erase_if(visitors_, [now](const auto& entry) { return now - entry.second.admitted > kMemory; });
 }

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "model/refusal.h"
+#include "model/report.h"
 
 namespace harborline::region {
 
@@ -16,6 +17,18 @@ struct Visitor {
   // Takes the report as the vehicle's newest, or says why not. One that is `judged` replaces an unjudged
   // copy.
   std::optional<Refusal> admit(WallTime report_measured, bool judged, Now now);
+
+  // Whether the vehicle's own dates put this report too soon after its last. A link that stalls and drains
+  // can't bring that about.
+  bool floods_with(WallTime report_measured) const;
+
+  // The last report that the vehicle sent to this region itself.
+  struct Presence {
+    Vec2 position;
+    WallTime measured;
+    Instant arrived;
+    bool contradicted = false;  // By one that it sent elsewhere.
+  };
 
   struct Newest {
     WallTime measured = WallTime::min();
@@ -28,7 +41,8 @@ struct Visitor {
   // The dates that `ahead` last held. A late repeat of one may no longer be in the future.
   std::array<Newest, 8> once_ahead{};
   Instant admitted{-1h};
-  Instant credit_from{-1h};          // A token bucket, as the instant from which its credit has been growing.
+  Instant credit_from{-1h};  // A token bucket, as the instant from which its credit has been growing.
+  std::optional<Presence> presence;
   std::optional<SegmentId> segment;  // That last answered it.
   std::optional<RegionId> holder;    // That last stamped a report of its.
 };

@@ -19,6 +19,12 @@ struct Held {
 
   // Whether a newer report has been judged, perhaps by another leader or holder.
   bool overtook(WallTime measured, Now now) const;
+  // For evidence that comes with no judged report.
+  void amend(const auto& change) {
+    const Stamp before = dossier.stamp();
+    change(dossier);
+    if (dossier.stamp() != before) ++dossier.version;
+  }
 };
 
 // The dossiers that a region holds.

@@ -89,6 +89,7 @@ class Region {
   // region_errands.cpp
   void run_errand(Errand errand, std::optional<RegionId> likely_holder, Now now);
   void take_stray(const StrayReport& stray, Held& held, Now now);
+  bool is_also_here(const StrayReport& stray, Vec2 position, bool judged, Held& held, Instant now);
   void open_inquiry(VehicleId vehicle, Inquiry inquiry, Held* held, Now now);
   Held* take_in(custody::Received received, Instant now);
   void send_letters(Now now);

@@ -2,6 +2,7 @@
 #include "base/error.h"
 #include "region/region.h"
 #include "region/rhythm.h"
+#include "trust/bearings.h"
 
 namespace harborline::region {
 namespace {
@@ -9,6 +10,12 @@ namespace {
 // Enough for a stale hint, the home, and a few handoffs that the home has not heard of.
 constexpr std::uint8_t kMostHops = 8;
 constexpr std::size_t kMostOpenInquiries = 1024;
+// A vehicle that has sent a report from here this lately is still here. Longer keeps the dossier of one that
+// tells two stories through more lost reports, and leaves one whose position has jumped longer without
+// weight.
+constexpr Duration kStillHereFor = 250ms;
+// Two reports that came moments apart were measured within this, whatever their dates say.
+constexpr Duration kFarthestApart = 2 * kOldestReport;
 
 }  // namespace
 
@@ -48,12 +55,26 @@ void Region::take_stray(const StrayReport& stray, Held& held, Now now) {
   if (within_sight) fuse(stray.sender, stray.report, position, &held, now);
 
   // The errand itself shows that its origin is up, unless it lay long in a queue.
-  const bool recent =
-      now.wall - stray.report.measured <= kOldestReport && !held.overtook(stray.report.measured, now);
-  if (recent && stray.origin != setup_.id && city.segment(*serving).region == stray.origin) {
+  if (stray.origin == setup_.id || now.wall - stray.report.measured > kOldestReport) return;
+  if (is_also_here(stray, position, within_sight, held, now.mono)) return;
+  if (!held.overtook(stray.report.measured, now) && city.segment(*serving).region == stray.origin) {
     held.leaving_for = stray.origin;
     commit_early_ |= !within_sight;
   }
+}
+
+// A dossier that followed each of two stories would be on its way all the time, and neither would be judged.
+bool Region::is_also_here(const StrayReport& stray, Vec2 position, bool judged, Held& held, Instant now) {
+  std::optional<Visitor::Presence>& here = admission_.visitor(stray.sender.vehicle).presence;
+  if (!here) return false;
+  const float apart_m = norm(position - here->position);
+  const auto apart_s = static_cast<float>(
+      seconds(std::min(std::chrono::abs(stray.report.measured - here->measured), kFarthestApart)));
+  if (!trust::is_leap(apart_m, apart_s)) return false;
+  // The engine counts the leaps between the reports that it judges.
+  if (!judged && !std::exchange(here->contradicted, true))
+    held.amend([&](trust::Dossier& dossier) { trust::note_travel(apart_m, apart_s, dossier); });
+  return now - here->arrived < kStillHereFor;
 }
 
 void Region::open_inquiry(VehicleId vehicle, Inquiry inquiry, Held* held, Now now) {

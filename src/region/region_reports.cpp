@@ -2,6 +2,7 @@
 #include "base/codec.h"
 #include "region/region.h"
 #include "region/rhythm.h"
+#include "trust/bearings.h"
 
 namespace harborline::region {
 
@@ -27,11 +28,14 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   Held* held = holdings_.find(sender.vehicle);
   if (const auto refusal = fuse(sender, report, position, held, now)) {
     count_refusal(*refusal);
+    if (*refusal == Refusal::kTooFrequent && held != nullptr && visitor.floods_with(report.measured))
+      held->amend(trust::note_flood);
     // A resend, or a report overtaken by a newer one, adds nothing, but its vehicle still wants the scene.
     if (*refusal == Refusal::kTooFrequent || now.wall - report.measured > kOldestReport) return *refusal;
   } else {
     ++counters_.reports;
     ++second_.reports;
+    if (next == setup_.id) visitor.presence = {position, report.measured, now.mono};
     if (report.measured - now.wall > kClockTolerance) ++counters_.wrong_clock_reports;
     if (held == nullptr) {
       run_errand({.vehicle = sender.vehicle, .purpose = StrayReport{setup_.id, sender, report}},

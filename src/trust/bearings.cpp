@@ -19,17 +19,32 @@ constexpr float kFastestMps = 70;
 // Losses beyond these add nothing, so that a record can recover in bounded time.
 constexpr float kMostRecentLosses = 20;
 
+// Each report of a flood counts as this many wrong ones, until the broad Beta has the second number. More
+// down-weights a flood sooner, and a faulty sender for longer.
+constexpr float kReportsPerFlood = 2;
+constexpr float kMostFloodReports = 200;
+
+void count_wrong(float reports, Dossier& dossier) {
+  dossier.broad.disagreed += reports;
+  dossier.trust = std::min(dossier.trust, dossier.broad.mean());
+}
+
 void count_loss(Dossier& dossier) {
   float& losses = dossier.bearings.recent_losses;
-  dossier.broad.disagreed += kReportsPerLoss * std::max(losses - kFreeLosses, 0.0F);
-  dossier.trust = std::min(dossier.trust, dossier.broad.mean());
+  count_wrong(kReportsPerLoss * std::max(losses - kFreeLosses, 0.0F), dossier);
   losses = std::min(losses + 1, kMostRecentLosses);
 }
 
 }  // namespace
 
+bool is_leap(float travelled_m, float elapsed_s) { return travelled_m > kLeapM + kFastestMps * elapsed_s; }
+
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
-  if (travelled_m > kLeapM + kFastestMps * elapsed_s) count_loss(dossier);
+  if (is_leap(travelled_m, elapsed_s)) count_loss(dossier);
+}
+
+void note_flood(Dossier& dossier) {
+  if (dossier.broad.disagreed < kMostFloodReports) count_wrong(kReportsPerFlood, dossier);
 }
 
 void update_bearings(const Fit& fit, float step_s, Dossier& dossier) {

@@ -1,4 +1,4 @@
-// Tells a vehicle that has lost its position from one that lies about an object.
+// Tells a vehicle that has lost its position from one that lies about an object, or dodges judgement.
 #pragma once
 
 #include "trust/comparison.h"
@@ -8,8 +8,12 @@ namespace harborline::trust {
 // Decides from one report's fit whether the vehicle is lost. Getting lost again and again lowers its trust.
 void update_bearings(const Fit& fit, float step_s, Dossier& dossier);
 
-// A leap that no vehicle could make counts as a loss, so one identity that reports from two places loses its
-// weight.
+// Whether no vehicle could have come so far in that time.
+bool is_leap(float travelled_m, float elapsed_s);
+// A leap counts as a loss, so one identity that reports from two places loses its weight.
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier);
+
+// A report came too fast to be judged. Any of a flood's reports may be the false one, so it counts as wrong.
+void note_flood(Dossier& dossier);
 
 }  // namespace harborline::trust

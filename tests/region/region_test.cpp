@@ -415,6 +415,44 @@ TEST_F(RegionTest, TheFlagFollowsTheLiarToAnotherRegionAndOutlastsParking) {
   EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
 }
 
+TEST(TwoStories, AVehicleThatReportsFromTwoPlacesStaysJudgedAndLosesItsWeight) {
+  for (const float there_m : {40.0F, 400.0F}) {
+    Street street;
+    street.gather(-250, 2s);
+    const std::uint64_t handoffs = street.sites[0].counters.handoffs;
+    for (int report = 0; report < 20; ++report) {
+      street.send(1, "liar", street.report_at({there_m, 0}));
+      street.wait(5ms);
+      street.gather(-250, 100ms);
+    }
+    EXPECT_EQ(street.sites[0].counters.handoffs, handoffs);
+    EXPECT_TRUE(street.sites[0].stamp_of("liar").value_or(Stamp{.trust = 1}).down_weighted()) << there_m;
+  }
+}
+
+TEST_F(RegionTest, AVehicleWhosePositionJumpsOnceKeepsItsTrust) {
+  gather(-250, 2s);
+  const Stamp before = west.stamp_of("a").value();
+  gather(400, 600ms);
+  EXPECT_GE(east.stamp_of("a").value().trust, before.trust);
+}
+
+TEST_F(RegionTest, AFloodLosesItsWeightAndABurstFromAStalledLinkDoesNot) {
+  gather(-250, 2s);
+  const Stamp before = west.stamp_of("a").value();
+  const auto dossier_of = [&](std::string_view name) {
+    return west.region->holdings().all().at(vehicle_id(name)).dossier;
+  };
+  Report held_up = report_at({-235, -6});
+  held_up.measured += 1h;
+  for (int report = 0; report < 100; ++report, held_up.measured += 100ms) send(0, "a", held_up);
+  ASSERT_GT(west.counters.refused[raw(Refusal::kTooFrequent)], 80U);
+  EXPECT_GE(dossier_of("a").trust, before.trust - 0.1F);
+
+  for (int report = 0; report < 200; ++report, wait(10ms)) send(0, "liar", report_at({-265, -6}));
+  EXPECT_TRUE(west.stamp_of("liar").value().down_weighted());
+}
+
 ViewHeader last_view_sent(const Street::Site& site) {
   ViewHeader header;
   for (Reader views(std::get<ViewBatch>(site.outbox.at(0).second).views);
