@@ -21,7 +21,7 @@ constexpr float kMostRecentLosses = 20;
 
 // Each report of a flood counts as this many wrong ones, until the broad Beta has the second number. More
 // down-weights a flood sooner, and a faulty sender for longer.
-constexpr float kReportsPerFlood = 2;
+constexpr float kReportsPerFlood = 6;
 constexpr float kMostFloodReports = 200;
 
 void count_wrong(float reports, Dossier& dossier) {
@@ -44,7 +44,9 @@ void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
 }
 
 void note_flood(Dossier& dossier) {
-  if (dossier.broad.disagreed < kMostFloodReports) count_wrong(kReportsPerFlood, dossier);
+  const bool disputed =
+      std::ranges::any_of(dossier.pairs, [](const Pair& pair) { return pair.tier == Tier::kSecond; });
+  if (disputed && dossier.broad.disagreed < kMostFloodReports) count_wrong(kReportsPerFlood, dossier);
 }
 
 void update_bearings(const Fit& fit, float step_s, Dossier& dossier) {

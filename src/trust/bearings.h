@@ -13,7 +13,8 @@ bool is_leap(float travelled_m, float elapsed_s);
 // A leap counts as a loss, so one identity that reports from two places loses its weight.
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier);
 
-// A report came too fast to be judged. Any of a flood's reports may be the false one, so it counts as wrong.
+// A report came too fast to be judged. While those that are judged keep a pair in the second tier, it counts
+// as wrong, since a flood would otherwise thin out the evidence.
 void note_flood(Dossier& dossier);
 
 }  // namespace harborline::trust
