@@ -155,7 +155,7 @@ void Tracks::advance(Slot slot, Duration step) {
   track.rounds += track.rounds < 255;
   track.rounds_owed -= track.rounds_owed > 0;
   track.rounds_apart -= track.rounds_apart > 0;
-  track.inherited &= track.rounds_apart > 0;
+  track.inherited &= track.rounds_apart > 0 || tally.reporters == 0;
   if (tally.boxes > 0) {
     track.size = size_or_typical(tally.size(), track.kind);
     track.measured = true;

@@ -108,7 +108,9 @@ TEST_F(RegionTest, ANewLeaderSaysThatObjectsMayBeMissingUntilAllHaveReported) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
-TEST_F(RegionTest, ANewLeadersFirstReportDoesNotTradeABelievedTrackForItsTwin) {
+class FirstReport : public RegionTest, public testing::WithParamInterface<int> {};
+
+TEST_P(FirstReport, ANewLeaderDoesNotTradeABelievedTrackForItsTwin) {
   const auto report_of_trucks = [&](std::initializer_list<float> norths_m) {
     Report report = report_at({-265, -16});
     for (const float north_m : norths_m)
@@ -120,12 +122,15 @@ TEST_F(RegionTest, ANewLeadersFirstReportDoesNotTradeABelievedTrackForItsTwin) {
   send(0, "passer", report_of_trucks({0, 2}));
   wait(110ms);
   fail_over(0);
+  wait(GetParam() * 1ms);
   send(0, "passer", report_of_trucks({2}));
   wait(20ms);
   EXPECT_TRUE(std::ranges::any_of(west.answers.back().second.objects, [](const SceneObject& object) {
     return object.kind == ObjectClass::kTruck && object.existence > 0.9F && object.age_s < 0.05F;
   }));
 }
+
+INSTANTIATE_TEST_SUITE_P(AfterMs, FirstReport, testing::Values(0, 450));
 
 bool believes(const Scene& scene) {
   return !scene.degraded && std::ranges::any_of(scene.objects, [](const SceneObject& object) {
@@ -437,21 +442,24 @@ TEST_F(RegionTest, AVehicleWhosePositionJumpsOnceKeepsItsTrust) {
   EXPECT_GE(east.stamp_of("a").value().trust, before.trust);
 }
 
-TEST_F(RegionTest, AFloodLosesItsWeightAndABurstFromAStalledLinkDoesNot) {
-  gather(-250, 2s);
-  const Stamp before = west.stamp_of("a").value();
-  const auto dossier_of = [&](std::string_view name) {
-    return west.region->holdings().all().at(vehicle_id(name)).dossier;
-  };
-  Report held_up = report_at({-235, -6});
-  held_up.measured += 1h;
-  for (int report = 0; report < 100; ++report, held_up.measured += 100ms) send(0, "a", held_up);
-  ASSERT_GT(west.counters.refused[raw(Refusal::kTooFrequent)], 80U);
-  EXPECT_GE(dossier_of("a").trust, before.trust - 0.1F);
-
-  for (int report = 0; report < 200; ++report, wait(10ms)) send(0, "liar", report_at({-265, -6}));
-  EXPECT_TRUE(west.stamp_of("liar").value().down_weighted());
+// A burst of reports, dated this far apart, follows a second of lying or of truth.
+Stamp stamp_after_a_flood(bool hiding, Duration apart) {
+  Street street;
+  street.gather(-250, 2s);
+  street.gather(-250, 1s, hiding);
+  Report report = street.report_at({-265, -6});
+  for (int sent = 0; sent < 40; ++sent, report.measured += sent < 10 ? 1ms : apart)
+    street.send(0, "liar", report);
+  EXPECT_GE(street.sites[0].counters.refused[raw(Refusal::kTooFrequent)], 30U);
+  return street.sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.stamp();
 }
+
+TEST(Flood, ItCostsAVehicleItsWeightOnlyWhileItsReportsAreDisputed) {
+  EXPECT_TRUE(stamp_after_a_flood(true, 100us).down_weighted());
+  EXPECT_FALSE(stamp_after_a_flood(false, 100us).down_weighted());
+}
+
+TEST(Flood, ABurstFromAStalledLinkIsNone) { EXPECT_FALSE(stamp_after_a_flood(true, 100ms).down_weighted()); }
 
 ViewHeader last_view_sent(const Street::Site& site) {
   ViewHeader header;
