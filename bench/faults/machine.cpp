@@ -195,7 +195,7 @@ void Machine::give_all(const Input& input) {
 void Machine::call(Lane& lane, const Input& input) {
   input(*lane.host, clocks_.read(ties_.world));
   ties_.ledger.watch(number_, lane.host->registers(), lane.seats);
-  for (const Bytes& reply : std::exchange(lane.replies, {})) ties_.referee.on_reply(reply);
+  for (const Bytes& reply : std::exchange(lane.replies, {})) ties_.referee.on_reply(number(), reply);
 }
 
 void Machine::wake(Lane& lane, Duration wait) {

@@ -33,11 +33,11 @@ std::uint64_t block_of(FrameNumber frame) { return raw(frame) >> region::kBlockB
 
 }  // namespace
 
-void Referee::on_reply(ByteView reply) {
+void Referee::on_reply(int machine, ByteView reply) {
   const auto decoded = decode<host::OperatorReply>(reply);
   if (!decoded) throw Breach("feed: a reply can't be read");
   if (const auto* record = std::get_if<Record>(&decoded->body)) {
-    if (const auto* scene = std::get_if<SceneRecord>(record)) on_scene(*scene);
+    if (const auto* scene = std::get_if<SceneRecord>(record)) on_scene(machine, *scene);
     if (const auto* flag = std::get_if<FlagRecord>(record)) on_flag(*flag);
   }
   if (const auto* dossier = std::get_if<host::DossierReply>(&decoded->body))
@@ -74,13 +74,14 @@ void Referee::on_flag(const FlagRecord& flag) {
   caught_at_ = caught_at_.value_or(world_.now());
 }
 
-void Referee::on_scene(const SceneRecord& record) {
+void Referee::on_scene(int machine, const SceneRecord& record) {
   const Scene& scene = record.scene;
   Reel& reel = reels_[scene.segment];
-  const auto [entry, added] = remember(reel.published, scene.frame, world_.now());
+  const auto [entry, added] = remember(reel.published, scene.frame, Publication{world_.now(), machine});
   const auto next = std::next(entry);
   require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
-  require(next == reel.published.end() || block_of(next->first) != block_of(scene.frame),
+  require(scene.frame > std::exchange(reel.last_by_machine[machine], scene.frame) &&
+              (next == reel.published.end() || block_of(next->first) != block_of(scene.frame)),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
   const Duration unconfirmed =
       world_.now() - ledger_.confirmed_at(city_.segment(scene.segment).region, leader_of(scene.frame));
@@ -158,12 +159,18 @@ void Referee::on_read(const wire::FrameHead& frame, bool stale) {
   world_.tally.count(stale            ? Event::kStaleScene
                      : frame.degraded ? Event::kDegradedScene
                                       : Event::kFreshScene);
-  // The feed dates the frame without the client's help: it was cut no later than its leader's next published
+  if (stale) return;
+  // The feed dates the frame without the client's help: it was cut no later than its machine's next published
   // one.
-  const auto later = reel.published.lower_bound(frame.number);
-  if (stale || later == reel.published.end() || block_of(later->first) != block_of(frame.number)) return;
-  require(world_.now() - later->second <= kFreshWithin,
-          "freshness: a frame cut over {} ms ago was read as fresh", (world_.now() - later->second) / 1ms);
+  const auto in_block = std::ranges::find(reel.published, block_of(frame.number),
+                                          [](const auto& entry) { return block_of(entry.first); });
+  if (in_block == reel.published.end()) return;
+  const auto later =
+      std::find_if(reel.published.lower_bound(frame.number), reel.published.end(),
+                   [&](const auto& entry) { return entry.second.machine == in_block->second.machine; });
+  if (later == reel.published.end()) return;
+  const Duration age = world_.now() - later->second.time;
+  require(age <= kFreshWithin, "freshness: a frame cut over {} ms ago was read as fresh", age / 1ms);
 }
 
 Duration Referee::last_weighed(VehicleId vehicle) const {

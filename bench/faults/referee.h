@@ -14,7 +14,7 @@ class Referee {
   Referee(World& world, const City& city, const Ledger& ledger, VehicleId liar)
       : world_(world), city_(city), ledger_(ledger), liar_(liar) {}
 
-  void on_reply(ByteView reply);
+  void on_reply(int machine, ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
   std::uint64_t asking_about(VehicleId vehicle);
   // A vehicle's application read the frame just now.
@@ -32,8 +32,14 @@ class Referee {
     float existence = 0;
   };
 
+  struct Publication {
+    Duration time{};
+    int machine = 0;
+  };
+
   struct Reel {
-    std::map<FrameNumber, Duration> published;
+    std::map<FrameNumber, Publication> published;
+    std::map<int, FrameNumber> last_by_machine;
     std::map<FrameNumber, std::uint32_t> digests;
     std::map<VehicleId, std::map<FrameNumber, std::uint64_t>> versions;
     std::optional<Truck> truck;
@@ -44,7 +50,7 @@ class Referee {
     std::uint64_t version = 0;  // The first that counts the flag.
   };
 
-  void on_scene(const SceneRecord& record);
+  void on_scene(int machine, const SceneRecord& record);
   void on_flag(const FlagRecord& flag);
   void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
   void check_objects(const Scene& scene, Reel& reel);

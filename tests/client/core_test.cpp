@@ -84,7 +84,18 @@ TEST_F(ClientCore, DoesNotPileResendsOnALeaderThatIsSlowAndAnswering) {
   rig_.drive(16);
   const std::vector<std::size_t> after = requests();
   EXPECT_EQ(after[0], before[0] + 16);
-  EXPECT_LE(after[1] + after[2] + after[3], before[1] + before[2] + before[3] + 2) << "one report is a scout";
+  EXPECT_EQ(after[1] + after[2] + after[3], before[1] + before[2] + before[3] + 2) << "one report is a scout";
+}
+
+// So long a silence may be a crash, and waiting it out would leave no time for a takeover.
+TEST_F(ClientCore, SendsEachFallbackOneCopyOfWhatALeaderIsVerySlowToAnswer) {
+  rig_.drive(16);
+  for (Rig::Node& node : rig_.nodes) node.delay = 90ms;
+  rig_.drive(3);
+  const std::vector<std::size_t> before = requests();
+  for (Rig::Node& node : rig_.nodes) node.delay = 115ms;
+  rig_.drive(5);
+  EXPECT_THAT(requests(), ElementsAre(before[0] + 5, before[1] + 5, before[2] + 5, before[3]));
 }
 
 TEST_F(ClientCore, StallsDoNotMakeItSlowToNoticeACrash) {

@@ -123,6 +123,23 @@ TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
   EXPECT_EQ(after.fresh + after.degraded, 0);
 }
 
+TEST_P(Scripted, AFollowerThatKeepsRestartingUsesUpAnEpochAndCanStillStandIn) {
+  settle();
+  const std::vector<Machine*> before = members();
+  const RegionId region = region_of(testbed_.vehicles[Convoy::kLiar]);
+  const auto epoch = [&] { return before[0]->status(region).value_or(replica::ReplicaStatus{}).route.epoch; };
+  const Epoch first = epoch();
+  for (int restart = 0; restart < 75; ++restart) {
+    before[2]->crash(Machine::Crash::kKill, 20ms);
+    world_.run_for(400ms);
+  }
+  EXPECT_GT(epoch(), first);
+  world_.run_for(1500ms);
+  for (Machine* machine : {before[0], before[1]}) machine->crash(Machine::Crash::kKill, std::nullopt);
+  world_.run_for(1s);
+  EXPECT_GT(liars_outcomes_of(1200ms).degraded, 9);
+}
+
 // Lost datagrams bring the vehicles to it, and its frames must not make them drop the leader's.
 TEST_P(Scripted, AFollowerThatIsCutOffDoesNotShutItsLeaderOut) {
   settle();

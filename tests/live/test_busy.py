@@ -5,7 +5,7 @@ import time
 from network import VEHICLES, WiredCluster
 from platoons import Platoons
 from rig import Cluster
-from trial import Trial, campaign_only, cpu_s, end, pause, simulated, starve
+from trial import CALM_S, Trial, campaign_only, cpu_s, end, pause, simulated, starve
 
 pytestmark = campaign_only
 
@@ -56,4 +56,5 @@ def test_leaders_die_while_every_node_has_half_the_processor_that_it_needs(tmp_p
                 starve(survivors, share, seconds=1.2)
                 cluster.run("up")
         trial.assert_promises_kept()
+    trial.assert_healed_within(CALM_S)
     assert any(one["stale"] or one["latency_ms"] is None for one in trial.record.deliveries)

@@ -1,6 +1,7 @@
 """A recording played against a cluster while a test harms it, and the verdict on what the vehicles got."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -91,11 +92,17 @@ class Trial:
 
     def assert_healed(self):
         assert self.calm_from < self.traffic.seconds - 1, "the faults outlasted the recording"
-        calm = START + max(self.calm_from, self.traffic.seconds - CALM_S)
-        served = {
-            one["vehicle"] for one in self.record.deliveries if one["t"] > calm and promises.is_fresh(one)
-        }
-        judged = {vehicle for vehicle, stamps in self.record.stamps().items() if stamps[-1]["t"] > calm}
+        self._assert_all_served(max(self.calm_from, self.traffic.seconds - CALM_S), math.inf)
+
+    def assert_healed_within(self, seconds):
+        self._assert_all_served(self.calm_from, self.calm_from + seconds)
+
+    def _assert_all_served(self, since, until):
+        def timely(one):
+            return since < one["t"] - START < until
+
+        served = {one["vehicle"] for one in self.record.deliveries if timely(one) and promises.is_fresh(one)}
+        judged = {vehicle for vehicle, stamps in self.record.stamps().items() if any(map(timely, stamps))}
         assert served >= set(self.record.group) and judged >= set(self.record.group)
 
     def assert_every_liar_caught(self):

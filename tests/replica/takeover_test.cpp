@@ -143,6 +143,18 @@ TEST(Takeover, ARegionStaysPutAfterANeedlessTakeover) {
   EXPECT_LT(rig.run_until_led_by(0), 16s);
 }
 
+// A stall of over 80 ms looks like a death for as long as a takeover can wait and still meet the deadline.
+TEST(Takeover, TenStallsCostTwoTakeoversAtMostIfShortAndOneEachIfLong) {
+  for (Duration stall = 10ms; stall <= 160ms; stall += 10ms) {
+    Rig rig;
+    rig.clients_complain = true;
+    rig.run(1s);
+    for (int burst = 0; burst < 10; ++burst) stall_leader(rig, stall);
+    EXPECT_LE(rig.epoch(), stall <= 80ms ? 3 : 11) << stall / 1ms << " ms";
+    EXPECT_LT(rig.run_until_led_by(0), 16s) << stall / 1ms << " ms";
+  }
+}
+
 TEST(Takeover, NoNumberOfStallsMakesADeathTakeLongerThanADeadline) {
   Rig rig;
   rig.clients_complain = true;
