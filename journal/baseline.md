@@ -1,6 +1,6 @@
 # The baseline
 
-Commit 428073d50752e322eba5edb255e90398587895c2, tagged `baseline`, is the first that runs the whole pilot with a fleet
+Commit 428073d50752e322eba5edb255e90398587895c2, called `baseline`, is the first that runs the whole pilot with a fleet
 that keeps up. Nothing in it is tuned. Later versions are measured against it with `scripts/bench`.
 
 The pilot's 4,000 vehicles on one otherwise idle 32-core AMD EPYC virtual machine, three runs of 8 s each:
