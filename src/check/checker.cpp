@@ -59,6 +59,7 @@ void Checker::take(Record&& record) {
   const auto take_scene = [this](const SceneRecord& scene) {
     ++summary_.scenes;
     summary_.degraded_scenes += scene.scene.degraded ? 1 : 0;
+    summary_.truncated_scenes += scene.scene.truncated ? 1 : 0;
     frames_.add(scene.scene);
     trust_.add(scene);
     const auto objects = std::make_shared<const SceneObjects>(scene.scene.objects, scene.scene.time);

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 3;
+  static constexpr std::uint32_t kVersion = 4;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -96,6 +96,7 @@ void Summary::merge(const Summary& other) {
     if (!options.was_cleared(vehicle)) options.cleared.push_back(vehicle);
   scenes += other.scenes;
   degraded_scenes += other.degraded_scenes;
+  truncated_scenes += other.truncated_scenes;
   flags += other.flags;
   breaches.merge(other.breaches);
   const auto add_up = [](auto& ours, const auto& theirs) { ours.merge(theirs); };

@@ -118,6 +118,7 @@ Json verdict_json(const Summary& summary) {
       {"vehicles", summary.vehicles.size()},
       {"scenes", summary.scenes},
       {"degraded_scenes", summary.degraded_scenes},
+      {"truncated_scenes", summary.truncated_scenes},
       {"flags", summary.flags},
       {"detection", json_of(score_of(summary))},
       {"accuracy", json_of(summary.accuracy)},

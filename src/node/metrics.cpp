@@ -40,6 +40,8 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"frames_total", "Frames cut.", FIELD(host.regions.frames)},
     LaneMetric{"stale_answers_total", "Scenes sent marked stale.", FIELD(host.regions.stale_answers)},
     LaneMetric{"degraded_answers_total", "Scenes sent without trust.", FIELD(host.regions.degraded_answers)},
+    LaneMetric{"truncated_answers_total", "Scenes sent that may lack objects.",
+               FIELD(host.regions.truncated_answers)},
     LaneMetric{"flags_total", "Flags raised.", FIELD(host.regions.flags)},
     LaneMetric{"handoffs_total", "Dossiers handed to another region.", FIELD(host.regions.handoffs)},
     LaneMetric{"takeovers_total", "Times that this node began to lead a region.", FIELD(host.takeovers)},

@@ -27,6 +27,7 @@ struct Counters {
   std::uint64_t frames = 0;
   std::uint64_t stale_answers = 0;
   std::uint64_t degraded_answers = 0;
+  std::uint64_t truncated_answers = 0;
   std::uint64_t flags = 0;
   std::uint64_t handoffs = 0;
   std::uint64_t wrong_clock_reports = 0;  // Dated in the future.

@@ -87,6 +87,7 @@ void Framer::count_answers(const Reel& reel, SceneRecord& frame, Instant now) {
     counters_.answer_time.add(waited);
     slowest_answer_ = std::max(slowest_answer_, waited);
     counters_.degraded_answers += frame.scene.degraded ? 1 : 0;
+    counters_.truncated_answers += frame.scene.truncated ? 1 : 0;
     if (waited > kDeadline) {
       ++counters_.stale_answers;
       frame.stale = true;

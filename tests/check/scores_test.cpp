@@ -46,6 +46,13 @@ TEST_F(Scores, ALiarDownWeightedBeforeItLiedIsNotACatch) {
   EXPECT_EQ(catches().within(kCatchWithinS).total, 0);
 }
 
+TEST_F(Scores, TruncatedScenesAreCountedOverShards) {
+  for (const int step : {3, 4, 50}) run.scenes[step].scene.truncated = true;
+  Summary both = run.summary();
+  both.merge(run.summary());
+  EXPECT_EQ(both.truncated_scenes, 6U);
+}
+
 TEST_F(Scores, EachFalselyFlaggedVehicleIsNamed) {
   run.flags.push_back({vehicle_id("b"), 1, CleanRun::time_at(59), FlagKind::kPhantom});
   const Summary summary = run.summary();
