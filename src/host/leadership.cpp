@@ -52,7 +52,7 @@ void Leadership::follow_register(Now now) {
   const auto followers = services_.registers.peers(id_);
   if (std::ranges::any_of(followers,
                           [&](const replica::Peer& peer) { return may_answer_alone(peer, now.mono); }))
-    region_.note_lost_input(now.mono);
+    region_.note_unheard_reports(now.mono);
   lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();
   region_.committed(now);

@@ -1,6 +1,7 @@
 #include "region/admission.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/contains.h"
 #include "region/rhythm.h"
@@ -21,7 +22,8 @@ constexpr Duration kMemory = 600ms;
 
 std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now now) {
   if (now.wall - report_measured > kOldestReport) return Refusal::kLate;
-  if (now.mono - admitted >= kMemory) on_time = ahead = {};
+  if (now.mono - admitted >= kMemory) on_time = {};
+  if (now.mono - admitted_ahead >= kMemory) retire_ahead();
   // A repeat goes where its first copy went, whatever this node's clock has done since.
   if (contains(once_ahead, report_measured, &Newest::measured)) return Refusal::kRepeated;
   const bool in_future = report_measured > on_time.measured &&
@@ -34,14 +36,18 @@ std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now
     credit_from = std::max(credit_from, now.mono - kMostCredit);
     if (now.mono - credit_from < kReportCost) return Refusal::kTooFrequent;
     credit_from += kReportCost;
-    if (in_future) {
-      std::shift_right(once_ahead.begin(), once_ahead.end(), 1);
-      once_ahead.front() = ahead;
-    }
+    if (in_future) retire_ahead();
   }
   newest = {report_measured, judged};
   admitted = now.mono;
+  if (in_future) admitted_ahead = now.mono;
   return std::nullopt;
+}
+
+void Visitor::retire_ahead() {
+  if (ahead.measured == Newest{}.measured) return;
+  std::shift_right(once_ahead.begin(), once_ahead.end(), 1);
+  once_ahead.front() = std::exchange(ahead, {});
 }
 
 bool Visitor::floods_with(WallTime report_measured) const {

@@ -41,10 +41,14 @@ struct Visitor {
   // The dates that `ahead` last held. A late repeat of one may no longer be in the future.
   std::array<Newest, 8> once_ahead{};
   Instant admitted{-1h};
+  Instant admitted_ahead{-1h};
   Instant credit_from{-1h};  // A token bucket, as the instant from which its credit has been growing.
   std::optional<Presence> presence;
   std::optional<SegmentId> segment;  // That last answered it.
   std::optional<RegionId> holder;    // That last stamped a report of its.
+
+ private:
+  void retire_ahead();
 };
 
 class Admission {

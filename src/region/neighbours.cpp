@@ -156,7 +156,8 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, Outlet& outlet, Instant
   std::optional<LeaderTime> weight_until;
   if (const auto& clock = neighbour.clock; clock && now.mono - clock->learnt < kForgetClockAfter) {
     weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
-    postscript.vouched = std::min(now.mono, commit_sent + kVouchFor) + clock->at_least;
+    if (now.mono >= withheld_until_)
+      postscript.vouched = std::min(now.mono, commit_sent + kVouchFor) + clock->at_least;
   }
   Writer{neighbour.views}(postscript);
   outlet.send(to, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);

@@ -26,6 +26,8 @@ class Neighbours {
                    const std::optional<Postscript>& postscript, Instant now);
   bool just_heard(RegionId region, Instant now) const;
 
+  // Until then it vouches for nothing, so that the neighbours mark their scenes too.
+  void withhold_word_until(Instant until) { withheld_until_ = until; }
   void listen(bool listening);
   // While listening: whether a report that a neighbour accepted over kViewsDueWithin ago may not have come.
   bool any_overdue(Instant now) const;
@@ -69,6 +71,7 @@ class Neighbours {
   absl::btree_map<RegionId, Neighbour> neighbours_;
   bool listening_ = false;
   bool anything_queued_ = false;
+  Instant withheld_until_;
   Instant next_flush_;
   Instant next_pulse_ = Instant::max();
   std::vector<RegionId> near_;

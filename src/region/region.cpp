@@ -37,6 +37,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
   if (raw(setup.epoch) >> kEpochBits != 0)
     throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
   restore(committed, now);
+  // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
+  if (setup.durable && !committed.empty()) note_unheard_reports(now.mono);
 }
 
 void Region::restore(const State& committed, Now now) {
@@ -50,8 +52,6 @@ void Region::restore(const State& committed, Now now) {
     WallTime saved;
     tracks(saved);
     readable = readable && engine_.restore(tracks.rest(), now.wall - saved, now.mono);
-    // What the last leader heard after its last commit is gone.
-    note_lost_input(now.mono);
   }
   if (const ByteView ladders = value_of(committed, kLaddersKey); !ladders.empty())
     readable = readable && engine_.restore_ladders(ladders);
@@ -61,6 +61,11 @@ void Region::restore(const State& committed, Now now) {
 
 void Region::note_own_stamps(Instant now) {
   for (const auto& [vehicle, held] : holdings_.all()) stamps_.see(vehicle, held.dossier.stamp(), now);
+}
+
+void Region::note_unheard_reports(Instant now) {
+  note_lost_input(now);
+  neighbours_.withhold_word_until(incomplete_until_);
 }
 
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
@@ -84,7 +89,7 @@ Instant Region::work(Now now) {
   const bool shows_scenes = now.mono - last_input_ < kIdleAfter;
   neighbours_.listen(shows_scenes && setup_.durable);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
-  if (!trusted(now.mono)) note_lost_input(now.mono);
+  if (!trusted(now.mono)) note_unheard_reports(now.mono);
   if (shows_scenes) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),
                            .truncated = incomplete_until_ > now.mono || neighbours_.any_overdue(now.mono),

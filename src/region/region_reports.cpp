@@ -125,7 +125,6 @@ void Region::fuse_view(RegionId from, const ViewHeader& header, ByteView view, I
 // The neighbour accepted the report, so its objects must show. At a handoff, the vehicle's next report may
 // come straight here and overtake it. A repeat says where the sightings that alignment moved were reported.
 void Region::show_refused(ByteView view, WallTime measured, Refusal refusal, Now now) {
-  if (now.wall - measured > kOldestReport) return;
   const auto placing = refusal == Refusal::kRepeated ? trust::Placing::kAsReported : trust::Placing::kAligned;
   engine_.show_view(view, placing, place_in_time(measured, now), now.mono);
 }

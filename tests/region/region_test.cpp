@@ -322,6 +322,32 @@ TEST(Views, ALeaderThatMayHaveASuccessorVouchesForNothing) {
   EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
 }
 
+TEST(Views, ALeaderWhoseMemberMayAnswerAloneVouchesForNothing) {
+  Street street;
+  drive_on_both_sides(street, 1s, false);
+  for (int round = 0; round < 4; ++round) {
+    street.sites[1].region->note_unheard_reports(street.now.mono);
+    drive_on_both_sides(street, 100ms, false);
+  }
+  EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
+  drive_on_both_sides(street, 400ms, false);
+  EXPECT_FALSE(street.sites[0].answers.back().second.truncated);
+}
+
+TEST(Views, AReportThatGrowsTooOldOnItsWayToANeighbourStillShowsThere) {
+  Street street;
+  drive_on_both_sides(street, 1s, false);
+  Report report = street.report_at({20, 0});
+  report.measured -= kOldestReport - 1ms;
+  report.objects.push_back({.kind = ObjectClass::kCyclist, .offset = {-45, 3}, .velocity = Vec2{}});
+  ASSERT_TRUE(std::holds_alternative<Accepted>(street.send(1, "slow clock", report)));
+  street.wait(40ms);
+  street.send(0, "watcher", street.report_at({-250, 0}));
+  street.wait(20ms);
+  EXPECT_TRUE(
+      contains(street.sites[0].answers.back().second.objects, ObjectClass::kCyclist, &SceneObject::kind));
+}
+
 TEST(Views, NoSceneIsMarkedForANeighbourThatIsOnlyQuiet) {
   Street street;
   street.sites[1].mail_delay = 15ms;
