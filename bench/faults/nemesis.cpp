@@ -115,14 +115,12 @@ void Nemesis::inflict(Fault fault, Duration span) {
     case Fault::kBadWeather:
       return spoil_weather(span);
     case Fault::kClockJump:
-      world_.trace("n{}'s clock is set wrong", machine.number());
-      machine.set_clock_error(clock_error());
+      machine.set_clock_error(clock_error('n', machine.number()));
       return undo_after(span, [&machine] { machine.set_clock_error({}); });
     case Fault::kDrain:
       return drain(world_.between(span, kLongestDrain));
     case Fault::kVehicleClockJump:
-      world_.trace("v{}'s clock is set wrong", raw(vehicle.id()));
-      vehicle.set_clock_error(clock_error());
+      vehicle.set_clock_error(clock_error('v', raw(vehicle.id())));
       return undo_after(span, [&vehicle] { vehicle.set_clock_error({}); });
     case Fault::kVehiclePause:
       return vehicle.pause(span);
@@ -248,9 +246,11 @@ void Nemesis::inquire() {
   victim().ask(request);
 }
 
-Duration Nemesis::clock_error() {
-  const Duration error = world_.scattered(10ms, 1h);
-  return world_.chance(0.5) ? error : -error;
+Duration Nemesis::clock_error(char kind, std::uint64_t number) {
+  const Duration size = world_.scattered(10ms, 1h);
+  const Duration error = world_.chance(0.5) ? size : -size;
+  world_.trace("{}{}'s clock is set wrong by {} ms", kind, number, error / 1ms);
+  return error;
 }
 
 }  // namespace harborline::faults

@@ -39,7 +39,7 @@ class Nemesis {
   void drain(Duration span);
   void publish(const cluster::Cluster& cluster);
   void inquire();
-  Duration clock_error();
+  Duration clock_error(char kind, std::uint64_t number);
 
   Testbed& testbed_;
   World& world_;

@@ -89,6 +89,7 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
           "no weight unjudged: segment {} is not degraded, {} ms after its last commit", raw(scene.segment),
           unconfirmed / 1ms);
   check_objects(scene, reel);
+  glimpses.on_scene(scene, machine, leader_of(scene.frame));
   for (const Contributor& contributor : record.vehicles) {
     if (!contributor.stamp) continue;
     check_stamp(contributor.vehicle, *contributor.stamp, scene, reel);

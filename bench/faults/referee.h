@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/faults/glimpses.h"
 #include "bench/faults/ledger.h"
 #include "city/city.h"
 #include "host/operator_messages.h"
@@ -12,7 +13,7 @@ namespace harborline::faults {
 class Referee {
  public:
   Referee(World& world, const City& city, const Ledger& ledger, VehicleId liar)
-      : world_(world), city_(city), ledger_(ledger), liar_(liar) {}
+      : glimpses(world, city), world_(world), city_(city), ledger_(ledger), liar_(liar) {}
 
   void on_reply(int machine, ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
@@ -24,6 +25,8 @@ class Referee {
   Duration last_weighed(VehicleId vehicle) const;
   // When a flag of the liar's was first published.
   std::optional<Duration> caught_at() const { return caught_at_; }
+
+  Glimpses glimpses;
 
  private:
   struct Truck {

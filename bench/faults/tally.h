@@ -52,10 +52,23 @@ enum class Event : std::uint8_t {
   kFreshScene,
   kStaleScene,
   kDegradedScene,
+  kTruncatedScene,
+  kGlimpseOwed,
 };
-inline constexpr std::array<std::string_view, raw(Event::kDegradedScene) + 1> kEventNames{
-    "commits",    "takeovers",         "changes of members", "handoffs",     "parkings",       "flags",
-    "clearances", "beliefs inherited", "fresh scenes",       "stale scenes", "degraded scenes"};
+inline constexpr std::array<std::string_view, raw(Event::kGlimpseOwed) + 1> kEventNames{
+    "commits",
+    "takeovers",
+    "changes of members",
+    "handoffs",
+    "parkings",
+    "flags",
+    "clearances",
+    "beliefs inherited",
+    "fresh scenes",
+    "stale scenes",
+    "degraded scenes",
+    "truncated scenes on the feed",
+    "glimpses found in a scene"};
 
 struct Tally {
   void count(Fault fault) { ++faults.at(raw(fault)); }
