@@ -2,16 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ip/udp.hpp>
 
-#include "base/contains.h"
 #include "base/error.h"
-#include "base/file.h"
 
 namespace harborline::admin {
 namespace {
@@ -19,19 +15,10 @@ namespace {
 constexpr const char* kLoopback = "127.0.0.1";
 constexpr std::size_t kLastPort = 65535;
 constexpr std::size_t kLongestName = 63;
-constexpr std::size_t kMaxNodesFileBytes = 4 << 20;
 // Below the ports that the kernel gives to outgoing connections, which could take a stopped node's.
 constexpr std::size_t kFirstPickedPort = 20'000;
 constexpr std::size_t kPickedPorts = 12'000;
 constexpr int kMaxPicks = 100;
-constexpr std::array<std::string_view, 4> kAddressHeadings{"address", "host", "hostname", "ip"};
-
-std::uint16_t port_in(std::string_view text) {
-  std::uint32_t port = 0;
-  if (!absl::SimpleAtoi(std::string(text), &port) || port == 0 || port > kLastPort)
-    throw Error("\"{}\" is not a port from 1 to {}", text, kLastPort);
-  return port;
-}
 
 bool is_made_of(std::string_view text, std::string_view punctuation) {
   return !text.empty() && std::ranges::all_of(text, [&](char letter) {
@@ -65,17 +52,14 @@ cluster::Node local_node(const std::string& name, std::size_t port, std::size_t 
   return node_at(name, fmt::format("{}:{}", kLoopback, port), metrics_port);
 }
 
-bool is_header(const std::vector<std::string>& words) {
-  return words.size() > 1 && contains(kAddressHeadings, absl::AsciiStrToLower(words[1]));
-}
-
-cluster::Node node_in(const std::vector<std::string>& words, std::size_t index) {
-  if (words.size() > 3) throw Error("expected NAME ADDRESS [METRICS_PORT], and found {} words", words.size());
-  if (words.size() == 1) return node_at(fmt::format("n{}", index), words[0]);
-  return node_at(words[0], words[1], words.size() == 3 ? std::optional(port_in(words[2])) : std::nullopt);
-}
-
 }  // namespace
+
+std::uint16_t port_in(std::string_view text) {
+  std::uint32_t port = 0;
+  if (!absl::SimpleAtoi(std::string(text), &port) || port == 0 || port > kLastPort)
+    throw Error("\"{}\" is not a port from 1 to {}", text, kLastPort);
+  return port;
+}
 
 void require_plain_name(std::string_view name) {
   if (!is_made_of(name, "._-") || !absl::ascii_isalnum(name.front()) || name.size() > kLongestName) {
@@ -85,9 +69,9 @@ void require_plain_name(std::string_view name) {
 }
 
 cluster::Node node_at(const std::string& name, std::string_view address,
-                      std::optional<std::uint16_t> metrics_port) {
+                      std::optional<std::uint16_t> metrics_port, std::uint16_t default_port) {
   require_plain_name(name);
-  cluster::Node node{.name = name, .endpoint = {.port = kDefaultPort}};
+  cluster::Node node{.name = name, .endpoint = {.port = default_port}};
   std::string_view host = address;
   if (std::ranges::count(address, ':') == 1 || address.find("]:") != std::string_view::npos) {
     host = address.substr(0, address.rfind(':'));
@@ -101,30 +85,6 @@ cluster::Node node_at(const std::string& name, std::string_view address,
   node.metrics_port =
       metrics_port ? *metrics_port : port_in(std::to_string(node.endpoint.port + kMetricsPortOffset));
   return node;
-}
-
-std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
-  InputFile file(path);
-  const std::string text = absl::StrReplaceAll(file.read_all(kMaxNodesFileBytes),
-                                               {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
-  std::vector<cluster::Node> nodes;
-  int line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    ++line_number;
-    const std::vector<std::string> words =
-        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
-    if (words.empty() || (nodes.empty() && is_header(words))) continue;
-    try {
-      if (nodes.size() == kMaxNodes) throw Error("over the limit of {} nodes", kMaxNodes);
-      cluster::Node node = node_in(words, nodes.size());
-      require_distinct(node, nodes);
-      nodes.push_back(std::move(node));
-    } catch (const Error& error) {
-      throw Error("{}:{}: {}", file.name(), line_number, error.what());
-    }
-  }
-  if (nodes.empty()) throw Error("{}: it lists no node", file.name());
-  return nodes;
 }
 
 std::vector<cluster::Node> local_nodes(std::size_t count, std::optional<std::uint16_t> base_port) {

@@ -15,10 +15,11 @@ inline constexpr std::uint16_t kMetricsPortOffset = 1000;
 
 // A node that has no id or key yet. `address` is HOST, HOST:PORT or [IPV6]:PORT. Throws Error.
 cluster::Node node_at(const std::string& name, std::string_view address,
-                      std::optional<std::uint16_t> metrics_port = std::nullopt);
+                      std::optional<std::uint16_t> metrics_port = std::nullopt,
+                      std::uint16_t default_port = kDefaultPort);
 
-// One node a line: NAME ADDRESS [METRICS_PORT], or an ADDRESS alone for n0, n1 and so on. # begins a comment.
-std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path);
+// Throws Error if it is none.
+std::uint16_t port_in(std::string_view text);
 
 // Nodes n0, n1 and so on, on loopback. They take 2 * count ports from `base_port`, or from wherever that many
 // are free.

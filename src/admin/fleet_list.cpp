@@ -22,14 +22,8 @@ constexpr std::size_t kMaxFileBytes = 64 << 20;
 constexpr std::string_view kDelimiters = ",;\t";
 constexpr std::array<std::string_view, 5> kWordsForTotal{"total", "totals", "subtotal", "grand total", "sum"};
 
-// "Min range (m)" and "min_range_m" are one heading.
-std::string plain(std::string heading) {
-  std::erase_if(heading, [](char letter) { return !absl::ascii_isalnum(letter); });
-  return absl::AsciiStrToLower(heading);
-}
-
 bool heads_names(const std::string& heading) {
-  const std::string word = plain(heading);
+  const std::string word = plain_heading(heading);
   return word == "name" || word == "vehicle";
 }
 
@@ -57,9 +51,9 @@ struct Columns {
 
   std::optional<std::size_t>* headed(const std::string& heading) {
     if (heads_names(heading)) return &name;
-    if (plain(heading) == "group") return &group;
+    if (plain_heading(heading) == "group") return &group;
     for (std::size_t field = 0; field < profile.size(); ++field) {
-      if (plain(heading) == plain(kProfileFields[field].name)) return &profile[field];
+      if (plain_heading(heading) == plain_heading(kProfileFields[field].name)) return &profile[field];
     }
     return nullptr;
   }
@@ -141,9 +135,7 @@ void spell_groups_alike(std::vector<Application>& vehicles) {
 FleetList parse_fleet_list(std::string_view text, std::string_view source) {
   if (text.find('\0') != std::string_view::npos)
     throw Error("{}: not UTF-8 text: save it as CSV UTF-8", source);
-  const std::string lines = absl::StrReplaceAll(
-      std::string(text), {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}, {"\xC2\xA0", " "}});
-  const std::vector<TableRow> rows = rows_of(lines, source);
+  const std::vector<TableRow> rows = rows_of(plain_lines(text), source);
   const Columns columns(rows.front(), source);
   FleetList list{.ignored_columns = columns.ignored};
   for (const TableRow& row : std::span(rows).subspan(1)) {

@@ -1,6 +1,7 @@
 #include "admin/table.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <csv.h>
 
 #include <algorithm>
@@ -30,6 +31,16 @@ struct Gathered {
 };
 
 }  // namespace
+
+std::string plain_lines(std::string_view text) {
+  return absl::StrReplaceAll({text.data(), text.size()},
+                             {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}, {"\xC2\xA0", " "}});
+}
+
+std::string plain_heading(std::string heading) {
+  std::erase_if(heading, [](char letter) { return !absl::ascii_isalnum(letter); });
+  return absl::AsciiStrToLower(heading);
+}
 
 std::vector<TableRow> split_table(std::string_view text, char delimiter, std::string_view source,
                                   std::size_t first_line) {

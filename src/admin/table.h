@@ -11,6 +11,12 @@ struct TableRow {
   std::vector<std::string> cells;  // Without the spaces around them.
 };
 
+// With no byte-order mark or no-break space, and one kind of line ending.
+std::string plain_lines(std::string_view text);
+
+// "Min range (m)" and "min_range_m" are one heading.
+std::string plain_heading(std::string heading);
+
 // CSV's rows, without those whose cells are all empty. Throws Error, naming the line, for a quote out of
 // place.
 std::vector<TableRow> split_table(std::string_view text, char delimiter, std::string_view source,

@@ -1,3 +1,4 @@
+#include "admin/nodes_file.h"
 #include "admin/survey_text.h"
 #include "base/counted.h"
 #include "cli/cluster_options.h"

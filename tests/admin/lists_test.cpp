@@ -3,8 +3,8 @@
 
 #include <fstream>
 
-#include "admin/addresses.h"
 #include "admin/fleet_list.h"
+#include "admin/nodes_file.h"
 #include "base/error.h"
 #include "tests/cluster/sample.h"
 
@@ -88,6 +88,18 @@ TEST(NodesFile, TakesASpreadsheetsHeaderAndSeparators) {
             "quay|10.0.0.1|7400|9100 bridge|10.0.0.2|7400|8400 ");
 }
 
+TEST(NodesFile, AHeaderSaysWhichColumnIsWhich) {
+  const char* const quay = "quay|10.0.0.1|7500|9100 ";
+  EXPECT_EQ(
+      nodes_in("Cabinets\n\nmetrics_port,Site,IP address,Node\n9100,\"Pier 1, east\",10.0.0.1:7500,quay"),
+      quay);
+  EXPECT_EQ(nodes_in("cabinet\thost\tmetrics\nquay\t10.0.0.1:7500\t9100\n"), quay);
+  EXPECT_EQ(nodes_in("name,host,port\nquay,10.0.0.1,7500\n"), "quay|10.0.0.1|7500|8500 ");
+  EXPECT_EQ(nodes_in("host name\n10.0.0.1 quay\n"), "quay|10.0.0.1|7400|8400 ");
+  EXPECT_EQ(nodes_in("host\n10.0.0.1\n"), "n0|10.0.0.1|7400|8400 ");
+  EXPECT_EQ(nodes_in("a h\nb host\n"), "a|h|7400|8400 b|host|7400|8400 ");
+}
+
 TEST(NodesFile, NamesTheLineAndCauseOfAFault) {
   const std::vector<std::pair<const char*, const char*>> cases{
       {"a h1\n\na h2\n", "f:3: there is a node named a"},
@@ -95,6 +107,7 @@ TEST(NodesFile, NamesTheLineAndCauseOfAFault) {
       {"a h:70000\n", "f:1: \"70000\" is not a port"},
       {"10.0.0.1 7400\n", "f:1: \"7400\" is not a host"},
       {"../a h\n", "f:1: \"../a\" can't be a name"},
+      {"name,host\na,h,9100\n", "f:2: expected up to 2 columns"},
       {"# none\n", "it lists no node"},
   };
   for (const auto& [text, message] : cases) EXPECT_THAT(nodes_in(text), HasSubstr(message));

@@ -1,0 +1,108 @@
+#include "admin/nodes_file.h"
+
+#include <absl/strings/str_split.h>
+
+#include <utility>
+
+#include "admin/table.h"
+#include "base/contains.h"
+#include "base/error.h"
+#include "base/file.h"
+
+namespace harborline::admin {
+namespace {
+
+constexpr std::size_t kMaxFileBytes = 4 << 20;
+constexpr std::array<std::string_view, 3> kNameHeadings{"name", "node", "nodename"};
+constexpr std::array<std::string_view, 5> kAddressHeadings{"address", "host", "hostname", "ip", "ipaddress"};
+
+using Cells = std::vector<std::string>;
+
+Cells words_in(const std::string& line) {
+  return absl::StrSplit(line, absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
+}
+
+// Where each part of a node stands in a line.
+struct Columns {
+  std::optional<char> delimiter;  // Without one, cells are words.
+  std::size_t count = 3;
+  std::optional<std::size_t> name = 0;
+  std::optional<std::size_t> address = 1;
+  std::optional<std::size_t> port;
+  std::optional<std::size_t> metrics_port = 2;
+};
+
+// Below the first line, where it could be taken for a node's, a header must also head the names.
+std::optional<Columns> header_in(const std::string& line, bool is_first) {
+  Columns columns{.name = {}, .address = {}, .metrics_port = {}};
+  if (const std::size_t at = line.find_first_of(",;"); at != std::string::npos) columns.delimiter = line[at];
+  const Cells headings = columns.delimiter ? absl::StrSplit(line, *columns.delimiter) : words_in(line);
+  columns.count = headings.size();
+  for (std::size_t index = headings.size(); index-- > 0;) {
+    const std::string heading = plain_heading(headings[index]);
+    if (contains(kNameHeadings, heading)) columns.name = index;
+    if (contains(kAddressHeadings, heading)) columns.address = index;
+    if (heading == "port") columns.port = index;
+    if (heading.starts_with("metrics")) columns.metrics_port = index;
+  }
+  if (is_first && !columns.name && columns.address == 1) columns.name = 0;
+  return columns.address && (columns.name || is_first) ? std::optional(columns) : std::nullopt;
+}
+
+Cells cells_in(const std::string& line, const Columns& columns, std::string_view source, std::size_t number) {
+  if (!columns.delimiter) return words_in(line);
+  std::vector<TableRow> rows = split_table(line, *columns.delimiter, source, number);
+  return rows.empty() ? Cells{} : std::move(rows.front().cells);
+}
+
+cluster::Node node_in(const Cells& cells, const Columns& columns, std::size_t index) {
+  if (cells.size() > columns.count && !cells.back().empty())
+    throw Error("expected up to {} columns, and found {}", columns.count, cells.size());
+  const std::string numbered = fmt::format("n{}", index);
+  if (cells.size() == 1 && !columns.delimiter) return node_at(numbered, cells[0]);
+  const auto cell = [&](std::optional<std::size_t> column) {
+    return column && *column < cells.size() ? cells[*column] : "";
+  };
+  const auto port = [&](std::optional<std::size_t> column) {
+    return cell(column).empty() ? std::nullopt : std::optional(port_in(cell(column)));
+  };
+  return node_at(columns.name ? cell(columns.name) : numbered, cell(columns.address),
+                 port(columns.metrics_port), port(columns.port).value_or(kDefaultPort));
+}
+
+// The columns, and the first line that may be a node's. A title above a header does no harm.
+std::pair<Columns, std::size_t> layout_of(const std::vector<std::string>& lines) {
+  bool is_first = true;
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    if (words_in(lines[index]).empty()) continue;
+    if (const auto header = header_in(lines[index], std::exchange(is_first, false)))
+      return {*header, index + 1};
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
+  InputFile file(path);
+  std::vector<std::string> lines = absl::StrSplit(plain_lines(file.read_all(kMaxFileBytes)), '\n');
+  for (std::string& line : lines) line.resize(std::min(line.find('#'), line.size()));
+  const auto [columns, first] = layout_of(lines);
+  std::vector<cluster::Node> nodes;
+  for (std::size_t index = first; index < lines.size(); ++index) {
+    const Cells cells = cells_in(lines[index], columns, file.name(), index + 1);
+    if (cells.empty()) continue;
+    try {
+      if (nodes.size() == kMaxNodes) throw Error("over the limit of {} nodes", kMaxNodes);
+      cluster::Node node = node_in(cells, columns, nodes.size());
+      require_distinct(node, nodes);
+      nodes.push_back(std::move(node));
+    } catch (const Error& error) {
+      throw Error("{}:{}: {}", file.name(), index + 1, error.what());
+    }
+  }
+  if (nodes.empty()) throw Error("{}: it lists no node", file.name());
+  return nodes;
+}
+
+}  // namespace harborline::admin
