@@ -18,7 +18,12 @@ JsonElement parse_json(std::string_view line) {
   padded.reserve(line.size() + simdjson::SIMDJSON_PADDING);
   padded = line;
   JsonElement root;
-  if (const auto error = parser.parse(padded).get(root)) {
+  const auto error = parser.parse(padded).get(root);
+  if (line.starts_with('[') && (error == simdjson::SUCCESS || line == "["))
+    throw Error("a list begins here, and JSON Lines has one object a line: convert it with `jq -c '.[]'`");
+  if (error != simdjson::SUCCESS) {
+    if (line.find("}\r{") != std::string_view::npos)
+      throw Error("its lines end in CR alone: save it with LF");
     throw Error("not one whole JSON object ({})", simdjson::error_message(error));
   }
   return root;

@@ -77,6 +77,9 @@ TEST(Reports, ABrokenLineIsNamedWithItsCause) {
   EXPECT_THAT(refusal_of(with(R"("lat":91)")), HasSubstr("lat is outside"));
   EXPECT_THAT(refusal_of(with(R"("speed":NaN)")), HasSubstr("not one whole JSON object"));
   EXPECT_THAT(refusal_of(std::string(100'000, '[') + std::string(100'000, ']')), HasSubstr("too deep"));
+  EXPECT_THAT(refusal_of("["), HasSubstr("one object a line"));
+  EXPECT_THAT(refusal_of("[" + with(R"("fov":90)") + "]"), HasSubstr("one object a line"));
+  EXPECT_THAT(refusal_of(with(R"("fov":90)") + "\r" + with(R"("fov":90)")), HasSubstr("CR alone"));
 }
 
 TEST(Reports, WhatIsWrittenReadsBackTheSame) {
