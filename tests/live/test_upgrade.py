@@ -1,6 +1,6 @@
-"""A cluster of the last release is upgraded, loses power and is taken back, under load and with flags.
+"""A cluster of each release is upgraded, loses power and is taken back, under load and with flags.
 
-HARBORLINE_RELEASED is the path of that release's program. `scripts/fault-campaign` builds it.
+HARBORLINE_RELEASED has the paths of their programs, between colons. `scripts/fault-campaign` builds them.
 """
 
 import json
@@ -12,11 +12,17 @@ from pathlib import Path
 import pytest
 from convoy import START
 from platoons import Platoons
-from rig import PROGRAM, Cluster, eventually
+from rig import PROGRAM, Cluster, eventually, harborline
 from trial import Trial, end, flagged_vehicles, pause, simulated, swap_disk
 
-RELEASED = os.environ.get("HARBORLINE_RELEASED")
+RELEASED = {
+    harborline("--version", program=path).stdout.strip(): path
+    for path in os.environ.get("HARBORLINE_RELEASED", "").split(":")
+    if path
+}
 pytestmark = pytest.mark.skipif(not RELEASED, reason="left to scripts/fault-campaign")
+# Their stores are of format 1, and they can't read a later one.
+OLDER_STORES = {"0.1.0"}
 
 FIRST_LIARS = {"hider0", "inventor0"}
 
@@ -26,9 +32,18 @@ def traffic(tmp_path_factory):
     return Platoons(tmp_path_factory.mktemp("platoons"), seconds=30, count=8)
 
 
+@pytest.fixture(params=RELEASED)
+def released(request):
+    return RELEASED[request.param]
+
+
+def only_for(versions):
+    return pytest.mark.parametrize("released", sorted(versions), indirect=True)
+
+
 @pytest.fixture
-def cluster(tmp_path, traffic):
-    with Cluster(tmp_path, traffic.city, nodes=4, program=RELEASED) as running:
+def cluster(tmp_path, traffic, released):
+    with Cluster(tmp_path, traffic.city, nodes=4, program=released) as running:
         yield running
 
 
@@ -62,20 +77,32 @@ def dossiers(cluster, vehicles):
     return [json.loads(cluster.run("dossier", name, "--json").stdout) | {"holder": 0} for name in vehicles]
 
 
-@pytest.mark.parametrize("client", [RELEASED, PROGRAM], ids=["old vehicles", "new vehicles"])
-def test_a_rolling_upgrade_answers_every_vehicle_and_keeps_every_flag(cluster, traffic, client):
+def roll_under_load(cluster, traffic, client, program):
     cluster.program = client
     with Trial(cluster, traffic) as trial:
         await_first_flags(cluster)
-        cluster.program = PROGRAM
+        cluster.program = program
         for turn, node in enumerate(cluster.names):
             trial.at(5 + 5 * turn)
             cluster.run("nodes restart", node)
-    assert_all_run(cluster, PROGRAM)
+    assert_all_run(cluster, program)
     trial.assert_promises_kept()
     trial.assert_every_liar_caught()
     deliveries = trial.record.deliveries
     assert sum(delivery["latency_ms"] is None for delivery in deliveries) <= len(deliveries) // 100
+
+
+@pytest.mark.parametrize("vehicles", ["old vehicles", "new vehicles"])
+def test_a_rolling_upgrade_answers_every_vehicle_and_keeps_every_flag(cluster, traffic, released, vehicles):
+    roll_under_load(cluster, traffic, released if vehicles == "old vehicles" else PROGRAM, PROGRAM)
+
+
+@only_for(RELEASED.keys() - OLDER_STORES)
+def test_a_rolling_restart_goes_back_on_the_same_disks(cluster, traffic, released):
+    cluster.program = PROGRAM
+    cluster.run("nodes restart")
+    roll_under_load(cluster, traffic, PROGRAM, released)
+    assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
 
 
 def test_old_and_new_nodes_take_over_from_each_other(cluster, traffic):
@@ -109,10 +136,10 @@ def test_power_is_cut_under_load_and_the_new_program_starts_on_the_old_data(clus
     trial.assert_promises_kept()
 
 
-def test_power_cuts_during_the_migration_change_no_dossier_flag_or_region(tmp_path):
-    """The town's map states no regions, and the two programs would draw different ones."""
+def test_power_cuts_during_the_migration_change_no_dossier_flag_or_region(tmp_path, released):
+    """The town's map states no regions, and two programs may draw different ones."""
     town = simulated(tmp_path, "town", seconds=20, seed=1, connected=50)
-    with Cluster(tmp_path, town.city, nodes=3, program=RELEASED) as cluster:
+    with Cluster(tmp_path, town.city, nodes=3, program=released) as cluster:
         with Trial(cluster, town) as trial:
             pass
 
@@ -136,14 +163,15 @@ def test_power_cuts_during_the_migration_change_no_dossier_flag_or_region(tmp_pa
         assert stored() == before
 
 
-def test_the_old_program_leaves_new_data_alone_and_goes_back_by_blank_disks(cluster, traffic):
+@only_for(RELEASED.keys() & OLDER_STORES)
+def test_the_old_program_leaves_new_data_alone_and_goes_back_by_blank_disks(cluster, traffic, released):
     cluster.program = PROGRAM
     cluster.run("nodes restart")
     with Trial(cluster, traffic) as trial:
         await_first_flags(cluster)
-        cluster.program = RELEASED
+        cluster.program = released
         end(cluster, "n0")
-        refusing = start_alone(cluster, "n0", RELEASED)
+        refusing = start_alone(cluster, "n0", released)
         assert "format 2" in refusing.communicate(timeout=10)[1]
         assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
         for node in cluster.names:
@@ -152,6 +180,6 @@ def test_the_old_program_leaves_new_data_alone_and_goes_back_by_blank_disks(clus
             swap_disk(cluster, node)
             cluster.run("up")
             cluster.settle()
-    assert_all_run(cluster, RELEASED)
+    assert_all_run(cluster, released)
     trial.assert_promises_kept()
     assert any(flag["t"] < START + 7 for flag in trial.record.flags)
