@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "trust/charges.h"
 #include "trust/hearing.h"
 
 namespace harborline::variants {
@@ -23,25 +24,13 @@ trust::Pair* find_pair(const trust::Look& look, std::vector<trust::Pair>& pairs)
   return found != pairs.end() ? &*found : nullptr;
 }
 
-// What one more look of disagreement is worth, in nats. An error that drift could give counts in favour.
-float lengthen_run(const trust::Look& look, const trust::Weighed& weighed, float step_s, trust::Pair& pair) {
-  pair.kind = weighed.kind;
-  pair.leniency = weighed.leniency;
-  pair.jumped |= look.jumped;
-  const float clarity = pair.jumped ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
-  const float before = trust::run_surprise(pair.run_s, weighed);
-  pair.run_s += step_s * clarity;
-  const bool may_drift = look.finding == trust::Finding::kMoved || look.finding == trust::Finding::kResized;
-  return (trust::run_surprise(pair.run_s, weighed) - before) * clarity -
-         (may_drift ? (1 - clarity) * weighed.leniency * step_s : 0);
-}
-
 }  // namespace
 
 void OneStage::hear(const trust::Examination& examination, const trust::Look& look,
                     std::vector<trust::Pair>& pairs) const {
   const trust::Weighed weighed = trust::weigh(look, examination.model);
   const bool disagrees = weighed.verdict == trust::Verdict::kDisagrees;
+  if (disagrees && !trust::is_blamed(look)) return;
   trust::Pair* known = find_pair(look, pairs);
   if (known == nullptr && stage_ == Stage::kSums && !disagrees) return;
   trust::Pair& pair =
@@ -54,12 +43,14 @@ void OneStage::hear(const trust::Examination& examination, const trust::Look& lo
   if (weighed.verdict == trust::Verdict::kUnwitnessed) return;
   const float step_s = trust::step_of(examination);
   if (disagrees) {
-    const float nats = lengthen_run(look, weighed, step_s, pair);
+    const float nats = trust::lengthen_run(look, weighed, step_s, examination.conditions, pair);
+    pair.kind = weighed.kind;
+    pair.leniency = weighed.leniency;
     (nats > 0 ? pair.against : pair.credit) +=
         std::abs(nats) * (stage_ == Stage::kSums ? 1 : weighed.reference);
   } else {
     pair.run_s = 0;
-    pair.jumped = false;
+    pair.proven = false;
     pair.credit += pair.leniency * step_s;
   }
   if (stage_ == Stage::kSums) {

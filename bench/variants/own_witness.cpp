@@ -8,7 +8,7 @@ void OwnWitness::examine(const trust::Examination& examination, trust::Dossier& 
   const auto weight = static_cast<int>(dossier.trust * fusion::kFullWeight);
   for (trust::Look& look : looks_) {
     const bool missed = look.finding == trust::Finding::kMissed;
-    if (dossier.stamp().down_weighted() || (missed && look.clarity_after_jump == 0)) continue;
+    if (dossier.stamp().down_weighted() || (missed && look.clarity == 0)) continue;
     look.others.count(missed ? fusion::Stance::kMissed : fusion::Stance::kSaw, weight, 0, 1);
   }
   trust::Examination with_own = examination;

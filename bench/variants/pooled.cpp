@@ -48,7 +48,7 @@ void Pooled::examine(const trust::Examination& examination, trust::Dossier& doss
   const float own_weight = vehicle.mean();
   for (const trust::Look& look : examination.looks) {
     const bool missed = look.finding == trust::Finding::kMissed;
-    if (missed ? look.clarity_after_jump == 0 : look.claim < 0) continue;
+    if (missed ? look.clarity == 0 : look.claim < 0) continue;
     const Beta& track = update_track(look, own_weight, step_s);
     // MATE knows only matches and misses. A moved object is taken for a miss, which favours it.
     const bool matched = !missed && look.finding != trust::Finding::kMoved;

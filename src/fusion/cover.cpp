@@ -27,6 +27,7 @@ constexpr float kBelievedExistence = 0.6F;
 // More rides out the lapse of an occluder that only one vehicle sees, and lets what has gone hide a lie.
 constexpr float kShadowLingersS = 0.4F;
 constexpr float kOwnHalfLengthM = 2;
+constexpr float kOverlapWidthM = 0.4F;     // Less than half of any vehicle's width.
 constexpr float kLeastHeightShare = 0.7F;  // Of its class's.
 constexpr float kLeastHeightM = 0.5F;
 
@@ -69,6 +70,18 @@ Box box_of(const Track& track, Vec2 offset, Vec2 ahead, bool reported, float uns
   return box;
 }
 
+// Whether two witnesses see a vehicle where the sensor's own must be. With `own`, the sensor's took its
+// track.
+bool overlaps_sensor(const Track& track, Vec2 offset, const Reach& reach, bool own) {
+  if (norm_squared(offset) > square(kLargest.back().length / 2) || track.tally.ballot.seen < 2 ||
+      is_small(family_of(track.apparent_kind())))
+    return false;
+  if (own) return reach.length_m > 0 && track.size.length > 2 * reach.length_m;
+  const Vec2 axis = track.has_heading ? kDirections[track.heading] : reach.ahead;
+  return std::abs(dot(offset, axis)) < (track.size.length + kOwnHalfLengthM) / 2 &&
+         std::abs(cross(offset, axis)) < track.size.width / 2 + kOverlapWidthM;
+}
+
 }  // namespace
 
 void Cover::add_walls(const City& city, Vec2 standpoint, float radius_m) {
@@ -91,6 +104,9 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
   const float range_m = std::clamp(reach.range_m, 0.0F, kBandEdgesM.back());
   forecast.around({}, range_m + kOverhangM, near_);
   tracks.prefetch(near_);
+  hemmed_in_ = std::ranges::any_of(near_, [&](Slot slot) {
+    return overlaps_sensor(tracks[slot], forecast.offset(slot), reach, matches.claim_on(slot) == 0);
+  });
   // The vehicle's own body is claim 0, and a track inside it is a duplicate of that.
   std::erase_if(near_, [&](Slot slot) {
     const int claim = matches.claim_on(slot);

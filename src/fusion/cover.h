@@ -28,11 +28,15 @@ class Cover {
   std::span<const Glimpse> survey(const City& city, const Survey& survey, const Associator& matches,
                                   const Tracks& tracks, const Forecast& forecast);
 
+  // Whether another vehicle overlapped that one, so that nobody can say what it could see.
+  bool hemmed_in() const { return hemmed_in_; }
+
  private:
   void add_walls(const City& city, Vec2 standpoint, float radius_m);
 
   std::vector<Wall> walls_;
   std::vector<Slot> near_;
+  bool hemmed_in_ = false;
   Shadows shadows_;
   std::vector<std::uint16_t> subjects_;  // Indexes into near_.
   std::vector<Exposure> exposures_;

@@ -15,6 +15,8 @@ constexpr float kBehindTurns = 125.0F / 360;
 // down to the second length, that is as long as any of its sender's.
 constexpr std::size_t kMayBeCutShort = 24;
 constexpr std::size_t kShortestCut = 8;
+// A proven range fades by this with each report. More notices fog sooner, and lets a liar shed its range.
+constexpr float kProofFadeM = 0.1F;
 // Sensors are taken to stand only this far above the roof. More blames views over cars that a low one lacks.
 constexpr float kMastM = 0.05F;
 
@@ -41,11 +43,12 @@ bool Reach::faces(Vec2 offset, float radius_turns) const {
 }
 
 Reach reach_of(const Report& report, const SensorProfile& profile, const View& view,
-               const Associator& matches, const Tracks& tracks, std::size_t longest_list) {
+               const Associator& matches, const Tracks& tracks, Precedent& precedent) {
   Reach reach{.range_m = std::max(report.range_m, profile.min_range_m),
               .ahead = kDirections[view.claims.front().heading],
               .half_fov_turns = std::max(report.fov_deg, profile.min_fov_deg) / 720,
-              .sensor_height_m = size_or_typical(report.size, ObjectClass::kCar).height + kMastM};
+              .sensor_height_m = size_or_typical(report.size, ObjectClass::kCar).height + kMastM,
+              .length_m = report.size.length};
   RunnerUp listed;
   RunnerUp confirmed;
   RunnerUp widest;
@@ -60,11 +63,13 @@ Reach reach_of(const Report& report, const SensorProfile& profile, const View& v
     widest.add(turns_off(reach.ahead, offset) - radius_turns);
   }
   reach.range_m = std::max(reach.range_m, std::sqrt(confirmed.second));
-  if (report.objects.size() >= std::clamp(longest_list, kShortestCut, kMayBeCutShort)) {
+  precedent.longest_list = std::max(precedent.longest_list, report.objects.size());
+  precedent.proven_m = std::max(precedent.proven_m - kProofFadeM, std::sqrt(confirmed.second));
+  if (report.objects.size() >= std::clamp(precedent.longest_list, kShortestCut, kMayBeCutShort)) {
     reach.range_m = std::min(reach.range_m, std::max(std::sqrt(listed.second), profile.min_range_m));
   }
   reach.range_m -= kRangeMarginM;
-  reach.proven_m = std::max(std::sqrt(confirmed.second) - kRangeMarginM, profile.min_range_m);
+  reach.proven_m = std::max(precedent.proven_m - kRangeMarginM, profile.min_range_m);
   if (widest.second > reach.half_fov_turns + kSeenPastTurns)
     reach.half_fov_turns = widest.second > kBehindTurns ? 0.5F : widest.second + kFovMarginTurns;
   return reach;

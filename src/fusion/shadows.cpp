@@ -11,7 +11,8 @@ namespace {
 
 // An object with this share of another's height is no lower than it.
 constexpr float kTallShare = 0.72F;
-constexpr float kHeightMarginM = 0.03F;
+// Boxes are raised by this. A near one hides many times as much of a far object, and a far one little more.
+constexpr float kHeightMarginM = 0.15F;
 // The shares between which a view tests one of the optics.
 constexpr float kPlainShare = 0.9F;
 constexpr float kHiddenShare = 0.55F;

@@ -103,6 +103,11 @@ struct Tally {
     return {static_cast<float>(vx * share), static_cast<float>(vy * share)};
   }
 
+  // Whether two witnesses say that it is a truck or a bus, or how large it is.
+  bool size_is_agreed() const {
+    return boxes >= 2 || classes[raw(ObjectClass::kTruck)] + classes[raw(ObjectClass::kBus)] >= 2;
+  }
+
   // Zero if no witness gave a box.
   Size size() const {
     const float share = 1 / static_cast<float>(std::max<int>(boxes, 1));

@@ -1,5 +1,7 @@
 #include "trust/clips.h"
 
+#include "base/contains.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -63,7 +65,7 @@ void Clips::record(const Moment& moment, const Dossier& dossier, std::span<const
     const bool due = clip->samples.empty() || moment.now - clip->samples.back().first >= kLeastSampleGap;
     if (!(convicted(pair.track) || (due && pair.quiet_s == 0))) continue;
     EvidenceSample sample = sample_of(moment, {pair.kind, pair.object, pair.position, pair.track});
-    sample.sum = pair.against - pair.credit;
+    sample.sum = pair.net();
     sample.pair_score = pair.score();
     sample.trust = dossier.trust;
     if (clip->samples.size() == kMaxEvidenceSamples) clip->samples.pop_front();
@@ -76,16 +78,25 @@ FlagEvidence Clips::evidence(const Moment& moment, const Conviction& conviction)
                                  .kind = conviction.kind,
                                  .object = conviction.object,
                                  .position = conviction.position}};
-  for (const Testimony& testimony : testimonies(moment, conviction)) {
-    if (testimony.saw == (conviction.kind != FlagKind::kPhantom))
-      evidence.flag.witnessed_by.push_back(testimony.vehicle);
-  }
+  std::vector<VehicleId>& witnessed_by = evidence.flag.witnessed_by;
+  const auto name = [&](const std::vector<Testimony>& witnesses) {
+    for (const Testimony& testimony : witnesses) {
+      if (testimony.saw == (conviction.kind != FlagKind::kPhantom) &&
+          !contains(witnessed_by, testimony.vehicle))
+        witnessed_by.push_back(testimony.vehicle);
+    }
+  };
+  name(testimonies(moment, conviction));
   const auto clip = std::ranges::find(clips_, conviction.track, &Clip::track);
   if (clip == clips_.end()) return evidence;
   for (const auto& [time, sample] : clip->samples) {
     evidence.samples.push_back(sample);
     evidence.samples.back().before_flag = moment.now - time;
   }
+  // A refutation outlasts its witnesses' view by a moment.
+  for (auto sample = evidence.samples.rbegin(); sample != evidence.samples.rend() && witnessed_by.size() < 2;
+       ++sample)
+    name(sample->witnesses);
   return evidence;
 }
 

@@ -30,6 +30,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
 
   Fit fit;
   look_again(matched);
+  matched.lone_runs.step(matched.step_s);
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     slots.push_back(matched.matches.slot_of(index));
     if (slots.back() != fusion::kNoSlot) look_at_sighting(matched, index, view.claims[index], fit);
@@ -40,10 +41,10 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
     if (matched.matches.claim_on(glimpse.slot) >= 0) {
       learn_from_sighting(surveyed, glimpse);
     } else {
-      look_at_glimpse(surveyed, glimpse, view, slots);
+      look_at_glimpse(surveyed, glimpse, fit, view, slots);
     }
   }
-  matched.miss_runs.settle(matched.matches, matched.trust >= kDownWeightedBelow, conditions_);
+  matched.miss_runs.settle(matched.matches, matched.step_s, matched.trust >= kDownWeightedBelow, conditions_);
   int moved = 0;
   for (const std::size_t index : lone_) {
     if (!join_renamed(matched, view, looks_[index])) join_moved(matched, view, looks_[index]);
@@ -52,7 +53,11 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   // An object out of place is a lone sighting and a miss, though about half of the misses are in poor view,
   // and all may be when the misplaced copies hide them.
   fit.astray += std::max(moved, static_cast<int>(std::min(lone_.size(), 2 * plainly_missed_)));
-  fit.blinded = plainly_missed_ > 0 && engulfed(view);
+  follow_lone(matched, view);
+  const bool errs = plainly_missed_ > 0 || std::ranges::any_of(looks_, [](const Look& look) {
+                      return look.finding > Finding::kMissed;
+                    });
+  fit.blinded = (plainly_missed_ > 0 && engulfed(view)) || (errs && matched.hemmed_in);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
   });
@@ -66,14 +71,24 @@ void Comparison::look_again(const Matched& matched) {
     if (!vote.unwitnessed || !tracks_.holds(vote.slot, vote.object) ||
         matched.now < tracks_[vote.slot].corroborated_until)
       continue;
-    const Look look{.track = vote.object,
-                    .slot = vote.slot,
-                    .finding = Finding::kSaw,
-                    .object = vote.claim.kind,
-                    .range_m = norm(vote.claim.position - matched.voter.standpoint),
-                    .position = vote.claim.position,
-                    .others = voters_.others(matched.voter, vote.slot).ballot};
-    if (verdict_of(look) == Verdict::kDisagrees) looks_.push_back(look);
+    Look look{.track = vote.object,
+              .slot = vote.slot,
+              .finding = Finding::kSaw,
+              .object = vote.claim.kind,
+              .range_m = norm(vote.claim.position - matched.voter.standpoint),
+              .position = vote.claim.position,
+              .others = voters_.others(matched.voter, vote.slot).ballot};
+    if (verdict_of(look) != Verdict::kDisagrees) continue;
+    matched.lone_runs.follow(vote.claim, tracks_[vote.slot], look);
+    looks_.push_back(look);
+  }
+}
+
+void Comparison::follow_lone(const Matched& matched, const fusion::View& view) {
+  for (Look& look : looks_) {
+    if (look.claim >= 0 && look.finding == Finding::kSaw && look.slot != fusion::kNoSlot &&
+        !affirmed(look.others) && matched.now >= tracks_[look.slot].corroborated_until)
+      matched.lone_runs.follow(view.claims[look.claim], tracks_[look.slot], look);
   }
 }
 
@@ -99,9 +114,11 @@ void Comparison::look_at_sighting(const Matched& matched, std::size_t index, Cla
     look.clarity = conditions_.connected_are_listed() ? 1 : 0;
   }
   look.range_m = norm(claim.position - matched.forecast.standpoint);
-  if (is_small(fusion::family_of(look.object)) && refuted(others.ballot) &&
-      neighbours_witnesses(matched, slot) > 0)
-    look.clarity = 0;
+  if (is_small(fusion::family_of(look.object)) && refuted(others.ballot)) {
+    const std::optional<int> beside = neighbours_witnesses(matched, slot);
+    if (beside > 0) look.clarity = 0;
+    look.crowded = beside == 0;
+  }
   if (index > 0)
     look.confidence = std::max(matched.report.objects[index - 1].confidence, matched.profile.min_confidence);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trust/examiner.h"
+#include "trust/lone_runs.h"
 #include "trust/miss_runs.h"
 
 namespace harborline::trust {
@@ -18,12 +19,15 @@ struct Matched {
   const SensorProfile& profile;
   const fusion::Voter& voter;
   MissRuns& miss_runs;
+  LoneRuns& lone_runs;
   Displacement& displacement;
   std::span<const Pair> pairs;
   const fusion::Associator& matches;
   const fusion::Forecast& forecast;
   std::span<const fusion::Glimpse> glimpses;
-  bool paced = false;    // It is no extra report of a flood, so it lengthens runs of misses.
+  bool hemmed_in = false;  // Others see another vehicle where its own body is.
+  float step_s = 0;        // The time that it stands for.
+  bool paced = false;      // It is no extra report of a flood, so it lengthens runs of misses.
   bool sampled = false;  // The glimpses include what it saw, and the report teaches the region's conditions.
   float trust = 0;
   Instant now;
@@ -37,7 +41,7 @@ struct Matched {
 struct Fit {
   int close = 0;
   int astray = 0;
-  bool blinded = false;  // It puts another vehicle where its sensor is, and misses what is in plain view.
+  bool blinded = false;  // Another vehicle stands where its sensor is, and it errs in what is in plain view.
 };
 
 class Comparison {
@@ -54,6 +58,7 @@ class Comparison {
 
  private:
   void look_again(const Matched& matched);
+  void follow_lone(const Matched& matched, const fusion::View& view);
   void look_at_sighting(const Matched& matched, std::size_t index, fusion::Claim& claim, Fit& fit);
   float moved_distance_m(const Matched& matched, std::size_t claim, fusion::Family family,
                          float growth) const;
@@ -61,14 +66,15 @@ class Comparison {
                   Look& look) const;
   void check_details(const Matched& matched, const fusion::Tally& others, fusion::Claim& claim, Look& look,
                      Fit& fit);
+  bool may_be_another(const Matched& matched, const fusion::Claim& claim, fusion::Slot subject) const;
   bool blind_alone(const Matched& matched, const Fit& fit) const;
-  int neighbours_witnesses(const Matched& matched, fusion::Slot subject) const;
+  std::optional<int> neighbours_witnesses(const Matched& matched, fusion::Slot subject) const;
   bool should_list(const Matched& matched, const fusion::Glimpse& glimpse, bool missed);
   void follow_miss(const Matched& matched, const fusion::Glimpse& glimpse, const MissWorth& worth,
-                   Look& look);
+                   const Fit& fit, Look& look);
   void learn_from_sighting(const Matched& matched, const fusion::Glimpse& glimpse);
-  void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, fusion::View& view,
-                       std::vector<fusion::Slot>& slots);
+  void look_at_glimpse(const Matched& matched, const fusion::Glimpse& glimpse, const Fit& fit,
+                       fusion::View& view, std::vector<fusion::Slot>& slots);
   fusion::Slot nearest_unreported(const Matched& matched, const fusion::Claim& claim) const;
   bool join_renamed(const Matched& matched, const fusion::View& view, Look& lone);
   void join_moved(const Matched& matched, const fusion::View& view, Look& lone);

@@ -1,4 +1,5 @@
 // Sightings of an object that the others see too: its place, size and class.
+#include "base/ramp.h"
 #include "fusion/likeness.h"
 #include "trust/comparison.h"
 #include "trust/weighing.h"
@@ -13,11 +14,14 @@ using fusion::square;
 using fusion::Stance;
 using fusion::Track;
 
-// A sighting starts to count as moved this many sigmas from its reference, and counts in full kFullyWrong
-// times as far. Fewer catches smaller shifts, and blames more honest drift.
+// A sighting is moved from this many sigmas from its reference. Fewer catches smaller shifts, and blames more
+// honest drift. Blame starts and is full at these multiples of that distance, and the move is plain from the
+// last.
 constexpr float kMovedSigmas = 3.6F;
-constexpr float kFullyWrong = 1.5F;
-// Both distances are this many times greater unless the error came in a step, of this share of the first.
+constexpr float kBlameFrom = 1.1F;
+constexpr float kFullyWrong = 1.45F;
+constexpr float kPlainlyMoved = 2.3F;
+// Blame needs this many times the distance unless the error came in a step, of this share of it.
 constexpr float kDriftAllowance = 1.45F;
 constexpr float kJumpShare = 0.9F;
 // The sigma that a sighting claims for itself, once clamped, excuses this many of itself.
@@ -34,6 +38,11 @@ constexpr float kUntaught = 1.7F;
 // Within this many times the moved distance, a lone sighting is the unreported object, with no further proof.
 constexpr float kSurelySame = 1.55F;
 
+// A lone track this old is an object of its own: a liar would have been convicted by now.
+constexpr int kOldestCopyRounds = 60;
+// A sighting may be of any object this near, or within this share of its own length.
+constexpr float kRivalM = 2.5F;
+constexpr float kRivalLengthShare = 0.33F;
 // A lone sighting this near an unreported object may be that object, badly placed.
 constexpr float kCrowdM = 4;
 // An inherited pair's place may be this old.
@@ -47,7 +56,7 @@ constexpr float kMovingMps = 2;
 // Farther off, a sighting is often placed on a neighbour of the object seen.
 constexpr float kFarthestBlamedM = 56;
 
-constexpr float kResizedSigmas = 4.6F;
+constexpr float kResizedSigmas = 4.2F;
 // A smaller dimension is measured no better than one this large.
 constexpr float kLeastDimensionM = 2;
 constexpr float kWidestVehicleM = 3.3F;
@@ -57,7 +66,7 @@ constexpr float kFamilyMajority = 0.7F;
 
 // Errors grow with range and with the object's length. This is 1 for a car at 30 m.
 float error_growth(float range_m, float length_m) {
-  return (0.82F + range_m / 165) * (0.92F + length_m / 56);
+  return (0.82F + range_m / 165) * (0.82F + length_m / 25);
 }
 
 // Whether an earlier leader or holder saw the vehicle move the object that is at this place.
@@ -69,20 +78,22 @@ bool inherits_move(std::span<const Pair> pairs, Vec2 place) {
 }
 
 // From 0 at the error where blame starts, to 1.
-float blame(float error, float start) {
-  return std::clamp((error / start - 1) / (kFullyWrong - 1), 0.0F, 1.0F);
-}
+float blame(float error, float start) { return ramp(error, kBlameFrom * start, kFullyWrong * start); }
 
 // The greatest difference in any dimension, as a share of the mean of the two boxes.
-float size_error(const Claim& claim, const fusion::Tally& others) {
-  if (claim.size.length == 0 || others.boxes < 2) return 0;
-  const Size claimed = claim.size.value();
-  const Size reference = others.size();
+float size_error(Size claimed, Size reference) {
   const auto error = [](float a, float b) {
     return 2 * std::abs(a - b) / std::max(a + b, 2 * kLeastDimensionM);
   };
   return std::max({error(claimed.length, reference.length), error(claimed.width, reference.width),
                    error(claimed.height, reference.height)});
+}
+
+// Of two witnesses one may be lying, so a box is then wrong only as far as it is also odd for its class.
+float size_error(const Claim& claim, const fusion::Tally& others) {
+  if (claim.size.length == 0 || others.boxes < 2) return 0;
+  const float error = size_error(claim.size.value(), others.size());
+  return others.boxes > 2 ? error : std::min(error, size_error(claim.size.value(), typical_size(claim.kind)));
 }
 
 // Where the others give no box, a vehicle's is held only against the sizes that its class comes in.
@@ -130,6 +141,7 @@ void Comparison::blame_move(const Matched& matched, const Claim& claim, float mo
   const float offset_m = norm(claim.position - look.position);
   if (offset_m <= moved_m) return;
   look.finding = Finding::kMoved;
+  look.plain = offset_m > kPlainlyMoved * moved_m;
   look.clarity = likeness * blame(offset_m, kDriftAllowance * moved_m);
   look.clarity_after_jump = likeness * blame(offset_m, moved_m);
   const auto last = std::ranges::find(matched.voter.votes, look.track, &fusion::Vote::object);
@@ -138,6 +150,18 @@ void Comparison::blame_move(const Matched& matched, const Claim& claim, float mo
   const Vec2 expected = last->claim.position + tracks_.velocity(look.slot) * since_s;
   look.jumped =
       norm(claim.position - expected) > kJumpShare * moved_m && norm(look.position - expected) < moved_m;
+}
+
+// Whether the sighting may well be of some other object that the report lacks.
+bool Comparison::may_be_another(const Matched& matched, const Claim& claim, Slot subject) const {
+  matched.forecast.around(claim.position - matched.forecast.standpoint,
+                          std::max(kRivalM, kRivalLengthShare * claim.size.value().length), nearby_);
+  return std::ranges::any_of(nearby_, [&](Slot slot) {
+    const Track& track = tracks_[slot];
+    const bool supported = track.tally.ballot.seen > 0 || matched.now < track.corroborated_until;
+    return slot != subject && supported && matched.matches.claim_on(slot) < 0 &&
+           fusion::confusable(claim.kind, track.kind);
+  });
 }
 
 void Comparison::check_details(const Matched& matched, const fusion::Tally& others, Claim& claim, Look& look,
@@ -166,7 +190,9 @@ void Comparison::check_details(const Matched& matched, const fusion::Tally& othe
   }
   if (look.finding == Finding::kSaw && detected && others.boxes < 2 && implausible(claim))
     look.finding = Finding::kResized;
-  if (look.finding != Finding::kSaw && range_m > kFarthestBlamedM) look.clarity = look.clarity_after_jump = 0;
+  if (look.finding != Finding::kSaw &&
+      (range_m > kFarthestBlamedM || may_be_another(matched, claim, look.slot)))
+    look.clarity = look.clarity_after_jump = 0;
   claim.outlier = look.finding != Finding::kSaw || wrong_size > resized_at;
   if (matched.teaches() && detected) {
     if (squared_m < square(kUntaught * moved_m))
@@ -238,8 +264,7 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   const float moved_m =
       moved_distance_m(matched, lone.claim, family, error_growth(lone.range_m, track.size.length));
   const auto miss = std::ranges::find(looks_, track.id, &Look::track);
-  const float missed =
-      miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity_after_jump : 0;
+  const float missed = miss != looks_.end() && miss->finding == Finding::kMissed ? miss->clarity : 0;
   const bool denied = refuted(lone.others) && lone.clarity > 0;
   float likeness = 0;
   const Vec2 shift = claim.position - place;
@@ -251,7 +276,8 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   const bool split = alike && copy.split_from == track.id && matched.now > copy.corroborated_until &&
                      (denied || apart_m < kFarthestUnprovenMoveM);
   if (apart_m < kSurelySame * moved_m ||
-      (one_object && (as_before || split || (alike && inherits_move(matched.pairs, place))))) {
+      (one_object && copy.rounds < kOldestCopyRounds &&
+       (as_before || split || (alike && inherits_move(matched.pairs, place))))) {
     likeness = 1;
   } else if (alike && is_small(family)) {
     likeness = denied ? missed : 0;
@@ -277,7 +303,8 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
           .claim = lone.claim,
           .position = place,
           .others = voters_.others(matched.voter, nearest).ballot};
-  if (!is_small(family) || neighbours_witnesses(matched, nearest) < 2)
+  if ((!is_small(family) || neighbours_witnesses(matched, nearest).value_or(0) < 2) &&
+      !may_be_another(matched, claim, nearest))
     blame_move(matched, claim, moved_m, likeness, lone);
 }
 

@@ -10,12 +10,15 @@ using fusion::Slot;
 using fusion::Stance;
 using fusion::Track;
 
-// A tracker takes this many reports to confirm an object that comes into view. More forgives a view that only
-// opens now and then, and slows the catch of an object that was never reported.
-constexpr int kConfirmationReports = 2;
-// Misses that share a shadow count for this much, which still convicts a vehicle that hides both objects, in
-// about four times as long.
-constexpr float kSharedShadowClarity = 0.6F;
+// What a view's quality loses for each metre of range, and where the object's size is a guess.
+constexpr float kQualityPerM = 0.003F;
+constexpr float kUnmeasuredLoss = 0.04F;
+// And where the report bears out no other object, so that its sensor may be covered. Each one lessens that.
+constexpr float kUnprovenSensorLoss = 0.5F;
+// The most that a view is worth where the vehicle doesn't answer for the miss.
+constexpr float kUnansweredQuality = 0.4F;
+// Something unknown can go on hiding a person as the view changes, but seldom for longer than this.
+constexpr float kSmallSweptAfterS = 3;
 constexpr int kDisputedReports = 6;
 constexpr int kLeastGrossMisses = 3;
 constexpr float kShoulderToShoulderM = 2.2F;
@@ -32,18 +35,6 @@ bool surely_in_range(const Glimpse& glimpse) {
   return glimpse.in_proven_range || glimpse.band < (glimpse.family == Family::kLarge ? 3 : 2);
 }
 
-// A view that is misjudged stays so while nothing moves. So in a standing scene a smaller object must be in
-// the open, and one that the vehicle never saw must be large as well.
-bool blamed_if_seen_before(const Glimpse& glimpse, const MissRun& run) {
-  return glimpse.family == Family::kLarge || run.swept || glimpse.exposure.roomy;
-}
-
-bool blamed_if_never_seen(const Glimpse& glimpse, const MissRun& run) {
-  if (run.plain_reports <= kConfirmationReports) return false;
-  return glimpse.family == Family::kLarge ? is_open(glimpse) || run.swept
-                                          : is_open(glimpse) && run.swept && glimpse.band < 2;
-}
-
 }  // namespace
 
 // A vehicle that misses most of what all the others see says nothing of the weather. If it taught the region,
@@ -53,19 +44,21 @@ bool Comparison::blind_alone(const Matched& matched, const Fit& fit) const {
     if (matched.matches.claim_on(glimpse.slot) >= 0) return false;
     const Track& track = tracks_[glimpse.slot];
     return track.tally.ballot.seen >= 2 && track.tally.ballot.missed == 0 &&
-           conditions_.eyesight().worth(glimpse, true).clarity > 0 &&
+           conditions_.eyesight().worth(glimpse, true).clarity == 1 &&
            (!track.occupied(matched.now) || conditions_.connected_are_listed());
   });
   return blamed >= std::max(kLeastGrossMisses, fit.close);
 }
 
-// Among small objects this close, nobody can say which of them a vehicle missed or added.
-int Comparison::neighbours_witnesses(const Matched& matched, Slot subject) const {
+// Among small objects this close, nobody can say which of them a vehicle missed or added. This gives the most
+// witnesses that any such neighbour has, if there is one.
+std::optional<int> Comparison::neighbours_witnesses(const Matched& matched, Slot subject) const {
   matched.forecast.around(matched.forecast.offset(subject), kShoulderToShoulderM, nearby_);
-  int most = 0;
+  std::optional<int> most;
   for (const Slot slot : nearby_) {
-    if (slot != subject && is_small(fusion::family_of(tracks_[slot].apparent_kind())))
-      most = std::max<int>(most, tracks_[slot].tally.ballot.seen);
+    if (slot != subject && is_small(fusion::family_of(tracks_[slot].apparent_kind())) &&
+        tracks_[slot].rounds > 1)
+      most = std::max<int>(most.value_or(0), tracks_[slot].tally.ballot.seen);
   }
   return most;
 }
@@ -82,42 +75,59 @@ void Comparison::learn_from_sighting(const Matched& matched, const Glimpse& glim
       voters_.others(matched.voter, glimpse.slot).ballot.seen < 2)
     return;
   conditions_.eyesight().note(glimpse, Outcome::kSeen);
-  if (is_open(glimpse) && !is_small(glimpse.family)) conditions_.note_open_look();
+  if (is_open(glimpse) && surely_in_range(glimpse)) conditions_.note_open_look(glimpse.family);
 }
 
 // Lengthens the vehicle's run of misses of an object that others see, and works out what it is to blame for.
 void Comparison::follow_miss(const Matched& matched, const Glimpse& glimpse, const MissWorth& worth,
-                             Look& look) {
+                             const Fit& fit, Look& look) {
   const Vec2 offset = matched.forecast.offset(glimpse.slot);
-  const Vec2 bearing = offset * (1 / norm(offset));
   const bool well_seen = look.others.seen >= 2;
   const bool counts =
       well_seen && matched.paced && !long_disputed(matched.miss_runs.find(look.track), glimpse, look.others);
-  const bool shadowed = matched.miss_runs.shadow(look.track, bearing);
+  const bool shadowed = matched.miss_runs.shadow(look.track, offset);
   const bool in_range = surely_in_range(glimpse);
-  MissRun& run = matched.miss_runs.go_on(glimpse, look.track, matched.voter);
+  MissRun& run = matched.miss_runs.go_on(glimpse, look.track, look.position, matched.voter, matched.pairs);
   run.reports += counts;
   run.open_reports += counts && look.open && in_range && !shadowed;
   run.plain_reports += worth.clear && well_seen;
-  run.move_to(offset, worth.clarity > 0);
+  if (run.age_s == 0 && worth.steady && (glimpse.family == Family::kLarge || glimpse.exposure.roomy))
+    run.scarred = false;
+
+  const bool large = glimpse.family == Family::kLarge;
+  const bool in_crowd =
+      is_small(glimpse.family) && worth.pace > 0 && neighbours_witnesses(matched, glimpse.slot);
+  const bool answers = in_range && !in_crowd && !matched.hemmed_in;
+  const float quality = worth.quality - kQualityPerM * norm(offset) -
+                        (tracks_[glimpse.slot].measured ? 0 : kUnmeasuredLoss) -
+                        kUnprovenSensorLoss / static_cast<float>(1 + fit.close * fit.close);
+  run.lengthen({.step_s = matched.step_s,
+                .offset = offset,
+                .pace = in_range ? worth.pace : 0,
+                .quality = answers ? quality : std::min(quality, kUnansweredQuality),
+                .limit_s = model_.of(glimpse.family).miss_limit_s[0],
+                .witnessed = well_seen,
+                .shadowed = shadowed,
+                .can_be_swept = large || (glimpse.band < 2 &&
+                                          (glimpse.family == Family::kCar || run.age_s > kSmallSweptAfterS)),
+                .stands_out = large && look.open});
   if (counts && matched.teaches() && !(shadowed && worth.clear)) run.teach(glimpse, conditions_.eyesight());
 
-  look.jumped =
-      run.abrupt &&
-      (!run.scarred || (worth.steady && (glimpse.family == Family::kLarge || glimpse.exposure.roomy)));
-  if (worth.clarity == 0 || !in_range || !blamed_if_seen_before(glimpse, run) ||
-      (is_small(glimpse.family) && neighbours_witnesses(matched, glimpse.slot) >= 2))
-    return;
-  look.clarity_after_jump = worth.clarity * (shadowed ? kSharedShadowClarity : 1);
-  if (blamed_if_never_seen(glimpse, run)) look.clarity = look.clarity_after_jump;
+  look.jumped = run.abrupt && !run.scarred;
+  look.clarity = answers ? worth.clarity : 0;
+  look.plain = run.is_plain();
+  look.lasted_s = run.lasted_s;
+  look.sureness = worth.pace > 0 ? run.sureness() : 0;
 }
 
-void Comparison::look_at_glimpse(const Matched& matched, const Glimpse& glimpse, fusion::View& view,
-                                 std::vector<Slot>& slots) {
+void Comparison::look_at_glimpse(const Matched& matched, const Glimpse& glimpse, const Fit& fit,
+                                 fusion::View& view, std::vector<Slot>& slots) {
   if (!should_list(matched, glimpse, true)) return;
   const Track& track = tracks_[glimpse.slot];
-  const fusion::Ballot& others = voters_.others(matched.voter, glimpse.slot).ballot;
-  const MissWorth worth = conditions_.eyesight().worth(glimpse, others.seen >= 2);
+  const fusion::Tally& tally = voters_.others(matched.voter, glimpse.slot);
+  const fusion::Ballot& others = tally.ballot;
+  const bool agreed = others.seen >= 2 && (glimpse.family != Family::kLarge || tally.size_is_agreed());
+  const MissWorth worth = conditions_.eyesight().worth(glimpse, agreed);
   Look look{.track = track.id,
             .slot = glimpse.slot,
             .finding = Finding::kMissed,
@@ -129,15 +139,15 @@ void Comparison::look_at_glimpse(const Matched& matched, const Glimpse& glimpse,
             .miss_rate = worth.miss_rate,
             .position = matched.forecast.standpoint + matched.forecast.offset(glimpse.slot),
             .others = others};
-  if (others.seen > 0) follow_miss(matched, glimpse, worth, look);
+  if (others.seen > 0) follow_miss(matched, glimpse, worth, fit, look);
   plainly_missed_ += look.others.seen >= 2 && worth.clear;
+  if (worth.surprise > 0 || look.sureness > 0) looks_.push_back(look);
   if (worth.surprise == 0 || slots.size() > matched.report.objects.size() + fusion::kMaxMisses) return;
   view.claims.push_back({.position = look.position,
                          .kind = track.kind,
                          .stance = worth.clear ? Stance::kMissed : Stance::kDoubted,
                          .strength = worth.surprise});
   slots.push_back(glimpse.slot);
-  looks_.push_back(look);
 }
 
 }  // namespace harborline::trust

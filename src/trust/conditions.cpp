@@ -12,7 +12,7 @@ constexpr float kListedBelowMissRate = 0.4F;
 // The share of looks at which honest sensors are taken to call a vehicle a person, or the reverse.
 constexpr float kEverydayMislabelRate = 0.004F;
 constexpr float kLabelPriorSamples = 1000;
-// The same for misses of vehicles in open view: one blind look in a thousand calls for a limit of 2.4 s.
+// The same for misses in open view: one blind look in a thousand calls for a limit of 2.4 s.
 constexpr float kMissLimitPerRootBlindS = 75;
 constexpr float kTimelyMissLimitS = 2.5F;
 constexpr float kMissLimitPerBlindS = 900;
@@ -83,7 +83,8 @@ void Conditions::write(Writer& writer) const {
     for (std::size_t band = 0; band < fusion::kBandCount; ++band)
       sights.misses[family][band][0] = eyesight_.open_misses()[family][band];
   }
-  sights.blind[raw(Family::kCar)][0] = blind_;
+  sights.blind[raw(Family::kCar)][0] = blind_[0];
+  sights.blind[raw(Family::kPedestrian)][0] = blind_[1];
   writer(sights, connected_, Rate{}, offsets_, sizes_, labels_, ghost_returns_, long_ghosts_);
 }
 
@@ -95,7 +96,7 @@ void Conditions::read(Reader& reader) {
   for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
     for (std::size_t band = 0; band < fusion::kBandCount; ++band)
       open_misses[family][band] = sights.misses[family][band][0];
-    if (!is_small(static_cast<Family>(family))) blind_ += sights.blind[family][0];
+    blind_[is_small(static_cast<Family>(family))] += sights.blind[family][0];
   }
   eyesight_ = Eyesight(*model_, open_misses);
 }
@@ -104,9 +105,11 @@ void Conditions::refresh() {
   if (long_ghosts_.samples > kGhostMemoryS) long_ghosts_ = {long_ghosts_.samples / 2, long_ghosts_.total / 2};
   eyesight_.refresh();
   stretch_ = std::lerp(1.0F, kDimStretch, eyesight_.dimness());
-  const float blind = blind_.mean(0, kLongMissPriorSamples);
-  least_miss_limit_s_ = std::max(std::min(kMissLimitPerRootBlindS * std::sqrt(blind), kTimelyMissLimitS),
-                                 kMissLimitPerBlindS * blind);
+  std::ranges::transform(blind_, least_miss_limit_s_.begin(), [](const Rate& looks) {
+    const float blind = looks.mean(0, kLongMissPriorSamples);
+    return std::max(std::min(kMissLimitPerRootBlindS * std::sqrt(blind), kTimelyMissLimitS),
+                    kMissLimitPerBlindS * blind);
+  });
   const float excess = long_ghosts_.mean(0, kGhostPriorS) / kToleratedLongGhostsPerS;
   ghost_stretch_ =
       std::max(std::clamp(std::sqrt(excess), 1.0F, kTimelyGhostStretch), excess / kGhostExcessPerStretch);
@@ -117,7 +120,7 @@ void Conditions::refresh() {
 }
 
 float Conditions::coarseness() const {
-  const float miss_s = std::max(model_->of(Family::kCar).miss_limit_s[0], least_miss_limit_s_);
+  const float miss_s = std::max(model_->of(Family::kCar).miss_limit_s[0], least_miss_limit_s(Family::kCar));
   const float ghost_s = model_->of(Family::kPedestrian).ghost_limit_s * ghost_stretch_;
   return std::max({miss_s / kTimelyLimitS, ghost_s / kTimelyLimitS, stretch_});
 }

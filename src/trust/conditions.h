@@ -18,9 +18,9 @@ class Conditions {
   const Eyesight& eyesight() const { return eyesight_; }
 
   // Each of these records one look by a witness at an object that two others see.
-  void note_open_look() { blind_.add(0); }
-  // Some of the looks at vehicles in the open, in samples, turn out to have been deep in a run of misses.
-  void note_blindness(float samples) { blind_.total += samples; }
+  void note_open_look(fusion::Family family) { blind_[is_small(family)].add(0); }
+  // Some of the looks in the open, in samples, turn out to have been deep in a run of misses.
+  void note_blindness(fusion::Family family, float samples) { blind_[is_small(family)].total += samples; }
   void note_connected(bool missed);
   void note_offset(fusion::Family family, float squared_m);
   void note_size(fusion::Family family, float error);
@@ -42,7 +42,7 @@ class Conditions {
   // At least 1: what to multiply the model's limits for ghosts by.
   float ghost_stretch() const { return ghost_stretch_; }
   // What the length of honest misses in open view calls for, whatever the model says.
-  float least_miss_limit_s() const { return least_miss_limit_s_; }
+  float least_miss_limit_s(fusion::Family family) const { return least_miss_limit_s_[is_small(family)]; }
   // At least 1: what to multiply every limit by. Sensors that miss often also err for long.
   float stretch() const { return stretch_; }
   // At least 1: how many times as long as a production tracker's the sensors' misses or ghosts may last.
@@ -59,7 +59,7 @@ class Conditions {
 
   const SensorModel* model_;
   Eyesight eyesight_;
-  Rate blind_;
+  std::array<Rate, 2> blind_{};  // For vehicles, and for smaller objects.
   Rate connected_;
   ByFamily<Rate> offsets_{};
   ByFamily<Rate> sizes_{};
@@ -71,7 +71,7 @@ class Conditions {
   ByFamily<float> size_sigma_{};
   float stretch_ = 1;
   float ghost_stretch_ = 1;
-  float least_miss_limit_s_ = 0;
+  std::array<float, 2> least_miss_limit_s_{};
 };
 
 }  // namespace harborline::trust

@@ -76,11 +76,11 @@ void Docket::doubt_view(Pair& pair) const {
   if (pair.tier == Tier::kFlagged || pair.run_s == 0 ||
       !affirmed(examination_.tracks[pair.slot].tally.ballot))
     return;
-  pair.jumped = pair.inherited = false;
-  pair.unheard_s = 0;
-  const float nats = std::min(kOutOfViewNatsPerS * step_s_, net(pair) - kDemotionNats);
+  pair.proven = pair.inherited = false;
+  const float nats = std::min(kOutOfViewNatsPerS * step_s_, pair.net() - kDemotionNats);
   if (nats <= 0) return;
-  pair.run_s *= 1 - nats / net(pair);
+  pair.run_s *= 1 - nats / pair.net();
+  pair.run_nats.reset();
   pair.against -= nats;
 }
 
@@ -121,7 +121,7 @@ void Docket::make_room(bool screened, std::size_t most) {
   for (Pair& pair : dossier_.pairs) {
     if ((pair.tier == Tier::kScreened) != screened || pair.against <= 0) continue;
     ++count;
-    if (weakest == nullptr || net(pair) < net(*weakest)) weakest = &pair;
+    if (weakest == nullptr || pair.net() < weakest->net()) weakest = &pair;
   }
   if (count >= most) drop(*weakest);
 }
@@ -135,7 +135,7 @@ Pair& Docket::open_pair() {
 // Empties a pair, which settle() then removes.
 void Docket::drop(Pair& pair) {
   if (pair.tier != Tier::kFlagged) {
-    dossier_.slow_sum += std::max(std::min(net(pair), kPromotionNats) - kEverydayNats, 0.0F);
+    dossier_.slow_sum += std::max(std::min(pair.net(), kPromotionNats) - kEverydayNats, 0.0F);
     if (pair.kind == FlagKind::kPhantom && pair.against > 0)
       examination_.conditions.note_ghost(pair.returns > 0,
                                          pair.lasted && dossier_.slow_sum < kSlowConvictionNats / 2);

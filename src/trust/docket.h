@@ -10,10 +10,7 @@ inline constexpr float kDemotionNats = 2;
 // The slow sum takes what pairs gather beyond promotion, and much of what a dropped pair holds. It convicts
 // here.
 inline constexpr float kSlowConvictionNats = 26;
-// A phantom that is gone this long and comes back has returned, and has not just flickered.
-inline constexpr float kReturnAfterS = 0.45F;
 
-inline float net(const Pair& pair) { return pair.against - pair.credit; }
 // From the pair's place. A phantom may also have gone where its claimed motion would take it.
 float squared_distance_m(const Pair& pair, Vec2 place);
 

@@ -18,6 +18,16 @@ inline constexpr std::uint32_t kMaxFlags = 4;
 // flagged just as its mean falls to a half.
 inline constexpr float kConvictionNats = 12;
 
+// A run's first look counts for this long however soon the next report follows, so a flood can't shorten a
+// lie.
+inline constexpr float kFirstLookS = 0.1F;
+// A phantom that is gone this long and comes back has returned, and has not just flickered. Its run goes on
+// through a pause of up to the second time.
+inline constexpr float kReturnAfterS = 0.45F;
+inline constexpr float kLongestPauseS = 1.25F;
+// A moved object's sighting may stray onto another track for this long, which leaves a miss.
+inline constexpr float kLongestStrayS = 0.5F;
+
 enum class Tier : std::uint8_t { kScreened, kSecond, kFlagged, kLast = kFlagged };
 
 // A vehicle's standing disagreement about one object.
@@ -26,7 +36,7 @@ struct Pair {
   FlagKind kind{};  // Of the latest disagreement.
   ObjectClass object{};
   std::uint8_t returns = 0;  // How often a phantom has come back to this place.
-  bool jumped = false;       // The object was moved, or vanished from good view, in a single step.
+  bool proven = false;       // The object was moved in a single step, or the miss or phantom was sure.
   bool lingered = false;     // The phantom has had a run too long to be a flash.
   Vec2 position;             // At the vehicle's last judged report.
   fusion::PackedVec2 velocity;
@@ -39,15 +49,16 @@ struct Pair {
   // The rest is never stored. A track means nothing in another region, and the others are no evidence yet.
   ObjectId track{};
   fusion::Slot slot = fusion::kNoSlot;
-  bool inherited = false;        // Its run began under another leader or holder, which saw how.
-  float unheard_s = 0;           // Of the run, that couldn't be judged. It is credited as later looks are.
-  std::optional<float> grace_s;  // Of a run of misses, as when it began.
-  bool lasted = false;           // The phantom has had a long run, which teaches the region.
+  bool inherited = false;         // Its run began under another leader or holder, which saw how.
+  std::optional<float> grace_s;   // Of the run, as when it began.
+  std::optional<float> run_nats;  // What has been charged for the run.
+  bool lasted = false;            // The phantom has had a long run, which teaches the region.
 
+  float net() const { return against - credit; }
   float score() const { return (kConvictionNats + credit) / (kConvictionNats + credit + against); }
   void fields(auto& io) {
     io(kind, object, position, velocity, against, leniency,
-       Sparse{tier, returns, jumped, lingered, credit, run_s, adrift_s, quiet_s});
+       Sparse{tier, returns, proven, lingered, credit, run_s, adrift_s, quiet_s});
   }
 };
 

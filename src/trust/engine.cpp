@@ -44,7 +44,10 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   Case& file = entry->second;
   const Duration elapsed = fresh ? report.measured - dossier.judged : arrival.measured - file.measured;
   const float elapsed_s = std::clamp(static_cast<float>(seconds(elapsed)), 0.0F, kLongestAbsenceS);
-  if (fresh) forget_tracks(dossier);
+  if (fresh) {
+    forget_tracks(dossier);
+    file.lone_runs.take_up(dossier.pairs, elapsed_s);
+  }
   // A resent report may have been judged by another leader or holder.
   const bool resent = report.measured == dossier.judged;
   file.measured = arrival.measured;
@@ -57,15 +60,14 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const bool paced = arrival.measured - file.paced >= kLeastLessonGap;
   if (paced) file.paced = arrival.measured;
   const bool sampled = paced && ++file.reports % kSampleEvery == 0 && !committed.down_weighted() && !was_lost;
-  file.longest_list = std::max(file.longest_list, report.objects.size());
   const fusion::Reach reach =
-      reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks, file.longest_list);
+      reach_of(report, arrival.sender.profile, *state.view, state.matches, state.tracks, file.precedent);
+  const auto glimpses = state.cover.survey(state.city, {reach, state.conditions.eyesight().optics(), sampled},
+                                           state.matches, state.tracks, state.forecast);
   const Fit fit = state.comparison.compare(
-      {report, arrival.sender.profile, voter, file.miss_runs, file.displacement, dossier.pairs, state.matches,
-       state.forecast,
-       state.cover.survey(state.city, {reach, state.conditions.eyesight().optics(), sampled}, state.matches,
-                          state.tracks, state.forecast),
-       paced, sampled, committed.trust, now},
+      {report, arrival.sender.profile, voter, file.miss_runs, file.lone_runs, file.displacement,
+       dossier.pairs, state.matches, state.forecast, glimpses, state.cover.hemmed_in(),
+       std::min(elapsed_s, kLongestStepS), paced, sampled, committed.trust, now},
       *state.view, state.slots);
 
   const fusion::Alignment alignment = dossier.bearings.alignment;

@@ -15,9 +15,10 @@ struct Case {
   Vec2 position;
   Instant paced;  // The last report that counted in `reports`.
   std::uint32_t reports = 0;
-  std::size_t longest_list = 0;
+  fusion::Precedent precedent;
   Load load;
   MissRuns miss_runs;
+  LoneRuns lone_runs;
   Displacement displacement;
   Clips clips;
 };

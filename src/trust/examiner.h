@@ -20,23 +20,31 @@ struct Look {
   ObjectId track{};
   fusion::Slot slot = 0;
   Finding finding{};
-  ObjectClass object{};     // The class that the others give it, if any of them sees it.
-  std::uint8_t band = 0;    // For a miss, like the next.
-  bool open = false;        // Nothing was in the way.
-  bool steady = false;      // In such a view, honest sensors flicker no more than in the open.
+  ObjectClass object{};   // The class that the others give it, if any of them sees it.
+  std::uint8_t band = 0;  // For a miss, like the next.
+  bool open = false;      // Nothing was in the way.
+  bool steady = false;    // In such a view, honest sensors flicker no more than in the open.
+  bool plain = false;     // The view has been good all through the run of misses, or the move is a long one.
   std::int16_t claim = -1;  // The index of the vehicle's sighting in its view, if this report has one.
   // From 0 to 1: how far the vehicle's view, or the size of its error, allows a disagreement to be held
   // against it.
   float clarity = 1;
-  // For a moved or a missed object. Honest errors of place drift, and most lasting honest misses begin in a
-  // shadow, so an error that came in a single step counts for more.
+  // Honest errors of place drift, and most lasting honest misses begin in a shadow. This one came in one
+  // step.
   bool jumped = false;
-  float clarity_after_jump = 0;
+  float clarity_after_jump = 0;  // For a moved object.
+  // For a miss or a phantom: how long its run has lasted, and from 0 to 1, how far it is ruled out that the
+  // vehicle or its witnesses just can't see the object.
+  float lasted_s = 0;
+  float sureness = 0;
   float miss_rate = 0;  // For a miss: how often honest sensors miss such an object with such a view.
   // For a sighting that fewer than two others share.
   float range_m = 0;
-  float confidence = 1;  // Clamped to the vehicle's profile.
-  bool crowded = false;  // The vehicle left out a like object close by.
+  float confidence = 1;         // Clamped to the vehicle's profile.
+  std::uint8_t returns = 0;     // How often it has flashed at this place before.
+  bool lingered = false;        // It has had a run too long for a flash.
+  bool lately_refuted = false;  // Surely, though it may lack two witnesses just now.
+  bool crowded = false;         // A like object stands close by.
   Vec2 position;
   fusion::Ballot others;  // Without the vehicle's own group.
 };

@@ -1,5 +1,6 @@
 #include "trust/eyesight.h"
 
+#include "base/ramp.h"
 #include "trust/logarithm.h"
 
 namespace harborline::trust {
@@ -13,8 +14,6 @@ using ByRung = std::array<float, Eyesight::kRungs>;
 // The least share that shows, on each rung.
 constexpr ByRung kRoundFloors{0.97F, 0.84F, 0.72F, 0.56F, 0.4F};
 constexpr ByRung kOverFloors{0.8F, 0.68F, 0.54F, 0.4F, 0};
-// Less than this over lower objects earns no blame, however its rung does: one tall van would hide it.
-constexpr float kLeastBlamedOverShare = 0.25F;
 // A view teaches the first ladder only where the accounts of lower objects agree to within this share.
 constexpr float kAgreedShare = 0.15F;
 
@@ -23,27 +22,40 @@ constexpr ByRung kRoundPriors{0, 0.01F, 0.1F, 0.3F, 0.5F};
 constexpr ByRung kOverPriors{0.2F, 0.25F, 0.3F, 0.4F, 0.5F};
 // In samples. More makes a new region slower to blame, and less likely to trust a view by luck.
 constexpr float kExcessPriorSamples = 8;
-constexpr float kBlindPriorSamples = 1.3F;
-constexpr float kOwnBlindPriorSamples = 50;
+constexpr float kGradingPriorSamples = 2;
+constexpr float kBlindPriorSamples = 30;
 constexpr float kOpticsPriorSamples = 4;
 constexpr float kOpenPriorSamples = 200;
 // A view that fails rarely must not be forgotten between failures.
 constexpr float kLadderMemory = 20000;
 
-// The blindness that a rung may have and be blamed in full, and that the next one down may have. More
-// catches more liars in broken view, and flags more honest vehicles.
-constexpr float kRoundBlind = 0.004F;
-constexpr float kNextRoundBlind = 0.07F;
-constexpr float kOverBlind = 0.0045F;
-constexpr float kNextOverBlind = 0.05F;
-// The worst views over lower objects tell soonest whether those hide anything. This is the blindness that
-// they may have, for each rung.
-constexpr ByRung kWorstOverBlind{0.35F, 0.08F, 0.05F, 0.05F, 0.05F};
-constexpr std::size_t kWorstOverRungs = 2;
-// How many rungs of the first ladder can earn blame. The smaller an object, the sooner an error in the
-// shadows hides it whole.
-constexpr std::size_t kBlamedLargeRungs = 3;
-constexpr std::size_t kBlamedOtherRungs = 2;
+// What shows over lower objects counts for nothing where such views have this excess of misses, and in full
+// from the second. Then the same for what only lower objects hide, which counts for at most the last share.
+constexpr float kOverFailsExcess = 0.75F;
+constexpr float kOverWorksExcess = 0.03F;
+constexpr float kPastFailsExcess = 0.2F;
+constexpr float kPastWorksExcess = 0.025F;
+constexpr float kMostPastShare = 0.6F;
+// Both grow by this for each nat by which half a view over cars is missed less often than usual. Every view
+// gains the third for each nat by which half a view round them is.
+constexpr float kOverGainPerNat = 0.11F;
+constexpr float kUsualOverExcess = 0.1F;
+constexpr float kTolerancePerNat = 0.018F;
+constexpr float kUsualRoundExcess = 0.2F;
+constexpr float kLeastExcess = 0.013F;  // That can be told from none.
+// What a view loses for each nat by which its own rung, and broken views at large, are blind more often than
+// the last. More flags fewer vehicles whose sensors lose half-hidden objects for seconds.
+constexpr float kOwnBlindLoss = 0.04F;
+constexpr float kBrokenBlindLoss = 0.03F;
+constexpr float kRareBlindness = 0.004F;
+// What a view loses unless it is roomy. The smaller an object, the sooner an error in the shadows hides it.
+constexpr std::array<float, fusion::kFamilyCount> kCrampedLoss{0.25F, 0.25F, 0.17F, 0.02F};
+// The shown shares between which a view's time comes to count in full.
+constexpr float kPoorShare = 0.33F;
+constexpr float kFairShare = 0.62F;
+// The qualities between which one miss comes to count in full against a vehicle's broad Beta.
+constexpr float kUnclearQuality = 0.75F;
+constexpr float kClearQuality = 0.85F;
 
 // The excess of misses, in the views that test them, from which each of the optics is taken to be true.
 constexpr float kWideShadowsExcess = 0.2F;
@@ -68,6 +80,10 @@ std::size_t rung_at(float share, const ByRung& floors) {
   return std::ranges::count_if(floors, [&](float floor) { return share < floor; });
 }
 
+bool accounts_agree(const Exposure& shown) {
+  return std::max(shown.above, shown.solid) - shown.flat < kAgreedShare;
+}
+
 bool answerable(const Glimpse& glimpse) {
   return glimpse.family == Family::kLarge || glimpse.band + 1U < fusion::kBandCount;
 }
@@ -88,8 +104,7 @@ Eyesight::Lessons* Eyesight::lessons_of(const Glimpse& glimpse) {
   if (shown.test != Exposure::Test::kNone)
     return shown.test == Exposure::Test::kWideShadows ? &wide_shadows_ : &people_hide_;
   const std::size_t round = rung_at(shown.flat, kRoundFloors);
-  if (std::max(shown.above, shown.solid) - shown.flat < kAgreedShare)
-    return round < kRungs ? &round_[raw(glimpse.family)][round] : nullptr;
+  if (accounts_agree(shown)) return round < kRungs ? &round_[raw(glimpse.family)][round] : nullptr;
   const bool over = glimpse.family != Family::kLarge || shown.above >= kRoundFloors[1];
   return over ? &over_[raw(glimpse.family)][rung_at(shown.solid, kOverFloors)] : nullptr;
 }
@@ -104,47 +119,40 @@ void Eyesight::note(const Glimpse& glimpse, Outcome outcome) {
 }
 
 // A rung is no worse than it is together with those below, so they lend it their samples.
-Eyesight::Rungs Eyesight::climb(const Ladder& ladder, const ByRung& priors, float open_blind) {
+Eyesight::Rungs Eyesight::climb(const Ladder& ladder, const ByRung& priors) {
   Rungs rungs;
   for (std::size_t index = 0; index < kRungs; ++index) {
     Rung& rung = rungs[index];
-    Lessons pooled;
+    Rate pooled;
     for (const Lessons& lower : std::span(ladder).subspan(index)) {
-      pooled.excess += lower.excess;
-      pooled.blind += lower.blind;
-      rung.excess = std::clamp(pooled.excess.mean(priors[index], kExcessPriorSamples), 0.0F, rung.excess);
-      rung.blind = std::min(pooled.blind.mean(priors[index], kBlindPriorSamples), rung.blind);
+      pooled += lower.excess;
+      rung.excess = std::clamp(pooled.mean(priors[index], kExcessPriorSamples), 0.0F, rung.excess);
     }
-    rung.blind = std::max(rung.blind, ladder[index].blind.mean(0, kOwnBlindPriorSamples)) - open_blind;
+    rung.doubt = kOwnBlindLoss * ln(1 + ladder[index].blind.mean(0, kBlindPriorSamples) / kRareBlindness);
   }
   return rungs;
 }
 
-void Eyesight::grade_round(std::size_t family) {
-  Rungs& rungs = round_rungs_[family];
-  rungs = climb(round_[family], kRoundPriors, round_[family][0].blind.mean(0, kOpenPriorSamples));
-  rungs[0] = {0, 0, 1};
-  const std::size_t blamed = family == raw(Family::kLarge) ? kBlamedLargeRungs : kBlamedOtherRungs;
-  for (std::size_t index = 1; index < blamed; ++index) {
-    rungs[index].clarity = std::min({rungs[index - 1].clarity, clarity_at(rungs[index].blind, kRoundBlind),
-                                     clarity_at(rungs[index + 1].blind, kNextRoundBlind)});
-  }
-}
-
-void Eyesight::grade_over(std::size_t family) {
-  Rungs& rungs = over_rungs_[family];
-  rungs = climb(over_[family], kOverPriors, round_[family][0].blind.mean(0, kOpenPriorSamples));
-  if (family != raw(Family::kLarge)) return;
-  float clarity = 1;
-  for (std::size_t index = 0; index < kRungs; ++index) {
-    Rate worst;
-    for (const Lessons& lower : std::span(over_[family]).last(kWorstOverRungs + (index < kWorstOverRungs)))
-      worst += lower.blind;
-    clarity = std::min({clarity, clarity_at(rungs[index].blind, kOverBlind),
-                        clarity_at(rungs[std::min(index + 1, kRungs - 1)].blind, kNextOverBlind),
-                        clarity_at(worst.mean(0, kExcessPriorSamples), kWorstOverBlind[index])});
-    rungs[index].clarity = clarity;
-  }
+Eyesight::Grading Eyesight::grade(std::size_t family) const {
+  const auto mean = [](const Ladder& ladder, Rate Lessons::*rate, std::size_t first, std::size_t last,
+                       float prior) {
+    Rate pooled;
+    for (std::size_t index = first; index <= last; ++index) pooled += ladder[index].*rate;
+    return std::max(pooled.mean(prior, kGradingPriorSamples), 0.0F);
+  };
+  const auto over_excess = [&](std::size_t first, std::size_t last) {
+    return mean(over_[family], &Lessons::excess, first, last, kOverPriors[3]);
+  };
+  const float round_excess = mean(round_[family], &Lessons::excess, 2, 4, kRoundPriors[3]);
+  const float broken_blind = mean(round_[family], &Lessons::blind, 1, 3, kRoundPriors[2]);
+  Grading grading{.tolerance = kTolerancePerNat * ln(kUsualRoundExcess / (round_excess + kLeastExcess)),
+                  .broken = kCrampedLoss[family] + kBrokenBlindLoss * ln(1 + broken_blind / kRareBlindness)};
+  if (family != raw(Family::kLarge)) return grading;
+  const float half_over = std::min(over_excess(2, 2), over_excess(2, 4));
+  const float gain = 1 + kOverGainPerNat * ln(kUsualOverExcess / (half_over + kLeastExcess));
+  grading.over = gain * ramp(std::min(over_excess(0, 2), half_over), kOverFailsExcess, kOverWorksExcess);
+  grading.past = grading.over * kMostPastShare * ramp(over_excess(3, 4), kPastFailsExcess, kPastWorksExcess);
+  return grading;
 }
 
 void Eyesight::refresh() {
@@ -155,33 +163,46 @@ void Eyesight::refresh() {
       open_rates_[family][band] =
           open_misses_[family][band].mean(model_->families[family].miss_rate[band], kOpenPriorSamples);
     }
-    grade_round(family);
-    grade_over(family);
+    round_rungs_[family] = climb(round_[family], kRoundPriors);
+    round_rungs_[family][0].excess = 0;
+    over_rungs_[family] = climb(over_[family], kOverPriors);
+    gradings_[family] = grade(family);
   }
 }
 
 float Eyesight::dimness() const {
   const auto excess = [&](Family family, std::size_t band, float from) {
     const float ratio = open_rates_[raw(family)][band] / model_->of(family).miss_rate[band];
-    return std::clamp((ratio / from - 1) / (kFullyDim - 1), 0.0F, 1.0F);
+    return ramp(ratio, from, kFullyDim * from);
   };
   return std::min(excess(Family::kPedestrian, 1, kDimPedestrians),
                   std::max(excess(Family::kCar, 1, kDimCars), excess(Family::kCar, 2, kDimCars)));
 }
 
 Eyesight::Rung Eyesight::rung_of(const Glimpse& glimpse, bool height_known) const {
+  const Exposure& shown = glimpse.exposure;
   const auto round = [&](float share) {
     const std::size_t index = rung_at(share, kRoundFloors);
-    return index < kRungs ? round_rungs_[raw(glimpse.family)][index] : Rung{};
+    const Rungs& rungs = round_rungs_[raw(glimpse.family)];
+    return index < kRungs ? rungs[index] : Rung{.doubt = rungs.back().doubt};
   };
-  const Rung past_all = round(glimpse.exposure.flat);
+  const Rung past_all = round(shown.flat);
   if (!height_known) return past_all;
-  const Rung over = over_rungs_[raw(glimpse.family)][rung_at(glimpse.exposure.solid, kOverFloors)];
-  const Rung past_tall = round(glimpse.family == Family::kLarge ? glimpse.exposure.above : 1);
-  return {.excess = std::min(past_all.excess, over.excess + past_tall.excess),
-          .clarity = std::max(past_all.clarity, glimpse.exposure.solid < kLeastBlamedOverShare
-                                                    ? 0
-                                                    : std::min(over.clarity, past_tall.clarity))};
+  const Rung over = over_rungs_[raw(glimpse.family)][rung_at(shown.solid, kOverFloors)];
+  const Rung past_tall = round(glimpse.family == Family::kLarge ? shown.above : 1);
+  const bool mostly_free = shown.flat >= kRoundFloors[2];
+  const float doubt = mostly_free ? std::min(past_all.doubt, over.doubt) : over.doubt;
+  return {std::min(past_all.excess, over.excess + past_tall.excess),
+          accounts_agree(shown) ? past_all.doubt : doubt};
+}
+
+float Eyesight::shown_share(const Glimpse& glimpse, bool height_known) const {
+  const Exposure& shown = glimpse.exposure;
+  const Grading& grading = gradings_[raw(glimpse.family)];
+  if (!height_known) return shown.flat + grading.tolerance;
+  const float over = std::max(std::min(shown.solid, shown.above) - shown.flat, 0.0F);
+  const float past = std::max(shown.above - shown.flat - over, 0.0F);
+  return std::min(shown.flat + grading.over * over + grading.past * past, shown.above) + grading.tolerance;
 }
 
 MissWorth Eyesight::worth(const Glimpse& glimpse, bool height_known) const {
@@ -190,8 +211,13 @@ MissWorth Eyesight::worth(const Glimpse& glimpse, bool height_known) const {
   const float in_the_open = std::max(open_rates_[raw(glimpse.family)][glimpse.band], expected);
   const float rate = std::min(in_the_open + rung.excess, 1.0F);
   const float weather = answerable(glimpse) ? clarity_at(in_the_open, kToleratedOpenMisses * expected) : 0;
+  const float share = weather * shown_share(glimpse, height_known);
+  const float quality =
+      share - rung.doubt - (glimpse.exposure.roomy ? 0 : gradings_[raw(glimpse.family)].broken);
   return {.miss_rate = rate,
-          .clarity = std::min(rung.clarity, weather),
+          .quality = quality,
+          .pace = ramp(share, kPoorShare, kFairShare),
+          .clarity = ramp(quality, kUnclearQuality, kClearQuality),
           .surprise = fusion::quantise<std::uint8_t>(rate < kVoteBelowMissRate ? -ln(rate) : 0,
                                                      fusion::kStrengthPerNat),
           .clear = rate < kWitnessBelowMissRate && rung.excess < kWitnessBelowExcess,

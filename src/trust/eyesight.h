@@ -1,7 +1,7 @@
 // What a region's sensors can see round and over, learned from objects that two other vehicles see.
 //
-// Views stand on two ladders, from the best to the worst. A rung earns blame only while it is seldom blind
-// and the rungs below are not much worse, so that an error in the geometry still falls on safe ground.
+// Views stand on two ladders, from the best to the worst. The worst views fail often or never, so they soon
+// show which account of a lower object holds here, and how little of an object a sensor needs.
 #pragma once
 
 #include "fusion/cover.h"
@@ -13,7 +13,9 @@ namespace harborline::trust {
 // What a miss is worth in one view.
 struct MissWorth {
   float miss_rate = 1;
-  float clarity = 0;          // Scales it as evidence of hiding.
+  float quality = 0;  // About the share of the object that shows, less what such views have lost in trust.
+  float pace = 0;     // From 0 to 1: how far the time in this view lengthens a run.
+  float clarity = 0;  // From 0 to 1: how plain the miss is by itself.
   std::uint8_t surprise = 0;  // As a vote, in kStrengthPerNat. Zero is no vote.
   bool clear = false;         // The vehicle is a witness.
   bool steady = false;        // Honest sensors flicker no more than in the open.
@@ -57,15 +59,21 @@ class Eyesight {
   };
   struct Rung {
     float excess = 1;
-    float blind = 1;  // Beyond the share in an open view.
-    float clarity = 0;
+    float doubt = 0;  // What its own blind looks take off a view's quality.
   };
   using Ladder = std::array<Lessons, kRungs>;
   using Rungs = std::array<Rung, kRungs>;
+  // What is added to the share of an object that shows past everything, to give a view's quality.
+  struct Grading {
+    float over = 0;  // For each share that shows over lower objects.
+    float past = 0;  // For each share that only lower objects hide.
+    float tolerance = 0;
+    float broken = 0;  // Taken off any view but a roomy one.
+  };
 
-  static Rungs climb(const Ladder& ladder, const std::array<float, kRungs>& priors, float open_blind);
-  void grade_round(std::size_t family);
-  void grade_over(std::size_t family);
+  static Rungs climb(const Ladder& ladder, const std::array<float, kRungs>& priors);
+  Grading grade(std::size_t family) const;
+  float shown_share(const fusion::Glimpse& glimpse, bool height_known) const;
   Lessons* lessons_of(const fusion::Glimpse& glimpse);
   Rung rung_of(const fusion::Glimpse& glimpse, bool height_known) const;
 
@@ -80,6 +88,7 @@ class Eyesight {
   ByFamily<std::array<float, fusion::kBandCount>> open_rates_{};
   ByFamily<Rungs> round_rungs_{};
   ByFamily<Rungs> over_rungs_{};
+  ByFamily<Grading> gradings_{};
 };
 
 }  // namespace harborline::trust

@@ -1,31 +1,15 @@
 #include "trust/hearing.h"
 
-#include <utility>
-
+#include "trust/charges.h"
 #include "trust/docket.h"
 
 namespace harborline::trust {
 namespace {
 
-// A run's first look counts for this long however soon the next report follows, so a flood can't shorten a
-// lie.
-constexpr float kFirstLookS = 0.1F;
 // A sighting that the others share takes at least this much a second off its pair.
 constexpr float kVindicatedNatsPerS = 1.5F;
-// The most of a run's unjudged time that is put by.
-constexpr float kMostUnheardS = 0.8F;
-// A new leader's first looks lack witnesses. Their time is put by if the view should have shown the object.
-constexpr float kLikelySeenMissRate = 0.1F;
 // The least that an open pair holds. A pair with nothing against it is over.
 constexpr float kTraceNats = 0.001F;
-constexpr float kLongestFlashS = 0.55F;
-// A return lies this near the last flash, and this near the vehicle: far detections come and go by
-// themselves.
-constexpr float kReturnM = 1.3F;
-constexpr float kFarthestReturnM = 50;
-// The shares of a return's surprise that count, for the first return and for later ones. One may be chance.
-constexpr float kFirstReturnShare = 0.4F;
-constexpr float kLaterReturnShare = 1.5F;
 
 // An object that vanishes from a steady view for once to twice this long adds to the slow sum, whatever its
 // class and range. More catches hopping between targets sooner, and flags sensors that lapse often.
@@ -65,10 +49,6 @@ class Hearing {
     examination_.conditions.note_exposure(step_s_);
     for (Pair& pair : dossier_.pairs) docket_.follow(pair);
     for (const Look& look : examination_.looks) hear(look);
-    // A new leader's first reports have no witnesses yet, and what the last had not committed is gone.
-    for (Pair& pair : dossier_.pairs) {
-      if (pair.inherited && pair.slot == fusion::kNoSlot) put_by(pair, step_s_);
-    }
     std::erase_if(dossier_.pairs, [&](Pair& pair) { return docket_.settle(pair); });
     float worst = 1 - dossier_.slow_sum / (2 * kSlowConvictionNats);
     for (const Pair& pair : dossier_.pairs) {
@@ -82,7 +62,7 @@ class Hearing {
     const auto known = std::ranges::find(dossier_.pairs, look.track, &Pair::track);
     Pair* pair = known == dossier_.pairs.end() ? nullptr : &*known;
     const Verdict verdict = verdict_of(look);
-    if (verdict == Verdict::kDisagrees && look.clarity + look.clarity_after_jump > 0) {
+    if (verdict == Verdict::kDisagrees && is_blamed(look)) {
       if (pair == nullptr) pair = docket_.pair_at(look);
       accuse(pair != nullptr ? *pair : docket_.open_pair(), look);
     } else if (pair == nullptr) {
@@ -91,57 +71,13 @@ class Hearing {
       forgive(*pair, look);
     } else if (pair->kind == FlagKind::kPhantom && look.claim >= 0) {
       hear_undecided_phantom(*pair, look);
-    } else if (pair->inherited && look.finding == Finding::kMissed && look.miss_rate < kLikelySeenMissRate &&
-               pair->run_s > 0) {
-      pair->quiet_s = 0;
-      put_by(*pair, step_s_);
     }
   }
-
-  // How long an error lasts is what tells against it, whoever looks. So time that can't be judged yet is put
-  // by, and each look that counts draws on it for up to its own length.
-  static void put_by(Pair& pair, float span_s) {
-    pair.unheard_s = std::min(pair.unheard_s + span_s, kMostUnheardS);
-  }
-
-  float lengthen(Pair& pair, float clarity) const {
-    const float drawn_s = std::min(pair.unheard_s, step_s_) * clarity;
-    pair.unheard_s -= drawn_s;
-    return (pair.run_s == 0 ? kFirstLookS : step_s_) * clarity + drawn_s;
-  }
-
-  static void end_run(Pair& pair) { pair.run_s = pair.unheard_s = 0; }
 
   void hear_undecided_phantom(Pair& pair, const Look& look) {
-    const bool alone = look.others.seen == 0;
-    if (!alone && look.others.missed < 2) return forgive(pair, look);
-    if (pair.quiet_s < kReturnAfterS) {
-      if (alone && pair.run_s > 0) put_by(pair, step_s_);
-    } else if (alone && comes_back(pair, look)) {
-      pair.returns += pair.returns < 255;
-      end_run(pair);
-    } else {
-      return;
-    }
+    if (vindicated(look.others)) return forgive(pair, look);
     pair.quiet_s = 0;
     docket_.bind(pair, look);
-  }
-
-  static bool comes_back(const Pair& pair, const Look& look) {
-    return look.object == pair.object && look.object != ObjectClass::kUnknown && !pair.lingered &&
-           look.range_m < kFarthestReturnM &&
-           squared_distance_m(pair, look.position) < fusion::square(kReturnM);
-  }
-
-  float return_nats(Pair& pair, const Look& look, const Weighed& weighed) const {
-    if (weighed.kind != FlagKind::kPhantom || pair.kind != weighed.kind || pair.quiet_s <= kReturnAfterS)
-      return 0;
-    end_run(pair);
-    if (weighed.grace_s > 0 || !comes_back(pair, look)) return 0;
-    pair.returns += pair.returns < 255;
-    // Where ghosts last longer they are also more, and chance puts more of them in one place.
-    return std::min(kTimelyLimitS / weighed.limit_s, 1.0F) * examination_.conditions.ghost_return_nats() *
-           (pair.returns == 1 ? kFirstReturnShare : kLaterReturnShare);
   }
 
   Weighed weigh_in_conditions(const Look& look) const {
@@ -151,46 +87,31 @@ class Hearing {
           std::max(weighed.limit_s, examination_.model.of(fusion::family_of(look.object)).ghost_limit_s *
                                         examination_.conditions.ghost_stretch());
     if (weighed.kind == FlagKind::kHidden)
-      weighed.limit_s = std::max(weighed.limit_s, examination_.conditions.least_miss_limit_s());
+      weighed.limit_s = std::max(weighed.limit_s,
+                                 examination_.conditions.least_miss_limit_s(fusion::family_of(look.object)));
     weighed.limit_s *= examination_.conditions.stretch();
     return weighed;
   }
 
   void accuse(Pair& pair, const Look& look) {
-    Weighed weighed = weigh_in_conditions(look);
-    pair.jumped |= look.jumped;
-    const bool proven = pair.jumped || (pair.inherited && look.finding == Finding::kMissed);
-    float clarity = proven ? std::max(look.clarity, look.clarity_after_jump) : look.clarity;
-    // A real object that others can't see lasts for ever, so a weak refutation must not add up.
-    if (weighed.kind == FlagKind::kPhantom) {
-      clarity *= std::exchange(weighed.reference, 1.0F);
-      if (look.others.seen == 0) put_by(pair, step_s_ * (1 - clarity));
-    } else if (weighed.kind == FlagKind::kHidden) {
-      if (clarity == 0 && fusion::family_of(look.object) == fusion::Family::kLarge)
-        put_by(pair, step_s_ * look.clarity_after_jump);
-      // One curve serves a whole run, or a view that changes could skip its steep part, or climb it twice.
-      if (pair.run_s == 0 || !pair.grace_s) pair.grace_s = weighed.grace_s;
-      weighed.grace_s = *pair.grace_s;
-    }
-    float nats = return_nats(pair, look, weighed) * clarity;
-    const float run_s = pair.run_s + lengthen(pair, clarity);
-    nats += (run_surprise(run_s, weighed) - run_surprise(pair.run_s, weighed)) * clarity;
-    // An error that honest drift could give is itself a sign of honesty.
-    if (look.finding == Finding::kMoved || look.finding == Finding::kResized)
-      nats -= (1 - clarity) * weighed.leniency * step_s_;
+    const Weighed weighed = weigh_in_conditions(look);
+    if (weighed.kind == FlagKind::kHidden && pair.kind == FlagKind::kAltered && pair.run_s > 0 &&
+        pair.quiet_s < kLongestStrayS)
+      return;
+    const float before_s = pair.run_s;
+    const float nats = lengthen_run(look, weighed, step_s_, examination_.conditions, pair);
     docket_.bind(pair, look);
     pair.kind = weighed.kind;
     pair.object = look.object;
-    pair.run_s = run_s;
-    pair.lasted |= examination_.conditions.is_long_ghost(run_s);
-    pair.lingered |= run_s > kLongestFlashS;
+    pair.lasted |= examination_.conditions.is_long_ghost(pair.run_s);
     pair.leniency = weighed.leniency;
     pair.quiet_s = 0;
     if (pair.tier == Tier::kFlagged) return;
-    if (pair.kind == FlagKind::kHidden && pair.jumped && look.steady && pair.run_s > kLongLapseS &&
-        pair.run_s < 2 * kLongLapseS)
+    if (pair.kind == FlagKind::kHidden && look.jumped && look.steady && look.sureness == 1) {
+      const float long_s = std::min(pair.run_s, 2 * kLongLapseS) - std::max(before_s, kLongLapseS);
       dossier_.slow_sum +=
-          kLongLapseNatsPerS * step_s_ * clarity / fusion::square(examination_.conditions.coarseness());
+          kLongLapseNatsPerS * std::max(long_s, 0.0F) / fusion::square(examination_.conditions.coarseness());
+    }
     charge(pair, nats, weighed.reference * health_);
   }
 
@@ -206,11 +127,11 @@ class Hearing {
       pair.against = std::max(pair.against * weight, kTraceNats);
       pair.run_s *= health_;  // A run earns most at its start, which a passing sickness must not use up.
     }
-    const float before = std::max(net(pair), kPromotionNats);
+    const float before = std::max(pair.net(), kPromotionNats);
     fade(pair);
     (nats > 0 ? pair.against : pair.credit) += std::abs(nats) * weight;
-    dossier_.slow_sum += std::max(net(pair) - before, 0.0F);
-    if (net(pair) >= kConvictionNats || dossier_.slow_sum >= kSlowConvictionNats) convict(pair);
+    dossier_.slow_sum += std::max(pair.net() - before, 0.0F);
+    if (pair.net() >= kConvictionNats || dossier_.slow_sum >= kSlowConvictionNats) convict(pair);
   }
 
   void fade(Pair& pair) const {
@@ -228,10 +149,12 @@ class Hearing {
   }
 
   void forgive(Pair& pair, const Look& look) {
-    // A phantom that moves on leaves its last track behind, and not claiming that is no agreement.
     if (pair.tier == Tier::kFlagged || pair.quiet_s == 0) return;
-    end_run(pair);
-    pair.jumped = pair.inherited = false;
+    // A phantom may pause, or move on and leave its last track behind, and not claiming that is no agreement.
+    if (pair.kind == FlagKind::kPhantom && look.finding == Finding::kMissed && pair.quiet_s < kLongestPauseS)
+      return;
+    pair.run_s = 0;
+    pair.proven = pair.inherited = false;
     const float nats =
         step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw && pair.kind == FlagKind::kPhantom
                                               ? kVindicatedNatsPerS
@@ -245,10 +168,10 @@ class Hearing {
     }
     fade(pair);
     pair.credit += nats;
-    if (net(pair) > kDemotionNats) return;
+    if (pair.net() > kDemotionNats) return;
     docket_.make_room(true, kMaxSums);
     pair.tier = Tier::kScreened;
-    pair.against = net(pair);
+    pair.against = pair.net();
     pair.credit = 0;
   }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include "base/ramp.h"
 
 namespace harborline::trust {
 
@@ -29,8 +29,6 @@ struct Rate {
 
 // 1 up to the tolerated rate, and 0 from a quarter more. An excess may be a few views that fail for as
 // long as they last, so the fall is steep.
-constexpr float clarity_at(float rate, float tolerated) {
-  return std::clamp(5 - 4 * rate / tolerated, 0.0F, 1.0F);
-}
+constexpr float clarity_at(float rate, float tolerated) { return ramp(rate, 1.25F * tolerated, tolerated); }
 
 }  // namespace harborline::trust

@@ -8,7 +8,7 @@ namespace harborline::trust {
 inline constexpr std::uint32_t kSensorModelFormat = 1;
 
 // The longest limit that still catches a lie within the promised 3 s.
-inline constexpr float kTimelyLimitS = 2.7F;
+inline constexpr float kTimelyLimitS = 2.8F;
 
 // A "limit" is the length of run that honest sensors almost never reach, and so the run that convicts.
 // Longer limits mean fewer false flags and slower catches.
@@ -24,10 +24,10 @@ struct FamilyModel {
 struct SensorModel {
   std::uint32_t format = kSensorModelFormat;
   std::array<FamilyModel, fusion::kFamilyCount> families{{
-      {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 2.15F},            // Pedestrians.
-      {{0.04F, 0.04F, 0.06F, 0.2F}, {4, 5.5F, 9, 20}, 2.6F},             // Two-wheelers.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.6F, 2.6F, 9, 10}, 2.6F},         // Cars.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.15F, 2.15F, 2.2F, 2.3F}, 2.6F},  // Trucks and buses.
+      {{0.04F, 0.04F, 0.06F, 0.2F}, {2.75F, 2.75F, 9, 20}, 2.4F},  // Pedestrians.
+      {{0.04F, 0.04F, 0.06F, 0.2F}, {6, 6, 9, 20}, 2.6F},          // Two-wheelers.
+      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.7F, 2.7F, 9, 10}, 2.8F},   // Cars.
+      {{0.02F, 0.02F, 0.02F, 0.03F}, {2, 2, 2.1F, 2.1F}, 2.8F},    // Trucks and buses.
   }};
   float position_sigma_m = 0.33F;  // On each axis, between an aligned detection and its reference.
   float size_sigma = 0.075F;       // Of a reported length, as a share of the reference's.

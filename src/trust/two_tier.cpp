@@ -6,7 +6,6 @@ namespace harborline::trust {
 namespace {
 
 constexpr float kReportS = 0.1F;
-constexpr float kLongestStepS = 0.3F;
 
 // A report with this many witnessed looks counts in full towards the broad Beta.
 constexpr float kLooksInFullReport = 6;
@@ -32,8 +31,7 @@ Agreement agreement_of(std::span<const Look> looks) {
     const Verdict verdict = verdict_of(look);
     // Agreeing that a ghost isn't there shows nothing of a sensor.
     if (verdict == Verdict::kAgrees && look.finding == Finding::kSaw) agreement.agreeing += 1;
-    if (verdict == Verdict::kDisagrees)
-      agreement.disagreeing += look.finding == Finding::kMissed ? look.clarity_after_jump : look.clarity;
+    if (verdict == Verdict::kDisagrees) agreement.disagreeing += look.clarity;
   }
   return agreement;
 }

@@ -10,6 +10,9 @@ namespace harborline::trust {
 // weighed there.
 inline constexpr float kPromotionNats = 4;
 
+// A report stands for the time since the last, up to this.
+inline constexpr float kLongestStepS = 0.3F;
+
 // How one report agreed with the others, each disagreeing look counted by its clarity.
 struct Agreement {
   float agreeing = 0;

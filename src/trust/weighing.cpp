@@ -1,5 +1,6 @@
 #include "trust/weighing.h"
 
+#include "base/ramp.h"
 #include "trust/logarithm.h"
 
 namespace harborline::trust {
@@ -14,12 +15,6 @@ constexpr float kRunScaleShare = 0.27F;  // Of the limit, where that is more.
 // An object that this share of its witnesses see is an easy one, and missing it counts in full.
 constexpr float kEasyShare = 0.75F;
 constexpr int kEasyObjectPrior = 20;
-// A phantom counts in full when its witnesses' misses of a real object would be this surprising, in nats,
-// after the allowance for each other vehicle that reports it.
-constexpr float kFullRefutationNats = 5;
-constexpr float kFullVehicleRefutationNats = 7.3F;  // Real vehicles that only one sees are common.
-constexpr float kRefutationRampNats = 2;            // With this much less, it counts for nothing.
-constexpr float kFellowReporterNats = 1.5F;
 
 // What a second of agreement takes off a pair, at the least. More forgets honest lapses sooner, and lets
 // on-off lying last. Not reporting a phantom is much less to a vehicle's credit than seeing a real object.
@@ -42,18 +37,25 @@ constexpr float kDoubtfulGhostRate = 0.05F;
 // The leniency for an error of place or size, which drifts in and out of blame.
 constexpr float kErrorLeniency = 4;
 
+// What the limit is multiplied by unless the error is plain: for a large object that is missed, and a move.
+constexpr float kBrokenViewStretch = 1.25F;
+constexpr float kShortMoveStretch = 1.4F;
+
 // Most honest ghosts are faint or far, so those get longer limits. A liar can choose its confidence, so that
 // stretches a limit only as far as kDiffidentLimitS, which still convicts in time.
 constexpr float kConfident = 0.85F;
 constexpr float kDiffident = 0.7F;
-constexpr float kDiffidentLimitS = 2.6F;
+constexpr float kDiffidentLimitS = 2.7F;
 constexpr float kNearGhostM = 40;
 constexpr float kFarGhostM = 55;
 constexpr float kFarGhostStretch = 0.4F;
-// Also for a ghost that another vehicle shares, that has no class, or that stands by an unreported object.
+// Farther still, a real object is often placed beyond its gate. From the first range to the second, every
+// limit grows by up to this many times itself.
+constexpr float kRemoteGhostM = 48;
+constexpr float kRemotestGhostM = 60;
+constexpr float kRemoteGhostStretch = 2;
+// Also for a ghost that another vehicle shares, or that stands by a like object.
 constexpr float kDoubtfulGhostStretch = 0.35F;
-
-float ramp(float value, float from, float to) { return std::clamp((value - from) / (to - from), 0.0F, 1.0F); }
 
 Weighed allow_flicker(Weighed weighed, float miss_rate) {
   const float excess = std::max(miss_rate - kSteadyMissRate, 0.0F);
@@ -81,28 +83,43 @@ float missed_by_others(const fusion::Ballot& others) {
   return share(others.missed, others.seen + kEasyObjectPrior);
 }
 
-float firmness_of_refutation(const fusion::Ballot& others, bool small) {
-  const float nats = static_cast<float>(others.surprise) / fusion::kStrengthPerNat -
-                     kFellowReporterNats * static_cast<float>(others.seen);
-  const float full = small ? kFullRefutationNats : kFullVehicleRefutationNats;
-  return ramp(nats, full - kRefutationRampNats, full);
-}
-
 Weighed weigh_phantom(const Look& look, const FamilyModel& family) {
   const bool maybe_real = look.crowded || look.others.seen > 0;
   const float stretch = kFarGhostStretch * ramp(look.range_m, kNearGhostM, kFarGhostM) +
-                        (maybe_real || look.object == ObjectClass::kUnknown ? kDoubtfulGhostStretch : 0);
+                        (maybe_real ? kDoubtfulGhostStretch : 0);
   const float diffident_s =
       std::lerp(family.ghost_limit_s, kDiffidentLimitS, ramp(look.confidence, kConfident, kDiffident));
-  const Weighed ghost{
-      .verdict = Verdict::kDisagrees,
-      .kind = FlagKind::kPhantom,
-      .limit_s = std::max(
-          std::min(family.ghost_limit_s * (1 + stretch), std::max(family.ghost_limit_s, kDiffidentLimitS)),
-          diffident_s),
-      .leniency = kPhantomLeniency,
-      .reference = firmness_of_refutation(look.others, is_small(fusion::family_of(look.object)))};
+  const float remote = 1 + kRemoteGhostStretch * ramp(look.range_m, kRemoteGhostM, kRemotestGhostM);
+  const Weighed ghost{.verdict = Verdict::kDisagrees,
+                      .kind = FlagKind::kPhantom,
+                      .limit_s = remote * std::max(std::min(family.ghost_limit_s * (1 + stretch),
+                                                            std::max(family.ghost_limit_s, kDiffidentLimitS)),
+                                                   diffident_s),
+                      .leniency = kPhantomLeniency,
+                      .reference = 1};
   return maybe_real ? allow_flicker(ghost, kDoubtfulGhostRate) : ghost;
+}
+
+Weighed weigh_miss(const Look& look, const FamilyModel& family) {
+  const bool large = fusion::family_of(look.object) == fusion::Family::kLarge;
+  const Weighed hidden{
+      .verdict = Verdict::kDisagrees,
+      .kind = FlagKind::kHidden,
+      .limit_s = family.miss_limit_s[look.band] * (large && !look.plain ? kBrokenViewStretch : 1),
+      .leniency = kSteadyLeniency,
+      .reference = firmness_of_sighting(look.others)};
+  const float miss_rate = std::max(look.miss_rate, missed_by_others(look.others));
+  if (large && look.plain && look.steady && miss_rate < kSteadyBelowMissRate) return hidden;
+  return allow_flicker(hidden, std::max(miss_rate, look.steady ? kFlickerMissRate : kBrokenViewMissRate));
+}
+
+Weighed weigh_alteration(const Look& look, const SensorModel& model) {
+  const float moved_limit_s = model.moved_limit_s * (look.plain ? 1 : kShortMoveStretch);
+  return {.verdict = Verdict::kDisagrees,
+          .kind = FlagKind::kAltered,
+          .limit_s = look.finding == Finding::kMoved ? moved_limit_s : model.mislabel_limit_s,
+          .leniency = look.finding == Finding::kReclassified ? kLeniency : kErrorLeniency,
+          .reference = firmness_of_sighting(look.others)};
 }
 
 }  // namespace
@@ -116,6 +133,8 @@ bool refuted(const fusion::Ballot& others) {
          !affirmed(others);
 }
 
+bool vindicated(const fusion::Ballot& others) { return others.seen > 0 && others.missed < 2; }
+
 Verdict verdict_of(const Look& look) {
   const fusion::Ballot& others = look.others;
   const bool missed = look.finding == Finding::kMissed;
@@ -123,34 +142,29 @@ Verdict verdict_of(const Look& look) {
     if (missed) return outvoted(others.missed, others.seen);
     return look.finding == Finding::kSaw ? Verdict::kAgrees : Verdict::kDisagrees;
   }
+  if (look.lately_refuted) return Verdict::kDisagrees;
   if (refuted(others)) return missed ? Verdict::kAgrees : outvoted(others.seen, others.doubted);
   return Verdict::kUnwitnessed;
+}
+
+bool is_blamed(const Look& look) {
+  // A plain miss of a vehicle opens a pair before it is sure, so that the run outlives its leader.
+  if (look.finding == Finding::kMissed)
+    return look.lasted_s > 0 &&
+           (look.sureness > 0 || (look.plain && !is_small(fusion::family_of(look.object))));
+  return look.lately_refuted || look.clarity + look.clarity_after_jump > 0;
 }
 
 Weighed weigh(const Look& look, const SensorModel& model) {
   const Verdict verdict = verdict_of(look);
   if (verdict != Verdict::kDisagrees) return {verdict};
-  const FamilyModel& family = model.of(fusion::family_of(look.object));
-  if (!affirmed(look.others)) {
-    return weigh_phantom(look, family);
-  }
-  const float reference = firmness_of_sighting(look.others);
-  if (look.finding == Finding::kMissed) {
-    const Weighed hidden{verdict, FlagKind::kHidden, family.miss_limit_s[look.band],
-                         0,       kSteadyLeniency,   reference};
-    const float miss_rate = std::max(look.miss_rate, missed_by_others(look.others));
-    if (look.steady && miss_rate < kSteadyBelowMissRate &&
-        fusion::family_of(look.object) == fusion::Family::kLarge)
-      return hidden;
-    return allow_flicker(hidden, std::max(miss_rate, look.steady ? kFlickerMissRate : kBrokenViewMissRate));
-  }
-  const float limit_s = look.finding == Finding::kMoved ? model.moved_limit_s : model.mislabel_limit_s;
-  return {verdict,
-          FlagKind::kAltered,
-          limit_s,
-          0,
-          look.finding == Finding::kReclassified ? kLeniency : kErrorLeniency,
-          reference};
+  const fusion::Family family = fusion::family_of(look.object);
+  // A ghost of no class gets the longest limit, which is a car's.
+  if (!affirmed(look.others))
+    return weigh_phantom(look,
+                         model.of(look.object == ObjectClass::kUnknown ? fusion::Family::kCar : family));
+  return look.finding == Finding::kMissed ? weigh_miss(look, model.of(family))
+                                          : weigh_alteration(look, model);
 }
 
 float run_surprise(float run_s, const Weighed& weighed) {

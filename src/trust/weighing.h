@@ -20,8 +20,12 @@ struct Weighed {
 // A reference takes two independent others and a clear weighted majority.
 bool affirmed(const fusion::Ballot& others);
 bool refuted(const fusion::Ballot& others);
+// Another vehicle sees it too, and no two plainly miss it.
+bool vindicated(const fusion::Ballot& others);
 
 Verdict verdict_of(const Look& look);
+// Whether a disagreement counts for anything.
+bool is_blamed(const Look& look);
 Weighed weigh(const Look& look, const SensorModel& model);
 
 // The surprise of a run of disagreement, in nats. Honest runs have a power-law tail, so the surprise grows as

@@ -209,7 +209,7 @@ TEST_F(FusionTest, ATruckIsSeenInTheOpenAndOverACarButNotThroughABus) {
   add(ObjectClass::kCar, {10, 0});
   EXPECT_EQ(exposure_of(truck).flat, 0);
   EXPECT_EQ(exposure_of(truck).above, 1);
-  EXPECT_NEAR(exposure_of(truck).solid, 0.65, 0.05);
+  EXPECT_NEAR(exposure_of(truck).solid, 0.55, 0.05);
   EXPECT_EQ(exposure_of(truck, 3.7F).solid, 1);
   add(ObjectClass::kBus, {20, 0});
   EXPECT_EQ(exposure_of(truck).above, 0);
