@@ -87,6 +87,11 @@ void Engine::State::borrow_velocities(const fusion::Voter& voter, Instant measur
 void Engine::State::start_tracks(Instant measured, Instant now) {
   const std::uint32_t first_new_id = tracks.next_id();
   if (!matches.start_tracks(view->claims, measured, tracks, forecast)) overflow_until = now + kOverflowNotice;
+  // Nobody is asked to see an echo, so a phantom that had settled on one could never be refuted.
+  for (std::size_t index = 0; index < view->claims.size(); ++index) {
+    const fusion::Slot slot = matches.slot_of(index);
+    if (slot != fusion::kNoSlot && affirms(view->claims[index].stance)) tracks[slot].echo = false;
+  }
   for (std::size_t index = 0; index < view->claims.size() && !inheritance.empty(); ++index) {
     const fusion::Slot slot = matches.slot_of(index);
     if (slot != fusion::kNoSlot && raw(tracks[slot].id) - first_new_id < view->claims.size())

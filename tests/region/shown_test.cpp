@@ -37,6 +37,23 @@ TEST_F(ShownTest, AnObjectShowsThoughItsVehiclesNextReportOvertakesItAtAHandoff)
   EXPECT_TRUE(west_shows(object, late.measured));
 }
 
+TEST_F(ShownTest, APhantomThatFirstShowedForAnOvertakenReportIsStillRefuted) {
+  const Vec2 phantom{-40, 14};
+  gather(-40, 1s);
+  Report late = report_of({12, 0}, phantom);
+  late.measured -= 100ms;
+  send(1, "x", late);
+  send(0, "x", report_at({-12, 0}));
+  wait(100ms);
+  for (int report = 0; report < 15; ++report) {
+    send(0, "x", report_of({-12, 0}, phantom));
+    gather(-40, 100ms);
+  }
+  EXPECT_TRUE(std::ranges::any_of(sites[0].scenes.back().scene.objects, [&](const SceneObject& object) {
+    return norm(object.position - phantom) < 1 && object.status == Status::kRefuted;
+  }));
+}
+
 TEST_F(ShownTest, AnObjectShowsThoughTheNextReportGivesItsTrackToAnother) {
   const Vec2 standpoint{-100, 0};
   const Vec2 object{-80, 5};
