@@ -84,9 +84,7 @@ bool overlaps_sensor(const Track& track, Vec2 offset, const Reach& reach, bool o
 
 }  // namespace
 
-void Cover::add_walls(const City& city, Vec2 standpoint, float radius_m) {
-  walls_.clear();
-  city.walls_near(standpoint, radius_m, walls_);
+void Cover::add_walls(Vec2 standpoint) {
   for (const Wall& wall : walls_) {
     const float length_m = norm(wall.to - wall.from);
     if (length_m == 0) continue;
@@ -104,6 +102,8 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
   const float range_m = std::clamp(reach.range_m, 0.0F, kBandEdgesM.back());
   forecast.around({}, range_m + kOverhangM, near_);
   tracks.prefetch(near_);
+  walls_.clear();
+  city.walls_near(forecast.standpoint, range_m + kOverhangM, walls_);
   hemmed_in_ = std::ranges::any_of(near_, [&](Slot slot) {
     return overlaps_sensor(tracks[slot], forecast.offset(slot), reach, matches.claim_on(slot) == 0);
   });
@@ -112,11 +112,11 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
     const int claim = matches.claim_on(slot);
     return claim == 0 || (tracks[slot].echo && claim < 0) || norm_squared(forecast.offset(slot)) < 1;
   });
-  shadows_.clear();
+  shadows_.clear(near_.size() + walls_.size());
   for (const Slot slot : near_)
     shadows_.add(box_of(tracks[slot], forecast.offset(slot), reach.ahead, matches.claim_on(slot) > 0,
                         forecast.since_epoch_s - tracks.since_epoch_s(tracks[slot].seen)));
-  add_walls(city, forecast.standpoint, range_m + kOverhangM);
+  add_walls(forecast.standpoint);
   shadows_.project(reach.sensor_height_m);
 
   subjects_.resize(near_.size());

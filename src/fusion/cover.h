@@ -32,7 +32,7 @@ class Cover {
   bool hemmed_in() const { return hemmed_in_; }
 
  private:
-  void add_walls(const City& city, Vec2 standpoint, float radius_m);
+  void add_walls(Vec2 standpoint);
 
   std::vector<Wall> walls_;
   std::vector<Slot> near_;

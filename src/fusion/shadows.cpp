@@ -1,13 +1,18 @@
 #include "fusion/shadows.h"
 
-#include <cstring>
+#include <bit>
 #include <utility>
 
+#include "base/ids.h"
 #include "fusion/compass.h"
+#include "fusion/packing.h"
 #include "fusion/vectorised.h"
 
 namespace harborline::fusion {
 namespace {
+
+using Block = Shadows::Block;
+constexpr std::size_t kLanes = Shadows::kLanes;
 
 // An object with this share of another's height is no lower than it.
 constexpr float kTallShare = 0.72F;
@@ -19,10 +24,9 @@ constexpr float kHiddenShare = 0.55F;
 
 constexpr int kRays = 16;
 constexpr int kLeastOpenRays = 5;  // With fewer, the box is hidden by every account.
-constexpr std::size_t kPadding = 32;
 // Boxes whose rays are cast together. One box's steps each wait for the last, and different boxes' overlap.
 constexpr std::size_t kBatch = 32;
-constexpr float kBearingsPerTurn = 65536;
+constexpr float kOvershootM = 0.01F;
 constexpr float kDepthsPerM = 64;
 constexpr std::uint16_t kNowhere = 0xFFFF;
 constexpr int kWhole = 256;
@@ -53,11 +57,16 @@ struct Occluder {
   std::int32_t if_near = 0;
 };
 
-HARBORLINE_VECTORISED void aim(Rays& rays, Vec2 centre, Vec2 diagonal) {
+// Where a ray ends, as a share of the diagonal.
+constexpr float share_of(int ray) { return static_cast<float>(2 * ray + 1) / kRays - 1; }
+
+void aim(Rays& __restrict rays, const Block& block, std::size_t lane) {
+  const Vec2 centre{block.x[lane], block.y[lane]};
+  const Vec2 diagonal{block.diagonal_x[lane], block.diagonal_y[lane]};
   const float range_m = norm(centre);
   for (int ray = 0; ray < kRays; ++ray) {
-    const Vec2 end = centre + diagonal * (static_cast<float>(2 * ray + 1) / kRays - 1);
-    rays.length_m[ray] = norm(end) + 0.01F;
+    const Vec2 end = centre + diagonal * share_of(ray);
+    rays.length_m[ray] = norm(end) + kOvershootM;
     const float per_m = 1 / rays.length_m[ray];
     rays.x[ray] = end.x * per_m;
     rays.y[ray] = end.y * per_m;
@@ -67,10 +76,7 @@ HARBORLINE_VECTORISED void aim(Rays& rays, Vec2 centre, Vec2 diagonal) {
 }
 
 // Returns how many rays have yet met nothing that surely stops them.
-HARBORLINE_VECTORISED int shade(Rays& __restrict rays, const Occluder& given, float sensor_height_m,
-                                float levels_per_m) {
-  // A copy, since a field that is loaded only for some rays would stop the loop vectorising.
-  const Occluder occluder = given;
+int shade(Rays& __restrict rays, const Occluder occluder, float sensor_height_m, float levels_per_m) {
   const float along = dot(occluder.centre, occluder.axis);
   const float across = cross(occluder.centre, occluder.axis);
   int open = 0;
@@ -98,190 +104,288 @@ HARBORLINE_VECTORISED int shade(Rays& __restrict rays, const Occluder& given, fl
   return open;
 }
 
-// A sensor may count an outline by its length or by its angle, so this takes the lesser. Rays that have met
-// any of `stops` are hidden, and the others up to their level, masked by `levels`.
-HARBORLINE_VECTORISED float share_shown(const Rays& rays, std::int32_t stops, std::int32_t levels) {
-  std::int32_t by_length = 0;
-  std::int32_t by_angle = 0;
+// The accounts by which a box may show. Those of a test are in the order that passes() takes them.
+enum Account : std::uint8_t { kFlat, kSolid, kAbove, kRoomy, kWideTest, kPersonTest = 7, kAccounts = 16 };
+
+using ByAccount [[gnu::vector_size(kAccounts * sizeof(std::int32_t))]] = std::int32_t;
+
+// By each account, rays that have met any of `stops` are hidden, and the others up to their level, masked by
+// `levels`.
+struct Accounts {
+  explicit Accounts(Optics optics) {
+    const std::int32_t wide = optics.wide_shadows ? kWide : 0;
+    const std::int32_t all = kBox | wide | (optics.people_hide ? kPerson : 0);
+    stops = ByAccount{all, wide << kTallShift, all << kTallShift, kBox | kWide | kPerson};
+    levels[+kSolid] = ~0;
+    for (const auto& [test, doubted] : {std::pair{kWideTest, kWide}, {kPersonTest, kPerson}}) {
+      stops[+test] = kBox | doubted;
+      stops[test + 1] = (all | kPerson) & ~doubted;
+      stops[test + 2] = doubted << kTallShift;
+    }
+  }
+
+  alignas(64) ByAccount stops{};
+  ByAccount levels{};
+};
+
+// A sensor may count an outline by its length or by its angle, so this takes the lesser.
+std::array<float, kAccounts> shares_shown(const Rays& rays, const Accounts& accounts) {
+  ByAccount by_length{};
+  ByAccount by_angle{};
   std::int32_t angle = 0;
   for (int ray = 0; ray < kRays; ++ray) {
-    const std::int32_t shown = (rays.met[ray] & stops) != 0 ? 0 : kWhole - (rays.level[ray] & levels);
+    const ByAccount passes = ((rays.met[ray] & accounts.stops) - 1) >> 31;  // All ones, or none.
+    const ByAccount shown = passes & (kWhole - (rays.level[ray] & accounts.levels));
     by_length += shown;
     by_angle += shown * rays.angle[ray];
     angle += rays.angle[ray];
   }
-  return std::min(static_cast<float>(by_length) / kRays,
-                  static_cast<float>(by_angle) / static_cast<float>(angle)) /
-         kWhole;
+  std::array<float, kAccounts> shares;
+  for (int account = 0; account < kAccounts; ++account) {
+    shares[account] = std::min(static_cast<float>(by_length[account]) / kRays,
+                               static_cast<float>(by_angle[account]) / static_cast<float>(angle)) /
+                      kWhole;
+  }
+  return shares;
 }
 
-HARBORLINE_VECTORISED void take_bearings(Shadows::Columns& boxes) {
-  const float* xs = boxes.x.data();
-  const float* ys = boxes.y.data();
-  const float* axis_x = boxes.axis_x.data();
-  const float* axis_y = boxes.axis_y.data();
-  const float* half_lengths = boxes.half_length.data();
-  const float* half_widths = boxes.half_width.data();
-  const float* radii = boxes.radius.data();
-  std::uint16_t* firsts = boxes.first.data();
-  std::uint16_t* spans = boxes.span.data();
-  std::uint16_t* nearest = boxes.nearest.data();
-  const std::size_t count = boxes.x.size();
-#pragma GCC ivdep
-  for (std::size_t index = 0; index < count; ++index) {
-    const Vec2 centre{xs[index], ys[index]};
-    const Vec2 axis{axis_x[index], axis_y[index]};
+void sum_up(const Rays& rays, const Accounts& accounts, Exposure& out) {
+  const auto shares = shares_shown(rays, accounts);
+  const auto passes = [&](Account test) {
+    return (shares[test] < kHiddenShare) & (shares[test + 1] > kPlainShare) &
+           (shares[test + 2] < kHiddenShare);
+  };
+  out.flat = shares[kFlat];
+  out.solid = shares[kSolid];
+  out.above = shares[kAbove];
+  out.roomy = (shares[kFlat] == 1) & (shares[kRoomy] > kPlainShare);
+  out.test = static_cast<Exposure::Test>(std::max(passes(kWideTest) * raw(Exposure::Test::kWideShadows),
+                                                  passes(kPersonTest) * raw(Exposure::Test::kPeopleHide)));
+}
+
+std::uint16_t depth_of(float range_m) {
+  return static_cast<int>(std::min(float{kNowhere}, range_m * kDepthsPerM));
+}
+
+void outline(Block& block) {
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    const Vec2 centre{block.x[lane], block.y[lane]};
+    const Vec2 axis{block.axis_x[lane], block.axis_y[lane]};
+    const float length = block.length[lane];
+    const float width = block.width[lane];
+    const float margin = block.margin[lane];
+    block.half_length[lane] = length / 2 + margin + block.overhang[lane];
+    block.half_width[lane] = width / 2 + margin;
+    block.radius[lane] = block.matter[lane] == raw(Matter::kVehicle) ? (length + width) / 4 + margin : 0;
+
+    const Vec2 side = Vec2{centre.y, -centre.x} * (1 / norm(centre));
+    const Vec2 flank{axis.y, -axis.x};
+    const Vec2 diagonal = axis * std::copysign(length / 2, dot(axis, side)) +
+                          flank * std::copysign(width / 2, dot(flank, side)) + side * (margin / 2);
+    block.diagonal_x[lane] = diagonal.x;
+    block.diagonal_y[lane] = diagonal.y;
+    const float longest = std::max(norm_squared(centre + diagonal * share_of(0)),
+                                   norm_squared(centre + diagonal * share_of(kRays - 1)));
+    block.deepest[lane] = depth_of(std::sqrt(longest) + kOvershootM);
+  }
+}
+
+void take_bearings(Block& block) {
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    const Vec2 centre{block.x[lane], block.y[lane]};
+    const Vec2 axis{block.axis_x[lane], block.axis_y[lane]};
+    const float half_length = block.half_length[lane];
+    const float half_width = block.half_width[lane];
+    const float radius = block.radius[lane];
     const float range = norm(centre) + 0.01F;
     const float along = dot(centre, axis);
     const float across = cross(centre, axis);
-    const float near_m = norm({std::max(std::abs(along) - half_lengths[index], 0.0F),
-                               std::max(std::abs(across) - half_widths[index], 0.0F)});
+    const float near_m =
+        norm({std::max(std::abs(along) - half_length, 0.0F), std::max(std::abs(across) - half_width, 0.0F)});
     // Two neighbouring corners, to the right of and beyond the centre. The other two mirror them.
-    const Vec2 lengthwise = Vec2{-across, along} * (half_lengths[index] / range);
-    const Vec2 crosswise = Vec2{along, across} * (half_widths[index] / range);
+    const Vec2 lengthwise = Vec2{-across, along} * (half_length / range);
+    const Vec2 crosswise = Vec2{along, across} * (half_width / range);
     const Vec2 a = lengthwise + crosswise;
     const Vec2 b = lengthwise - crosswise;
     const float one = turns_of(a.x, range + a.y);
     const float two = turns_of(b.x, range + b.y);
     const float three = turns_of(-a.x, range - a.y);
     const float four = turns_of(-b.x, range - b.y);
-    const float wide = turns_of(radii[index], std::max(range - radii[index], 0.0F));
+    const float wide = turns_of(radius, std::max(range - radius, 0.0F));
     const float first = std::min(std::min(std::min(one, two), std::min(three, four)), -wide);
     const float last = std::max(std::max(std::max(one, two), std::max(three, four)), wide);
-    firsts[index] = static_cast<int>((turns_of(centre.x, centre.y) + first + 2) * kBearingsPerTurn);
-    spans[index] = static_cast<int>((near_m > 0 ? last - first : 1) * (kBearingsPerTurn - 1));
-    nearest[index] = static_cast<int>(std::min(near_m * kDepthsPerM, float{kNowhere}));
+    block.first[lane] =
+        static_cast<int>((turns_of(centre.x, centre.y) + first + 2) * Shadows::kBearingsPerTurn);
+    block.span[lane] = static_cast<int>((near_m > 0 ? last - first : 1) * (Shadows::kBearingsPerTurn - 1));
+    block.nearest[lane] = depth_of(block.matter[lane] == raw(Matter::kNone) ? kMaxCoordinateM : near_m);
   }
 }
 
-HARBORLINE_VECTORISED void mark_overlaps(const Shadows::Columns& boxes, std::size_t subject,
-                                         std::uint16_t depth, std::uint8_t* __restrict marks) {
-  const std::uint16_t* firsts = boxes.first.data();
-  const std::uint16_t* spans = boxes.span.data();
-  const std::uint16_t* nearest = boxes.nearest.data();
-  const std::uint16_t first = firsts[subject];
-  const std::uint16_t span = spans[subject];
-  const std::size_t count = boxes.first.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    marks[index] = ((static_cast<std::uint16_t>(firsts[index] - first) <= span) |
-                    (static_cast<std::uint16_t>(first - firsts[index]) <= spans[index])) &
-                   (nearest[index] < depth);
+HARBORLINE_VECTORISED void project_blocks(std::span<Block> blocks) {
+  for (Block& block : blocks) {
+    outline(block);
+    take_bearings(block);
   }
-  marks[subject] = 0;
 }
 
-// From the centre to the corner that is farthest to the right, as the sensor sees it.
-Vec2 diagonal_of(const Box& box) {
-  const Vec2 side = Vec2{box.centre.y, -box.centre.x} * (1 / norm(box.centre));
-  const Vec2 flank{box.axis.y, -box.axis.x};
-  return box.axis * std::copysign(box.size.length / 2, dot(box.axis, side)) +
-         flank * std::copysign(box.size.width / 2, dot(flank, side)) + side * (box.margin_m / 2);
-}
+// Those boxes of a few blocks that share a box's bearings, and have yet to cast their shadows on it.
+class InTheWay {
+ public:
+  static constexpr std::size_t kBlocks = 8;
 
-float wide_radius_m(const Box& box) {
-  return box.matter == Matter::kVehicle ? (box.size.length + box.size.width) / 4 + box.margin_m : 0;
-}
+  struct Place {
+    std::uint32_t block;
+    std::uint32_t lane;
+  };
 
-Occluder occluder_of(const Box& box, float radius_m, const Box& subject, float sensor_height_m) {
+  void find(std::span<const Block> blocks, const Block& own, std::size_t own_lane) {
+    const std::uint16_t first = own.first[own_lane];
+    const std::uint16_t span = own.span[own_lane];
+    const std::uint16_t depth = own.deepest[own_lane];
+    Block::Lanes<std::uint16_t> bits{};
+    std::uint16_t bit = 1;
+    std::uint64_t own_bit = 0;
+    for (const Block& block : blocks) {
+      for (std::size_t lane = 0; lane < kLanes; ++lane) {
+        const std::uint16_t overlaps =
+            ((static_cast<std::uint16_t>(block.first[lane] - first) <= span) |
+             (static_cast<std::uint16_t>(first - block.first[lane]) <= block.span[lane])) &
+            (block.nearest[lane] < depth);
+        bits[lane] |= -overlaps & bit;
+      }
+      own_bit |= &block == &own ? bit : 0;
+      bit <<= 1;
+    }
+    Block::Lanes<std::uint8_t> bytes;
+    std::ranges::copy(bits, bytes.begin());
+    words_ = std::bit_cast<Words>(bytes);
+    words_[own_lane / 8] &= ~(own_bit << own_lane % 8 * 8);
+    filled_ = (words_[0] != 0) | (words_[1] != 0) << 1 | (words_[2] != 0) << 2 | (words_[3] != 0) << 3;
+  }
+
+  bool empty() const { return filled_ == 0; }
+
+  Place take() {
+    const unsigned word = std::countr_zero(filled_);
+    const unsigned bit = 64 * word + std::countr_zero(words_[word]);
+    words_[word] &= words_[word] - 1;
+    filled_ &= filled_ - (words_[word] == 0);
+    return {bit % 8, bit / 8};
+  }
+
+ private:
+  using Words = std::array<std::uint64_t, 4>;
+
+  Words words_;      // A byte for each lane, and in it a bit for each block.
+  unsigned filled_;  // A bit for each word that has any.
+};
+
+// A box at which rays are being cast.
+struct Subject {
+  Rays rays;
+  InTheWay in_the_way;
+  int open_rays;
+  float squared_range_m;
+  float tall_m;
+  float levels_per_m;
+};
+
+Occluder occluder_of(const Block& block, std::size_t lane, const Subject& subject, float sensor_height_m) {
+  const Vec2 centre{block.x[lane], block.y[lane]};
   // Some sensors order objects by their centres, so a long one is hidden by those that stand along it.
   const bool nearer =
-      (box.matter != Matter::kWall) & (norm_squared(box.centre) < norm_squared(subject.centre));
-  const int copies = 1 | (box.size.height > kTallShare * subject.size.height) << kTallShift;
-  return {box.centre,
-          box.axis,
-          box.size.length / 2 + box.margin_m + box.overhang_m,
-          box.size.width / 2 + box.margin_m,
-          radius_m,
-          box.size.height + kHeightMarginM - sensor_height_m,
-          std::numeric_limits<float>::max() * nearer,
-          copies * (box.matter == Matter::kPerson ? kPerson : kBox),
+      (block.matter[lane] != raw(Matter::kWall)) & (norm_squared(centre) < subject.squared_range_m);
+  // By the sign's bit, since the compiler would branch on a comparison.
+  const int copies =
+      1 | std::bit_cast<std::uint32_t>(subject.tall_m - block.height[lane]) >> 31 << kTallShift;
+  return {centre,
+          {block.axis_x[lane], block.axis_y[lane]},
+          block.half_length[lane],
+          block.half_width[lane],
+          block.radius[lane],
+          block.height[lane] + kHeightMarginM - sensor_height_m,
+          std::bit_cast<float>(std::bit_cast<std::int32_t>(std::numeric_limits<float>::max()) * nearer),
+          copies * (kBox + (kPerson - kBox) * (block.matter[lane] == raw(Matter::kPerson))),
           copies * kWide * nearer};
 }
 
-Exposure sum_up(const Rays& rays, Optics optics) {
-  const std::int32_t wide = optics.wide_shadows ? kWide : 0;
-  const std::int32_t stops = kBox | wide | (optics.people_hide ? kPerson : 0);
-  Exposure exposure{share_shown(rays, stops, 0), share_shown(rays, wide << kTallShift, ~0),
-                    share_shown(rays, stops << kTallShift, 0)};
-  exposure.roomy = exposure.flat == 1 && share_shown(rays, kBox | kWide | kPerson, 0) > kPlainShare;
-  const auto tests = [&](Met doubted) {
-    return share_shown(rays, kBox | doubted, 0) < kHiddenShare &&
-           share_shown(rays, (stops | kPerson) & ~doubted, 0) > kPlainShare &&
-           share_shown(rays, doubted << kTallShift, 0) < kHiddenShare;
+// Some of a batch's subjects, by their places in it.
+class Shortlist {
+ public:
+  void add_if(bool wanted, std::uint32_t index) {
+    indexes_[count_] = index;
+    count_ += wanted;
+  }
+  // Empties the list. While going through the result, add no more than have been passed.
+  std::span<const std::uint32_t> take() { return std::span(indexes_).first(std::exchange(count_, 0)); }
+
+ private:
+  std::array<std::uint32_t, kBatch + 1> indexes_;
+  std::size_t count_ = 0;
+};
+
+HARBORLINE_VECTORISED void expose_batch(std::span<const Block> blocks, std::span<const std::uint16_t> boxes,
+                                        const Accounts& accounts, float sensor_height_m, Exposure* out) {
+  std::array<Subject, kBatch> subjects;
+  Shortlist showing;
+  Shortlist shading;
+  for (std::uint32_t index = 0; index < boxes.size(); ++index) {
+    const Block& block = blocks[boxes[index] / kLanes];
+    const std::size_t lane = boxes[index] % kLanes;
+    Subject& subject = subjects[index];
+    aim(subject.rays, block, lane);
+    subject.open_rays = kRays;
+    subject.squared_range_m = norm_squared({block.x[lane], block.y[lane]});
+    subject.tall_m = kTallShare * block.height[lane];
+    subject.levels_per_m = kWhole / block.height[lane];
+    showing.add_if(true, index);
+  }
+  // Apart from the work on them, which would otherwise wait to learn where each is listed.
+  const auto sort = [&](std::span<const std::uint32_t> indexes) {
+    for (const std::uint32_t index : indexes) {
+      const bool shows = subjects[index].open_rays >= kLeastOpenRays;
+      const bool done = subjects[index].in_the_way.empty();
+      showing.add_if(shows & done, index);
+      shading.add_if(shows & !done, index);
+    }
   };
-  if (tests(kWide)) exposure.test = Exposure::Test::kWideShadows;
-  if (tests(kPerson)) exposure.test = Exposure::Test::kPeopleHide;
-  return exposure;
+  for (std::size_t first = 0; first < blocks.size(); first += InTheWay::kBlocks) {
+    const auto some = blocks.subspan(first, std::min(InTheWay::kBlocks, blocks.size() - first));
+    auto indexes = showing.take();
+    for (const std::uint32_t index : indexes)
+      subjects[index].in_the_way.find(some, blocks[boxes[index] / kLanes], boxes[index] % kLanes);
+    // Each pass casts one more shadow on every box that is neither hidden nor done.
+    for (sort(indexes); !(indexes = shading.take()).empty(); sort(indexes)) {
+      for (const std::uint32_t index : indexes) {
+        Subject& subject = subjects[index];
+        const auto [block, lane] = subject.in_the_way.take();
+        const Occluder occluder = occluder_of(some[block], lane, subject, sensor_height_m);
+        subject.open_rays = shade(subject.rays, occluder, sensor_height_m, subject.levels_per_m);
+      }
+    }
+  }
+  for (const std::uint32_t index : showing.take()) sum_up(subjects[index].rays, accounts, out[index]);
 }
 
 }  // namespace
 
-void Shadows::project(float sensor_height_m) {
-  sensor_height_m_ = sensor_height_m;
-  const std::size_t padded = (boxes_.size() + kPadding - 1) / kPadding * kPadding;
-  Columns& all = columns_;
-  for (auto* column :
-       {&all.x, &all.y, &all.axis_x, &all.axis_y, &all.half_length, &all.half_width, &all.radius})
-    column->resize(padded);
-  for (auto* column : {&all.first, &all.span, &all.nearest}) column->resize(padded);
-  in_the_way_.resize(std::max(in_the_way_.size(), kBatch * padded));
-  for (std::size_t index = 0; index < boxes_.size(); ++index) {
-    const Box& box = boxes_[index];
-    all.x[index] = box.centre.x;
-    all.y[index] = box.centre.y;
-    all.axis_x[index] = box.axis.x;
-    all.axis_y[index] = box.axis.y;
-    all.half_length[index] = box.size.length / 2 + box.margin_m + box.overhang_m;
-    all.half_width[index] = box.size.width / 2 + box.margin_m;
-    all.radius[index] = wide_radius_m(box);
-  }
-  take_bearings(all);
-  for (std::size_t index = 0; index < padded; ++index) {
-    if (index >= boxes_.size() || boxes_[index].matter == Matter::kNone) all.nearest[index] = kNowhere;
-  }
+void Shadows::clear(std::size_t room) {
+  count_ = 0;
+  blocks_.resize(std::max(blocks_.size(), room / kLanes + 1));
 }
 
-float Shadows::half_span_turns(std::size_t box) const {
-  return static_cast<float>(columns_.span[box]) / (2 * kBearingsPerTurn);
+void Shadows::project(float sensor_height_m) {
+  sensor_height_m_ = sensor_height_m;
+  std::ranges::fill(std::span(blocks_[count_ / kLanes].matter).subspan(count_ % kLanes), raw(Matter::kNone));
+  project_blocks(used());
 }
 
 void Shadows::expose(std::span<const std::uint16_t> boxes, Optics optics, std::vector<Exposure>& out) {
   out.assign(boxes.size(), {});
-  for (std::size_t first = 0; first < boxes.size(); first += kBatch)
-    expose_batch(boxes.subspan(first, std::min(kBatch, boxes.size() - first)), optics, &out[first]);
-}
-
-void Shadows::expose_batch(std::span<const std::uint16_t> boxes, Optics optics, Exposure* out) {
-  struct Open {
-    std::uint32_t index;  // In the batch.
-    std::uint32_t next_in_the_way;
-  };
-  std::array<Rays, kBatch> rays;
-  std::array<Open, kBatch> open;
-  const auto marks_of = [&](std::size_t index) { return &in_the_way_[index * columns_.first.size()]; };
-  for (std::size_t index = 0; index < boxes.size(); ++index)
-    aim(rays[index], boxes_[boxes[index]].centre, diagonal_of(boxes_[boxes[index]]));
-  for (std::uint32_t index = 0; index < boxes.size(); ++index) {
-    const float depth_m = std::max(rays[index].length_m.front(), rays[index].length_m.back());
-    mark_overlaps(columns_, boxes[index], static_cast<std::uint16_t>(depth_m * kDepthsPerM), marks_of(index));
-    open[index] = {index, 0};
-  }
-
-  // Each pass casts one more shadow on every box that is neither hidden nor done.
-  for (std::size_t count = boxes.size(); count > 0;) {
-    for (const auto [index, from] : std::span(open).first(std::exchange(count, 0))) {
-      const std::uint8_t* marks = marks_of(index);
-      const void* mark = std::memchr(marks + from, 1, boxes_.size() - from);
-      if (mark == nullptr) {
-        out[index] = sum_up(rays[index], optics);
-        continue;
-      }
-      const auto box = static_cast<std::uint32_t>(static_cast<const std::uint8_t*>(mark) - marks);
-      const Box& subject = boxes_[boxes[index]];
-      const Occluder occluder = occluder_of(boxes_[box], columns_.radius[box], subject, sensor_height_m_);
-      open[count] = {index, box + 1};
-      count += shade(rays[index], occluder, sensor_height_m_, kWhole / subject.size.height) >= kLeastOpenRays;
-    }
+  const Accounts accounts(optics);
+  for (std::size_t first = 0; first < boxes.size(); first += kBatch) {
+    expose_batch(used(), boxes.subspan(first, std::min(kBatch, boxes.size() - first)), accounts,
+                 sensor_height_m_, &out[first]);
   }
 }
 

@@ -1,6 +1,7 @@
 // The boxes and walls round one sensor, and how much of a box they leave in view.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -40,29 +41,55 @@ struct Exposure {
 
 class Shadows {
  public:
-  void clear() { boxes_.clear(); }
-  void add(const Box& box) { boxes_.push_back(box); }
+  // Makes room for up to this many boxes, in place of the last.
+  void clear(std::size_t room);
+  void add(const Box& box) {
+    Block& block = blocks_[count_ / kLanes];
+    const std::size_t lane = count_++ % kLanes;
+    block.x[lane] = box.centre.x;
+    block.y[lane] = box.centre.y;
+    block.axis_x[lane] = box.axis.x;
+    block.axis_y[lane] = box.axis.y;
+    block.length[lane] = box.size.length;
+    block.width[lane] = box.size.width;
+    block.height[lane] = box.size.height;
+    block.margin[lane] = box.margin_m;
+    block.overhang[lane] = box.overhang_m;
+    block.matter[lane] = static_cast<std::int32_t>(box.matter);
+  }
   // Works out the bearings of the boxes. Call it after the last add(), and before what follows.
   void project(float sensor_height_m);
 
-  float half_span_turns(std::size_t box) const;
+  float half_span_turns(std::size_t box) const {
+    return static_cast<float>(blocks_[box / kLanes].span[box % kLanes]) / (2 * kBearingsPerTurn);
+  }
   // Casts rays across each of these boxes' outlines, at whatever shares its bearings.
   void expose(std::span<const std::uint16_t> boxes, Optics optics, std::vector<Exposure>& out);
 
-  // The widened boxes, laid out for vector instructions.
-  struct Columns {
-    std::vector<float> x, y, axis_x, axis_y, half_length, half_width, radius;
-    // Bearings are in 65,536ths of a turn, so that they wrap.
-    std::vector<std::uint16_t> first, span, nearest;
+  static constexpr float kBearingsPerTurn = 65536;  // So that they wrap.
+  static constexpr std::size_t kLanes = 32;
+
+  // Boxes, laid out for vector instructions.
+  struct alignas(64) Block {
+    template <class T>
+    using Lanes = std::array<T, kLanes>;
+
+    Lanes<float> x, y, axis_x, axis_y, length, width, height, margin, overhang;
+    Lanes<std::int32_t> matter;
+    // As it casts a shadow: widened, and taken for round.
+    Lanes<float> half_length, half_width, radius;
+    // From its centre to the corner that is farthest to the right, as the sensor sees it.
+    Lanes<float> diagonal_x, diagonal_y;
+    Lanes<std::uint16_t> first, span;       // Its bearings.
+    Lanes<std::uint16_t> nearest, deepest;  // The range of its shadow, and of the longest ray at it.
   };
 
  private:
-  void expose_batch(std::span<const std::uint16_t> boxes, Optics optics, Exposure* out);
+  std::span<Block> used() { return std::span(blocks_).first((count_ + kLanes - 1) / kLanes); }
 
   float sensor_height_m_ = 0;
-  std::vector<Box> boxes_;
-  Columns columns_;
-  std::vector<std::uint8_t> in_the_way_;  // For each box of a batch, a mark for every box.
+  std::size_t count_ = 0;
+  std::vector<Block> blocks_;
 };
 
 }  // namespace harborline::fusion
