@@ -27,6 +27,7 @@ struct Matched {
   std::span<const fusion::Glimpse> glimpses;
   bool hemmed_in = false;  // Others see another vehicle where its own body is.
   float step_s = 0;        // The time that it stands for.
+  float unjudged_s = 0;    // The rest of the time since the last that was judged. Pairs' places are that old.
   bool paced = false;      // It is no extra report of a flood, so it lengthens runs of misses.
   bool sampled = false;  // The glimpses include what it saw, and the report teaches the region's conditions.
   float trust = 0;

@@ -87,7 +87,8 @@ void Comparison::follow_miss(const Matched& matched, const Glimpse& glimpse, con
       well_seen && matched.paced && !long_disputed(matched.miss_runs.find(look.track), glimpse, look.others);
   const bool shadowed = matched.miss_runs.shadow(look.track, offset);
   const bool in_range = surely_in_range(glimpse);
-  MissRun& run = matched.miss_runs.go_on(glimpse, look.track, look.position, matched.voter, matched.pairs);
+  MissRun& run = matched.miss_runs.go_on(glimpse, look.track, look.position, matched.voter, matched.pairs,
+                                         matched.unjudged_s);
   run.reports += counts;
   run.open_reports += counts && look.open && in_range && !shadowed;
   run.plain_reports += worth.clear && well_seen;

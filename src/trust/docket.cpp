@@ -25,14 +25,15 @@ constexpr float kTracklessPatienceS = 2.5F;
 // What a dropped pair holds beyond this goes to the slow sum.
 constexpr float kEverydayNats = 3;
 
-float search_radius_m(const Pair& pair) {
-  const float drift_m = pair.adrift_s * (1 + kManoeuvreMps2 / 2 * pair.adrift_s);
-  return kSamePlaceM + (fusion::is_small(fusion::family_of(pair.object))
-                            ? pair.adrift_s
-                            : std::min(drift_m, kFarthestAdriftM));
-}
+float search_radius_m(const Pair& pair) { return kSamePlaceM + drift_m(pair.object, pair.adrift_s); }
 
 }  // namespace
+
+float drift_m(ObjectClass object, float unseen_s) {
+  return fusion::is_small(fusion::family_of(object))
+             ? unseen_s
+             : std::min(unseen_s * (1 + kManoeuvreMps2 / 2 * unseen_s), kFarthestAdriftM);
+}
 
 float squared_distance_m(const Pair& pair, Vec2 place) {
   const Vec2 carried =

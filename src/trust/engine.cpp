@@ -67,7 +67,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const Fit fit = state.comparison.compare(
       {report, arrival.sender.profile, voter, file.miss_runs, file.lone_runs, file.displacement,
        dossier.pairs, state.matches, state.forecast, glimpses, state.cover.hemmed_in(),
-       std::min(elapsed_s, kLongestStepS), paced, sampled, committed.trust, now},
+       std::min(elapsed_s, kLongestStepS), std::max(elapsed_s - kLongestStepS, 0.0F), paced, sampled,
+       committed.trust, now},
       *state.view, state.slots);
 
   const fusion::Alignment alignment = dossier.bearings.alignment;

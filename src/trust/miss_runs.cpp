@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "base/ramp.h"
+#include "trust/docket.h"
 
 namespace harborline::trust {
 namespace {
@@ -75,11 +76,14 @@ void pass_on_lessons(MissRun& run, Eyesight& eyesight) {
 }
 
 // Another leader or holder began the run, or it was on another track of the same object.
-void take_up(std::span<const Pair> pairs, Vec2 place, MissRun& run) {
+void take_up(std::span<const Pair> pairs, float unjudged_s, Vec2 place, MissRun& run) {
   const auto pair = std::ranges::find_if(pairs, [&](const Pair& candidate) {
+    const Vec2 velocity = candidate.velocity.value();
+    const float outage_s = unjudged_s + std::max(candidate.adrift_s - candidate.quiet_s, 0.0F);
     return candidate.kind == FlagKind::kHidden && candidate.run_s > 0 && candidate.quiet_s < kLongestBreakS &&
            candidate.track != run.track && fusion::family_of(candidate.object) == run.family &&
-           norm(candidate.position - place) < kSameObjectM + norm(candidate.velocity.value()) * kOnsetS;
+           norm(candidate.position + velocity * unjudged_s - place) <
+               kSameObjectM + norm(velocity) * kOnsetS + drift_m(candidate.object, outage_s);
   });
   if (pair == pairs.end()) return;
   run.lasted_s = pair->run_s + pair->quiet_s;
@@ -140,7 +144,7 @@ const MissRun* MissRuns::find(ObjectId track) const {
 }
 
 MissRun& MissRuns::go_on(const fusion::Glimpse& glimpse, ObjectId track, Vec2 place,
-                         const fusion::Voter& voter, std::span<const Pair> pairs) {
+                         const fusion::Voter& voter, std::span<const Pair> pairs, float unjudged_s) {
   auto run = std::ranges::find(runs_, track, &MissRun::track);
   if (run == runs_.end()) {
     const bool abrupt = voter.saw(track);
@@ -150,7 +154,7 @@ MissRun& MissRuns::go_on(const fusion::Glimpse& glimpse, ObjectId track, Vec2 pl
                              .abrupt = abrupt,
                              .scarred = contains(scars_, track, &Scar::track),
                              .lasted_s = abrupt ? 0 : -kConfirmationS});
-    if (!abrupt) take_up(pairs, place, *run);
+    if (!abrupt) take_up(pairs, unjudged_s, place, *run);
   }
   run->in_sight = true;
   return *run;

@@ -64,7 +64,7 @@ class MissRuns {
   const MissRun* find(ObjectId track) const;
   // The run that this report lengthens, or starts. A new one takes up any that `pairs` hold at `place`.
   MissRun& go_on(const fusion::Glimpse& glimpse, ObjectId track, Vec2 place, const fusion::Voter& voter,
-                 std::span<const Pair> pairs);
+                 std::span<const Pair> pairs, float unjudged_s);
   // Whether another object has long been missed on this bearing. A blind sector, or something in the way that
   // nobody reports, hides more than one.
   bool shadow(ObjectId track, Vec2 offset) const;

@@ -202,6 +202,60 @@ TEST_P(Scripted, ALiarWhoseClockIsWrongIsCaughtInTime) {
   EXPECT_TRUE(testbed_.referee.caught_at());
 }
 
+// Only in motion does a wrong date misplace anything. The service takes a few reports to find the error.
+TEST(Moving, AWrongClockDelaysALiarsCatchByLessThanASecond) {
+  const auto caught_at = [](int seed, Duration error) {
+    World world(seed, false);
+    Testbed testbed(world, town(), Map::kQuarters, Convoy::kTopSpeedMps);
+    testbed.vehicles[Convoy::kLiar].set_clock_error(error);
+    world.run_for(testbed.convoy.lie_begins() + 5s);
+    return testbed.referee.caught_at().value();
+  };
+  for (int seed = 0; seed < 4; ++seed) {
+    const Duration with_right_clock = caught_at(seed, 0s);
+    for (const Duration error : std::array<Duration, 5>{-450ms, -300ms, 150ms, 600ms, 1h})
+      EXPECT_LT(caught_at(seed, error) - with_right_clock, 1s) << error / 1ms << " ms, seed " << seed;
+  }
+}
+
+// Counts only the tenths of a second in which the liar and two others had weight.
+Duration judged_until_caught(int seed, const std::function<void(Testbed&)>& fault) {
+  World world(seed, false);
+  Testbed testbed(world, town(), Map::kQuarters, 8);
+  world.run_for(testbed.convoy.lie_begins() + 1500ms);
+  fault(testbed);
+  Duration judged = 1500ms;
+  for (; !testbed.referee.caught_at() && judged < 10s; world.run_for(100ms)) {
+    const auto weighed = [&](const Vehicle& vehicle) {
+      return world.now() - testbed.referee.last_weighed(vehicle.id()) < 100ms;
+    };
+    if (weighed(testbed.vehicles[Convoy::kLiar]) && std::ranges::count_if(testbed.vehicles, weighed) >= 3)
+      judged += 100ms;
+  }
+  return judged;
+}
+
+TEST(Moving, AnOutageInTheMiddleOfALieDoesNotStartItsCatchAfresh) {
+  for (int seed = 0; seed < 24; ++seed) {
+    const Duration outage = 700ms + seed % 4 * 400ms;
+    const std::map<std::string_view, std::function<void(Testbed&)>> faults{
+        {"power cut",
+         [&](Testbed& testbed) {
+           for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kPowerLoss, outage);
+         }},
+        {"paused machines",
+         [&](Testbed& testbed) {
+           for (Machine& machine : testbed.machines) machine.pause(outage);
+         }},
+        {"silent vehicles", [&](Testbed& testbed) {
+           for (Vehicle& vehicle : testbed.vehicles) vehicle.fall_silent(outage);
+         }}};
+    const Duration undisturbed = judged_until_caught(seed, [](Testbed& /*testbed*/) {});
+    for (const auto& [name, fault] : faults)
+      EXPECT_LT((judged_until_caught(seed, fault) - undisturbed) / 1ms, 1000) << name << ", seed " << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Scripted, testing::Range(0, 8));
 
 }  // namespace
