@@ -14,46 +14,92 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   const region::Reception reception =
       region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, now);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
-  if (const auto* accepted = std::get_if<region::Accepted>(&reception)) {
-    pending_[ticket] = {request.sender.vehicle, caller.path,    request.sequence,
-                        request.route_digest,   accepted->next, request.acknowledged};
+  const auto* accepted = std::get_if<region::Accepted>(&reception);
+  const Pending pending{request.sender.vehicle,
+                        caller,
+                        request.sequence,
+                        request.route_digest,
+                        accepted != nullptr ? accepted->next : id_,
+                        request.acknowledged};
+  crowd_.count(region.holdings().all().size(), services_.context.driver.crowd_limit());
+  if (accepted != nullptr) {
+    pending_[ticket] = pending;
   } else {
-    // A node learns that its clock is wrong only from vehicles that send to it directly.
+    // A node learns that its clock is wrong only from vehicles that are steered to its region.
+    arrange_routes(now.mono);
     services_.door.answer(request.sender.vehicle, caller.path,
                           {.sequence = request.sequence,
                            .refusal = std::get<Refusal>(reception),
-                           .steering = services_.door.steering(own_route(now.mono), request.route_digest)});
+                           .steering = steering_for(pending, now.mono)});
   }
   return std::nullopt;
 }
 
 void Answerer::answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) {
-  wire::SceneEncoder& encoder =
-      encoders_.try_emplace(scene.segment, city_.segment(scene.segment).name, city_.plane()).first->second;
+  wire::SceneEncoder& encoder = services_.door.encoder(scene.segment, now.mono);
+  encoder.set({city_.segment(scene.segment).name, city_.plane().origin()});
   encoder.push(scene);
-  const Route own = own_route(now.mono);
-  const std::uint32_t own_digest = wire::route_digest(own);
+  arrange_routes(now.mono);
   for (const region::Waiter& waiter : waiters) {
     const Pending pending = pending_.extract(waiter.ticket).mapped();
-    wire::Answer reply{.sequence = pending.sequence,
-                       .stale = now.mono - waiter.arrived > kDeadline,
-                       .scene = encoder.encode(pending.acknowledged)};
-    if (pending.next != id_ || pending.route_digest != own_digest) {
-      reply.steering = services_.door.steering(
-          pending.next == id_ ? own : services_.router.route(pending.next), pending.route_digest);
+    const Caller& caller = pending.caller;
+    const bool stale = now.mono - waiter.arrived > kDeadline;
+    auto steering = steering_for(pending, now.mono);
+    // A member that only relays now and then would lack the frames that its vehicles hold.
+    if (caller.packed && crowd_.gathered()) {
+      bundle_of(caller, scene.segment)
+          .recipients.push_back({pending.vehicle, caller.path.endpoint, pending.sequence, stale,
+                                 std::move(steering), pending.acknowledged});
+    } else {
+      services_.door.answer(
+          pending.vehicle, caller.path,
+          {pending.sequence, stale, std::nullopt, std::move(steering), encoder.encode(pending.acknowledged)});
     }
-    services_.door.answer(pending.vehicle, pending.path, reply);
   }
+  for (Bundle& bundle : std::exchange(bundles_, {})) {
+    const ByteView bytes = encoder.encode(bundle.held);
+    services_.context.send(
+        bundle.path.node, bundle.path.lane,
+        SharedFrame{id_, scene.segment, Bytes(bytes.begin(), bytes.end()), std::move(bundle.recipients)},
+        Delivery::kFleeting);
+  }
+}
+
+Answerer::Bundle& Answerer::bundle_of(const Caller& caller, SegmentId segment) {
+  auto bundle = std::ranges::find_if(bundles_, [&](const Bundle& one) {
+    return one.path.node == caller.path.node && one.path.lane == caller.path.lane;
+  });
+  if (bundle == bundles_.end()) bundle = bundles_.insert(bundle, {caller.path});
+  const auto& held = caller.held;
+  if (held && held->segment == segment && (!bundle->held || held->frame > bundle->held->frame))
+    bundle->held = held;
+  return *bundle;
 }
 
 void Answerer::reintroduce_vehicles(Instant now) { reintroducing_until_ = now + kReintroduceFor; }
 
-// A client introduces itself to its fallbacks whenever its steering changes, if only in their order.
-Route Answerer::own_route(Instant now) const {
+void Answerer::arrange_routes(Instant now) {
   Route route = services_.router.route(id_);
   route.leader = services_.context.self;
-  if (now < reintroducing_until_) std::ranges::reverse(route.members);
-  return route;
+  std::vector<NodeId> steady;
+  if (crowd_.gathered() && services_.registers.leading(id_)) {
+    for (const replica::Peer& peer : services_.registers.peers(id_)) {
+      if (peer.is_steady(now) && services_.context.driver.dialect_of(peer.node) >= Dialect::kPacked)
+        steady.push_back(peer.node);
+    }
+  }
+  crowd_.arrange(std::move(route), steady);
+}
+
+std::optional<wire::Steering> Answerer::steering_for(const Pending& pending, Instant now) const {
+  const Door& door = services_.door;
+  if (pending.next != id_) return door.steering(services_.router.route(pending.next), pending.route_digest);
+  const Route& route = crowd_.route_of(pending.vehicle, pending.caller);
+  if (now >= reintroducing_until_) return door.steering(route, pending.route_digest);
+  // A client introduces itself to its fallbacks whenever its steering changes, if only in their order.
+  Route reversed = route;
+  std::ranges::reverse(reversed.members);
+  return door.steering(reversed, pending.route_digest);
 }
 
 }  // namespace harborline::host

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "host/door.h"
+#include "host/crowd.h"
 #include "host/feed.h"
 #include "region/region.h"
 
@@ -32,19 +32,29 @@ class Answerer {
  private:
   struct Pending {
     VehicleId vehicle{};
-    ReturnPath path;
+    Caller caller;
     std::uint32_t sequence = 0;
     std::uint32_t route_digest = 0;
     RegionId next{};
     std::optional<wire::Acknowledged> acknowledged;
   };
 
-  Route own_route(Instant now) const;
+  // The answers that go through one member, as one frame.
+  struct Bundle {
+    ReturnPath path;
+    std::optional<wire::Acknowledged> held;
+    std::vector<SharedFrame::Recipient> recipients;
+  };
+
+  void arrange_routes(Instant now);
+  std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
+  Bundle& bundle_of(const Caller& caller, SegmentId segment);
 
   Services services_;
   RegionId id_;
   const City& city_;
-  std::map<SegmentId, wire::SceneEncoder> encoders_;
+  Crowd crowd_;
+  std::vector<Bundle> bundles_;
   absl::flat_hash_map<region::Ticket, Pending> pending_;
   std::uint64_t tickets_issued_ = 0;
   Instant reintroducing_until_;

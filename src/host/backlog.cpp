@@ -24,6 +24,10 @@ Instant deadline_began(const Backlog::Entry& entry) {
          std::clamp(request.sent - request.report.measured, kLeastLostByResend, kMostLostByResend);
 }
 
+std::pair<VehicleId, std::uint32_t> name_of(const wire::Request& request) {
+  return {request.sender.vehicle, request.sequence};
+}
+
 bool surely_late(const Backlog::Entry& entry, Instant now) {
   return now - entry.caller.arrived + (entry.request.resent ? kLeastLostByResend : Duration{}) > kDeadline;
 }
@@ -31,7 +35,8 @@ bool surely_late(const Backlog::Entry& entry, Instant now) {
 }  // namespace
 
 bool Backlog::must_wait(const Caller& caller, Instant now) const {
-  return !waiting_.empty() || now - caller.arrived > kBehindAfter;
+  // Nothing says how long a report lay in a link, so a crowd's queue must stand here, where it is timed.
+  return caller.packed || !waiting_.empty() || now - caller.arrived > kBehindAfter;
 }
 
 bool Backlog::add(Entry entry, Instant now) {
@@ -40,12 +45,14 @@ bool Backlog::add(Entry entry, Instant now) {
   const Instant began = deadline_began(entry);
   const auto added = waiting_.emplace(began, std::move(entry));
   const wire::Request& request = added->second.request;
+  if (!request.resent) originals_.try_emplace(name_of(request), added);
   auto& newest = newest_.try_emplace(request.sender.vehicle, added).first->second;
   if (request.report.measured > newest->second.request.report.measured) newest = added;
   return true;
 }
 
 Backlog::Turn Backlog::take(Instant now) {
+  put_original_first();
   const auto newest = newest_.find(waiting_.begin()->second.request.sender.vehicle);
   if (newest != newest_.end() && newest->second == waiting_.begin()) newest_.erase(newest);
   auto first = waiting_.extract(waiting_.begin());
@@ -62,20 +69,35 @@ Backlog::Turn Backlog::take(Instant now) {
   return turn;
 }
 
+// A client that is answered through a fallback goes on doubting its first contact, and sends every report
+// twice. One that gets a late answer from its first contact holds its copies back.
+void Backlog::put_original_first() {
+  Entry& first = waiting_.begin()->second;
+  if (const auto original = originals_.extract(name_of(first.request)); original && first.request.resent)
+    std::swap(first, original.mapped()->second);
+}
+
 // So that the vehicle doesn't wait through the whole queue a second time.
 void Backlog::bring_forward_next_report(const wire::Request& missed, Instant place) {
   const auto newest = newest_.find(missed.sender.vehicle);
   if (newest == newest_.end() || newest->second->second.request.report.measured <= missed.report.measured)
     return;
+  const auto original = originals_.find(name_of(newest->second->second.request));
+  const bool is_original = original != originals_.end() && original->second == newest->second;
   auto next = waiting_.extract(newest->second);
   next.key() = place;
   newest->second = waiting_.insert(std::move(next));
+  if (is_original) original->second = newest->second;
 }
 
 // A copy that came after the answer left may mean that the answer was lost, and is answered again.
 bool Backlog::crossed_its_answer(const Entry& entry) const {
   const auto served = served_.find(entry.request.sender.vehicle);
-  return served != served_.end() && entry.request.report.measured <= served->second.measured &&
+  if (served == served_.end()) return false;
+  // An original that a copy has only just overtaken is still worth the answer that ends its client's doubt.
+  if (served->second.resent && !entry.request.resent && entry.caller.arrived > served->second.at)
+    return false;
+  return entry.request.report.measured <= served->second.measured &&
          entry.caller.arrived < served->second.at + region::kFrameGap;
 }
 
@@ -85,7 +107,7 @@ std::optional<Duration> Backlog::unserved_for(VehicleId vehicle, Instant now) co
 }
 
 void Backlog::note_served(const wire::Request& request, Instant now) {
-  served_[request.sender.vehicle] = {request.report.measured, now};
+  served_[request.sender.vehicle] = {request.report.measured, now, request.resent};
 }
 
 void Backlog::sweep(Instant now) {

@@ -42,15 +42,18 @@ class Backlog {
   struct Served {
     WallTime measured;
     Instant at;
+    bool resent = false;
   };
 
   using Queue = std::multimap<Instant, Entry>;
 
   bool crossed_its_answer(const Entry& entry) const;
+  void put_original_first();
   void bring_forward_next_report(const wire::Request& missed, Instant place);
 
   Queue waiting_;  // By when the vehicle's deadline began.
   absl::flat_hash_map<VehicleId, Queue::iterator> newest_;
+  absl::flat_hash_map<std::pair<VehicleId, std::uint32_t>, Queue::iterator> originals_;  // By sequence.
   absl::flat_hash_map<VehicleId, Served> served_;
   Shedder shedder_;
 };

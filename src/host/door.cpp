@@ -1,6 +1,12 @@
 #include "host/door.h"
 
 namespace harborline::host {
+namespace {
+
+// By then no frame can be built on.
+constexpr Duration kKeepFramesFor = 2s;
+
+}  // namespace
 
 Door::Door(Context& context, const wire::SecretKey& key)
     : context_(context),
@@ -11,14 +17,15 @@ Door::Door(Context& context, const wire::SecretKey& key)
           },
           [&context] { return context.driver.random(); }) {}
 
-std::optional<wire::Steering> Door::steering(Route route, std::uint32_t client_digest) const {
+std::optional<wire::Steering> Door::steering(const Route& route, std::uint32_t client_digest) const {
   wire::Steering steering{.region = route.region, .digest = wire::route_digest(route)};
   if (steering.digest == client_digest) return std::nullopt;
+  std::vector<NodeId> members = route.members;
   if (route.leader) {
-    std::erase(route.members, *route.leader);
-    route.members.insert(route.members.begin(), *route.leader);
+    std::erase(members, *route.leader);
+    members.insert(members.begin(), *route.leader);
   }
-  for (const NodeId member : route.members) {
+  for (const NodeId member : members) {
     if (const cluster::Node* node = context_.cluster->find(member))
       steering.contacts.push_back(node->contact());
   }
@@ -36,6 +43,32 @@ void Door::answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer&
 void Door::pass_on(const RelayedAnswer& relayed) {
   seal_and_send(relayed.vehicle, relayed.endpoint,
                 {relayed.sequence, relayed.stale, relayed.refusal, relayed.steering, relayed.scene});
+}
+
+bool Door::pass_on(const SharedFrame& shared, Instant now) {
+  wire::SceneEncoder& frames = encoder(shared.segment, now);
+  if (!frames.push_encoded(shared.scene)) return false;
+  for (const SharedFrame::Recipient& to : shared.recipients) {
+    seal_and_send(to.vehicle, to.endpoint,
+                  {to.sequence, to.stale, std::nullopt, to.steering, frames.encode(to.acknowledged)});
+  }
+  return true;
+}
+
+wire::SceneEncoder& Door::encoder(SegmentId segment, Instant now) {
+  Recent& recent = frames_[segment];
+  recent.used = now;
+  return recent.encoder;
+}
+
+std::optional<wire::Acknowledged> Door::latest_frame(SegmentId segment) const {
+  const auto recent = frames_.find(segment);
+  return recent == frames_.end() ? std::nullopt : recent->second.encoder.latest();
+}
+
+void Door::sweep(Instant now) {
+  gateway_.sweep(now);
+  std::erase_if(frames_, [now](const auto& entry) { return now - entry.second.used > kKeepFramesFor; });
 }
 
 void Door::seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer) {

@@ -2,6 +2,7 @@
 
 #include "host/router.h"
 #include "wire/gateway.h"
+#include "wire/scene_codec.h"
 
 namespace harborline::host {
 
@@ -10,6 +11,8 @@ struct Caller {
   ReturnPath path;
   Instant arrived;  // At the first node.
   std::uint8_t hops = 0;
+  bool packed = false;  // It came as a PackedRequest, which says what the first node holds.
+  std::optional<wire::Acknowledged> held;
 };
 
 // A lane's dealings with vehicles: what it lets in, and how answers get back.
@@ -20,15 +23,28 @@ class Door {
   wire::Gateway& gateway() { return gateway_; }
 
   // Nothing if the client's steering, with this digest, is already right.
-  std::optional<wire::Steering> steering(Route route, std::uint32_t client_digest) const;
+  std::optional<wire::Steering> steering(const Route& route, std::uint32_t client_digest) const;
   void answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer& answer);
   void pass_on(const RelayedAnswer& relayed);
+  // False if the frame can't be read.
+  bool pass_on(const SharedFrame& shared, Instant now);
+
+  // The segment's recent frames, whoever cut them, so that they outlast a change of leader.
+  wire::SceneEncoder& encoder(SegmentId segment, Instant now);
+  std::optional<wire::Acknowledged> latest_frame(SegmentId segment) const;
+  void sweep(Instant now);
 
  private:
+  struct Recent {
+    wire::SceneEncoder encoder;
+    Instant used;
+  };
+
   void seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer);
 
   Context& context_;
   wire::Gateway gateway_;
+  std::map<SegmentId, Recent> frames_;
   Bytes datagrams_;
 };
 

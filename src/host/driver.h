@@ -26,6 +26,13 @@ enum class Delivery : std::uint8_t {
   kFleeting,  // Worthless once late. Drop it rather than queue it.
 };
 
+// Which of the peer messages a node can read. Each has all that the one before it has.
+enum class Dialect : std::uint8_t {
+  kFirst,
+  kPacked,  // PackedRequest and SharedFrame.
+  kLatest = kPacked,
+};
+
 // A Host's way to the world. No call may re-enter the Host.
 class Driver {
  public:
@@ -40,6 +47,10 @@ class Driver {
   virtual void write(replica::DiskWrite write) = 0;
   virtual std::uint64_t random() = 0;
   virtual void log(std::string_view event) = 0;
+  // The first, while it is not known.
+  virtual Dialect dialect_of(NodeId /*node*/) const { return Dialect::kLatest; }
+  // How many vehicles in one region are too many for this machine to exchange datagrams with.
+  virtual std::size_t crowd_limit() const { return SIZE_MAX; }
 };
 
 }  // namespace harborline::host

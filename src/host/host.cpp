@@ -143,7 +143,7 @@ void Host::follow_register(RegionId region, Now now) {
 
 void Host::sweep(Now now) {
   next_sweep_ = region::next_beat(now.mono, 1s);
-  door_.gateway().sweep(now.mono);
+  door_.sweep(now.mono);
   relays_.drop_old(now.mono);
   backlog_.sweep(now.mono);
 

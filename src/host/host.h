@@ -66,6 +66,9 @@ class Host : private replica::Environment {
   void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
+  void relay_to(NodeId leader, const wire::Request& request, RegionId region, const Caller& caller,
+                Instant now);
+  void take_packed(const PackedRequest& packed, RegionId region, Now now);
   void serve_slice_of_backlog(Now now);
   void release_kept(RegionId region, NodeId leader, Now now);
   void take_mail(NodeId from, RegionId region, Mail mail, Now now);

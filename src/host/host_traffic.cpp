@@ -22,6 +22,10 @@ RegionId region_hint(ByteView datagram) {
   return region;
 }
 
+RelayedRequest relayed_form(const wire::Request& request, const Caller& caller, Instant now) {
+  return {caller.path, static_cast<std::uint8_t>(caller.hops + 1), now - caller.arrived, request};
+}
+
 }  // namespace
 
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
@@ -125,19 +129,40 @@ void Host::serve_or_relay(const wire::Request& request, RegionId region, const C
 
 void Host::relay(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   ++context_.counters.relayed;
-  const PeerMessage relayed = RelayedRequest{caller.path, static_cast<std::uint8_t>(caller.hops + 1),
-                                             now.mono - caller.arrived, request};
   const auto replica = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
   if (!replica && caller.hops > kMostHopsToFanOut)
-    return router_.send(region, relayed, Delivery::kFleeting, now.mono);
-  if (!replica) return router_.relay(region, relayed, now.mono);
+    return router_.send(region, relayed_form(request, caller, now.mono), Delivery::kFleeting, now.mono);
+  if (!replica) return router_.relay(region, relayed_form(request, caller, now.mono), now.mono);
 
   // A replica with no leader of its own, one that is recovering say, may still have heard of one.
   std::optional<NodeId> leader = replica->leader ? replica->leader : router_.route(region).leader;
   if (leader == context_.self) leader.reset();
-  if (leader) context_.send(*leader, region, relayed, Delivery::kFleeting);
+  if (leader) relay_to(*leader, request, region, caller, now.mono);
   relays_.keep({request, region, caller, leader}, now.mono);
-  if (request.region == region) registers_.suspect_leader(region, now.mono);
+  if (request.region == region && (request.resent || !relays_.frames_flow(region, now.mono)))
+    registers_.suspect_leader(region, now.mono);
+}
+
+void Host::relay_to(NodeId leader, const wire::Request& request, RegionId region, const Caller& caller,
+                    Instant now) {
+  if (caller.hops > 0 || context_.driver.dialect_of(leader) < Dialect::kPacked)
+    return context_.send(leader, region, relayed_form(request, caller, now), Delivery::kFleeting);
+  const auto held = request.acknowledged ? door_.latest_frame(request.acknowledged->segment) : std::nullopt;
+  context_.send(leader, region, PackedRequest{caller.path, now - caller.arrived, held, request},
+                Delivery::kFleeting);
+}
+
+void Host::take_packed(const PackedRequest& packed, RegionId region, Now now) {
+  const wire::Request& request = packed.request;
+  if (!request.resent)
+    clock_.observe(request.sender.group, request.sent, {now.mono, now.wall - packed.waited});
+  dispatch(request, region,
+           {.path = packed.path,
+            .arrived = now.mono - packed.waited,
+            .hops = 1,
+            .packed = true,
+            .held = packed.held},
+           now);
 }
 
 // Counted in the load record of the region named or, since anyone can name any, of some region led here.
@@ -173,6 +198,13 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
             dispatch(relayed.request, region, {relayed.path, now.mono - relayed.waited, relayed.hops}, now);
           },
           [&](const RelayedAnswer& relayed) { door_.pass_on(relayed); },
+          [&](const PackedRequest& packed) {
+            if (for_region) take_packed(packed, region, now);
+          },
+          [&](const SharedFrame& shared) {
+            if (context_.has_region(shared.region) && door_.pass_on(shared, now.mono))
+              relays_.settle(shared, now.mono);
+          },
           [&](const RelayedReply& relayed) {
             context_.driver.send_reply(relayed.session, relayed.reply, Delivery::kOrdered);
           },

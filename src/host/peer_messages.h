@@ -6,6 +6,7 @@
 #include "model/route.h"
 #include "region/messages.h"
 #include "wire/messages.h"
+#include "wire/report_codec.h"
 
 namespace harborline::host {
 
@@ -65,6 +66,49 @@ struct RelayedAnswer {
   void fields(auto& io) { io(vehicle, endpoint, sequence, stale, refusal, steering, scene); }
 };
 
+// From the member that the vehicle sent to. The report is coded as the vehicle had it, in a third of the
+// bytes.
+struct PackedRequest {
+  ReturnPath path;
+  Duration waited{};
+  std::optional<wire::Acknowledged> held;  // The member's latest frame of the vehicle's segment.
+  wire::Request request;
+
+  void fields(auto& io) {
+    constexpr bool kReads = std::is_same_v<decltype(io), Reader&>;
+    io(path, waited, held, request.sender, request.region);
+    request.head_fields(io);
+    thread_local Bytes report;
+    report.clear();
+    if constexpr (!kReads) wire::write_report(request.report, report);
+    io(report);
+    if constexpr (kReads) {
+      if (!wire::read_report(report, request.report)) io.fail();
+    }
+  }
+};
+
+// One frame for all the PackedRequests of one member that it answers.
+struct SharedFrame {
+  struct Recipient {
+    VehicleId vehicle{};
+    Endpoint endpoint;
+    std::uint32_t sequence = 0;
+    bool stale = false;
+    std::optional<wire::Steering> steering;
+    std::optional<wire::Acknowledged> acknowledged;
+
+    void fields(auto& io) { io(vehicle, endpoint, sequence, stale, steering, acknowledged); }
+  };
+
+  RegionId region{};
+  SegmentId segment{};
+  Bytes scene;  // Against a frame that the member holds.
+  std::vector<Recipient> recipients;
+
+  void fields(auto& io) { io(region, segment, scene, recipients); }
+};
+
 struct RelayedReply {
   SessionId session{};
   Bytes reply;
@@ -120,6 +164,6 @@ struct Loan {
 };
 
 using PeerMessage = std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate,
-                                 Route, Serving, Bulletin, Borrow, Loan>;
+                                 Route, Serving, Bulletin, Borrow, Loan, PackedRequest, SharedFrame>;
 
 }  // namespace harborline::host

@@ -22,8 +22,15 @@ class Relays {
   std::vector<Kept> take_unsent(RegionId region, NodeId leader, Instant now);
   void drop_old(Instant now);
 
+  // The leader has answered these.
+  void settle(const SharedFrame& shared, Instant now);
+  // Whether the region's leader is sharing frames so often that one more report to relay casts no doubt on
+  // it.
+  bool frames_flow(RegionId region, Instant now) const;
+
  private:
   std::deque<Kept> kept_;
+  std::map<RegionId, Instant> last_frames_;
 };
 
 }  // namespace harborline::host

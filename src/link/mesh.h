@@ -44,6 +44,7 @@ class Mesh {
 
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;
+  host::Dialect dialect_of(NodeId id) const;
 
  private:
   struct Link {
@@ -57,6 +58,7 @@ class Mesh {
     std::size_t waiting_bytes = 0;
     std::optional<Instant> failed_at;  // Empty if nothing has failed since a link was last made.
     bool needs_flush = false;
+    host::Dialect dialect{};  // As announced since the newest link opened.
 
     Connection* sender() const;
   };

@@ -27,6 +27,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     DiskThread& disk;
     Sessions& sessions;
     std::function<void(Bytes)> on_cluster_file;
+    std::size_t crowd_limit = SIZE_MAX;
   };
 
   Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
@@ -72,6 +73,8 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void write(replica::DiskWrite write) override;
   std::uint64_t random() override;
   void log(std::string_view event) override;
+  host::Dialect dialect_of(NodeId node) const override { return mesh_.dialect_of(node); }
+  std::size_t crowd_limit() const override { return shared_.crowd_limit; }
 
   void on_message(NodeId from, RegionId region, ByteView message) override;
   void on_link_lost(NodeId peer, const std::string& cause, bool news) override;

@@ -20,6 +20,9 @@ constexpr std::size_t kRegionsPerLane = 16;
 // Traffic gathers in a few places, so a node that leads over one in this many of a city's regions takes two.
 constexpr std::size_t kLargeShare = 6;
 
+// A lone core also runs the network's code, and these vehicles' datagrams take a third of a small one. Fewer
+// adds two hops to more vehicles' latency.
+constexpr std::size_t kCrowdOnOneCore = 160;
 // A link that is unused for one to two of these is closed. Less costs handshakes, and more costs memory.
 constexpr Duration kIdleLinkInterval = 60s;
 // Links take turns at it, or nodes that started together would close all of a city's in the same second.
@@ -96,8 +99,14 @@ class Node {
     const auto on_cluster_file = [this](Bytes bytes) {
       asio::post(io_, [this, bytes = std::move(bytes)]() mutable { consider(std::move(bytes)); });
     };
-    const Lane::Shared shared{self_.id,  key_,           {address, self_.endpoint.port}, lanes_, *disk_,
-                              sessions_, on_cluster_file};
+    const Lane::Shared shared{self_.id,
+                              key_,
+                              {address, self_.endpoint.port},
+                              lanes_,
+                              *disk_,
+                              sessions_,
+                              on_cluster_file,
+                              available_cores() == 1 ? kCrowdOnOneCore : SIZE_MAX};
     std::vector<std::vector<replica::StoredReplica>> replicas(lane_count);
     for (replica::StoredReplica& replica : disk_->take_replicas())
       replicas[raw(replica.region) % lane_count].push_back(std::move(replica));

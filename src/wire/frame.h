@@ -83,6 +83,7 @@ struct Setting {
   std::string segment_name;
   LatLon origin;  // Of the city's plane.
 
+  bool operator==(const Setting&) const = default;
   void fields(auto& io) { io(segment_name, origin); }
 };
 

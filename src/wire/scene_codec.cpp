@@ -17,37 +17,82 @@ using Basis = std::variant<Setting, FrameNumber>;
 
 const Frame kEmptyFrame;
 
+// A delta leaves `setting` as it is, and asks `find_base` for the frame that it builds on.
+bool read_frame(ByteView bytes, Setting& setting, Frame& frame, const auto& find_base) {
+  Reader reader(bytes);
+  Basis basis;
+  reader(frame.head, basis);
+  const Frame* base = &kEmptyFrame;
+  if (auto* own = std::get_if<Setting>(&basis)) {
+    if (std::abs(own->origin.lat) > 90 || std::abs(own->origin.lon) > 180) return false;
+    setting = std::move(*own);
+  } else {
+    base = find_base(std::get<FrameNumber>(basis));
+    if (base == nullptr) return false;
+  }
+  read_delta(*base, reader, frame);
+  return reader.ok() && reader.rest().empty() && digest_of(frame) == frame.head.digest;
+}
+
 }  // namespace
 
 SceneEncoder::SceneEncoder(std::string segment_name, const Plane& plane)
     : setting_{std::move(segment_name), plane.origin()} {}
 
+void SceneEncoder::set(const Setting& setting) {
+  if (setting == setting_) return;
+  setting_ = setting;
+  frames_.clear();
+}
+
 void SceneEncoder::push(const Scene& scene) {
+  Frame frame = make_room(scene.time);
+  quantise_scene(scene, frame);
+  frames_.push_back(std::move(frame));
+}
+
+bool SceneEncoder::push_encoded(ByteView bytes) {
+  Setting setting = setting_;
+  Frame frame;
+  if (!read_frame(bytes, setting, frame, [this](FrameNumber number) { return find(number); })) return false;
+  set(setting);
+  make_room(frame.head.time);
+  frames_.push_back(std::move(frame));
+  return true;
+}
+
+std::optional<Acknowledged> SceneEncoder::latest() const {
+  if (frames_.empty()) return std::nullopt;
+  return Acknowledged{frames_.back().head.segment, frames_.back().head.number};
+}
+
+const Frame* SceneEncoder::find(FrameNumber number) const {
+  const auto found = std::find_if(frames_.rbegin(), frames_.rend(),
+                                  [&](const Frame& frame) { return frame.head.number == number; });
+  return found == frames_.rend() ? nullptr : &*found;
+}
+
+Frame SceneEncoder::make_room(WallTime time) {
   Frame frame;
   if (!frames_.empty() && encodings_used_ == 0) {
     frame = std::move(frames_.back());
     frames_.pop_back();
   }
   while (frames_.size() > kMaxBases ||
-         (frames_.size() > 1 && frames_.front().head.time < scene.time - kOldestBase)) {
+         (frames_.size() > 1 && frames_.front().head.time < time - kOldestBase)) {
     frame = std::move(frames_.front());
     frames_.pop_front();
   }
-  quantise_scene(scene, frame);
-  frames_.push_back(std::move(frame));
   encodings_used_ = 0;
+  return frame;
 }
 
 ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged) {
   invariant(!frames_.empty(), "a scene is pushed before it is encoded");
   const Frame& latest = frames_.back();
-  const Frame* base = &kEmptyFrame;
-  if (acknowledged && acknowledged->segment == latest.head.segment) {
-    const auto held = std::find_if(frames_.rbegin(), frames_.rend(), [&](const Frame& frame) {
-      return frame.head.number == acknowledged->frame;
-    });
-    if (held != frames_.rend()) base = &*held;
-  }
+  const Frame* held =
+      acknowledged && acknowledged->segment == latest.head.segment ? find(acknowledged->frame) : nullptr;
+  const Frame* base = held != nullptr ? held : &kEmptyFrame;
   const bool reads_runs = acknowledged && acknowledged->reads_runs;
   for (const Encoding& encoding : std::span(encodings_).first(encodings_used_)) {
     if (encoding.base == base && encoding.may_have_runs == reads_runs) return encoding.bytes;
@@ -64,22 +109,13 @@ ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged) {
 }
 
 std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base) {
-  Reader reader(bytes);
   HeldFrame held;
-  Basis basis;
-  reader(held.frame.head, basis);
-  if (auto* setting = std::get_if<Setting>(&basis)) {
-    if (std::abs(setting->origin.lat) > 90 || std::abs(setting->origin.lon) > 180) return std::nullopt;
-    held.setting = std::move(*setting);
-    read_delta(kEmptyFrame, reader, held.frame);
-  } else {
-    if (base == nullptr || base->frame.head.number != std::get<FrameNumber>(basis)) return std::nullopt;
+  const bool whole = read_frame(bytes, held.setting, held.frame, [&](FrameNumber number) -> const Frame* {
+    if (base == nullptr || base->frame.head.number != number) return nullptr;
     held.setting = base->setting;
-    read_delta(base->frame, reader, held.frame);
-  }
-  if (!reader.ok() || !reader.rest().empty() || digest_of(held.frame) != held.frame.head.digest)
-    return std::nullopt;
-  return held;
+    return &base->frame;
+  });
+  return whole ? std::optional(std::move(held)) : std::nullopt;
 }
 
 }  // namespace harborline::wire

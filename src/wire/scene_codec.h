@@ -11,9 +11,16 @@ namespace harborline::wire {
 // Encodes one segment's frames, each once for each base that clients hold.
 class SceneEncoder {
  public:
+  SceneEncoder() = default;
   SceneEncoder(std::string segment_name, const Plane& plane);
 
+  // Forgets the frames of any other setting, as after a change of map.
+  void set(const Setting& setting);
   void push(const Scene& scene);
+  // The same, for a frame that another node encoded. False if it is malformed, or builds on none here.
+  bool push_encoded(ByteView bytes);
+  // What another node may build the next on.
+  std::optional<Acknowledged> latest() const;
   // The latest frame, against `acknowledged` if that is a recent one of this segment, and else whole. Valid
   // until the next push.
   ByteView encode(const std::optional<Acknowledged>& acknowledged);
@@ -24,6 +31,10 @@ class SceneEncoder {
     bool may_have_runs = false;
     Bytes bytes;
   };
+
+  const Frame* find(FrameNumber number) const;
+  // Drops the frames that are too old for one of this time to build on, and returns one for its memory.
+  Frame make_room(WallTime time);
 
   Setting setting_;
   std::deque<Frame> frames_;  // Those that were sent, and then the latest.
