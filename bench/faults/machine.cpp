@@ -29,6 +29,7 @@ class Machine::Lane final : public host::Driver {
   }
   void write(replica::DiskWrite write) override { machine_.write(*this, std::move(write)); }
   std::uint64_t random() override { return ties_.world.random(); }
+  std::size_t crowd_limit() const override { return ties_.world.crowd_limit; }
   void log(std::string_view event) override { ties_.world.trace("n{} says {}", machine_.number_, event); }
 
   std::unique_ptr<host::Host> host;

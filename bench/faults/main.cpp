@@ -21,6 +21,7 @@ struct Options {
   unsigned jobs = 1;
   std::uint64_t most_failures = 20;
   unsigned soak_minutes = 0;
+  std::size_t crowd = SIZE_MAX;
   bool trace = false;
 };
 
@@ -31,6 +32,7 @@ int checked(int result, const char* call) {
 
 bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tally& tally) {
   World world(seed, options.trace);
+  world.crowd_limit = options.crowd;
   try {
     options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : play(world, town);
   } catch (const std::exception& breach) {
@@ -123,6 +125,8 @@ int run(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--soak", options.soak_minutes,
                  "Instead of faults, this many minutes of vehicles coming and going");
+  app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--trace", options.trace, "Print each fault, takeover, handoff and flag, and the nodes' logs");
   CLI11_PARSE(app, argc, argv);
 

@@ -80,6 +80,7 @@ class World {
   }
 
   Tally tally;
+  std::size_t crowd_limit = SIZE_MAX;  // Every machine's.
 
  private:
   static constexpr int kLivelock = 100'000;

@@ -21,12 +21,12 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.route_digest,
                         accepted != nullptr ? accepted->next : id_,
                         request.acknowledged};
-  crowd_.count(region.holdings().all().size(), services_.context.driver.crowd_limit());
+  if (caller.packed) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     pending_[ticket] = pending;
   } else {
     // A node learns that its clock is wrong only from vehicles that are steered to its region.
-    arrange_routes(now.mono);
+    arrange(region, now.mono);
     services_.door.answer(request.sender.vehicle, caller.path,
                           {.sequence = request.sequence,
                            .refusal = std::get<Refusal>(reception),
@@ -35,18 +35,19 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   return std::nullopt;
 }
 
-void Answerer::answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) {
+void Answerer::answer(const region::Region& region, const Scene& scene,
+                      std::span<const region::Waiter> waiters, Now now) {
   wire::SceneEncoder& encoder = services_.door.encoder(scene.segment, now.mono);
   encoder.set({city_.segment(scene.segment).name, city_.plane().origin()});
   encoder.push(scene);
-  arrange_routes(now.mono);
+  arrange(region, now.mono);
   for (const region::Waiter& waiter : waiters) {
     const Pending pending = pending_.extract(waiter.ticket).mapped();
     const Caller& caller = pending.caller;
     const bool stale = now.mono - waiter.arrived > kDeadline;
     auto steering = steering_for(pending, now.mono);
-    // A member that only relays now and then would lack the frames that its vehicles hold.
-    if (caller.packed && crowd_.gathered()) {
+    // A node that only relays now and then would lack the frames that its vehicles hold.
+    if (caller.packed && crowd_.is_front(caller.path.node)) {
       bundle_of(caller, scene.segment)
           .recipients.push_back({pending.vehicle, caller.path.endpoint, pending.sequence, stale,
                                  std::move(steering), pending.acknowledged});
@@ -78,24 +79,18 @@ Answerer::Bundle& Answerer::bundle_of(const Caller& caller, SegmentId segment) {
 
 void Answerer::reintroduce_vehicles(Instant now) { reintroducing_until_ = now + kReintroduceFor; }
 
-void Answerer::arrange_routes(Instant now) {
+void Answerer::arrange(const region::Region& region, Instant now) {
   Route route = services_.router.route(id_);
   route.leader = services_.context.self;
-  std::vector<NodeId> steady;
-  if (crowd_.gathered() && services_.registers.leading(id_)) {
-    for (const replica::Peer& peer : services_.registers.peers(id_)) {
-      if (peer.is_steady(now) && services_.context.driver.dialect_of(peer.node) >= Dialect::kPacked)
-        steady.push_back(peer.node);
-    }
-  }
-  crowd_.arrange(std::move(route), steady);
+  crowd_.arrange(std::move(route), region.holdings().all().size(), region.trusted(now), now);
 }
 
 std::optional<wire::Steering> Answerer::steering_for(const Pending& pending, Instant now) const {
   const Door& door = services_.door;
   if (pending.next != id_) return door.steering(services_.router.route(pending.next), pending.route_digest);
-  const Route& route = crowd_.route_of(pending.vehicle, pending.caller);
-  if (now >= reintroducing_until_) return door.steering(route, pending.route_digest);
+  const Route& route = crowd_.route_of(pending.vehicle);
+  if (now >= reintroducing_until_ || route.leader != services_.context.self)
+    return door.steering(route, pending.route_digest);
   // A client introduces itself to its fallbacks whenever its steering changes, if only in their order.
   Route reversed = route;
   std::ranges::reverse(reversed.members);

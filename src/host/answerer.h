@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "host/crowd.h"
+#include "host/door.h"
 #include "host/feed.h"
 #include "region/region.h"
 
@@ -20,12 +21,17 @@ struct Services {
 // Takes vehicles' requests to one region, and its frames back to them with their steering.
 class Answerer {
  public:
-  Answerer(Services services, RegionId id, const City& city) : services_(services), id_(id), city_(city) {}
+  Answerer(Services services, RegionId id, const City& city)
+      : services_(services), id_(id), city_(city), crowd_(services.context) {}
 
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(region::Region& region, const wire::Request& request, const Caller& caller,
                                 Now now);
-  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now);
+  void answer(const region::Region& region, const Scene& scene, std::span<const region::Waiter> waiters,
+              Now now);
+  // Decides where vehicles are steered, and tells the spares if they are needed. Each answer does so too.
+  void arrange(const region::Region& region, Instant now);
+  void heard_spare(NodeId spare, Instant now) { crowd_.heard(spare, now); }
   // A member has restarted, and forgotten the vehicles' keys. Checking them all would slow its takeover.
   void reintroduce_vehicles(Instant now);
 
@@ -39,14 +45,13 @@ class Answerer {
     std::optional<wire::Acknowledged> acknowledged;
   };
 
-  // The answers that go through one member, as one frame.
+  // The answers that go through one front, as one frame.
   struct Bundle {
     ReturnPath path;
     std::optional<wire::Acknowledged> held;
     std::vector<SharedFrame::Recipient> recipients;
   };
 
-  void arrange_routes(Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   Bundle& bundle_of(const Caller& caller, SegmentId segment);
 

@@ -15,6 +15,8 @@ constexpr Duration kServiceMemory = 2s;
 // How much of its deadline a report has lost when it is resent.
 constexpr Duration kLeastLostByResend = 35ms;
 constexpr Duration kMostLostByResend = 95ms;
+// What a relayed report and its answer spend between nodes, which no node times.
+constexpr Duration kTwoHops = 10ms;
 
 // A report's age includes the time that its sensors took, so it orders reports and is no reason to drop one.
 Instant deadline_began(const Backlog::Entry& entry) {
@@ -62,7 +64,7 @@ Backlog::Turn Backlog::take(Instant now) {
     turn.dropped = Refusal::kRepeated;
   } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now,
                                   unserved.value_or(Shedder::kLongestTurn)) ||
-             surely_late(turn.entry, now)) {
+             surely_late(turn.entry, now) || better_left_to_next(turn.entry, now)) {
     turn.dropped = Refusal::kOverloaded;
     bring_forward_next_report(turn.entry.request, first.key());
   }
@@ -75,6 +77,17 @@ void Backlog::put_original_first() {
   Entry& first = waiting_.begin()->second;
   if (const auto original = originals_.extract(name_of(first.request)); original && first.request.resent)
     std::swap(first, original.mapped()->second);
+}
+
+// A copy doesn't say how old its report is, but the next report's wait does. An answer that comes just too
+// late would leave the vehicle to wait through the queue again.
+bool Backlog::better_left_to_next(const Entry& entry, Instant now) const {
+  const auto newest = newest_.find(entry.request.sender.vehicle);
+  if (newest == newest_.end()) return false;
+  const Entry& next = newest->second->second;
+  const Duration between = next.request.report.measured - entry.request.report.measured;
+  const Duration way_back = entry.caller.packed ? kTwoHops : Duration{};
+  return between > Duration{} && between + (now - next.caller.arrived) + way_back > Shedder::kLongestWait;
 }
 
 // So that the vehicle doesn't wait through the whole queue a second time.

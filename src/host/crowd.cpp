@@ -1,37 +1,86 @@
 #include "host/crowd.h"
 
+#include <utility>
+
 #include "base/contains.h"
+#include "region/rhythm.h"
 
 namespace harborline::host {
+namespace {
 
-// A crowd disperses at three quarters of its size, so that one at the limit is not steered to and fro.
-void Crowd::count(std::size_t vehicles, std::size_t limit) {
+// A spare that has no vehicles answers once a round. Less takes a dead front's vehicles from it sooner, and
+// moves more for a hiccup.
+constexpr Duration kLongestSilence = 180ms;
+
+}  // namespace
+
+void Crowd::arrange(Route own, std::size_t vehicles, bool trusted, Instant now) {
+  own_ = std::move(own);
+  // It disperses at three quarters of its size, so that one at the limit is not steered to and fro.
+  const std::size_t limit = context_.driver.crowd_limit();
   gathered_ = vehicles >= (gathered_ ? limit - limit / 4 : limit);
+  if (!gathered_) {
+    fronts_ = {};
+    heard_.clear();
+    return;
+  }
+  std::vector<NodeId> spares = context_.cluster->preferred_nodes(own_.region);
+  std::erase_if(spares, [this](NodeId node) { return contains(own_.members, node); });
+  // A new leader finds the last one's fronts linked to it, and moves no vehicle while it waits for their
+  // word.
+  for (const NodeId spare : spares)
+    heard_.try_emplace(spare, context_.driver.dialect_of(spare) >= Dialect::kPacked ? now : Instant{});
+  const auto before = fronts_;
+  choose_fronts(spares, now);
+  for (std::size_t half = 0; half < kHalves; ++half) routes_[half] = route_of_half(half, trusted);
+  if (now >= next_recruit_ || fronts_ != before) recruit(spares, now);
 }
 
-// Each seat but the first has its half of the vehicles, and the first stands in for the one that leads. So a
-// change of leader moves no vehicle from a member that still follows.
-void Crowd::arrange(Route route, std::span<const NodeId> steady) {
-  direct_ = std::move(route);
-  halves_.clear();
-  const std::vector<NodeId>& seats = direct_.members;
-  for (std::size_t seat = 1; gathered_ && seat < seats.size(); ++seat) {
-    const NodeId front = seats[seat] == direct_.leader ? seats.front() : seats[seat];
-    Half& half = halves_.emplace_back(Half{direct_, contains(steady, front)});
-    half.route.leader = front;
-    // A second try through the other follower costs a leader that is only slow less than a datagram does.
-    std::ranges::stable_sort(half.route.members, {}, [&](NodeId member) {
-      return member == direct_.leader ? 1 : contains(steady, member) ? 0 : 2;
-    });
+void Crowd::heard(NodeId node, Instant now) {
+  if (const auto spare = heard_.find(node); spare != heard_.end()) spare->second = now;
+}
+
+// The last spares, since the first is the next member. Every leader chooses alike.
+void Crowd::choose_fronts(const std::vector<NodeId>& spares, Instant now) {
+  const auto from_last = [&](std::size_t place) -> std::optional<NodeId> {
+    if (place >= spares.size()) return std::nullopt;
+    const NodeId spare = spares[spares.size() - 1 - place];
+    return now - heard_.at(spare) < kLongestSilence ? std::optional(spare) : std::nullopt;
+  };
+  reserve_ = from_last(kHalves);
+  for (std::size_t half = 0; half < kHalves; ++half) {
+    fronts_[half] = from_last(half);
+    if (!fronts_[half]) fronts_[half] = std::exchange(reserve_, std::nullopt);
   }
 }
 
-const Route& Crowd::route_of(VehicleId vehicle, const Caller& caller) const {
-  if (halves_.empty()) return direct_;
-  const Half& half = halves_[raw(vehicle) % halves_.size()];
-  // To a new leader no follower is steady yet, but one that has just brought a report keeps its vehicle.
-  const bool brought_it = caller.packed && caller.path.node == half.route.leader;
-  return half.steady || brought_it ? half.route : direct_;
+// The fronts carry reports through a takeover, so the members are spared the vehicles' copies. They are
+// named when a front is missing, or when one of them may have the majority that this leader lacks.
+Route Crowd::route_of_half(std::size_t half, bool trusted) const {
+  if (!fronts_[half]) return own_;
+  Route route{.region = own_.region, .leader = fronts_[half], .members = own_.members};
+  std::erase(route.members, context_.self);
+  route.members.push_back(context_.self);
+  if (const auto other = fronts_[1 - half]; other && trusted)
+    route.members = {*other, reserve_.value_or(context_.self)};
+  return route;
 }
+
+void Crowd::recruit(const std::vector<NodeId>& spares, Instant now) {
+  next_recruit_ = region::next_beat(now, region::kRound);
+  for (const NodeId spare : spares) {
+    // Any release reads a route, and the link that it opens says what else the spare reads.
+    context_.send(
+        spare, own_.region,
+        context_.driver.dialect_of(spare) < Dialect::kPacked ? PeerMessage{own_} : Recruit{own_, fronts_},
+        Delivery::kFleeting);
+  }
+}
+
+const Route& Crowd::route_of(VehicleId vehicle) const {
+  return gathered_ ? routes_[raw(vehicle) % kHalves] : own_;
+}
+
+bool Crowd::is_front(NodeId node) const { return contains(fronts_, node); }
 
 }  // namespace harborline::host

@@ -1,35 +1,42 @@
 #pragma once
 
-#include <span>
+#include <array>
+#include <map>
 
-#include "host/door.h"
-#include "replica/peer.h"
+#include "host/context.h"
 
 namespace harborline::host {
 
-// Decides which member each of a region's vehicles sends to. That is the leader, until they are more than its
-// machine has packets for. Each follower then fronts for half of them: it relays their reports in batches,
-// gets each frame once, and answers them.
+// Decides which node each of a region's vehicles sends to. That is the leader, until they are more than its
+// machine has packets for. Two of the region's spares then front for half of them each. The followers are
+// left out of it, since a takeover needs all of a small machine.
 class Crowd {
  public:
-  // `limit` is how many vehicles make a crowd.
-  void count(std::size_t vehicles, std::size_t limit);
-  bool gathered() const { return gathered_; }
+  explicit Crowd(Context& context) : context_(context) {}
 
-  // `steady` are the followers that may be given vehicles.
-  void arrange(Route route, std::span<const NodeId> steady);
-  // Its `leader` is the member to send to, and its members are in the order in which to try them.
-  const Route& route_of(VehicleId vehicle, const Caller& caller) const;
+  // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its leader.
+  void arrange(Route own, std::size_t vehicles, bool trusted, Instant now);
+  void heard(NodeId node, Instant now);
+
+  // Its `leader` is the node to send to, and its members are those to try after that.
+  const Route& route_of(VehicleId vehicle) const;
+  bool is_front(NodeId node) const;
 
  private:
-  struct Half {
-    Route route;
-    bool steady = false;
-  };
+  static constexpr std::size_t kHalves = 2;
 
+  void recruit(const std::vector<NodeId>& spares, Instant now);
+  void choose_fronts(const std::vector<NodeId>& spares, Instant now);
+  Route route_of_half(std::size_t half, bool trusted) const;
+
+  Context& context_;
   bool gathered_ = false;
-  Route direct_;
-  std::vector<Half> halves_;
+  Route own_;
+  std::map<NodeId, Instant> heard_;  // The spares that have been asked.
+  Instant next_recruit_;
+  std::array<std::optional<NodeId>, kHalves> fronts_;
+  std::optional<NodeId> reserve_;
+  std::array<Route, kHalves> routes_;  // While it has a front.
 };
 
 }  // namespace harborline::host

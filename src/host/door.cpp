@@ -61,9 +61,14 @@ wire::SceneEncoder& Door::encoder(SegmentId segment, Instant now) {
   return recent.encoder;
 }
 
-std::optional<wire::Acknowledged> Door::latest_frame(SegmentId segment) const {
-  const auto recent = frames_.find(segment);
-  return recent == frames_.end() ? std::nullopt : recent->second.encoder.latest();
+PeerMessage Door::relayed_form(const wire::Request& request, const Caller& caller, std::optional<NodeId> to,
+                               Instant now) const {
+  if (caller.hops > 0 || !to || context_.driver.dialect_of(*to) < Dialect::kPacked)
+    return RelayedRequest{caller.path, static_cast<std::uint8_t>(caller.hops + 1), now - caller.arrived,
+                          request};
+  const auto recent = request.acknowledged ? frames_.find(request.acknowledged->segment) : frames_.end();
+  return PackedRequest{caller.path, now - caller.arrived,
+                       recent == frames_.end() ? std::nullopt : recent->second.encoder.latest(), request};
 }
 
 void Door::sweep(Instant now) {

@@ -31,7 +31,9 @@ class Door {
 
   // The segment's recent frames, whoever cut them, so that they outlast a change of leader.
   wire::SceneEncoder& encoder(SegmentId segment, Instant now);
-  std::optional<wire::Acknowledged> latest_frame(SegmentId segment) const;
+  // The report as a message, in the shortest form that `to` is known to read.
+  PeerMessage relayed_form(const wire::Request& request, const Caller& caller, std::optional<NodeId> to,
+                           Instant now) const;
   void sweep(Instant now);
 
  private:

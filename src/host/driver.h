@@ -29,7 +29,7 @@ enum class Delivery : std::uint8_t {
 // Which of the peer messages a node can read. Each has all that the one before it has.
 enum class Dialect : std::uint8_t {
   kFirst,
-  kPacked,  // PackedRequest and SharedFrame.
+  kPacked,  // PackedRequest, and the messages of fronts.
   kLatest = kPacked,
 };
 

@@ -1,6 +1,7 @@
 // A Host's regions: following the registers into and out of leadership.
 #include "host/host.h"
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "region/rhythm.h"
 
@@ -26,6 +27,7 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       door_(context_, key),
       feed_(context_),
       stand_ins_(services()),
+      fronts_(context_, router_, door_, relays_),
       round_phase_(round_phase_of(self)) {}
 
 void Host::send(NodeId to, RegionId region, Bytes message) {
@@ -131,13 +133,23 @@ void Host::follow_register(RegionId region, Now now) {
     }
     ++context_.counters.takeovers;
     router_.announce(region);
-    for (const NodeId member : router_.route(region).members) {
-      if (member != context_.self) context_.send(member, region, Serving{*epoch}, Delivery::kOrdered);
-    }
+    announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(clock_.attested(now));
     release_kept(region, context_.self, now);
   } else if (const auto route = registers_.route(region); route && route->leader) {
     stand_ins_.borrow(*route->leader, region, {route->epoch});
+  }
+}
+
+// To the followers, and to the spares that have a link here, as a front does.
+void Host::announce_serving(RegionId region, Epoch epoch) {
+  std::vector<NodeId> told = router_.route(region).members;
+  for (const NodeId spare : context_.cluster->preferred_nodes(region)) {
+    if (!contains(told, spare) && context_.driver.dialect_of(spare) >= Dialect::kPacked)
+      told.push_back(spare);
+  }
+  for (const NodeId node : told) {
+    if (node != context_.self) context_.send(node, region, Serving{epoch}, Delivery::kOrdered);
   }
 }
 

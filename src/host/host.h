@@ -4,8 +4,8 @@
 
 #include "host/backlog.h"
 #include "host/fleet_clock.h"
+#include "host/fronts.h"
 #include "host/leadership.h"
-#include "host/relays.h"
 #include "host/stand_ins.h"
 
 namespace harborline::host {
@@ -53,6 +53,7 @@ class Host : private replica::Environment {
   void note(RegionId region, std::string_view event) override;
   void follow_registers(Now now);
   void follow_register(RegionId region, Now now);
+  void announce_serving(RegionId region, Epoch epoch);
   void sweep(Now now);
   Services services() { return {context_, registers_, router_, door_, feed_}; }
   Leadership* leadership_of(RegionId region);
@@ -66,8 +67,7 @@ class Host : private replica::Environment {
   void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
-  void relay_to(NodeId leader, const wire::Request& request, RegionId region, const Caller& caller,
-                Instant now);
+  bool fronts_for(RegionId region, Instant now) const;
   void take_packed(const PackedRequest& packed, RegionId region, Now now);
   void serve_slice_of_backlog(Now now);
   void release_kept(RegionId region, NodeId leader, Now now);
@@ -88,6 +88,7 @@ class Host : private replica::Environment {
   Feed feed_;
   StandIns stand_ins_;
   Relays relays_;
+  Fronts fronts_;
   Shedder shedder_;  // Of datagrams, before they are opened.
   Backlog backlog_;
   FleetClock clock_;

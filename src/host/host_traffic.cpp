@@ -22,10 +22,6 @@ RegionId region_hint(ByteView datagram) {
   return region;
 }
 
-RelayedRequest relayed_form(const wire::Request& request, const Caller& caller, Instant now) {
-  return {caller.path, static_cast<std::uint8_t>(caller.hops + 1), now - caller.arrived, request};
-}
-
 }  // namespace
 
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
@@ -39,7 +35,7 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   const wire::Request& request = *std::get<const wire::Request*>(opened);
   if (!request.resent) clock_.observe(request.sender.group, request.sent, {now.mono, now.wall - waited});
   const Caller caller{{context_.self, context_.lane.address(), from}, now.mono - waited};
-  if (has_replica(request.region)) {
+  if (has_replica(request.region) || fronts_for(request.region, now.mono)) {
     dispatch(request, request.region, caller, now);
   } else {
     direct(request, caller, now);
@@ -129,27 +125,32 @@ void Host::serve_or_relay(const wire::Request& request, RegionId region, const C
 
 void Host::relay(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   ++context_.counters.relayed;
+  if (fronts_for(region, now.mono)) return fronts_.relay(request, region, caller, now.mono);
   const auto replica = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
-  if (!replica && caller.hops > kMostHopsToFanOut)
-    return router_.send(region, relayed_form(request, caller, now.mono), Delivery::kFleeting, now.mono);
-  if (!replica) return router_.relay(region, relayed_form(request, caller, now.mono), now.mono);
+  if (!replica) {
+    const PeerMessage relayed = door_.relayed_form(request, caller, std::nullopt, now.mono);
+    if (caller.hops > kMostHopsToFanOut) return router_.send(region, relayed, Delivery::kFleeting, now.mono);
+    return router_.relay(region, relayed, now.mono);
+  }
 
   // A replica with no leader of its own, one that is recovering say, may still have heard of one.
   std::optional<NodeId> leader = replica->leader ? replica->leader : router_.route(region).leader;
   if (leader == context_.self) leader.reset();
-  if (leader) relay_to(*leader, request, region, caller, now.mono);
-  relays_.keep({request, region, caller, leader}, now.mono);
-  if (request.region == region && (request.resent || !relays_.frames_flow(region, now.mono)))
-    registers_.suspect_leader(region, now.mono);
+  // A front sends its reports to each new leader itself.
+  if (leader && caller.packed && !contains(replica->members, caller.path.node)) return;
+  const bool sends = leader && !(request.resent && relays_.copies_pile_up(region, now.mono));
+  if (sends)
+    context_.send(*leader, region, door_.relayed_form(request, caller, leader, now.mono),
+                  Delivery::kFleeting);
+  relays_.keep({request, region, caller, leader, sends}, now.mono);
+  if (request.region == region) registers_.suspect_leader(region, now.mono);
 }
 
-void Host::relay_to(NodeId leader, const wire::Request& request, RegionId region, const Caller& caller,
-                    Instant now) {
-  if (caller.hops > 0 || context_.driver.dialect_of(leader) < Dialect::kPacked)
-    return context_.send(leader, region, relayed_form(request, caller, now), Delivery::kFleeting);
-  const auto held = request.acknowledged ? door_.latest_frame(request.acknowledged->segment) : std::nullopt;
-  context_.send(leader, region, PackedRequest{caller.path, now - caller.arrived, held, request},
-                Delivery::kFleeting);
+// A front that has just been given a seat is a follower like any other.
+bool Host::fronts_for(RegionId region, Instant now) const {
+  if (!fronts_.fronts_for(region, now)) return false;
+  const auto replica = registers_.route(region);
+  return !replica || !contains(replica->members, context_.self);
 }
 
 void Host::take_packed(const PackedRequest& packed, RegionId region, Now now) {
@@ -197,14 +198,23 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
             if (!for_region || fault_in(relayed.request.report)) return;
             dispatch(relayed.request, region, {relayed.path, now.mono - relayed.waited, relayed.hops}, now);
           },
-          [&](const RelayedAnswer& relayed) { door_.pass_on(relayed); },
+          [&](const RelayedAnswer& relayed) {
+            door_.pass_on(relayed);
+            relays_.settle(relayed.vehicle, relayed.sequence);
+          },
           [&](const PackedRequest& packed) {
             if (for_region) take_packed(packed, region, now);
           },
-          [&](const SharedFrame& shared) {
-            if (context_.has_region(shared.region) && door_.pass_on(shared, now.mono))
-              relays_.settle(shared, now.mono);
+          [&](const SharedFrame& shared) { fronts_.on_frame(shared, now.mono); },
+          [&](const Recruit& recruit) {
+            if (!for_region || recruit.route.region != region || recruit.route.leader != from) return;
+            fronts_.on_recruit(from, recruit, now.mono);
+            if (router_.route(region).leader == from) release_kept(region, from, now);
           },
+          [&](Enlisted) {
+            if (Leadership* leadership = leadership_of(region)) leadership->heard_spare(from, now.mono);
+          },
+          [&](Unanswered) { registers_.suspect_leader(region, now.mono); },
           [&](const RelayedReply& relayed) {
             context_.driver.send_reply(relayed.session, relayed.reply, Delivery::kOrdered);
           },
@@ -215,7 +225,10 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
           [&](const Route& route) { router_.learn(from, route); },
           [&](const Serving& serving) {
             const auto route = registers_.route(region);
-            if (route && route->epoch <= serving.epoch) release_kept(region, from, now);
+            const bool fronting = fronts_for(region, now.mono);
+            if (fronting) router_.heard(region, serving.epoch, from);
+            if (fronting ? router_.route(region).leader == from : route && route->epoch <= serving.epoch)
+              release_kept(region, from, now);
           },
           [&](const Bulletin& bulletin) {
             if (bulletin.fleet_time) clock_.hear_leader(*bulletin.fleet_time, now);

@@ -21,6 +21,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
               services.registers.last_commit_started(id), *this, services.context.counters.regions, now),
       answerer_(services, id, *city_) {
   region_.use_block(block_.index);
+  answerer_.arrange(region_, now.mono);
 }
 
 void Leadership::send(RegionId to, region::Message message, Now now) {
@@ -56,6 +57,7 @@ void Leadership::follow_register(Now now) {
   lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();
   region_.committed(now);
+  answerer_.arrange(region_, now.mono);
 }
 
 Instant Leadership::work(Now now) {

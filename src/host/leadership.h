@@ -22,6 +22,7 @@ class Leadership : private region::Outlet {
   void publish_stored_flags(std::optional<SessionId> only);
 
   void send_bulletin(std::optional<WallTime> fleet_time);
+  void heard_spare(NodeId spare, Instant now) { answerer_.heard_spare(spare, now); }
   void on_borrow(NodeId from, const Borrow& borrow, Instant now);
 
   Epoch epoch() const { return block_.epoch; }
@@ -29,7 +30,7 @@ class Leadership : private region::Outlet {
 
  private:
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
-    answerer_.answer(scene, waiters, now);
+    answerer_.answer(region_, scene, waiters, now);
   }
   void send(RegionId to, region::Message message, Now now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }

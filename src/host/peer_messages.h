@@ -66,12 +66,12 @@ struct RelayedAnswer {
   void fields(auto& io) { io(vehicle, endpoint, sequence, stale, refusal, steering, scene); }
 };
 
-// From the member that the vehicle sent to. The report is coded as the vehicle had it, in a third of the
+// From the node that the vehicle sent to. The report is coded as the vehicle had it, in a third of the
 // bytes.
 struct PackedRequest {
   ReturnPath path;
   Duration waited{};
-  std::optional<wire::Acknowledged> held;  // The member's latest frame of the vehicle's segment.
+  std::optional<wire::Acknowledged> held;  // That node's latest frame of the vehicle's segment.
   wire::Request request;
 
   void fields(auto& io) {
@@ -88,7 +88,7 @@ struct PackedRequest {
   }
 };
 
-// One frame for all the PackedRequests of one member that it answers.
+// One frame for all the PackedRequests of one front that it answers.
 struct SharedFrame {
   struct Recipient {
     VehicleId vehicle{};
@@ -103,11 +103,25 @@ struct SharedFrame {
 
   RegionId region{};
   SegmentId segment{};
-  Bytes scene;  // Against a frame that the member holds.
+  Bytes scene;  // Against a frame that the front holds.
   std::vector<Recipient> recipients;
 
   void fields(auto& io) { io(region, segment, scene, recipients); }
 };
+
+// From the leader of a crowd to each of its region's spares, every round.
+struct Recruit {
+  Route route;
+  std::array<std::optional<NodeId>, 2> fronts;  // Of each half of the vehicles.
+
+  void fields(auto& io) { io(route, fronts); }
+};
+
+// The spare's answer.
+struct Enlisted {};
+
+// From a front to the followers: their leader may be dead.
+struct Unanswered {};
 
 struct RelayedReply {
   SessionId session{};
@@ -123,8 +137,8 @@ struct Locate {
   void fields(auto& io) { io(lane); }
 };
 
-// A new leader's word to its followers that the takeover is over. The reports that they kept would have held
-// up its steps, on the link and on the processor.
+// A new leader's word to its followers and fronts that the takeover is over. The reports that they kept would
+// have held up its steps, on the link and on the processor.
 struct Serving {
   Epoch epoch{};
 
@@ -163,7 +177,8 @@ struct Loan {
   void fields(auto& io) { io(nonce, block); }
 };
 
-using PeerMessage = std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate,
-                                 Route, Serving, Bulletin, Borrow, Loan, PackedRequest, SharedFrame>;
+using PeerMessage =
+    std::variant<RegisterMessage, Mail, RelayedRequest, RelayedAnswer, RelayedReply, Locate, Route, Serving,
+                 Bulletin, Borrow, Loan, PackedRequest, SharedFrame, Recruit, Enlisted, Unanswered>;
 
 }  // namespace harborline::host

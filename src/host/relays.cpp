@@ -7,8 +7,8 @@ namespace {
 
 // Two reports from each vehicle of a crowded district, at about 3 KB each.
 constexpr std::size_t kMostKept = 2048;
-// A crowd's frames come every 10 ms. Less finds a dead leader sooner, and deposes more that only stalled.
-constexpr Duration kLongestGapInFrames = 35ms;
+// Fewer spare a slow leader more, and fail a crowd whose datagrams don't reach it.
+constexpr std::ptrdiff_t kMostCopiesUnanswered = 48;
 
 }  // namespace
 
@@ -21,25 +21,32 @@ void Relays::keep(Kept kept, Instant now) {
 std::vector<Relays::Kept> Relays::take_unsent(RegionId region, NodeId leader, Instant now) {
   drop_old(now);
   const auto first = std::stable_partition(kept_.begin(), kept_.end(), [&](const Kept& kept) {
-    return kept.region != region || kept.sent_to == leader;
+    return kept.region != region || kept.leader == leader;
   });
   std::vector<Kept> unsent(std::make_move_iterator(first), std::make_move_iterator(kept_.end()));
   kept_.erase(first, kept_.end());
   return unsent;
 }
 
-void Relays::settle(const SharedFrame& shared, Instant now) {
-  last_frames_[shared.region] = now;
-  std::erase_if(kept_, [&](const Kept& kept) {
-    return std::ranges::any_of(shared.recipients, [&](const SharedFrame::Recipient& to) {
-      return to.vehicle == kept.request.sender.vehicle && to.sequence == kept.request.sequence;
-    });
+void Relays::settle(VehicleId vehicle, std::uint32_t sequence) {
+  const auto answered = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return kept.request.sender.vehicle == vehicle && kept.request.sequence == sequence;
   });
+  if (answered != kept_.end()) kept_.erase(answered);
 }
 
-bool Relays::frames_flow(RegionId region, Instant now) const {
-  const auto last = last_frames_.find(region);
-  return last != last_frames_.end() && now - last->second < kLongestGapInFrames;
+bool Relays::copies_pile_up(RegionId region, Instant now) {
+  drop_old(now);
+  return std::ranges::count_if(kept_, [&](const Kept& kept) {
+           return kept.region == region && kept.request.resent && kept.sent;
+         }) >= kMostCopiesUnanswered;
+}
+
+Duration Relays::longest_wait(RegionId region, Instant now) const {
+  const auto oldest = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return kept.region == region && !kept.request.resent && now - kept.caller.arrived <= kDeadline;
+  });
+  return oldest == kept_.end() ? Duration{} : now - oldest->caller.arrived;
 }
 
 void Relays::drop_old(Instant now) {

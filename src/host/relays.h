@@ -14,23 +14,24 @@ class Relays {
     wire::Request request;
     RegionId region{};
     Caller caller;
-    std::optional<NodeId> sent_to;
+    std::optional<NodeId> leader;  // At the time.
+    bool sent = false;
   };
 
   void keep(Kept kept, Instant now);
-  // Removes and returns the region's reports that `leader` has not been sent.
+  // Removes and returns the region's reports that were kept before `leader` led.
   std::vector<Kept> take_unsent(RegionId region, NodeId leader, Instant now);
   void drop_old(Instant now);
-
-  // The leader has answered these.
-  void settle(const SharedFrame& shared, Instant now);
-  // Whether the region's leader is sharing frames so often that one more report to relay casts no doubt on
-  // it.
-  bool frames_flow(RegionId region, Instant now) const;
+  // The leader has answered it.
+  void settle(VehicleId vehicle, std::uint32_t sequence);
+  // Whether so many copies have gone unanswered that the leader must be behind, or gone. It has their
+  // originals, and more would only slow it.
+  bool copies_pile_up(RegionId region, Instant now);
+  // Of the region's reports that are kept, and are no copies.
+  Duration longest_wait(RegionId region, Instant now) const;
 
  private:
   std::deque<Kept> kept_;
-  std::map<RegionId, Instant> last_frames_;
 };
 
 }  // namespace harborline::host

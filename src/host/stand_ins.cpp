@@ -27,7 +27,7 @@ class StandIns::StandIn final : private region::Outlet {
 
  private:
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
-    answerer_.answer(scene, waiters, now);
+    answerer_.answer(region_, scene, waiters, now);
   }
   // Neighbours that heard from the region would send it dossiers.
   void send(RegionId /*to*/, region::Message /*message*/, Now /*now*/) override {}

@@ -25,6 +25,9 @@ class LongRoad {
     }
 
     bool alive = true;
+    bool cut_off = false;  // From the other nodes.
+    host::Dialect dialect = host::Dialect::kLatest;
+    int datagrams_received = 0;
     std::map<int, Duration> links;  // When each is ready.
 
    private:
@@ -55,6 +58,7 @@ class LongRoad {
     }
     void send_message(NodeId to, RegionId region, ByteView message, host::Delivery /*delivery*/) override {
       Node& peer = road_.nodes.at(raw(to));
+      if (&peer != this && (cut_off || peer.cut_off)) return;
       const Duration now = road_.world.now();
       const Duration ready = &peer == this ? now : links.try_emplace(raw(to), now + road_.dial).first->second;
       if (&peer != this) peer.links.try_emplace(number_, ready);
@@ -72,6 +76,10 @@ class LongRoad {
     }
     std::uint64_t random() override { return road_.world.random(); }
     void log(std::string_view /*event*/) override {}
+    host::Dialect dialect_of(NodeId node) const override {
+      return links.contains(raw(node)) ? road_.nodes.at(raw(node)).dialect : host::Dialect::kFirst;
+    }
+    std::size_t crowd_limit() const override { return road_.world.crowd_limit; }
 
     LongRoad& road_;
     int number_;
@@ -123,7 +131,9 @@ class LongRoad {
 
     void send(const Endpoint& to, ByteView datagram) override {
       road_.world.after(kRadioDelay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
-        road_.nodes.at(station_at(to)).give([&](host::Host& host, Now now) {
+        Node& node = road_.nodes.at(station_at(to));
+        node.give([&](host::Host& host, Now now) {
+          ++node.datagrams_received;
           host.on_datagram(endpoint_of(number_), bytes, {}, now);
         });
       });

@@ -51,6 +51,33 @@ TEST(Backlog, AnswersACopyOnlyIfItCameAfterTheAnswerLeft) {
   EXPECT_FALSE(backlog.take(now).dropped);
 }
 
+TEST(Backlog, AnswersTheOriginalInThePlaceOfACopyThatOvertookIt) {
+  Backlog backlog;
+  const Instant now = kStart + 60ms;
+  backlog.add(report_of(2, 10ms), now);
+  backlog.add(report_of(1, 20ms), now);
+  backlog.add(report_of(1, 25ms, true), now);
+  const Backlog::Turn first = backlog.take(now);
+  EXPECT_EQ(first.entry.request.sender.vehicle, VehicleId{1});
+  EXPECT_FALSE(first.entry.request.resent || first.dropped);
+  backlog.note_served(first.entry.request, now);
+  EXPECT_EQ(backlog.take(now).entry.request.sender.vehicle, VehicleId{2});
+  EXPECT_EQ(backlog.take(now).dropped, Refusal::kRepeated);
+}
+
+TEST(Backlog, ACopyThatItsNextReportShowsToBeLateGivesWayToIt) {
+  Backlog backlog;
+  const Instant now = kStart + 140ms;
+  Backlog::Entry next = report_of(1, 100ms);
+  next.request.report.measured += 100ms;
+  ++next.request.sequence;
+  backlog.add(report_of(1, 95ms, true), now);
+  backlog.add(report_of(2, 80ms), now);
+  backlog.add(next, now);
+  EXPECT_EQ(backlog.take(now).dropped, Refusal::kOverloaded);
+  EXPECT_EQ(backlog.take(now).entry.request.sequence, next.request.sequence);
+}
+
 TEST(Backlog, AVehiclesNextReportIsNoCopy) {
   Backlog backlog;
   const Instant now = kStart + 110ms;

@@ -1,5 +1,6 @@
 #include "link/mesh.h"
 
+#include "link/cluster_exchange.h"
 #include "link/listener.h"
 #include "tests/cluster/sample.h"
 
@@ -98,6 +99,19 @@ TEST_F(MeshTest, AnswersOverTheCallersConnection) {
   b->send(0, {1});
   ASSERT_TRUE(run_until([&] { return a->heard.size() == 1; }));
   EXPECT_EQ(a->mesh->link_count(), 1);
+}
+
+TEST_F(MeshTest, KnowsAPeersDialectOnlyWhileItHasALink) {
+  EXPECT_EQ(a->mesh->dialect_of(NodeId{1}), host::Dialect::kFirst);
+  link_up();
+  ASSERT_TRUE(run_until([&] { return a->mesh->dialect_of(NodeId{1}) == host::Dialect::kLatest; }));
+  b.reset();
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_EQ(a->mesh->dialect_of(NodeId{1}), host::Dialect::kFirst);
+}
+
+TEST(Dialect, TheFirstReleasesAnnounceNone) {
+  EXPECT_EQ(announced_dialect({MessageKind::kHaveCluster}), host::Dialect::kFirst);
 }
 
 TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {

@@ -25,6 +25,27 @@ class SceneCodec : public testing::Test {
   SceneEncoder encoder_{"quay-1", Plane(samples::kOrigin)};
 };
 
+TEST_F(SceneCodec, AnEncoderThatIsPassedFramesEncodesThemAsTheFirstDoes) {
+  samples::Street street(300, 1);
+  SceneEncoder front;
+  std::optional<Acknowledged> first;
+  for (int frame = 0; frame < 10; ++frame) {
+    encoder_.push(street.advance(10ms));
+    ASSERT_TRUE(front.push_encoded(encoder_.encode(front.latest())));
+    if (!first) first = front.latest();
+    EXPECT_TRUE(std::ranges::equal(front.encode(first), encoder_.encode(first)));
+    EXPECT_TRUE(std::ranges::equal(front.encode(std::nullopt), encoder_.encode(std::nullopt)));
+  }
+  EXPECT_FALSE(SceneEncoder().push_encoded(encoder_.encode(first))) << "it lacks the base";
+}
+
+TEST_F(SceneCodec, ASegmentThatIsRenamedStartsWithAWholeScene) {
+  samples::Street street(30, 1);
+  const HeldFrame before = receive(street.advance(100ms));
+  encoder_.set({"quay-2", samples::kOrigin});
+  EXPECT_EQ(receive(street.advance(100ms), &before).setting.segment_name, "quay-2");
+}
+
 TEST_F(SceneCodec, AWholeSceneKeepsEveryFieldToItsStep) {
   for (const Vec2 centre : {Vec2{}, Vec2{1638, -1638}, Vec2{-40'000, 25'000}}) {
     Scene sent = samples::Street(300, 1, centre).advance(100ms);

@@ -1,0 +1,139 @@
+// A region with more vehicles than its leader has packets for.
+#include <gtest/gtest.h>
+
+#include "tests/faults/long_road.h"
+
+namespace harborline::faults {
+namespace {
+
+constexpr int kRegion = 5;
+constexpr int kCars = 60;
+// Places among the region's preferred nodes.
+constexpr std::size_t kLeader = 0;
+constexpr std::size_t kHeir = 1;
+constexpr std::size_t kThird = 2;
+constexpr std::size_t kReserve = 3;
+constexpr std::size_t kFront = 4;
+constexpr std::size_t kOtherFront = 5;
+
+class CrowdedRegion : public testing::Test {
+ protected:
+  struct Second {
+    int fresh = 0;
+    int degraded = 0;
+    int missed = 0;
+    std::array<int, 6> datagrams{};
+  };
+
+  CrowdedRegion() { road_.world.crowd_limit = 40; }
+
+  LongRoad::Node& node(std::size_t place) { return road_.preferred_node(kRegion, place); }
+  void gather(int cars = kCars) {
+    for (int car = 0; car < cars; ++car) road_.add_car(kRegion);
+    road_.world.run_for(4s);
+  }
+  Second next_second() {
+    Second second;
+    for (LongRoad::Node& each : road_.nodes) each.datagrams_received = 0;
+    for (LongRoad::Car& car : road_.cars) car.fresh = car.degraded = car.missed = 0;
+    road_.world.run_for(1s);
+    for (const LongRoad::Car& car : road_.cars) {
+      second.fresh += car.fresh;
+      second.degraded += car.degraded;
+      second.missed += car.missed;
+    }
+    for (std::size_t place = 0; place < second.datagrams.size(); ++place)
+      second.datagrams.at(place) = node(place).datagrams_received;
+    return second;
+  }
+
+  LongRoad road_{12};
+};
+
+TEST_F(CrowdedRegion, TwoSparesTakeAllTheDatagrams) {
+  gather();
+  const Second second = next_second();
+  EXPECT_EQ(second.fresh, 10 * kCars);
+  EXPECT_EQ(second.datagrams[kFront] + second.datagrams[kOtherFront], 10 * kCars);
+  EXPECT_NEAR(second.datagrams[kFront], 5 * kCars, 2 * kCars);
+}
+
+TEST_F(CrowdedRegion, FewerVehiclesSendToTheLeader) {
+  gather(39);
+  EXPECT_EQ(next_second().datagrams[kLeader], 390);
+}
+
+TEST_F(CrowdedRegion, SparesOfAnOlderReleaseAreLeftAlone) {
+  for (const std::size_t spare : {kReserve, kFront, kOtherFront}) node(spare).dialect = host::Dialect::kFirst;
+  gather();
+  EXPECT_EQ(next_second().datagrams[kLeader], 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, ALeadersDeathCostsNoReportAndSendsItsHeirNoDatagram) {
+  gather();
+  node(kLeader).alive = false;
+  const Second second = next_second();
+  EXPECT_EQ(second.missed + second.degraded, 0);
+  EXPECT_EQ(second.datagrams[kHeir] + second.datagrams[kThird], 0);
+  EXPECT_EQ(next_second().fresh, 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, AnHeirThatNeedsNoFrontsTakesTheVehiclesFromThem) {
+  gather();
+  node(kLeader).alive = false;
+  road_.world.crowd_limit = SIZE_MAX;
+  const Second second = next_second();
+  EXPECT_EQ(second.missed + second.degraded, 0);
+  road_.world.run_for(1s);
+  EXPECT_EQ(next_second().datagrams[kHeir], 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, AFrontsDeathCostsNoReportAndTheReserveReplacesIt) {
+  gather();
+  node(kFront).alive = false;
+  EXPECT_EQ(next_second().missed, 0);
+  road_.world.run_for(1s);
+  const Second later = next_second();
+  EXPECT_EQ(later.datagrams[kReserve] + later.datagrams[kOtherFront], 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, AFrontThatIsCutOffFromTheNodesCostsNoReport) {
+  gather();
+  node(kFront).cut_off = true;
+  EXPECT_EQ(next_second().missed, 0);
+  EXPECT_EQ(next_second().fresh, 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, ItIsServedAgainSoonAfterBothFrontsDie) {
+  gather();
+  node(kFront).alive = node(kOtherFront).alive = false;
+  EXPECT_LE(next_second().missed, 2 * kCars);
+  EXPECT_EQ(next_second().fresh, 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, ALeaderAndAFrontMayDieTogether) {
+  gather();
+  node(kLeader).alive = node(kFront).alive = false;
+  EXPECT_LE(next_second().missed, 2 * kCars);
+  EXPECT_EQ(next_second().fresh, 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, ALoneFollowerIsFoundThroughTheFronts) {
+  gather();
+  node(kLeader).alive = node(kHeir).alive = false;
+  road_.world.run_for(2s);
+  EXPECT_GE(next_second().degraded, 10 * kCars - 6);
+}
+
+TEST_F(CrowdedRegion, ReplacingTheDeadLeaderWithASpareMovesNoVehicle) {
+  gather();
+  node(kLeader).alive = false;
+  for (int seconds = 0; seconds < 40; ++seconds) {
+    const Second second = next_second();
+    ASSERT_EQ(second.missed + second.degraded, 0);
+    ASSERT_GE(second.datagrams[kFront] + second.datagrams[kOtherFront], 10 * kCars);
+  }
+}
+
+}  // namespace
+}  // namespace harborline::faults
