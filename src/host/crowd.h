@@ -14,7 +14,8 @@ class Crowd {
  public:
   explicit Crowd(Context& context) : context_(context) {}
 
-  // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its leader.
+  // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its
+  // leader.
   void arrange(Route own, std::size_t vehicles, bool trusted, Instant now);
   void heard(NodeId node, Instant now);
 

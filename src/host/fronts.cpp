@@ -48,9 +48,10 @@ void Fronts::relay(const wire::Request& request, RegionId region, const Caller& 
     post.next_alarm = now + replica::kProbeInterval;
     tell_followers(route, Unanswered{}, Dialect::kPacked);
   }
-  // The vehicle's own front has the original, and waits for the same leader. A reserve can't tell, and the
-  // other front has had a copy before it.
-  if (request.resent && post.both_manned && (behind || post.in_reserve)) return;
+  // The vehicle's own front has the original, and waits for the same leader. A reserve has no originals to
+  // tell that by.
+  if (request.resent && post.both_manned && (post.in_reserve ? relays_.copies_pile_up(region, now) : behind))
+    return;
   router_.send(region, door_.relayed_form(request, caller, route.leader, now), Delivery::kFleeting, now);
   relays_.keep({request, region, caller, route.leader, true}, now);
 }

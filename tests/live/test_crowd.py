@@ -1,0 +1,63 @@
+"""On one-core nodes, spares front for a crowded junction's vehicles, while they and the members fail."""
+
+import os
+import re
+import time
+
+from rig import DIRECT, Cluster, eventually
+from trial import Trial, end, pause, simulated
+
+
+class OneCoreCluster(Cluster):
+    """Its nodes start on one core, and so take themselves for small machines. Then they may use any."""
+
+    def run(self, command, *arguments, **options):
+        if command != "up":
+            return super().run(command, *arguments, **options)
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, {min(cores)})
+        try:
+            result = super().run(command, *arguments, **options)
+        finally:
+            os.sched_setaffinity(0, cores)
+        for node in self.names:
+            for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
+                os.sched_setaffinity(int(thread), cores)
+        return result
+
+
+def busiest_receivers(cluster):
+    """The nodes that get over a quarter of the vehicles' datagrams."""
+    addresses = {node["node"]: node["metrics"] for node in cluster.status()["nodes"]}
+
+    def counts():
+        pages = {node: DIRECT.open(f"http://{at}/metrics").read() for node, at in addresses.items()}
+        pattern = rb"^harborline_datagrams_received_total (\d+)"
+        return {node: int(re.search(pattern, page, re.MULTILINE)[1]) for node, page in pages.items()}
+
+    before = counts()
+    time.sleep(0.3)
+    received = {node: count - before[node] for node, count in counts().items()}
+    return {node for node, count in received.items() if count > sum(received.values()) / 4}
+
+
+def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
+    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180)
+    with OneCoreCluster(tmp_path, junction.city, nodes=6) as cluster:
+        cluster.settle()
+        members = cluster.status()["regions"][0]["replicas"]
+        with Trial(cluster, junction) as trial:
+            fronts = eventually(lambda: len(found := busiest_receivers(cluster)) == 2 and found, timeout=5)
+            assert fronts.isdisjoint(members)
+            pause(cluster, members[0], seconds=0.5)
+            time.sleep(0.5)
+            pause(cluster, min(fronts), seconds=0.5)
+            time.sleep(0.5)
+            end(cluster, members[1], max(fronts))
+            time.sleep(1)
+            cluster.run("up")
+            end(cluster, *members[:2])
+            time.sleep(1.5)
+            cluster.run("up")
+        trial.assert_safe()
+        trial.assert_healed()
