@@ -47,6 +47,8 @@ class Driver {
   virtual void write(replica::DiskWrite write) = 0;
   virtual std::uint64_t random() = 0;
   virtual void log(std::string_view event) = 0;
+  // Whether a message to the node would leave without a dial.
+  virtual bool has_link(NodeId /*node*/) const { return true; }
   // The first, while it is not known.
   virtual Dialect dialect_of(NodeId /*node*/) const { return Dialect::kLatest; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.

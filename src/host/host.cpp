@@ -132,7 +132,7 @@ void Host::follow_register(RegionId region, Now now) {
       return note(region, fmt::format("not served: {}", error.what()));
     }
     ++context_.counters.takeovers;
-    router_.announce(region);
+    router_.announce(region, now.mono);
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(clock_.attested(now));
     release_kept(region, context_.self, now);

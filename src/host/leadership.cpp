@@ -9,6 +9,13 @@ namespace {
 // A follower is asked within a round of hearing its leader, and its silence is noticed within another.
 constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
 
+// Custody repeats its letters until they are answered, and a vehicle's next report is another errand.
+bool is_repeated(const region::Message& message) {
+  const auto* errand = std::get_if<region::Errand>(&message);
+  return errand != nullptr ? std::holds_alternative<region::StrayReport>(errand->purpose)
+                           : std::holds_alternative<region::CustodyLetter>(message);
+}
+
 }  // namespace
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
@@ -26,6 +33,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
 
 void Leadership::send(RegionId to, region::Message message, Now now) {
   if (!services_.context.has_region(to)) return;
+  if (is_repeated(message) && !services_.router.may_send_unhurried(to, now.mono)) return;
   const Delivery delivery =
       std::holds_alternative<region::CustodyLetter>(message) ? Delivery::kOrdered : Delivery::kFleeting;
   services_.router.send(to, Mail{.from = id_, .epoch = epoch(), .message = std::move(message)}, delivery,

@@ -20,6 +20,10 @@ constexpr Duration kInterest = 1s;
 // A report is passed to the regions within its sensors' reach.
 constexpr float kNeighbourhoodM = 100;
 
+std::optional<NodeId> likeliest_leader(const Route& route) {
+  return route.leader || route.members.empty() ? route.leader : route.members.front();
+}
+
 }  // namespace
 
 Router::Known& Router::known(RegionId region) {
@@ -36,13 +40,18 @@ Route Router::route(RegionId region) {
 }
 
 void Router::send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now) {
-  const Route best = route(region);
-  if (!best.leader && best.members.empty()) return;
-  context_.send(best.leader ? *best.leader : best.members.front(), region, message, delivery);
+  const auto to = likeliest_leader(route(region));
+  if (!to) return;
+  context_.send(*to, region, message, delivery);
   Known& entry = known(region);
   entry.last_sent = now;
   if (unanswered_.insert(region).second)
     entry.next_probe = entry.unanswered_probes > 0 ? now : now + kPatience;
+}
+
+bool Router::may_send_unhurried(RegionId region, Instant now) {
+  const auto to = likeliest_leader(route(region));
+  return to && dials_.admit(*to, now);
 }
 
 void Router::relay(RegionId region, const PeerMessage& report, Instant now) {
@@ -50,7 +59,7 @@ void Router::relay(RegionId region, const PeerMessage& report, Instant now) {
   const Known& entry = known(region);
   if (entry.unanswered_probes <= kProbesOfTheMembers) return;
   for (const NodeId member : entry.route.members) {
-    if (member != entry.route.leader.value_or(entry.route.members.front()))
+    if (member != likeliest_leader(entry.route))
       context_.send(member, region, report, Delivery::kFleeting);
   }
 }
@@ -83,15 +92,15 @@ void Router::learn(NodeId from, const Route& route) {
 
 void Router::link_lost(NodeId peer) {
   for (auto& [region, entry] : known_) {
-    const Route& route = entry.route;
-    if (route.leader ? *route.leader == peer : !route.members.empty() && route.members.front() == peer) {
+    if (likeliest_leader(entry.route) == peer) {
       entry.next_probe = {};
       ++entry.unanswered_probes;
     }
   }
 }
 
-void Router::announce(RegionId region) {
+void Router::announce(RegionId region, Instant now) {
+  dials_.make_way(now);
   const Route news = route(region);
   for (const RegionId neighbour : region::regions_around(*context_.cluster->city, region, kNeighbourhoodM)) {
     for (const NodeId member : route(neighbour).members)
@@ -117,8 +126,7 @@ Instant Router::probe(Instant now) {
 void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant now) {
   // The leader alone at first, since most silences are only mail that needed no answer.
   std::vector<NodeId> asked;
-  if (best.leader || !best.members.empty())
-    asked.push_back(best.leader ? *best.leader : best.members.front());
+  if (const auto first = likeliest_leader(best)) asked.push_back(*first);
   const auto widen = [&](const std::vector<NodeId>& nodes, SearchWindow::Rank rank) {
     for (const NodeId node : nodes) {
       if (!contains(asked, node) && window_.admit(node, rank, now)) asked.push_back(node);

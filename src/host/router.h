@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "host/context.h"
+#include "host/dial_window.h"
 #include "host/search_window.h"
 #include "replica/registers.h"
 
@@ -13,11 +14,13 @@ namespace harborline::host {
 // so its work does not grow with the city. A wrong guess costs a hop or a message, and never safety.
 class Router {
  public:
-  Router(Context& context, const replica::Registers& registers) : context_(context), registers_(registers) {}
+  Router(Context& context, const replica::Registers& registers) : context_(context), registers_(registers), dials_(context.driver) {}
 
   Route route(RegionId region);
   // To the region's leader, as best known.
   void send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now);
+  // Whether mail that its sender repeats anyway may go now, or must wait its turn for a link.
+  bool may_send_unhurried(RegionId region, Instant now);
   // A report, likewise. While the leader stays silent it goes to each other member too, as one may stand in.
   void relay(RegionId region, const PeerMessage& report, Instant now);
 
@@ -30,7 +33,7 @@ class Router {
   void learn(NodeId from, const Route& route);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
-  void announce(RegionId region);
+  void announce(RegionId region, Instant now);
 
   // Asks after silent leaders, and returns when it next may.
   Instant probe(Instant now);
@@ -53,6 +56,7 @@ class Router {
   absl::btree_set<RegionId> unanswered_;
   absl::btree_set<NodeId> stopped_;
   SearchWindow window_;
+  DialWindow dials_;
   Instant next_look_;
 };
 

@@ -139,10 +139,13 @@ void Mesh::close_idle(std::size_t turn, std::size_t turns) {
   }
 }
 
-host::Dialect Mesh::dialect_of(NodeId id) const {
+bool Mesh::has_link(NodeId id) const {
   const auto peer = peers_.find(id);
-  return peer != peers_.end() && peer->second.sender() != nullptr ? peer->second.dialect
-                                                                  : host::Dialect::kFirst;
+  return peer != peers_.end() && peer->second.sender() != nullptr;
+}
+
+host::Dialect Mesh::dialect_of(NodeId id) const {
+  return has_link(id) ? peers_.at(id).dialect : host::Dialect::kFirst;
 }
 
 std::size_t Mesh::link_count() const {

@@ -44,6 +44,7 @@ class Mesh {
 
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;
+  bool has_link(NodeId id) const;
   host::Dialect dialect_of(NodeId id) const;
 
  private:

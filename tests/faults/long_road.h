@@ -76,6 +76,10 @@ class LongRoad {
     }
     std::uint64_t random() override { return road_.world.random(); }
     void log(std::string_view /*event*/) override {}
+    bool has_link(NodeId node) const override {
+      const auto link = links.find(raw(node));
+      return raw(node) == number_ || (link != links.end() && link->second <= road_.world.now());
+    }
     host::Dialect dialect_of(NodeId node) const override {
       return links.contains(raw(node)) ? road_.nodes.at(raw(node)).dialect : host::Dialect::kFirst;
     }
