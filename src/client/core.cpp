@@ -22,8 +22,6 @@ constexpr Duration kPatienceInRestraint = 95ms;  // Just before the next report,
 // Resends are what tells followers of a dead leader, so even in restraint one report in this many is resent
 // on time. Fewer find it sooner, and load a slow one more.
 constexpr std::uint32_t kScoutEvery = 16;
-// How much later than the last a contact that is behind may answer, before it is doubted.
-constexpr Duration kPatienceWhenBehind = 35ms;
 // With no service for this long, a seed is asked too. Sooner finds a moved region faster.
 constexpr Duration kAskSeedAfter = 300ms;
 // Each later wait is up to twice as long, as far as this. Longer spares a slow network, and is slower to get
@@ -207,12 +205,6 @@ void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Ins
                          round_trip_.is_unusual(taken);
   if (only_slow) restrained_until_ = now + kRestraint;
   round_trip_.add(taken);
-  if (opened.node != itinerary_.first().node) return;
-  // It is over a report behind, so it has the later ones in its queue.
-  for (Pending& later : std::span(pending_).subspan(&pending - pending_.data() + 1)) {
-    if (later.attempts.front().node == opened.node)
-      later.resend_at = std::max(later.resend_at, later.attempts.front().sent + taken + kPatienceWhenBehind);
-  }
 }
 
 void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now) {

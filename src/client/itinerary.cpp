@@ -18,7 +18,7 @@ bool Itinerary::steer(wire::Steering steering) {
   if (steering.region == steering_.region && steering.digest == steering_.digest) return false;
   if (steering.contacts.front().node != first().node) first_in_doubt_ = false;
   steering_ = std::move(steering);
-  fallback_turn_ = best_fallback_ = 0;
+  fallback_turn_ = 0;
   return true;
 }
 
@@ -41,9 +41,8 @@ void Itinerary::served_by(NodeId node) {
   const auto contact = std::ranges::find(contacts, node, &wire::Contact::node);
   if (contact == contacts.begin()) {
     first_in_doubt_ = false;
-    fallback_turn_ = best_fallback_;
   } else if (contact != contacts.end()) {
-    fallback_turn_ = best_fallback_ = contact - contacts.begin() - 1;
+    fallback_turn_ = contact - contacts.begin() - 1;
   }
 }
 

@@ -24,14 +24,13 @@ class Itinerary {
   // The first contact was silent, or no use. It stays in doubt until it serves again or is replaced.
   void doubt_first() { first_in_doubt_ = true; }
   bool first_in_doubt() const { return first_in_doubt_; }
-  // A fallback that served is the next one asked, now and after the first contact has served again.
+  // A fallback that served is the next one asked.
   void served_by(NodeId node);
 
  private:
   std::vector<wire::Contact> seeds_;
   wire::Steering steering_;
   std::size_t fallback_turn_ = 0;
-  std::size_t best_fallback_ = 0;  // The last that served.
   std::size_t seed_turn_ = 0;
   std::size_t lone_turn_ = 0;
   bool first_in_doubt_ = false;

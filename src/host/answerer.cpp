@@ -23,6 +23,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.acknowledged};
   if (caller.packed) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
+    crowd_.count(pending.vehicle);
     pending_[ticket] = pending;
   } else {
     // A node learns that its clock is wrong only from vehicles that are steered to its region.

@@ -14,8 +14,14 @@ constexpr Duration kLongestSilence = 180ms;
 
 }  // namespace
 
-void Crowd::arrange(Route own, std::size_t vehicles, bool trusted, Instant now) {
+void Crowd::arrange(Route own, std::size_t dossiers, bool trusted, Instant now) {
   own_ = std::move(own);
+  if (now >= round_ends_) {
+    round_ends_ = now + region::kRound;
+    in_last_round_ = in_this_round_.size();
+    in_this_round_.clear();
+  }
+  const std::size_t vehicles = std::max({dossiers, in_last_round_, in_this_round_.size()});
   // It disperses at three quarters of its size, so that one at the limit is not steered to and fro.
   const std::size_t limit = context_.driver.crowd_limit();
   gathered_ = vehicles >= (gathered_ ? limit - limit / 4 : limit);

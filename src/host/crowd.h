@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <map>
 
@@ -16,8 +18,10 @@ class Crowd {
 
   // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its
   // leader.
-  void arrange(Route own, std::size_t vehicles, bool trusted, Instant now);
+  void arrange(Route own, std::size_t dossiers, bool trusted, Instant now);
   void heard(NodeId node, Instant now);
+  // Vehicles that appear together are a crowd before their dossiers have come.
+  void count(VehicleId vehicle) { in_this_round_.insert(vehicle); }
 
   // Its `leader` is the node to send to, and its members are those to try after that.
   const Route& route_of(VehicleId vehicle) const;
@@ -32,6 +36,9 @@ class Crowd {
 
   Context& context_;
   bool gathered_ = false;
+  absl::flat_hash_set<VehicleId> in_this_round_;
+  std::size_t in_last_round_ = 0;
+  Instant round_ends_;
   Route own_;
   std::map<NodeId, Instant> heard_;  // The spares that have been asked.
   Instant next_recruit_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/time.h"
 #include "host/driver.h"
 
 namespace harborline::host {

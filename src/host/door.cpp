@@ -40,6 +40,8 @@ void Door::answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer&
                 Delivery::kFleeting);
 }
 
+void Door::nod(const Endpoint& to) { context_.driver.send_datagrams(to, std::array<std::uint8_t, 1>{}); }
+
 void Door::pass_on(const RelayedAnswer& relayed) {
   seal_and_send(relayed.vehicle, relayed.endpoint,
                 {relayed.sequence, relayed.stale, relayed.refusal, relayed.steering, relayed.scene});

@@ -25,6 +25,9 @@ class Door {
   // Nothing if the client's steering, with this digest, is already right.
   std::optional<wire::Steering> steering(const Route& route, std::uint32_t client_digest) const;
   void answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer& answer);
+  // One byte, which no client reads. A network may hold up the first packet to an address, and that should
+  // not be the first answer after a takeover.
+  void nod(const Endpoint& to);
   void pass_on(const RelayedAnswer& relayed);
   // False if the frame can't be read.
   bool pass_on(const SharedFrame& shared, Instant now);

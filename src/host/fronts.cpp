@@ -25,7 +25,7 @@ void Fronts::on_recruit(NodeId leader, const Recruit& recruit, Instant now) {
   post.in_reserve = !contains(recruit.fronts, context_.self);
   if (now < post.next_greeting) return;
   post.next_greeting = now + kGreetEvery;
-  tell_followers(recruit.route, Locate{context_.lane.address()}, Dialect::kFirst);
+  tell_followers(recruit.route, Locate{context_.lane.address()});
 }
 
 void Fronts::on_frame(const SharedFrame& shared, Instant now) {
@@ -46,7 +46,7 @@ void Fronts::relay(const wire::Request& request, RegionId region, const Caller& 
   const bool behind = relays_.longest_wait(region, now) > kOverdue;
   if (behind && now - post.heard > kOverdue && now >= post.next_alarm) {
     post.next_alarm = now + replica::kProbeInterval;
-    tell_followers(route, Unanswered{}, Dialect::kPacked);
+    tell_followers(route, Unanswered{});
   }
   // The vehicle's own front has the original, and waits for the same leader. A reserve has no originals to
   // tell that by.
@@ -56,10 +56,13 @@ void Fronts::relay(const wire::Request& request, RegionId region, const Caller& 
   relays_.keep({request, region, caller, route.leader, true}, now);
 }
 
-void Fronts::tell_followers(const Route& route, const PeerMessage& message, Dialect needed) {
+// One of an older release won't tell a front that it has taken over, so it is asked who leads.
+void Fronts::tell_followers(const Route& route, const PeerMessage& message) {
   for (const NodeId member : route.members) {
-    if (member != route.leader && context_.driver.dialect_of(member) >= needed)
-      context_.send(member, route.region, message, Delivery::kFleeting);
+    if (member == route.leader) continue;
+    const bool reads_it = context_.driver.dialect_of(member) >= Dialect::kPacked;
+    context_.send(member, route.region, reads_it ? message : Locate{context_.lane.address()},
+                  Delivery::kFleeting);
   }
 }
 

@@ -30,7 +30,7 @@ class Fronts {
     Instant next_alarm;
   };
 
-  void tell_followers(const Route& route, const PeerMessage& message, Dialect needed);
+  void tell_followers(const Route& route, const PeerMessage& message);
 
   Context& context_;
   Router& router_;

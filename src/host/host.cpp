@@ -8,6 +8,9 @@
 namespace harborline::host {
 namespace {
 
+// More saves packets, and risks a network that forgets a quiet path.
+constexpr std::uint64_t kSweepsPerGreeting = 10;
+
 std::vector<RegionId> expected_regions(const Context& context) {
   std::vector<RegionId> regions = context.cluster->regions_of(context.self);
   std::erase_if(regions, [&](RegionId region) { return !context.lane.has(region); });
@@ -155,6 +158,7 @@ void Host::announce_serving(RegionId region, Epoch epoch) {
 
 void Host::sweep(Now now) {
   next_sweep_ = region::next_beat(now.mono, 1s);
+  ++sweeps_;
   door_.sweep(now.mono);
   relays_.drop_old(now.mono);
   backlog_.sweep(now.mono);
@@ -164,6 +168,9 @@ void Host::sweep(Now now) {
       counters.second_tier_pairs = 0;
   for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
     counters.replicas_recovering += status.role == replica::Role::kRecovering ? 1 : 0;
+    if (status.role == replica::Role::kFollower &&
+        (sweeps_ + raw(status.route.region)) % kSweepsPerGreeting == 0)
+      router_.greet_other_followers(status.route);
     counters.regions_degraded += stand_ins_.stands_in(status.route.region, now.mono) ? 1 : 0;
   }
   for (const auto& [id, leadership] : leaderships_) {

@@ -71,6 +71,7 @@ class Host : private replica::Environment {
   void take_packed(const PackedRequest& packed, RegionId region, Now now);
   void serve_slice_of_backlog(Now now);
   void release_kept(RegionId region, NodeId leader, Now now);
+  void release_to_known_leader(RegionId region, Now now);
   void take_mail(NodeId from, RegionId region, Mail mail, Now now);
   void refuse(RegionId region, Refusal cause);
 
@@ -95,6 +96,7 @@ class Host : private replica::Environment {
   Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
+  std::uint64_t sweeps_ = 0;
   Instant next_sweep_;
 };
 

@@ -30,7 +30,10 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   if (should_shed(datagram, waited, now.mono)) return refuse(region_hint(datagram), Refusal::kOverloaded);
   const auto opened = door_.gateway().open(datagram, from, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&opened)) return refuse(region_hint(datagram), *refusal);
-  if (std::holds_alternative<wire::Incomplete>(opened)) return;
+  if (const auto* incomplete = std::get_if<wire::Incomplete>(&opened)) {
+    if (incomplete->introduction) door_.nod(from);
+    return;
+  }
 
   const wire::Request& request = *std::get<const wire::Request*>(opened);
   if (!request.resent) clock_.observe(request.sender.group, request.sent, {now.mono, now.wall - waited});
@@ -108,6 +111,12 @@ void Host::release_kept(RegionId region, NodeId leader, Now now) {
     dispatch(kept.request, region, kept.caller, now);
 }
 
+// A front has no seat, so it goes by what it has been told.
+void Host::release_to_known_leader(RegionId region, Now now) {
+  if (!fronts_for(region, now.mono)) return;
+  if (const auto leader = router_.route(region).leader) release_kept(region, *leader, now);
+}
+
 void Host::serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now) {
   if (caller.hops > kMostRelays || now.mono - caller.arrived > kDeadline)
     return refuse(region, Refusal::kUnserved);
@@ -136,8 +145,9 @@ void Host::relay(const wire::Request& request, RegionId region, const Caller& ca
   // A replica with no leader of its own, one that is recovering say, may still have heard of one.
   std::optional<NodeId> leader = replica->leader ? replica->leader : router_.route(region).leader;
   if (leader == context_.self) leader.reset();
-  // A front sends its reports to each new leader itself.
-  if (leader && caller.packed && !contains(replica->members, caller.path.node)) return;
+  // A front sends its reports to each new leader itself, once it knows of it.
+  if (leader && caller.packed && !contains(replica->members, caller.path.node))
+    return context_.send(caller.path.node, region, router_.route(region), Delivery::kFleeting);
   const bool sends = leader && !(request.resent && relays_.copies_pile_up(region, now.mono));
   if (sends)
     context_.send(*leader, region, door_.relayed_form(request, caller, leader, now.mono),
@@ -209,7 +219,7 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
           [&](const Recruit& recruit) {
             if (!for_region || recruit.route.region != region || recruit.route.leader != from) return;
             fronts_.on_recruit(from, recruit, now.mono);
-            if (router_.route(region).leader == from) release_kept(region, from, now);
+            release_to_known_leader(region, now);
           },
           [&](Enlisted) {
             if (Leadership* leadership = leadership_of(region)) leadership->heard_spare(from, now.mono);
@@ -222,13 +232,18 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
             if (auto route = registers_.route(region))
               context_.send(from, locate.lane, *route, Delivery::kFleeting);
           },
-          [&](const Route& route) { router_.learn(from, route); },
+          [&](const Route& route) {
+            router_.learn(from, route);
+            release_to_known_leader(route.region, now);
+          },
           [&](const Serving& serving) {
             const auto route = registers_.route(region);
-            const bool fronting = fronts_for(region, now.mono);
-            if (fronting) router_.heard(region, serving.epoch, from);
-            if (fronting ? router_.route(region).leader == from : route && route->epoch <= serving.epoch)
+            if (fronts_for(region, now.mono)) {
+              router_.heard(region, serving.epoch, from);
+              release_to_known_leader(region, now);
+            } else if (route && route->epoch <= serving.epoch) {
               release_kept(region, from, now);
+            }
           },
           [&](const Bulletin& bulletin) {
             if (bulletin.fleet_time) clock_.hear_leader(*bulletin.fleet_time, now);

@@ -59,8 +59,7 @@ void Router::relay(RegionId region, const PeerMessage& report, Instant now) {
   const Known& entry = known(region);
   if (entry.unanswered_probes <= kProbesOfTheMembers) return;
   for (const NodeId member : entry.route.members) {
-    if (member != likeliest_leader(entry.route))
-      context_.send(member, region, report, Delivery::kFleeting);
+    if (member != likeliest_leader(entry.route)) context_.send(member, region, report, Delivery::kFleeting);
   }
 }
 
@@ -105,6 +104,13 @@ void Router::announce(RegionId region, Instant now) {
   for (const RegionId neighbour : region::regions_around(*context_.cluster->city, region, kNeighbourhoodM)) {
     for (const NodeId member : route(neighbour).members)
       context_.send(member, neighbour, news, Delivery::kOrdered);
+  }
+}
+
+void Router::greet_other_followers(const Route& route) {
+  for (const NodeId member : route.members) {
+    if (member != context_.self && member != route.leader)
+      context_.send(member, route.region, Locate{context_.lane.address()}, Delivery::kFleeting);
   }
 }
 

@@ -14,7 +14,8 @@ namespace harborline::host {
 // so its work does not grow with the city. A wrong guess costs a hop or a message, and never safety.
 class Router {
  public:
-  Router(Context& context, const replica::Registers& registers) : context_(context), registers_(registers), dials_(context.driver) {}
+  Router(Context& context, const replica::Registers& registers)
+      : context_(context), registers_(registers), dials_(context.driver) {}
 
   Route route(RegionId region);
   // To the region's leader, as best known.
@@ -34,6 +35,9 @@ class Router {
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
   void announce(RegionId region, Instant now);
+
+  // Keeps up the link between a region's followers, which nothing else uses until a takeover.
+  void greet_other_followers(const Route& route);
 
   // Asks after silent leaders, and returns when it next may.
   Instant probe(Instant now);

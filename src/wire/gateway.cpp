@@ -142,7 +142,7 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   sender.allowance.charge(now);
   if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
   const std::optional<ByteView> message = sender.reassembler.add(raw(run.id), piece, joined_);
-  if (!message || message->empty()) return Incomplete{};
+  if (!message || message->empty()) return Incomplete{.introduction = message.has_value()};
 
   sender.allowance.charge(now, kReportTokens);
   Reader reader(*message);

@@ -11,7 +11,9 @@
 
 namespace harborline::wire {
 
-struct Incomplete {};  // A fragment, or a datagram that only introduces its sender.
+struct Incomplete {
+  bool introduction = false;  // It only introduces its sender. Otherwise it is a fragment.
+};
 
 // A node's end of the vehicles' protocol: certificates, shared keys, replays, rate limits and fragments. No
 // I/O.

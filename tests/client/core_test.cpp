@@ -98,15 +98,6 @@ TEST_F(ClientCore, SendsEachFallbackOneCopyOfWhatALeaderIsVerySlowToAnswer) {
   EXPECT_THAT(requests(), ElementsAre(before[0] + 5, before[1] + 5, before[2] + 5, before[3]));
 }
 
-TEST_F(ClientCore, SendsEachReportOnceToALeaderThatIsAWholeReportBehind) {
-  rig_.drive(16);
-  for (Rig::Node& node : rig_.nodes) node.delay = 120ms;
-  rig_.drive(3);
-  const std::vector<std::size_t> before = requests();
-  rig_.drive(16);
-  EXPECT_THAT(requests(), ElementsAre(before[0] + 16, before[1], before[2], before[3]));
-}
-
 TEST_F(ClientCore, StallsDoNotMakeItSlowToNoticeACrash) {
   rig_.drive(16);
   rig_.nodes[0].delay = 140ms;

@@ -104,6 +104,40 @@ TEST_F(CrowdedRegion, AFrontThatIsCutOffFromTheNodesCostsNoReport) {
   EXPECT_EQ(next_second().fresh, 10 * kCars);
 }
 
+TEST_F(CrowdedRegion, AFrontThatNoVehicleCanReachCostsNoReport) {
+  gather(300);
+  node(kFront).out_of_range = true;
+  EXPECT_EQ(next_second().missed, 0);
+  EXPECT_EQ(next_second().missed, 0);
+}
+
+TEST_F(CrowdedRegion, ALeaderThatNoVehicleCanReachIsServedThroughItsFollowers) {
+  road_.world.crowd_limit = SIZE_MAX;
+  gather(150);
+  node(kLeader).out_of_range = true;
+  EXPECT_EQ(next_second().missed, 0);
+  EXPECT_EQ(next_second().missed, 0);
+}
+
+TEST_F(CrowdedRegion, AFollowerThatIsCutOffDoesNotDrawVehiclesFromOneThatReachesTheLeader) {
+  road_.world.crowd_limit = SIZE_MAX;
+  gather();
+  node(kLeader).out_of_range = node(kHeir).cut_off = true;
+  EXPECT_EQ(next_second().fresh, 10 * kCars);
+  EXPECT_EQ(next_second().fresh, 10 * kCars);
+}
+
+TEST_F(CrowdedRegion, VehiclesThatAppearTogetherHaveFrontsBeforeTheirDossiersCome) {
+  road_.dial = 2s;
+  for (const std::size_t spare : {kReserve, kFront, kOtherFront}) {
+    for (std::size_t member = kLeader; member <= kThird; ++member) road_.link(node(spare), node(member));
+  }
+  for (int car = 0; car < kCars; ++car) road_.add_car(kRegion);
+  road_.world.run_for(500ms);
+  const Second second = next_second();
+  EXPECT_GE(second.datagrams[kFront] + second.datagrams[kOtherFront], 10 * kCars);
+}
+
 TEST_F(CrowdedRegion, ItIsServedAgainSoonAfterBothFrontsDie) {
   gather();
   node(kFront).alive = node(kOtherFront).alive = false;

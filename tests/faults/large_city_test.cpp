@@ -35,6 +35,38 @@ TEST(LargeCity, LinksDoNotGrowWithTheCity) {
   EXPECT_LT(links_after_a_start(240, 3, 2s), links_after_a_start(120, 3, 2s) + 6);
 }
 
+TEST(LargeCity, AnHeirDialsNoHomeUntilItHasTakenOverAndThenAFewAtATime) {
+  LongRoad road(120);
+  for (int car = 0; car < 100; ++car) road.add_car(kRegion);
+  road.world.run_for(5s);
+  const LongRoad::Node& heir = road.preferred_node(kRegion, 1);
+  const std::size_t before = heir.links.size();
+  road.dial = 500ms;
+  road.preferred_node(kRegion, 0).alive = false;
+  road.world.run_for(350ms);
+  EXPECT_LE(heir.links.size(), before + 6) << "the members of the two regions beside it";
+  const std::size_t taken_over = heir.links.size();
+  road.world.run_for(250ms);
+  EXPECT_GT(heir.links.size(), taken_over);
+  EXPECT_LE(heir.links.size(), taken_over + 4);
+  road.dial = 5ms;
+  road.world.run_for(5s);
+  EXPECT_GT(heir.links.size(), 60);
+}
+
+TEST(LargeCity, ATakeoverNeedsNoPathThatHasNeverBeenUsed) {
+  LongRoad road(kNodes);
+  LongRoad::Node& heir = road.preferred_node(kRegion, 1);
+  LongRoad::Node& third = road.preferred_node(kRegion, 2);
+  heir.links.erase(third.number());
+  third.links.erase(heir.number());
+  road.add_car(kRegion);
+  road.world.run_for(11s);
+  EXPECT_TRUE(heir.links.contains(third.number()));
+  EXPECT_GT(heir.datagrams_sent, 0);
+  EXPECT_GT(third.datagrams_sent, 0);
+}
+
 TEST(LargeCity, ACarThatKnowsOnlyItsSeedsMissesNoReport) {
   LongRoad road(kNodes);
   for (int region = 0; region < kNodes; ++region) road.add_car(region);

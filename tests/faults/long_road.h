@@ -24,10 +24,14 @@ class LongRoad {
       wake({});
     }
 
+    int number() const { return number_; }
+
     bool alive = true;
-    bool cut_off = false;  // From the other nodes.
+    bool cut_off = false;       // From the other nodes.
+    bool out_of_range = false;  // Of the cars.
     host::Dialect dialect = host::Dialect::kLatest;
     int datagrams_received = 0;
+    int datagrams_sent = 0;
     std::map<int, Duration> links;  // When each is ready.
 
    private:
@@ -51,6 +55,8 @@ class LongRoad {
 
     void send_datagrams(const Endpoint& to, ByteView datagrams) override {
       wire::for_each_datagram(datagrams, [&](ByteView datagram) {
+        ++datagrams_sent;
+        if (out_of_range) return;
         road_.world.after(kRadioDelay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
           road_.cars.at(station_at(to)).hear(bytes);
         });
@@ -136,6 +142,7 @@ class LongRoad {
     void send(const Endpoint& to, ByteView datagram) override {
       road_.world.after(kRadioDelay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
         Node& node = road_.nodes.at(station_at(to));
+        if (node.out_of_range) return;
         node.give([&](host::Host& host, Now now) {
           ++node.datagrams_received;
           host.on_datagram(endpoint_of(number_), bytes, {}, now);
@@ -159,6 +166,7 @@ class LongRoad {
     world.run_for(1s);
   }
 
+  void link(Node& one, Node& other) { one.links[other.number()] = other.links[one.number()] = world.now(); }
   Car& add_car(int region) { return cars.emplace_back(*this, region); }
   Node& preferred_node(int region, std::size_t place) {
     return nodes.at(raw(cluster->preferred_nodes(static_cast<RegionId>(region)).at(place)));
