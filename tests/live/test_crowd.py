@@ -12,7 +12,7 @@ class OneCoreCluster(Cluster):
     """Its nodes start on one core, and so take themselves for small machines. Then they may use any."""
 
     def run(self, command, *arguments, **options):
-        if command != "up":
+        if command not in ("up", "nodes restart"):
             return super().run(command, *arguments, **options)
         cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, {min(cores)})

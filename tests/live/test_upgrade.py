@@ -13,6 +13,7 @@ import pytest
 from convoy import START
 from platoons import Platoons
 from rig import PROGRAM, Cluster, eventually, harborline
+from test_crowd import OneCoreCluster
 from trial import Trial, end, flagged_vehicles, pause, simulated, swap_disk
 
 RELEASED = {
@@ -103,6 +104,26 @@ def test_a_rolling_restart_goes_back_on_the_same_disks(cluster, traffic, release
     cluster.run("nodes restart")
     roll_under_load(cluster, traffic, PROGRAM, released)
     assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
+
+
+@only_for(RELEASED.keys() - OLDER_STORES)
+def test_a_crowd_with_fronts_is_served_as_its_nodes_go_back_and_come_forward(tmp_path, released):
+    junction = simulated(tmp_path, "intersection", seconds=40, seed=1, connected=180)
+    with OneCoreCluster(tmp_path, junction.city, nodes=6) as cluster:
+        cluster.settle()
+        leader, heir, _ = cluster.status()["regions"][0]["replicas"]
+        with Trial(cluster, junction) as trial:
+            trial.at(2)
+            cluster.program = released
+            for node in (heir, leader):
+                cluster.run("nodes restart", node)
+            cluster.run("nodes restart")
+            cluster.program = PROGRAM
+            cluster.run("nodes restart")
+        trial.assert_safe()
+        trial.assert_healed()
+        deliveries = trial.record.deliveries
+        assert sum(delivery["latency_ms"] is None for delivery in deliveries) <= len(deliveries) // 100
 
 
 def test_old_and_new_nodes_take_over_from_each_other(cluster, traffic):
