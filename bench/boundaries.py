@@ -8,13 +8,18 @@ import statistics
 import subprocess
 import tempfile
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 CATCH_S = 3
 SCRIPTS = ["across-boundary", "phantom-across-boundary", "weaving", "two-stories", "turning-up-far-away"]
 # Each gives a segment's region from the one that the simulator drew, and from its place in the file.
-MAPS = {"one region": lambda *_: 0, "as drawn": lambda drawn, _: drawn, "one a segment": lambda _, at: at}
+MAPS: dict[str, Callable[[int, int], int]] = {
+    "one region": lambda _drawn, _index: 0,
+    "as drawn": lambda drawn, _index: drawn,
+    "one a segment": lambda _drawn, index: index,
+}
 
 
 def redrawn(city: Path, layout: str) -> Path:
