@@ -1,5 +1,7 @@
 #include "trust/charges.h"
 
+#include "trust/docket.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -36,8 +38,10 @@ float lengthen_miss_or_phantom(const Look& look, Weighed weighed, const Conditio
   if (pair.run_s == 0 || !pair.grace_s) pair.grace_s = weighed.grace_s;
   weighed.grace_s = *pair.grace_s;
   const float due = run_surprise(pair.run_s, weighed);
+  // What a run has been charged isn't stored. A pair that holds next to nothing can't have paid what is due.
+  const bool may_owe = pair.inherited || pair.net() < kDemotionNats;
   const float charged =
-      pair.run_s == 0 ? 0 : pair.run_nats.value_or(pair.inherited ? std::min(due, pair.net()) : due);
+      pair.run_s == 0 ? 0 : pair.run_nats.value_or(may_owe ? std::min(due, pair.net()) : due);
   pair.run_s = std::max(pair.run_s, look.lasted_s);
   pair.proven = look.sureness == 1;
   pair.lingered = look.lingered;
