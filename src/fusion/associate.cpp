@@ -47,9 +47,11 @@ bool outlives(const Track& one, const Track& other) {
                                         std::tie(other.tally.ballot.seen, other.tally.reporters, one.id);
 }
 
-// A new leader has no votes to go by, so of two twins it keeps the one that its predecessor believed in.
+// A new leader has no votes to go by, nor has one whose vehicles have yet to regain their weight. So of two
+// twins it keeps the one that was believed in.
 bool is_heir(const Track& one, const Track& other) {
-  return one.inherited && one.committed_existence > other.committed_existence + kClearlyMoreBelieved;
+  const bool unheard = one.inherited || (one.tally.reporters > 0 && one.tally.ballot.seen == 0);
+  return unheard && one.committed_existence > other.committed_existence + kClearlyMoreBelieved;
 }
 
 }  // namespace

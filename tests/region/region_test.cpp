@@ -155,6 +155,31 @@ void watch_truck(Street& street, std::size_t reports, float& second) {
   }
 }
 
+// As weights return one vehicle at a time, a twin that formed without them may have the only witness.
+TEST_F(RegionTest, ALeaderThatRegainsItsMajorityDoesNotTradeABelievedTrackForItsTwin) {
+  const auto passer_sees_truck = [&](float north_m) {
+    Report report = report_at({-265, -16});
+    report.objects.push_back({.kind = ObjectClass::kTruck, .offset = {15, 16 + north_m}, .velocity = Vec2{}});
+    send(0, "passer", report);
+  };
+  passer_sees_truck(0);
+  gather(-250, 2s);
+  west.stalled = true;
+  gather(-250, 400ms);
+  passer_sees_truck(3);
+  gather(-250, 100ms);
+  west.stalled = false;
+  wait(40ms);
+  passer_sees_truck(2);
+  west.answers.clear();
+  gather(-250, 300ms);
+  for (const auto& [ticket, scene] : west.answers) {
+    EXPECT_TRUE(std::ranges::any_of(scene.objects, [](const SceneObject& object) {
+      return object.kind == ObjectClass::kTruck && object.existence > 0.9F && object.age_s < 0.1F;
+    }));
+  }
+}
+
 TEST(Takeover, ABeliefIsInheritedWhateverTheNewLeadersTimeOfDay) {
   for (const Duration error : std::initializer_list<Duration>{-1h, -2s, 600ms, 1200ms, 2s, 1h}) {
     Street street;
