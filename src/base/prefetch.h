@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <span>
+#include <vector>
 
 namespace harborline {
 
@@ -18,12 +19,21 @@ void prefetch(std::span<T> items) {
     static_cast<void>(char{bytes[offset]});
 }
 
-// Asks for an item without waiting for it.
+// Asks for memory without waiting for it.
+inline void hint(const void* start, std::size_t bytes) {
+  for (std::size_t offset = 0; offset < bytes; offset += kCacheLineBytes)
+    __builtin_prefetch(static_cast<const char*>(start) + offset);
+  asm volatile("");  // Or g++ takes a function that only hints for one with no effect, and drops its calls.
+}
+
 template <class T>
 void hint(const T& item) {
-  for (std::size_t offset = 0; offset < sizeof item; offset += kCacheLineBytes)
-    __builtin_prefetch(reinterpret_cast<const char*>(&item) + offset);
-  asm volatile("");  // Or g++ takes a function that only hints for one with no effect, and drops its calls.
+  hint(&item, sizeof item);
+}
+
+template <class T>
+void hint_items(const std::vector<T>& items) {
+  hint(items.data(), items.size() * sizeof(T));
 }
 
 // Calls `visit` with each index below `count`, and `fetch` with each a few turns earlier. Where a visit takes

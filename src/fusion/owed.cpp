@@ -26,23 +26,24 @@ void Owed::add(const Claim& sighting, Vec2 place, float within_m, Slot slot, Ins
   if (is_near(slot, place, measured, within_m - kSteadyWithinM) &&
       tracks_[slot].tally.ballot.seen >= kSteadyWitnesses)
     return;
-  if (debts_.size() == kMostDebts) {
+  if (debts_.size() - first_ == kMostDebts) {
     overflowed_ = true;
     return;
   }
-  debts_.push_back({sighting, within_m, slot, measured, now});
-  debts_.back().sighting.position = place;
+  debts_.push_back({place, within_m, slot, measured});
+  sightings_.push_back({sighting, now});
 }
 
-Slot Owed::find_or_start(const Debt& debt) {
+Slot Owed::find_or_start(const Debt& debt, Claim sighting) {
   thread_local Forecast forecast;
   thread_local std::vector<Slot> near;
-  tracks_.forecast(debt.sighting.position, debt.measured, forecast);
+  tracks_.forecast(debt.place, debt.measured, forecast);
   forecast.around({}, debt.within_m, near);
   const auto shown = std::ranges::find_if(
       near, [&](Slot slot) { return tracks_[slot].tally.reporters > 0 || tracks_[slot].rounds_owed > 0; });
   if (shown != near.end()) return *shown;
-  const Slot slot = tracks_.start(debt.sighting, debt.measured);
+  sighting.position = debt.place;
+  const Slot slot = tracks_.start(sighting, debt.measured);
   if (slot != kNoSlot) tracks_[slot].echo = true;
   return slot;
 }
@@ -50,12 +51,13 @@ Slot Owed::find_or_start(const Debt& debt) {
 bool Owed::settle(Instant now) {
   if (std::exchange(settled_, now) == now) return true;
   expire(now);
-  for (Debt& debt : debts_) {
-    if (is_near(debt.slot, debt.sighting.position, debt.measured, debt.within_m)) continue;
-    debt.slot = find_or_start(debt);
+  for (std::size_t index = first_; index < debts_.size(); ++index) {
+    Debt& debt = debts_[index];
+    if (is_near(debt.slot, debt.place, debt.measured, debt.within_m)) continue;
+    debt.slot = find_or_start(debt, sightings_[index].claim);
     if (debt.slot == kNoSlot) {
       // The table is full, and scenes will say so. Searching it for the rest would add to the overload.
-      debts_.clear();
+      clear();
       return false;
     }
     tracks_[debt.slot].rounds_owed = kRoundsOwed;
@@ -64,7 +66,17 @@ bool Owed::settle(Instant now) {
 }
 
 void Owed::expire(Instant now) {
-  while (!debts_.empty() && now - debts_.front().arrived > kOwedFor) debts_.pop_front();
+  std::size_t end = first_;
+  while (end < debts_.size() && now - sightings_[end].arrived > kOwedFor) ++end;
+  drop(end);
+}
+
+void Owed::drop(std::size_t end) {
+  first_ = end;
+  if (2 * first_ < debts_.size()) return;
+  debts_.erase(debts_.begin(), debts_.begin() + static_cast<std::ptrdiff_t>(first_));
+  sightings_.erase(sightings_.begin(), sightings_.begin() + static_cast<std::ptrdiff_t>(first_));
+  first_ = 0;
 }
 
 }  // namespace harborline::fusion

@@ -1,8 +1,6 @@
 // Holds scenes to the promise that nothing reported is dropped.
 #pragma once
 
-#include <deque>
-
 #include "fusion/tracks.h"
 
 namespace harborline::fusion {
@@ -20,22 +18,31 @@ class Owed {
   bool settle(Instant now);
   void expire(Instant now);
   // For when the tracks are replaced.
-  void clear() { debts_.clear(); }
+  void clear() { drop(debts_.size()); }
 
  private:
+  // What each scene checks. There are hundreds, so the rest of the sighting is kept apart.
   struct Debt {
-    Claim sighting;
+    Vec2 place;
     float within_m = 0;
     Slot slot = kNoSlot;
     Instant measured;
+  };
+  struct Sighting {
+    Claim claim;
     Instant arrived;
   };
 
   bool is_near(Slot slot, Vec2 place, Instant measured, float within_m) const;
-  Slot find_or_start(const Debt& debt);
+  Slot find_or_start(const Debt& debt, Claim sighting);
+  // Drops all before this place.
+  void drop(std::size_t end);
 
   Tracks& tracks_;
-  std::deque<Debt> debts_;  // In order of arrival.
+  // In order of arrival. Those before `first_` are dropped, and their room is taken back from time to time.
+  std::vector<Debt> debts_;
+  std::vector<Sighting> sightings_;
+  std::size_t first_ = 0;
   Instant settled_;
   bool overflowed_ = false;
 };

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "model/refusal.h"
 #include "model/report.h"
@@ -54,6 +55,9 @@ struct Visitor {
 class Admission {
  public:
   Visitor& visitor(VehicleId vehicle) { return visitors_[vehicle]; }
+  void expect(VehicleId vehicle) const {
+    if (const auto found = visitors_.find(vehicle); found != visitors_.end()) hint(found->second);
+  }
   void forget_absent(Instant now);
 
  private:

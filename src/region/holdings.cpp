@@ -13,8 +13,8 @@ bool Held::overtook(WallTime measured, Now now) const {
 }
 
 Held* Holdings::find(VehicleId vehicle) {
-  const auto found = held_.find(vehicle);
-  return found == held_.end() ? nullptr : &found->second;
+  const auto found = index_.find(vehicle);
+  return found == index_.end() ? nullptr : found->second;
 }
 
 Held* Holdings::take_in(custody::Received received, Instant now) {
@@ -25,8 +25,9 @@ Held* Holdings::take_in(custody::Received received, Instant now) {
     return nullptr;
   }
   const Stamp stamp = dossier->stamp();
-  return &(held_[received.vehicle] = {
-               .dossier = std::move(*dossier), .came_with = stamp, .taken_in = now, .last_report = now});
+  return index_[received.vehicle] =
+             &(held_[received.vehicle] = {
+                   .dossier = std::move(*dossier), .came_with = stamp, .taken_in = now, .last_report = now});
 }
 
 std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody, Instant now) {
@@ -44,6 +45,7 @@ std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody,
     } else {
       custody.park(vehicle, encode(held.dossier), now);
     }
+    index_.erase(vehicle);
     item = held_.erase(item);
     changed_ = true;
   }

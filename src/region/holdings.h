@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <utility>
 
@@ -46,6 +48,7 @@ class Holdings {
 
  private:
   std::map<VehicleId, Held> held_;
+  absl::flat_hash_map<VehicleId, Held*> index_;  // A search of the tree would wait for memory at each level.
   std::map<VehicleId, Bytes> unreadable_;
   bool changed_ = false;
 };

@@ -8,6 +8,12 @@ namespace harborline::region {
 
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {
+  // All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
+  Held* held = holdings_.find(sender.vehicle);
+  admission_.expect(sender.vehicle);
+  engine_.expect(sender.vehicle);
+  if (held != nullptr) hint_items(held->dossier.pairs);
+
   const City& city = setup_.city;
   const Vec2 position = city.plane().to_plane(report.position);
   const auto serving = city.serving_segment(position, setup_.id);
@@ -25,7 +31,6 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   // Good for one report. The holder renews it with each stamp, so a wrong one can't mislead for ever.
   const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
-  Held* held = holdings_.find(sender.vehicle);
   if (const auto refusal = fuse(sender, report, position, held, now)) {
     count_refusal(*refusal);
     if (*refusal == Refusal::kTooFrequent && held != nullptr && visitor.floods_with(report.measured))
@@ -107,6 +112,7 @@ void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
 void Region::fuse_view(RegionId from, const ViewHeader& header, ByteView view, Instant weight_until,
                        Now now) {
   Visitor& visitor = admission_.visitor(header.vehicle);
+  engine_.expect(header.vehicle);
   std::optional<Stamp> weight;
   if (header.stamp) {
     weight = stamps_.see(header.vehicle, *header.stamp, now.mono);

@@ -37,6 +37,19 @@ Engine::Engine(const City& city, RegionId region, const SensorModel& model,
 
 Engine::~Engine() = default;
 
+void Engine::expect(VehicleId vehicle) const {
+  const fusion::Voter* voter = state_->voters.find(vehicle);
+  const auto file = state_->cases.find(vehicle);
+  if (voter != nullptr) {
+    hint_items(voter->slots);
+    hint_items(voter->votes);
+  }
+  if (file == state_->cases.end()) return;
+  hint(file->second);
+  file->second.miss_runs.expect();
+  file->second.lone_runs.expect();
+}
+
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier& dossier, Instant now) {
   State& state = *state_;
   const Report& report = arrival.report;

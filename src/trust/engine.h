@@ -46,6 +46,8 @@ class Engine {
   Engine(const City& city, RegionId region, const SensorModel& model, std::unique_ptr<Examiner> examiner);
   ~Engine();
 
+  // Starts to fetch what is known of a vehicle whose report or view is about to be fused.
+  void expect(VehicleId vehicle) const;
   // Fuses a report from a vehicle whose dossier is held here, and judges it.
   Judgement judge(const Arrival& arrival, const Stamp& committed, Dossier& dossier, Instant now);
   // Fuses a report that nobody here can judge. It has no weight, and its objects still show.

@@ -12,6 +12,7 @@ class LoneRuns {
  public:
   // Takes up the runs that another leader or holder began, whose last report was `elapsed_s` ago.
   void take_up(std::span<const Pair> pairs, float elapsed_s);
+  void expect() const { hint_items(runs_); }
   // Starts a report that stands for this long.
   void step(float step_s);
   // Adds the look to its run, and gives it the run's accounts.

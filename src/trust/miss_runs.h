@@ -61,6 +61,10 @@ struct MissRun {
 
 class MissRuns {
  public:
+  void expect() const {
+    hint_items(runs_);
+    hint_items(scars_);
+  }
   const MissRun* find(ObjectId track) const;
   // The run that this report lengthens, or starts. A new one takes up any that `pairs` hold at `place`.
   MissRun& go_on(const fusion::Glimpse& glimpse, ObjectId track, Vec2 place, const fusion::Voter& voter,
