@@ -159,11 +159,15 @@ void City::regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) 
 }
 
 void City::walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const {
-  map_->walls.each_in(Bounds::around(place, radius_m), [&](const Wall& wall) {
-    if (norm_squared(place - nearest_between(wall.from, wall.to, place)) <= radius_m * radius_m) {
-      out.push_back(wall);
-    }
-  });
+  const auto is_near = [&](const Wall& wall) {
+    const Vec2 along = wall.to - wall.from;
+    const Vec2 offset = place - wall.from;
+    // Its absolute values keep this within 0 and 1 with no branch.
+    const float share = dot(offset, along) / (norm_squared(along) + 1e-12F);
+    const float clamped = (std::abs(share) - std::abs(share - 1) + 1) / 2;
+    return norm_squared(offset - along * clamped) <= radius_m * radius_m;
+  };
+  map_->walls.append_in(Bounds::around(place, radius_m), is_near, out);
 }
 
 }  // namespace harborline

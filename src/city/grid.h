@@ -36,22 +36,24 @@ class Grid {
 
   // Visits, once each, the lines that touch the box, and some others near it.
   void each_in(const Bounds& box, auto&& visit) const {
-    const bool overlaps = box.low.x <= bounds_.high.x && box.high.x >= bounds_.low.x &&
-                          box.low.y <= bounds_.high.y && box.high.y >= bounds_.low.y;
-    if (!overlaps || entries_.empty()) return;
-    const std::size_t left = column_of(box.low.x);
-    const std::size_t right = column_of(box.high.x);
-    const std::size_t bottom = row_of(box.low.y);
-    const std::size_t top = row_of(box.high.y);
-    for (std::size_t row = bottom; row <= top; ++row) {
-      const std::uint32_t* starts = &starts_[row * columns_];
-      // A line in several cells counts in the lowest and leftmost that the box shares with it.
-      for (std::uint32_t index = starts[left]; index < starts[right + 1]; ++index) {
-        const Entry& entry = entries_[index];
-        if ((entry.leftmost || index < starts[left + 1]) && (entry.lowest || row == bottom))
-          visit(entry.line);
+    each_row_in(box, [&](std::span<const Entry> entries, auto counts) {
+      for (const Entry& entry : entries) {
+        if (counts(entry)) visit(entry.line);
       }
-    }
+    });
+  }
+
+  // Appends those of the same lines that pass the test. It suits a test whose outcome is hard to predict.
+  void append_in(const Bounds& box, auto&& test, std::vector<Line>& out) const {
+    each_row_in(box, [&](std::span<const Entry> entries, auto counts) {
+      std::size_t size = out.size();
+      out.resize(size + entries.size());
+      for (const Entry& entry : entries) {
+        out[size] = entry.line;
+        size += counts(entry) & test(entry.line);
+      }
+      out.resize(size);
+    });
   }
 
  private:
@@ -60,6 +62,26 @@ class Grid {
     bool leftmost = false;
     bool lowest = false;
   };
+
+  // Visits the entries in each row of the box's cells, with a test of whether one counts: a line in several
+  // cells does in the lowest and leftmost that the box shares with it.
+  void each_row_in(const Bounds& box, auto&& visit) const {
+    const bool overlaps = box.low.x <= bounds_.high.x && box.high.x >= bounds_.low.x &&
+                          box.low.y <= bounds_.high.y && box.high.y >= bounds_.low.y;
+    if (!overlaps || entries_.empty()) return;
+    const std::size_t left = column_of(box.low.x);
+    const std::size_t right = column_of(box.high.x);
+    const std::size_t bottom = row_of(box.low.y);
+    const std::size_t top = row_of(box.high.y);
+    const Entry* all = entries_.data();
+    for (std::size_t row = bottom; row <= top; ++row) {
+      const std::uint32_t* starts = &starts_[row * columns_];
+      visit(std::span(all + starts[left], all + starts[right + 1]),
+            [second_cell = all + starts[left + 1], is_bottom = row == bottom](const Entry& entry) {
+              return (entry.leftmost | (&entry < second_cell)) & (entry.lowest | is_bottom);
+            });
+    }
+  }
 
   std::size_t cell_along(float value, float low, float high) const {
     return static_cast<std::uint32_t>((std::clamp(value, low, high) - low) * cells_per_m_);

@@ -4,7 +4,7 @@ namespace harborline::fusion {
 namespace {
 
 // The unknowns are shift x, shift y, turn and lead, scaled so that a unit of each moves a typical object 1 m.
-using Column = std::array<float, 4>;
+using Column [[gnu::vector_size(4 * sizeof(float))]] = float;
 constexpr float kLeverM = 35;
 constexpr float kLeverMps = 8;
 // In matches. More holds the estimate steady when matches are few, and follows a jump more slowly.
@@ -42,8 +42,7 @@ Column solve(std::array<Column, 4> matrix, Column values) {
     for (std::size_t row = 0; row < 4; ++row) {
       if (row == pivot) continue;
       const float factor = matrix[row][pivot] / matrix[pivot][pivot];
-      for (std::size_t column = 0; column < 4; ++column)
-        matrix[row][column] -= factor * matrix[pivot][column];
+      matrix[row] -= factor * matrix[pivot];
       values[row] -= factor * values[pivot];
     }
   }
@@ -120,12 +119,9 @@ Alignment refit(const Alignment& current, const View& view, const Associator& ma
     const float weight = support / square(1 + norm_squared(miss) / square(tolerance_m));
     const Column east{1, 0, lever.y, motion.x};
     const Column north{0, 1, -lever.x, motion.y};
-    for (std::size_t row = 0; row < 4; ++row) {
-      for (std::size_t column = 0; column < 4; ++column) {
-        normal[row][column] += weight * east[row] * east[column] + weight * north[row] * north[column];
-      }
-      pull[row] += weight * miss.x * east[row] + weight * miss.y * north[row];
-    }
+    for (std::size_t row = 0; row < 4; ++row)
+      normal[row] += weight * east[row] * east + weight * north[row] * north;
+    pull += weight * miss.x * east + weight * miss.y * north;
   }
   const Column held{current.shift.x, current.shift.y, current.turn_rad * kLeverM, current.lead_s * kLeverMps};
   const float anchor = kLeastAnchor + kAnchorShare * normal[0][0];

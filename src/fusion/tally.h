@@ -46,19 +46,13 @@ struct Ballot {
     missed_weight += sign * weight;
   }
 
-  bool denied() const { return missed >= 2 && missed > seen; }
+  bool denied() const { return (missed >= 2) & (missed > seen); }
 };
 
 struct Tally {
   // A vote of no witness, or an outlier, places an object only when nothing better does.
   static constexpr double kFaintWeight = 0.25;
 
-  // Each sighting is a line p + v t, where t runs from the table's epoch. These are their weighted sums.
-  double pull = 0;
-  double x = 0;
-  double y = 0;
-  double vx = 0;
-  double vy = 0;
   Ballot ballot;
   std::int16_t reporters = 0;   // Witnesses or not.
   std::int16_t seconders = 0;   // Reporters for whom another vehicle speaks.
@@ -66,6 +60,12 @@ struct Tally {
   std::array<std::int16_t, kObjectClassCount> classes{};
   std::int16_t boxes = 0;
   std::array<std::int32_t, 3> box{};  // Length, width and height, in PackedSize's steps.
+  // Each sighting is a line p + v t, where t runs from the table's epoch. These are their weighted sums.
+  double pull = 0;
+  double x = 0;
+  double y = 0;
+  double vx = 0;
+  double vy = 0;
 
   // `age_s` runs from the vote's instant to the epoch.
   void count(const Vote& vote, double age_s, int sign) {

@@ -52,6 +52,13 @@ void Tracks::mark_inside(const Area& area, float since_epoch, Marks& out) const 
   area.has_cells(std::span(cells).first(slots()), clear_marks(out, slots()));
 }
 
+void Tracks::list_inside(const Area& area, float since_epoch, std::vector<Slot>& out) const {
+  std::array<std::int32_t, kMaxTracks> cells;
+  find_cells(x_.data(), y_.data(), vx_.data(), vy_.data(), cells.data(), slots(), since_epoch, area);
+  out = order_;
+  keep_if(out, [&](Slot slot) { return area.has_cell(cells[slot]); });
+}
+
 void Tracks::forecast(Vec2 standpoint, Instant time, Forecast& out) const {
   out.standpoint = standpoint;
   out.since_epoch_s = since_epoch_s(time);

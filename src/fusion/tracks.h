@@ -54,8 +54,8 @@ struct PackedExistence {
   void fields(auto& io) { io(affirmed, denied); }
 };
 
+// What scenes and shadows read of a track comes first, up to the tally's `box`.
 struct alignas(kCacheLineBytes) Track {
-  Tally tally;
   Instant seen;
   ObjectId id{};  // Zero in a free slot.
   ObjectClass kind{};
@@ -71,8 +71,7 @@ struct alignas(kCacheLineBytes) Track {
   float pending_existence = 0.5F;
   float committed_existence = 0.5F;
 
-  Vec2 derived_velocity;  // Stands in for the velocity that a sighting lacks.
-  VehicleId occupant{};   // The connected vehicle that this object is, while occupied().
+  VehicleId occupant{};  // The connected vehicle that this object is, while occupied().
   Instant occupied_until;
   // Until then it is no vehicle's phantom: three witnesses have lately seen it, and outnumbered the rest.
   Instant corroborated_until;
@@ -86,12 +85,16 @@ struct alignas(kCacheLineBytes) Track {
   std::uint8_t rounds_owed : 2 = 0;
   std::uint8_t rounds_corroborated : 2 = 0;  // Since it last was not corroborated. It saturates.
   std::uint8_t rounds_apart = 0;  // Counts down from a report that listed both it and another on its spot.
+  Tally tally;
+  Vec2 derived_velocity;  // Stands in for the velocity that a sighting lacks.
 
   ObjectClass apparent_kind() const { return apparent_class(kind, size.length); }
   bool occupied(Instant now) const { return now < occupied_until; }
 };
 
 static_assert(sizeof(Track) <= 3 * kCacheLineBytes, "each vote fetches a whole track");
+inline constexpr std::size_t kStandingBytes = 2 * kCacheLineBytes;
+static_assert(offsetof(Track, tally.box) <= kStandingBytes);
 
 // Where every slot's track is at one instant, from one standpoint. A free slot is far away.
 struct Forecast {
@@ -110,13 +113,18 @@ class Tracks {
   Track& operator[](Slot slot) { return tracks_[slot]; }
   const Track& operator[](Slot slot) const { return tracks_[slot]; }
   bool holds(Slot slot, ObjectId id) const { return slot < tracks_.size() && tracks_[slot].id == id; }
+  // These two fetch all of a track but what only counting a vote needs.
   void prefetch(std::span<const Slot> slots) const {
-    for (const Slot slot : slots) harborline::prefetch(std::span(&tracks_[slot], 1));
+    for (const Slot slot : slots)
+      harborline::prefetch(std::as_bytes(std::span(&tracks_[slot], 1)).first(kStandingBytes));
   }
+  void hint_standing(Slot slot) const { hint(&tracks_[slot], kStandingBytes); }
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }
   // Marks the slots whose tracks are in `area` at that time.
   void mark_inside(const Area& area, float since_epoch, Marks& out) const;
+  // The same slots, in order of id.
+  void list_inside(const Area& area, float since_epoch, std::vector<Slot>& out) const;
 
   float since_epoch_s(Instant time) const { return static_cast<float>(seconds(time - epoch_)); }
   // Exact enough that a vote leaves the sums as it found them, though the epoch has moved.
