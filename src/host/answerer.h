@@ -21,8 +21,8 @@ struct Services {
 // Takes vehicles' requests to one region, and its frames back to them with their steering.
 class Answerer {
  public:
-  Answerer(Services services, RegionId id, const City& city)
-      : services_(services), id_(id), city_(city), crowd_(services.context) {}
+  Answerer(Services services, RegionId id, const City& city, Crowd::Server server)
+      : services_(services), id_(id), city_(city), crowd_(services.context, server) {}
 
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(region::Region& region, const wire::Request& request, const Caller& caller,

@@ -26,7 +26,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       model_(services.context.cluster->sensor_model),
       region_({*city_, model_, id, epoch, round_phase}, services.registers.state(id),
               services.registers.last_commit_started(id), *this, services.context.counters.regions, now),
-      answerer_(services, id, *city_) {
+      answerer_(services, id, *city_, Crowd::Server::kLeader) {
   region_.use_block(block_.index);
   answerer_.arrange(region_, now.mono);
 }

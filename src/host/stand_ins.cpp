@@ -16,7 +16,7 @@ class StandIns::StandIn final : private region::Outlet {
                  .epoch = block.epoch,
                  .stands_in = true},
                 {}, now.mono - region::kTrustLease, *this, services.context.counters.regions, now),
-        answerer_(services, id, *cluster_->city) {
+        answerer_(services, id, *cluster_->city, Crowd::Server::kStandIn) {
     region_.use_block(block.index);
   }
 

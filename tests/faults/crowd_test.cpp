@@ -159,6 +159,13 @@ TEST_F(CrowdedRegion, ALoneFollowerIsFoundThroughTheFronts) {
   EXPECT_GE(next_second().degraded, 10 * kCars - 6);
 }
 
+TEST_F(CrowdedRegion, ALoneFollowerTakesNoFronts) {
+  gather();
+  node(kLeader).alive = node(kHeir).alive = false;
+  road_.world.run_for(3s);
+  EXPECT_GE(next_second().datagrams[kThird], 10 * kCars - 6);
+}
+
 TEST_F(CrowdedRegion, ReplacingTheDeadLeaderWithASpareMovesNoVehicle) {
   gather();
   node(kLeader).alive = false;
