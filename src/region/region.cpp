@@ -90,6 +90,7 @@ Instant Region::work(Now now) {
   neighbours_.listen(shows_scenes && setup_.durable);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!trusted(now.mono)) note_unheard_reports(now.mono);
+  if (std::exchange(has_shed_, false)) note_unheard_reports(now.mono);
   if (shows_scenes) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),
                            .truncated = incomplete_until_ > now.mono || neighbours_.any_overdue(now.mono),

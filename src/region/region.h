@@ -48,7 +48,7 @@ class Region {
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
   // A report for this region that was refused before it got here.
   void count_refusal(Refusal cause);
-  // Another member may have answered reports for this region, which neither it nor its neighbours have had.
+  // There may be reports for this region that neither it nor its neighbours have had.
   void note_unheard_reports(Instant now);
   void receive(RegionId from, Message message, Now now);
 
@@ -124,6 +124,7 @@ class Region {
   Instant last_input_;
   Instant newest_measured_;
   Instant incomplete_until_;  // Input was lost, and what it saw may be missing until then.
+  bool has_shed_ = false;     // A report has been dropped for overload since the last work().
   Instant next_round_;
   Instant next_load_record_;
   trust::Load load_;

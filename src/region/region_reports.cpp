@@ -57,6 +57,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
 void Region::count_refusal(Refusal cause) {
   ++counters_.refused[raw(cause)];
   ++second_.refused;
+  has_shed_ |= cause == Refusal::kOverloaded;
 }
 
 std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,

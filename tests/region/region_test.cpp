@@ -275,6 +275,19 @@ TEST_F(RegionTest, ALeaderWithNoMajoritySaysThatReportsMayHaveGoneElsewhere) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, ScenesOnBothSidesSayThatReportsAreBeingShed) {
+  gather(0, 1s);
+  for (int round = 0; round < 3; ++round) {
+    west.region->count_refusal(Refusal::kOverloaded);
+    gather(0, 100ms);
+  }
+  EXPECT_TRUE(west.answers.back().second.truncated);
+  EXPECT_TRUE(east.answers.back().second.truncated);
+  west.region->count_refusal(Refusal::kMalformed);
+  gather(0, 400ms);
+  EXPECT_FALSE(west.answers.back().second.truncated || east.answers.back().second.truncated);
+}
+
 // A car in the east reports a cyclist in the west, once. Returns how long after that the west still gave a
 // scene that neither had the cyclist nor was marked.
 Duration cyclist_dropped_for(
