@@ -41,7 +41,7 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
     }
   }
   std::ranges::sort(near);
-  near.erase(std::ranges::unique(near).begin(), near.end());
+  near.erase(std::unique(near.begin(), near.end()), near.end());
   std::erase(near, region);
   return near;
 }
