@@ -16,6 +16,8 @@ constexpr std::size_t kLanes = Shadows::kLanes;
 
 // An object with this share of another's height is no lower than it.
 constexpr float kTallShare = 0.72F;
+// Nor is one above this height and the sensor's: sensors that see a truck past any car may not past a van.
+constexpr float kVanHeightM = 1.9F;
 // Boxes are raised by this. A near one hides many times as much of a far object, and a far one little more.
 constexpr float kHeightMarginM = 0.15F;
 // The shares between which a view tests one of the optics.
@@ -336,7 +338,7 @@ HARBORLINE_VECTORISED void expose_batch(std::span<const Block> blocks, std::span
     aim(subject.rays, block, lane);
     subject.open_rays = kRays;
     subject.squared_range_m = norm_squared({block.x[lane], block.y[lane]});
-    subject.tall_m = kTallShare * block.height[lane];
+    subject.tall_m = std::min(kTallShare * block.height[lane], std::max(kVanHeightM, sensor_height_m_));
     subject.levels_per_m = kWhole / block.height[lane];
     showing.add_if(true, index);
   }

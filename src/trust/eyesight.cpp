@@ -36,6 +36,12 @@ constexpr float kOverWorksExcess = 0.03F;
 constexpr float kPastFailsExcess = 0.2F;
 constexpr float kPastWorksExcess = 0.025F;
 constexpr float kMostPastShare = 0.6F;
+// Where such views are all but never blind it counts for this much more, if these shares show over the rest.
+constexpr float kPeepingShare = 0.35F;
+constexpr float kLeastPeep = 0.1F;
+constexpr float kFullPeep = 0.25F;
+constexpr float kPastUnprovenBlind = 0.008F;
+constexpr float kPastProvenBlind = 0.003F;
 // Both grow by this for each nat by which half a view over cars is missed less often than usual. Every view
 // gains the third for each nat by which half a view round them is.
 constexpr float kOverGainPerNat = 0.11F;
@@ -151,7 +157,9 @@ Eyesight::Grading Eyesight::grade(std::size_t family) const {
   const float half_over = std::min(over_excess(2, 2), over_excess(2, 4));
   const float gain = 1 + kOverGainPerNat * ln(kUsualOverExcess / (half_over + kLeastExcess));
   grading.over = gain * ramp(std::min(over_excess(0, 2), half_over), kOverFailsExcess, kOverWorksExcess);
+  const float past_blind = mean(over_[family], &Lessons::blind, 3, 4, kOverPriors[3]);
   grading.past = grading.over * kMostPastShare * ramp(over_excess(3, 4), kPastFailsExcess, kPastWorksExcess);
+  grading.peeping = grading.over * kPeepingShare * ramp(past_blind, kPastUnprovenBlind, kPastProvenBlind);
   return grading;
 }
 
@@ -202,7 +210,8 @@ float Eyesight::shown_share(const Glimpse& glimpse, bool height_known) const {
   if (!height_known) return shown.flat + grading.tolerance;
   const float over = std::max(std::min(shown.solid, shown.above) - shown.flat, 0.0F);
   const float past = std::max(shown.above - shown.flat - over, 0.0F);
-  return std::min(shown.flat + grading.over * over + grading.past * past, shown.above) + grading.tolerance;
+  const float past_gain = grading.past + grading.peeping * ramp(shown.solid, kLeastPeep, kFullPeep);
+  return std::min(shown.flat + grading.over * over + past_gain * past, shown.above) + grading.tolerance;
 }
 
 MissWorth Eyesight::worth(const Glimpse& glimpse, bool height_known) const {

@@ -65,8 +65,9 @@ class Eyesight {
   using Rungs = std::array<Rung, kRungs>;
   // What is added to the share of an object that shows past everything, to give a view's quality.
   struct Grading {
-    float over = 0;  // For each share that shows over lower objects.
-    float past = 0;  // For each share that only lower objects hide.
+    float over = 0;     // For each share that shows over lower objects.
+    float past = 0;     // For each share that only lower objects hide.
+    float peeping = 0;  // The same again, if some of the object shows over them.
     float tolerance = 0;
     float broken = 0;  // Taken off any view but a roomy one.
   };
