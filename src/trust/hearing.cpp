@@ -8,6 +8,9 @@ namespace {
 
 // A sighting that the others share takes at least this much a second off its pair.
 constexpr float kVindicatedNatsPerS = 1.5F;
+// A car or anything smaller may be a hard object that lapses again and again. Seeing it leaves no more than
+// this on its pair, and the slow sum judges whether that happens too often.
+constexpr float kMostCarriedNats = 2;
 // The least that an open pair holds. A pair with nothing against it is over.
 constexpr float kTraceNats = 0.001F;
 
@@ -71,7 +74,14 @@ class Hearing {
       forgive(*pair, look);
     } else if (pair->kind == FlagKind::kPhantom && look.claim >= 0) {
       hear_undecided_phantom(*pair, look);
+    } else if (pair->kind == FlagKind::kHidden && look.claim >= 0) {
+      end_run(*pair);
     }
+  }
+
+  static void end_run(Pair& pair) {
+    pair.run_s = 0;
+    pair.proven = pair.inherited = false;
   }
 
   void hear_undecided_phantom(Pair& pair, const Look& look) {
@@ -153,14 +163,13 @@ class Hearing {
     // A phantom may pause, or move on and leave its last track behind, and not claiming that is no agreement.
     if (pair.kind == FlagKind::kPhantom && look.finding == Finding::kMissed && pair.quiet_s < kLongestPauseS)
       return;
-    pair.run_s = 0;
-    pair.proven = pair.inherited = false;
-    const float nats =
-        step_s_ * std::max(pair.leniency, look.finding == Finding::kSaw && pair.kind == FlagKind::kPhantom
-                                              ? kVindicatedNatsPerS
-                                              : 0);
+    end_run(pair);
+    const bool shared = look.finding == Finding::kSaw && pair.kind == FlagKind::kPhantom;
+    float nats = step_s_ * std::max(pair.leniency, shared ? kVindicatedNatsPerS : 0);
+    if (pair.kind == FlagKind::kHidden && fusion::family_of(pair.object) != fusion::Family::kLarge)
+      nats = std::max(nats, pair.net() - kMostCarriedNats);
     // What the others now see too was no ghost, and its later sightings are no returns.
-    if (pair.kind == FlagKind::kPhantom && look.finding == Finding::kSaw) pair.kind = FlagKind::kHidden;
+    if (shared) pair.kind = FlagKind::kHidden;
     if (pair.tier == Tier::kScreened) {
       if (pair.against <= nats) return docket_.drop(pair);
       pair.against -= nats;
