@@ -12,11 +12,12 @@ namespace {
 
 constexpr float kEngulfedM = 1.8F;
 
-// Whether the view puts another vehicle where the sensor is.
-bool engulfed(const fusion::View& view) {
-  return std::any_of(view.claims.begin() + 1, view.claims.end(), [&](const Claim& claim) {
-    return claim.stance == fusion::Stance::kSaw && !is_small(fusion::family_of(claim.kind)) &&
-           norm_squared(claim.position - view.standpoint) < fusion::square(kEngulfedM);
+// Whether the view puts another vehicle where the sensor is. One that it has moved there is no excuse.
+bool engulfed(const fusion::View& view, std::span<const Look> looks) {
+  return std::ranges::any_of(looks, [&](const Look& look) {
+    return look.claim > 0 && look.finding == Finding::kSaw &&
+           !is_small(fusion::family_of(view.claims[look.claim].kind)) &&
+           norm_squared(view.claims[look.claim].position - view.standpoint) < fusion::square(kEngulfedM);
   });
 }
 
@@ -57,7 +58,7 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
   const bool errs = plainly_missed_ > 0 || std::ranges::any_of(looks_, [](const Look& look) {
                       return look.finding > Finding::kMissed;
                     });
-  fit.blinded = (plainly_missed_ > 0 && engulfed(view)) || (errs && matched.hemmed_in);
+  fit.blinded = (plainly_missed_ > 0 && engulfed(view, looks_)) || (errs && matched.hemmed_in);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
   });
@@ -114,7 +115,11 @@ void Comparison::look_at_sighting(const Matched& matched, std::size_t index, Cla
     look.clarity = conditions_.connected_are_listed() ? 1 : 0;
   }
   look.range_m = norm(claim.position - matched.forecast.standpoint);
-  if (is_small(fusion::family_of(look.object)) && refuted(others.ballot)) {
+  const fusion::Family family = fusion::family_of(look.object);
+  // The middle of a long vehicle is hard to place, and it may get two tracks.
+  if (family == fusion::Family::kLarge && refuted(others.ballot) && may_be_another(matched, claim, slot))
+    look.clarity = 0;
+  if (is_small(family) && refuted(others.ballot)) {
     const std::optional<int> beside = neighbours_witnesses(matched, slot);
     if (beside > 0) look.clarity = 0;
     look.crowded = beside == 0;

@@ -268,20 +268,18 @@ void Comparison::join_moved(const Matched& matched, const fusion::View& view, Lo
   const bool denied = refuted(lone.others) && lone.clarity > 0;
   float likeness = 0;
   const Vec2 shift = claim.position - place;
-  // A standing object that comes into view just as it hides another looks the same.
-  const bool one_object = lone.others.doubted > 0 || miss != looks_.end() || overlaps(track, shift) ||
-                          norm(tracks_.velocity(nearest)) > kMovingMps;
+  const bool young = copy.rounds < kOldestCopyRounds;
+  const bool moving = norm(tracks_.velocity(nearest)) > kMovingMps;
   const bool as_before =
       matched.displacement.track == track.id && norm(shift - matched.displacement.offset) < moved_m;
   const bool split = alike && copy.split_from == track.id && matched.now > copy.corroborated_until &&
                      (denied || apart_m < kFarthestUnprovenMoveM);
   if (apart_m < kSurelySame * moved_m ||
-      (one_object && copy.rounds < kOldestCopyRounds &&
-       (as_before || split || (alike && inherits_move(matched.pairs, place))))) {
+      (young && (as_before || split || (alike && inherits_move(matched.pairs, place))))) {
     likeness = 1;
   } else if (alike && is_small(family)) {
     likeness = denied ? missed : 0;
-  } else if (alike && apart_m < kFarthestUnprovenMoveM) {
+  } else if (alike && apart_m < kFarthestUnprovenMoveM && (young || moving)) {
     likeness = std::max(missed, denied || overlaps(track, shift) ? kMaybeGhostLikeness : 0);
     // With sensors whose ghosts and misses are long, the two meet by chance.
     likeness /= conditions_.coarseness();
