@@ -338,7 +338,7 @@ HARBORLINE_VECTORISED void expose_batch(std::span<const Block> blocks, std::span
     aim(subject.rays, block, lane);
     subject.open_rays = kRays;
     subject.squared_range_m = norm_squared({block.x[lane], block.y[lane]});
-    subject.tall_m = std::min(kTallShare * block.height[lane], std::max(kVanHeightM, sensor_height_m_));
+    subject.tall_m = std::min(kTallShare * block.height[lane], std::max(kVanHeightM, sensor_height_m));
     subject.levels_per_m = kWhole / block.height[lane];
     showing.add_if(true, index);
   }

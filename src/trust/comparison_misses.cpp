@@ -19,6 +19,8 @@ constexpr float kUnprovenSensorLoss = 0.5F;
 constexpr float kUnansweredQuality = 0.4F;
 // Something unknown can go on hiding a person as the view changes, but seldom for longer than this.
 constexpr float kSmallSweptAfterS = 3;
+// A large object stands out if it is in the open, or in a steady view of this quality.
+constexpr float kStandsOutQuality = 0.85F;
 constexpr int kDisputedReports = 6;
 constexpr int kLeastGrossMisses = 3;
 constexpr float kShoulderToShoulderM = 2.2F;
@@ -111,7 +113,7 @@ void Comparison::follow_miss(const Matched& matched, const Glimpse& glimpse, con
                 .shadowed = shadowed,
                 .can_be_swept = large || (glimpse.band < 2 &&
                                           (glimpse.family == Family::kCar || run.age_s > kSmallSweptAfterS)),
-                .stands_out = large && look.open});
+                .stands_out = large && (look.open || (worth.steady && quality > kStandsOutQuality))});
   if (counts && matched.teaches() && !(shadowed && worth.clear)) run.teach(glimpse, conditions_.eyesight());
 
   look.jumped = run.abrupt && !run.scarred;

@@ -96,11 +96,12 @@ void take_up(std::span<const Pair> pairs, float unjudged_s, Vec2 place, MissRun&
 void MissRun::lengthen(const Miss& miss) {
   follow_quality(miss);
   earn_proof(miss);
+  const float step_s = age_s == 0 ? std::max(miss.step_s, kFirstLookS) : miss.step_s;
   age_s += miss.step_s;
   const float pace = (abrupt || miss.witnessed ? miss.pace : 0) * (miss.shadowed ? kShadowedPace : 1);
   const float gain = pace - kPoorViewLoss * (1 - miss.pace);
   const float most_s = sureness() == 1 && miss.witnessed ? INFINITY : miss.limit_s - kLastStretchS;
-  lasted_s = std::max(std::min(lasted_s + gain * miss.step_s, most_s), abrupt ? 0 : -kConfirmationS);
+  lasted_s = std::max(std::min(lasted_s + gain * step_s, most_s), abrupt ? 0 : -kConfirmationS);
 }
 
 void MissRun::follow_quality(const Miss& miss) {
