@@ -37,7 +37,10 @@ Inheritance::Inheritance(const Tracks& tracks) {
     bequests_.push_back({slot, tracks[slot].id, tracks[slot].seen});
 }
 
-void Inheritance::pass_to(Slot newborn, const Claim& sighting, Instant measured, Tracks& tracks) {
+void Inheritance::pass_to(Slot slot, const Claim& sighting, Instant measured, bool newly_heard,
+                          Tracks& tracks) {
+  Track& heir = tracks[slot];
+  if (heir.tally.reporters > 0 || heir.existence.affirmed + heir.existence.denied > 0) return;
   std::erase_if(bequests_, [&](const Bequest& bequest) {
     const Track& track = tracks[bequest.slot];
     return track.id != bequest.id || track.seen != bequest.seen || track.superseded;
@@ -46,7 +49,7 @@ void Inheritance::pass_to(Slot newborn, const Claim& sighting, Instant measured,
   float least = 1;
   for (const Bequest& bequest : bequests_) {
     Track& track = tracks[bequest.slot];
-    if (family_of(track.kind) != family_of(sighting.kind)) continue;
+    if (bequest.slot == slot || family_of(track.kind) != family_of(sighting.kind)) continue;
     const float share = misfit(sighting, measured, bequest.slot, tracks);
     // Of a track and its newborn twin, the one with the evidence matters.
     const float cost = share - (track.existence.affirmed + track.existence.denied) / Existence::kMemory;
@@ -55,10 +58,13 @@ void Inheritance::pass_to(Slot newborn, const Claim& sighting, Instant measured,
     best = &track;
   }
   if (best == nullptr) return;
+  const bool long_lost = measured - best->seen > kMostMisdated;
+  // Two tracks that were saved a moment ago are where they belong, and the rule for twins settles them.
+  if (heir.inherited && !long_lost) return;
   best->superseded = true;
-  open_ |= measured - best->seen > kMostMisdated;
-  Track& heir = tracks[newborn];
   heir.existence = best->existence;
+  if (long_lost && !newly_heard) return;
+  open_ |= long_lost;
   heir.pending_existence = best->pending_existence;
   heir.committed_existence = best->committed_existence;
   heir.ever_committed = heir.pending = true;

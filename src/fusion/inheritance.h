@@ -19,8 +19,10 @@ class Inheritance {
   explicit Inheritance(const Tracks& tracks);
 
   bool empty() const { return bequests_.empty(); }
-  // Gives a track that `sighting` has just started the belief of an unseen one whose path leads there.
-  void pass_to(Slot newborn, const Claim& sighting, Instant measured, Tracks& tracks);
+  // Gives the sighting's track, if it has no evidence yet, the belief of an unseen one whose path leads
+  // there. Unless its vehicle is `newly_heard`, a long-lost track's belief shows only from the next commit. A
+  // crowd starts tracks all the time, and would keep its scenes degraded.
+  void pass_to(Slot slot, const Claim& sighting, Instant measured, bool newly_heard, Tracks& tracks);
 
   // Whether a belief has been passed on from a long-lost track, and no commit has that yet. The next leader
   // might not find the way from one to the other, so until then nobody may rely on it.

@@ -150,7 +150,7 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   fusion::Voter& voter = state.voters.enter(vehicle, group);
   state.match(voter, measured, 0, now);
   state.borrow_velocities(voter, measured, 0);
-  state.start_tracks(measured, now);
+  state.start_tracks(voter, measured, now);
   state.take_matched_slots();
   state.vote(voter, committed, measured);
   state.voters.cast(voter, now);

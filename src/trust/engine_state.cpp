@@ -84,8 +84,7 @@ void Engine::State::borrow_velocities(const fusion::Voter& voter, Instant measur
   }
 }
 
-void Engine::State::start_tracks(Instant measured, Instant now) {
-  const std::uint32_t first_new_id = tracks.next_id();
+void Engine::State::start_tracks(const fusion::Voter& voter, Instant measured, Instant now) {
   if (!matches.start_tracks(view->claims, measured, tracks, forecast)) overflow_until = now + kOverflowNotice;
   // Nobody is asked to see an echo, so a phantom that had settled on one could never be refuted.
   for (std::size_t index = 0; index < view->claims.size(); ++index) {
@@ -94,8 +93,8 @@ void Engine::State::start_tracks(Instant measured, Instant now) {
   }
   for (std::size_t index = 0; index < view->claims.size() && !inheritance.empty(); ++index) {
     const fusion::Slot slot = matches.slot_of(index);
-    if (slot != fusion::kNoSlot && raw(tracks[slot].id) - first_new_id < view->claims.size())
-      inheritance.pass_to(slot, view->claims[index], measured, tracks);
+    if (slot != fusion::kNoSlot && affirms(view->claims[index].stance))
+      inheritance.pass_to(slot, view->claims[index], measured, voter.votes.empty(), tracks);
   }
 }
 
@@ -142,7 +141,7 @@ void Engine::State::locate(const Arrival& arrival, const fusion::Voter& voter, f
   match_as_sensed(voter, arrival.measured, alignment.lead_s, now, [] {});
   borrow_velocities(voter, arrival.measured, alignment.lead_s);
   refit(alignment, kFollowToleranceM);
-  start_tracks(arrival.measured, now);
+  start_tracks(voter, arrival.measured, now);
 }
 
 void Engine::State::echo_strays(const fusion::Alignment& alignment, std::size_t sightings, Instant measured) {

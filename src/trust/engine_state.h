@@ -33,7 +33,7 @@ struct Engine::State {
 
   // Gives a sighting with no velocity its track's, which learns from the step since the voter's last report.
   void borrow_velocities(const fusion::Voter& voter, Instant measured, float lead_s);
-  void start_tracks(Instant measured, Instant now);
+  void start_tracks(const fusion::Voter& voter, Instant measured, Instant now);
 
   // A wrong lead puts all that moves beyond its gate, where no refit could find it. This takes the lead that
   // most witnesses bear out.

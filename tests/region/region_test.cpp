@@ -197,6 +197,41 @@ TEST(Takeover, ABeliefIsInheritedWhateverTheNewLeadersTimeOfDay) {
   }
 }
 
+TEST(Outage, AnObjectThatIsFoundAgainLateDegradesNoScene) {
+  Street street;
+  float second = 0;
+  watch_truck(street, 60, second);
+  street.now = {street.now.mono + 1500ms, street.now.wall + 1500ms};
+  second += 1.5F;
+  street.fail_over(0);
+  // From out of sight of the truck.
+  for (const std::string_view car : {"a", "b", "c"}) street.send(0, car, street.report_at({-400, 0}));
+  street.wait(100ms);
+  street.sites[0].answers.clear();
+  watch_truck(street, 5, second);
+  for (const auto& [ticket, scene] : street.sites[0].answers) EXPECT_FALSE(scene.degraded);
+  EXPECT_TRUE(believes(street.sites[0].answers.back().second));
+}
+
+TEST(Takeover, ABeliefPassesToATwinThatWasSavedAtThePrior) {
+  Street street;
+  street.gather(-250, 2s);
+  const auto see_truck_at = [&](float north_m) {
+    Report report = street.report_at({-265, -16});
+    report.objects.push_back({.kind = ObjectClass::kTruck, .offset = {15, 16 + north_m}, .velocity = Vec2{}});
+    street.send(0, "passer", report);
+  };
+  see_truck_at(3);
+  street.wait(150ms);
+  street.now.wall += 1h;
+  street.fail_over(0);
+  see_truck_at(3);
+  street.wait(60ms);
+  see_truck_at(3);
+  street.wait(20ms);
+  EXPECT_TRUE(believes(street.sites[0].answers.back().second));
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);
