@@ -108,7 +108,11 @@ void Referee::check_objects(const Scene& scene, Reel& reel) {
     if (object.kind == ObjectClass::kTruck && object.existence > truck.existence)
       truck = {scene.frame, world_.now() - from_seconds(object.age_s), object.existence};
   }
-  if (truck.existence > 0 && !scene.degraded) check_belief(scene.segment, truck, reel.truck);
+  if (scene.degraded) return;
+  // It has driven out of the segment's area under this leader, and only an echo of it may be left there.
+  if (truck.existence == 0 && reel.truck && leader_of(reel.truck->frame) == leader_of(scene.frame))
+    reel.truck.reset();
+  if (truck.existence > 0) check_belief(scene.segment, truck, reel.truck);
 }
 
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
