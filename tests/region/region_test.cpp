@@ -395,6 +395,19 @@ TEST(Views, ALeaderThatMayHaveASuccessorVouchesForNothing) {
   EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
 }
 
+// A takeover can be over before the old leader's own scenes are degraded.
+TEST(Views, ALeaderStopsVouchingBeforeItsLeaseEnds) {
+  Street street;
+  drive_on_both_sides(street, 1s, false);
+  while (!street.sites[1].pending) street.wait(5ms);
+  street.sites[1].stalled = true;
+  street.wait(140ms);
+  street.send(0, "watcher", street.report_at({-250, 0}));
+  street.wait(5ms);
+  EXPECT_TRUE(street.sites[1].region->trusted(street.now.mono));
+  EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
+}
+
 TEST(Views, ALeaderWhoseMemberMayAnswerAloneVouchesForNothing) {
   Street street;
   drive_on_both_sides(street, 1s, false);
