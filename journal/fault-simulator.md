@@ -88,3 +88,13 @@ In a 40 s replay of 500 vehicles, that moved the time with `null` trust from 0.5
 In 106773 a vehicle's clock is wrong for 2.6 s, which leaves misplaced copies of the cars as tracks that nobody sees. For a second
 after the faults the hider is asked about those, and never about the truck. A dead copy of the truck cast a shadow
 until it died. Since 7dd490a, an object that nobody sees casts one for 0.4 s at most.
+
+Two later seeds had a liar that was not caught in the calm.
+
+| commit, seed | cause | mended in |
+| --- | --- | --- |
+| 8c65213, 312546 | a phantom settled on an echo, which nobody is asked to see. Its witnesses fell from four to none as they were handed to that region | 67424ba |
+| 8405988, 405034 | a run that was not yet sure changed hands, and the new holder took its length as paid for | 69f6122 |
+
+The simulator missed a slower catch that four live tests found at 856bbb7: after a second's outage a hider's run began again, as its truck had
+moved on (c8de3c3). The simulator allows 3 s from recovery, however much was proved before. A scripted test now counts the judged time instead.

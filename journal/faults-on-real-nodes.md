@@ -69,7 +69,8 @@ Without its excuse, the fault simulator then lost a belief in 1 seed of 30,000. 
 second with none. The second saw a truck again and died before committing that. The likely cause is that the third's track, carried
 on for 1.3 s, missed the truck. That was not confirmed, and the excuse stays.
 
-**One that is open.** At 7da73f5, `check` found one object of 804,912 missing in seed 6. A view reached its neighbour about 275 ms late.
+**A late view.** [Attesting](when-a-scene-is-whole.md) has since closed this gap and the one during a cut, and
+[inheritance](inheriting-beliefs.md) has ended the excuse. At 7da73f5, `check` found one object of 804,912 missing in seed 6. A view reached its neighbour about 275 ms late.
 The vehicle's previous report had been 62 ms late, so the neighbour still listed the vehicle, and `check` took that as proof that the
 view had come. Scenes are marked only after 300 ms of silence, because the empty batch that ends a run of views can take 250 ms.
 Sending that batch sooner would narrow the gap, and risks marks in calm runs. Neither that nor the checker was changed. The seed's

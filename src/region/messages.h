@@ -35,9 +35,9 @@ struct Postscript {
   bool listens = false;       // The sender shows scenes, and wants a batch every kPulse.
   // The views of all that the sender's region accepted before this have been sent. It is on the same clock as
   // the batch's `weight_until`, and means nothing without that.
-  Instant vouched;
+  Instant attested;
 
-  void fields(auto& io) { io(batches, listens, vouched); }
+  void fields(auto& io) { io(batches, listens, attested); }
 };
 
 // Reports, cropped to what the receiver tracks. There may be none.

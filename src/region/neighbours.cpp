@@ -14,10 +14,10 @@ constexpr Duration kJustHeard = 300ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
-// A leader vouches for no later than this after its last commit, since it may then have a successor. It must
+// A leader attests no later than this after its last commit, since it may then have a successor. It must
 // exceed a round.
-constexpr Duration kVouchFor = 130ms;
-// A leader of an earlier release vouches for nothing, and only answers batches. It is given this much longer.
+constexpr Duration kAttestFor = 130ms;
+// A leader of an earlier release attests nothing, and only answers batches. It is given this much longer.
 constexpr Duration kOlderLeadersLeeway = 200ms;
 constexpr float kRoadSampleM = 20;
 // Two monotonic clocks drift apart by up to a millisecond a second, so the best reading of a neighbour's
@@ -87,7 +87,7 @@ bool Neighbours::account_for(RegionId from, const ViewBatch& batch, bool had_vie
   neighbour.heard = now;
   if (had_views) neighbour.heard_views = now;
   if (!was_awaited && awaits(neighbour)) {
-    neighbour.vouched = now;
+    neighbour.attested = now;
     owe_reply(neighbour);
   }
 
@@ -98,14 +98,14 @@ bool Neighbours::account_for(RegionId from, const ViewBatch& batch, bool had_vie
   if (neighbour.leader > leader) return !had_views;
   const bool same_leader = std::exchange(neighbour.leader, leader).value_or(leader) == leader;
   if (!postscript) {
-    neighbour.vouched = now + kOlderLeadersLeeway;
+    neighbour.attested = now + kOlderLeadersLeeway;
     return same_leader;
   }
   if (postscript->listens) {
     if (now >= neighbour.listens_until || !same_leader) owe_reply(neighbour);
     neighbour.listens_until = now + kListenFor;
   }
-  if (knows_our_clock) neighbour.vouched = std::max(neighbour.vouched, postscript->vouched);
+  if (knows_our_clock) neighbour.attested = std::max(neighbour.attested, postscript->attested);
   const std::uint32_t before = std::exchange(neighbour.batches_heard, postscript->batches);
   return same_leader && postscript->batches == before + (had_views ? 1 : 0);
 }
@@ -130,7 +130,7 @@ void Neighbours::listen(bool listening) {
 
 bool Neighbours::any_overdue(Instant now) const {
   return std::ranges::any_of(neighbours_, [&](const auto& entry) {
-    return now - entry.second.vouched > kViewsDueWithin && awaits(entry.second);
+    return now - entry.second.attested > kViewsDueWithin && awaits(entry.second);
   });
 }
 
@@ -157,7 +157,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, Outlet& outlet, Instant
   if (const auto& clock = neighbour.clock; clock && now.mono - clock->learnt < kForgetClockAfter) {
     weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
     if (now.mono >= withheld_until_)
-      postscript.vouched = std::min(now.mono, commit_sent + kVouchFor) + clock->at_least;
+      postscript.attested = std::min(now.mono, commit_sent + kAttestFor) + clock->at_least;
   }
   Writer{neighbour.views}(postscript);
   outlet.send(to, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);

@@ -26,7 +26,7 @@ class Neighbours {
                    const std::optional<Postscript>& postscript, Instant now);
   bool just_heard(RegionId region, Instant now) const;
 
-  // Until then it vouches for nothing, so that the neighbours mark their scenes too.
+  // Until then it attests nothing, so that the neighbours mark their scenes too.
   void withhold_word_until(Instant until) { withheld_until_ = until; }
   void listen(bool listening);
   // While listening: whether a report that a neighbour accepted over kViewsDueWithin ago may not have come.
@@ -58,7 +58,7 @@ class Neighbours {
     Instant heard_views{-2h};
     std::optional<Epoch> leader;
     std::uint32_t batches_heard = 0;  // With views, from that leader.
-    Instant vouched{-1h};             // It has sent all that it accepted before this.
+    Instant attested{-1h};            // It has sent all that it accepted before this.
   };
 
   bool awaits(const Neighbour& neighbour) const;

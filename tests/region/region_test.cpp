@@ -387,7 +387,7 @@ TEST(Views, ANeighbourThatStaysCutOffIsNeverForgotten) {
   EXPECT_LE(cyclist_dropped_for(street), 100ms);
 }
 
-TEST(Views, ALeaderThatMayHaveASuccessorVouchesForNothing) {
+TEST(Views, ALeaderThatMayHaveASuccessorAttestsNothing) {
   Street street;
   drive_on_both_sides(street, 1s, false);
   street.sites[1].stalled = true;
@@ -396,7 +396,7 @@ TEST(Views, ALeaderThatMayHaveASuccessorVouchesForNothing) {
 }
 
 // A takeover can be over before the old leader's own scenes are degraded.
-TEST(Views, ALeaderStopsVouchingBeforeItsLeaseEnds) {
+TEST(Views, ALeaderStopsAttestingBeforeItsLeaseEnds) {
   Street street;
   drive_on_both_sides(street, 1s, false);
   while (!street.sites[1].pending) street.wait(5ms);
@@ -408,7 +408,7 @@ TEST(Views, ALeaderStopsVouchingBeforeItsLeaseEnds) {
   EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
 }
 
-TEST(Views, ALeaderWhoseMemberMayAnswerAloneVouchesForNothing) {
+TEST(Views, ALeaderWhoseMemberMayAnswerAloneAttestsNothing) {
   Street street;
   drive_on_both_sides(street, 1s, false);
   for (int round = 0; round < 4; ++round) {

@@ -1,0 +1,36 @@
+# Inheriting beliefs without the time of day
+
+## The problem
+
+A new leader carried the saved tracks forward by the time of day, and dropped them if they seemed old. So a wrong clock lost every belief, and so
+did a bend during an outage. The fault simulator excused both. Without its excuses, 10 of 4,000 seeds failed.
+
+## The choice
+
+All tracks are kept (5fd9860). A sighting whose track has no evidence takes the belief of an unseen track of its family whose path leads there,
+give or take 2 s. The time of day only says whether the saved places can be trusted. If not, the tracks count as long lost.
+
+A belief taken from a long-lost track must be saved before it is used, or the next leader might not find the same way. The options, for the
+300-vehicle intersection after a power cut (`bench/failover.py power`, six cuts each, on three cores of a shared AMD EPYC virtual machine):
+
+| option | until every vehicle has a trusted scene: median, worst |
+| --- | --- |
+| drop old tracks (0.2.0) | 158, 169 ms |
+| degrade the scenes until each such belief is saved (5fd9860) | 736, 750 ms |
+| show the prior until it is saved (not built) | a wrong clock would again put a believed truck at the prior |
+| **degrade only for a vehicle's first report, and show the prior for later finds (db8c96e)** | 280, 321 ms |
+
+Five cars never showed the cost of the second. A crowd starts a track every few milliseconds, and many lie on some old track's path.
+
+## Three more ways to lose a belief
+
+Each gave the sightings to a twin at the prior.
+
+| found by | cause | mend |
+| --- | --- | --- |
+| a region test with a late first report | a believed track was protected for three rounds, even if no report had come | until its vehicles are heard (28629bf) |
+| live campaign, seed 0 | no takeover: after a degraded spell, the first vehicle to regain its weight gave the twin the only witness | a track whose votes have no weight is protected too (787a18e) |
+| fault simulator, 1 seed of 12,000 | the twin had been saved, or began as an echo, so it was not new, and took no belief | any track without evidence may (db8c96e) |
+
+The live case first looked like the checker's error, since the believed track was still in the scene. It had already been superseded, and was
+only owed one more frame.

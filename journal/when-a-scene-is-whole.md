@@ -1,0 +1,59 @@
+# When a scene may call itself whole
+
+## The problem
+
+Promise 3 lets a scene lack a reported object only if it is marked truncated. Three gaps were known. A view held up for 275 ms left an object
+out of an unmarked scene in the live campaign. A link that was cut while idle was never missed. And a leader marked nothing for a newcomer whom a
+cut-off follower answered. All three came of guessing from silence, which can't tell a quiet neighbour from a lost one.
+
+## Options
+
+| option | what it leaves | cost |
+| --- | --- | --- |
+| mark after 300 ms of silence, unless an empty batch ended the views (to b32936d) | the three gaps | none |
+| send that empty batch sooner (not built) | the idle link, and the newcomer | marks in calm runs |
+| **neighbours attest, every 60 ms, on the receiver's clock (dee39fd)** | 100 ms | below |
+
+The pilot ran at 8e3edc4 and dee39fd alternately, four times each, on a 32-core AMD EPYC virtual machine (`scripts/bench --seed 5 --duration 8`).
+
+| | before | attesting |
+| --- | --- | --- |
+| CPU a report on 8 nodes, µs | 98 to 108 | 92 to 104 |
+| the same on 120 nodes | 202 to 218 | 198 to 214 |
+| TCP segments of a whole run on 120 nodes, thousands | 410 to 417 | 428 to 437 |
+
+We expected it to cost more. Most neighbours already exchange views more often than every 60 ms, so the extra batches go where there
+is little else. With a quarter of the traffic, on 40 nodes, one run had 8% more segments than 0.2.0.
+
+| healthy runs | scenes marked |
+| --- | --- |
+| 6 and 60 vehicles on 8 km, six nodes | 0 of 5,050, and 0 of 9,916 |
+| the pilot's map with 700 and 1,000 vehicles, and cores to spare | 0 of 46,476, and 0 of 45,351 |
+| 1,000 vehicles, with six or eight nodes on two cores | 0.4% and 1.0% |
+| two nodes of four still at 0.1.0 or 0.2.0: 120 vehicles, and 6 | 0.1%, and 20% |
+
+An old leader takes an attestation for views, and is likely to miss them for 30 s once they end. That errs on the safe side, so no code was added for it.
+
+## The check that was missing
+
+Those mends had scripted tests, and passed 20,000 seeds. That said nothing, as the fault simulator had no rule for dropped objects: all five
+cars see the same things, so no one report is ever missed. With a cyclist that only one report has, 17 of 1,500 seeds failed.
+
+| cause | mend |
+| --- | --- |
+| a leader marked its own scenes after a takeover, or for a silent member, and yet attested to its neighbours | it attests nothing meanwhile (e8d4f91) |
+| a report that passed 500 ms of age on its way to a neighbour was dropped there | it is shown |
+| a date once far ahead shut out later ones that were less so | such dates are forgotten on their own |
+| a report dated before an accepted one is answered, but not fused | none. Showing it would let a liar place objects unjudged, by backdating. It is a stated limit |
+
+The rule itself was wrong once: it took a leader's next block of frame numbers for another process.
+
+Counting the marks found one more. With 58% of reports shed for overload, no scene was marked, since a shed report is not accepted. The
+promise's wording allowed that and its purpose doesn't, so shedding now marks (2beeaf9).
+
+## What it costs in a fault
+
+A machine without power can't be told from one that is cut off and answering vehicles. So its regions and their neighbours are marked until it is
+replaced, and a cluster of three has no whole scene meanwhile. That was once the reason not to do this. But a mark that is sometimes missing
+tells a vehicle nothing, and a killed process, which is the common case, is known by its refused links. A time limit on standing in would bound
+the marks, and would silence a region that has lost two machines.
