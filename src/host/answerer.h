@@ -31,7 +31,8 @@ class Answerer {
               Now now);
   // Decides where vehicles are steered, and tells the spares if they are needed. Each answer does so too.
   void arrange(const region::Region& region, Instant now);
-  void heard_spare(NodeId spare, Instant now) { crowd_.heard(spare, now); }
+  bool has_crowd() const { return crowd_.gathered(); }
+  void on_enlisted(NodeId spare, Enlisted answer, Instant now) { crowd_.on_enlisted(spare, answer, now); }
   // A member has restarted, and forgotten the vehicles' keys. Checking them all would slow its takeover.
   void reintroduce_vehicles(Instant now);
 

@@ -27,7 +27,7 @@ void Crowd::arrange(Route own, std::size_t dossiers, bool trusted, Instant now) 
   gathered_ = server_ == Server::kLeader && vehicles >= (gathered_ ? limit - limit / 4 : limit);
   if (!gathered_) {
     fronts_ = {};
-    heard_.clear();
+    asked_.clear();
     return;
   }
   std::vector<NodeId> spares = context_.cluster->preferred_nodes(own_.region);
@@ -35,7 +35,7 @@ void Crowd::arrange(Route own, std::size_t dossiers, bool trusted, Instant now) 
   // A new leader finds the last one's fronts linked to it, and moves no vehicle while it waits for their
   // word.
   for (const NodeId spare : spares)
-    heard_.try_emplace(spare, context_.driver.dialect_of(spare) >= Dialect::kPacked ? now : Instant{});
+    asked_.try_emplace(spare, Spare{context_.driver.dialect_of(spare) >= Dialect::kPacked ? now : Instant{}});
   const auto before = fronts_;
   choose_fronts(spares, now);
   for (std::size_t half = 0; half < kHalves; ++half) routes_[half] = route_of_half(half, trusted);
@@ -43,7 +43,11 @@ void Crowd::arrange(Route own, std::size_t dossiers, bool trusted, Instant now) 
 }
 
 void Crowd::heard(NodeId node, Instant now) {
-  if (const auto spare = heard_.find(node); spare != heard_.end()) spare->second = now;
+  if (const auto spare = asked_.find(node); spare != asked_.end()) spare->second.heard = now;
+}
+
+void Crowd::on_enlisted(NodeId node, Enlisted answer, Instant now) {
+  if (const auto spare = asked_.find(node); spare != asked_.end()) spare->second = {now, answer.has_room};
 }
 
 // The last spares, since the first is the next member. Every leader chooses alike.
@@ -51,7 +55,8 @@ void Crowd::choose_fronts(const std::vector<NodeId>& spares, Instant now) {
   const auto from_last = [&](std::size_t place) -> std::optional<NodeId> {
     if (place >= spares.size()) return std::nullopt;
     const NodeId spare = spares[spares.size() - 1 - place];
-    return now - heard_.at(spare) < kLongestSilence ? std::optional(spare) : std::nullopt;
+    const auto [heard, has_room] = asked_.at(spare);
+    return has_room && now - heard < kLongestSilence ? std::optional(spare) : std::nullopt;
   };
   reserve_ = from_last(kHalves);
   for (std::size_t half = 0; half < kHalves; ++half) {

@@ -22,6 +22,7 @@ class Crowd {
   // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its
   // leader.
   void arrange(Route own, std::size_t dossiers, bool trusted, Instant now);
+  void on_enlisted(NodeId node, Enlisted answer, Instant now);
   void heard(NodeId node, Instant now);
   // Vehicles that appear together are a crowd before their dossiers have come.
   void count(VehicleId vehicle) { in_this_round_.insert(vehicle); }
@@ -29,9 +30,15 @@ class Crowd {
   // Its `leader` is the node to send to, and its members are those to try after that.
   const Route& route_of(VehicleId vehicle) const;
   bool is_front(NodeId node) const;
+  bool gathered() const { return gathered_; }
 
  private:
   static constexpr std::size_t kHalves = 2;
+
+  struct Spare {
+    Instant heard;
+    bool has_room = true;
+  };
 
   void recruit(const std::vector<NodeId>& spares, Instant now);
   void choose_fronts(const std::vector<NodeId>& spares, Instant now);
@@ -44,7 +51,7 @@ class Crowd {
   std::size_t in_last_round_ = 0;
   Instant round_ends_;
   Route own_;
-  std::map<NodeId, Instant> heard_;  // The spares that have been asked.
+  std::map<NodeId, Spare> asked_;
   Instant next_recruit_;
   std::array<std::optional<NodeId>, kHalves> fronts_;
   std::optional<NodeId> reserve_;

@@ -17,7 +17,6 @@ constexpr Duration kGreetEvery = 1s;
 void Fronts::on_recruit(NodeId leader, const Recruit& recruit, Instant now) {
   const RegionId region = recruit.route.region;
   router_.learn(leader, recruit.route);
-  context_.send(leader, region, Enlisted{}, Delivery::kFleeting);
   if (router_.route(region).leader != leader) return;
   Post& post = posts_[region];
   post.heard = now;

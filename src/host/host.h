@@ -68,6 +68,7 @@ class Host : private replica::Environment {
   void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
   bool fronts_for(RegionId region, Instant now) const;
+  bool leads_a_crowd() const;
   void take_packed(const PackedRequest& packed, RegionId region, Now now);
   void serve_slice_of_backlog(Now now);
   void release_kept(RegionId region, NodeId leader, Now now);

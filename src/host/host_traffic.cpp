@@ -163,6 +163,10 @@ bool Host::fronts_for(RegionId region, Instant now) const {
   return !replica || !contains(replica->members, context_.self);
 }
 
+bool Host::leads_a_crowd() const {
+  return std::ranges::any_of(leaderships_, [](const auto& led) { return led.second->has_crowd(); });
+}
+
 void Host::take_packed(const PackedRequest& packed, RegionId region, Now now) {
   const wire::Request& request = packed.request;
   if (!request.resent)
@@ -218,11 +222,13 @@ void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
           [&](const SharedFrame& shared) { fronts_.on_frame(shared, now.mono); },
           [&](const Recruit& recruit) {
             if (!for_region || recruit.route.region != region || recruit.route.leader != from) return;
+            context_.send(from, region, Enlisted{!leads_a_crowd()}, Delivery::kFleeting);
             fronts_.on_recruit(from, recruit, now.mono);
             release_to_known_leader(region, now);
           },
-          [&](Enlisted) {
-            if (Leadership* leadership = leadership_of(region)) leadership->heard_spare(from, now.mono);
+          [&](Enlisted answer) {
+            if (Leadership* leadership = leadership_of(region))
+              leadership->on_enlisted(from, answer, now.mono);
           },
           [&](Unanswered) { registers_.suspect_leader(region, now.mono); },
           [&](const RelayedReply& relayed) {

@@ -22,7 +22,8 @@ class Leadership : private region::Outlet {
   void publish_stored_flags(std::optional<SessionId> only);
 
   void send_bulletin(std::optional<WallTime> fleet_time);
-  void heard_spare(NodeId spare, Instant now) { answerer_.heard_spare(spare, now); }
+  bool has_crowd() const { return answerer_.has_crowd(); }
+  void on_enlisted(NodeId spare, Enlisted answer, Instant now) { answerer_.on_enlisted(spare, answer, now); }
   void on_borrow(NodeId from, const Borrow& borrow, Instant now);
 
   Epoch epoch() const { return block_.epoch; }

@@ -118,7 +118,11 @@ struct Recruit {
 };
 
 // The spare's answer.
-struct Enlisted {};
+struct Enlisted {
+  bool has_room = true;  // It has none if it leads a crowd of its own.
+
+  void fields(auto& io) { io(has_room); }
+};
 
 // From a front to the followers: their leader may be dead.
 struct Unanswered {};

@@ -69,6 +69,16 @@ TEST_F(CrowdedRegion, SparesOfAnOlderReleaseAreLeftAlone) {
   EXPECT_EQ(next_second().datagrams[kLeader], 10 * kCars);
 }
 
+TEST_F(CrowdedRegion, ASpareThatLeadsACrowdOfItsOwnLeavesItsHalfToTheReserve) {
+  gather();
+  // Each node leads the region of its own number.
+  for (int car = 0; car < kCars; ++car) road_.add_car(node(kFront).number());
+  road_.world.run_for(3s);
+  const Second second = next_second();
+  EXPECT_EQ(second.fresh, 20 * kCars);
+  EXPECT_EQ(second.datagrams[kFront], 0);
+}
+
 TEST_F(CrowdedRegion, ALeadersDeathCostsNoReportAndSendsItsHeirNoDatagram) {
   gather();
   node(kLeader).alive = false;
