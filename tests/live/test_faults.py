@@ -5,8 +5,9 @@ import signal
 import subprocess
 import time
 
+import promises
 import pytest
-from convoy import START
+from convoy import START, lat_lon
 from platoons import THIN_SEGMENT, Platoons
 from rig import PROGRAM, Cluster, eventually
 from trial import Trial, campaign_only, copy_disk, end, flagged_vehicles, pause, paused, starve, swap_disk
@@ -106,6 +107,22 @@ def test_a_liar_whose_leader_is_killed_every_second_is_caught_in_time(cluster, t
             cluster.run("up")
     trial.assert_promises_kept()
     trial.assert_every_liar_caught()
+
+
+def test_a_liar_that_tells_another_story_to_another_node_is_caught_in_time(cluster, traffic, tmp_path):
+    alibi = tmp_path / "alibi.jsonl"
+    with Trial(cluster, traffic) as trial:
+        trial.at(1.2)
+        leader = trial.replicas("hider0")[0]
+        road = next(index for index in range(6, 11) if cluster.segment(f"road-{index}")["leader"] != leader)
+        lat, lon = lat_lon((road - 0.5) * traffic.region_m, 60)
+        parked = {"vehicle": "hider0", "lat": lat, "lon": lon, "heading": 90, "speed": 0, "objects": []}
+        alibi.write_text("".join(json.dumps(parked | {"t": START + tick / 10}) + "\n" for tick in range(60)))
+        answers = cluster.drive(alibi, tmp_path / "alibi.log").finish()["delivery"]
+    assert sum(answer["latency_ms"] is not None for answer in answers) > 30
+    assert not promises.breaches(trial.record, traffic.lies)
+    caught = min(stamp["t"] for stamp in trial.record.stamps()["hider0"] if stamp["trust"] < 0.5)
+    assert caught < traffic.lies[0].begins + 3
 
 
 def test_a_liar_that_is_handed_off_every_second_while_nodes_die_is_caught(tmp_path):
