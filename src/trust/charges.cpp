@@ -30,18 +30,31 @@ float lengthen_alteration(const Look& look, const Weighed& weighed, float step_s
   return run_surprise(pair.run_s, weighed) - before - drift;
 }
 
+// Two ghosts close together may take turns on one pair.
+bool is_another_run(const Look& look, const Pair& pair) {
+  return look.lasted_s < pair.run_s ||
+         (look.track != pair.track && look.lasted_s > pair.run_s + pair.quiet_s + kReturnAfterS);
+}
+
+// For the look's run. That isn't stored, and a pair may meet a run part way, or again after a look that
+// agreed.
+float already_charged(const Look& look, const Weighed& weighed, float step_s, const Pair& pair) {
+  if (pair.run_s > 0 && pair.run_nats) return *pair.run_nats;
+  const float due =
+      run_surprise(pair.run_s > 0 ? pair.run_s : look.lasted_s - std::max(step_s, kFirstLookS), weighed);
+  const bool may_owe = pair.run_s == 0 || pair.inherited || pair.net() < kDemotionNats;
+  return may_owe ? std::min(due, pair.net()) : due;
+}
+
 // A run's length rules out a lapse or a ghost, but the pair holds no more than the run's sureness allows. The
 // rest is charged if that grows.
-float lengthen_miss_or_phantom(const Look& look, Weighed weighed, const Conditions& conditions, Pair& pair) {
-  if (weighed.kind == FlagKind::kPhantom && look.lasted_s < pair.run_s) pair.run_s = 0;
+float lengthen_miss_or_phantom(const Look& look, Weighed weighed, float step_s, const Conditions& conditions,
+                               Pair& pair) {
+  if (weighed.kind == FlagKind::kPhantom && is_another_run(look, pair)) pair.run_s = 0;
   // One grace serves a whole run, or a view that changes could skip the curve's steep part.
   if (pair.run_s == 0 || !pair.grace_s) pair.grace_s = weighed.grace_s;
   weighed.grace_s = *pair.grace_s;
-  const float due = run_surprise(pair.run_s, weighed);
-  // What a run has been charged isn't stored. A pair that holds next to nothing can't have paid what is due.
-  const bool may_owe = pair.inherited || pair.net() < kDemotionNats;
-  const float charged =
-      pair.run_s == 0 ? 0 : pair.run_nats.value_or(may_owe ? std::min(due, pair.net()) : due);
+  const float charged = already_charged(look, weighed, step_s, pair);
   pair.run_s = std::max(pair.run_s, look.lasted_s);
   pair.proven = look.sureness == 1;
   pair.lingered = look.lingered;
@@ -52,7 +65,7 @@ float lengthen_miss_or_phantom(const Look& look, Weighed weighed, const Conditio
                                         0.0F);
   const float room = pair.proven ? owed : std::max(look.sureness * kConvictionNats - pair.net(), 0.0F);
   pair.run_nats = charged + std::min(for_run, room);
-  if (owed <= room) pair.returns = look.returns;
+  if (owed <= room) pair.returns = std::max(pair.returns, look.returns);
   return std::min(owed, room);
 }
 
@@ -60,8 +73,9 @@ float lengthen_miss_or_phantom(const Look& look, Weighed weighed, const Conditio
 
 float lengthen_run(const Look& look, const Weighed& weighed, float step_s, const Conditions& conditions,
                    Pair& pair) {
-  return weighed.kind == FlagKind::kAltered ? lengthen_alteration(look, weighed, step_s, pair)
-                                            : lengthen_miss_or_phantom(look, weighed, conditions, pair);
+  return weighed.kind == FlagKind::kAltered
+             ? lengthen_alteration(look, weighed, step_s, pair)
+             : lengthen_miss_or_phantom(look, weighed, step_s, conditions, pair);
 }
 
 }  // namespace harborline::trust
