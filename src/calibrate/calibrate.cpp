@@ -8,7 +8,7 @@ namespace harborline::calibrate {
 namespace {
 
 // The false flags allowed to each limit, for each ten-minute drive. Less gives longer limits.
-constexpr double kFlagsPerDrive = 0.0005;
+constexpr double kFlagsPerDrive = 0.0003;
 constexpr double kDriveS = 600;
 constexpr double kReportS = 0.1;
 constexpr double kLongestLimitS = 600;
@@ -16,7 +16,7 @@ constexpr double kLongestLimitS = 600;
 constexpr double kLeastJudgedS = 600;
 constexpr float kLeastLooks = 200;
 // The powers of cars' stretch that other limits take at the least. More is safer, and catches later.
-constexpr float kLargePower = 0.7F;
+constexpr float kLargePower = 0.85F;
 constexpr float kMislabelPower = 0.5F;
 constexpr float kMovedPower = 0.25F;
 constexpr float kHighestMissRate = 0.99F;

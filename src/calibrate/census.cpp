@@ -22,8 +22,8 @@ std::optional<Limit> limit_for(const Look& look, const trust::Weighed& weighed) 
   const Limit family = raw(fusion::family_of(look.object)) * kLimitsPerFamily;
   // A miss's own clarity says how far it departs from the default model, which is the thing being replaced.
   if (weighed.kind == FlagKind::kHidden) return look.open ? std::optional(family) : std::nullopt;
+  if (weighed.kind == FlagKind::kPhantom) return look.sureness > 0 ? std::optional(family + 1) : std::nullopt;
   if (std::max(look.clarity, look.clarity_after_jump) < 1) return std::nullopt;
-  if (weighed.kind == FlagKind::kPhantom) return family + 1;
   return look.finding == Finding::kMoved ? kMovedLimit : kMislabelLimit;
 }
 
@@ -79,7 +79,11 @@ void CensusTaker::examine(const trust::Examination& examination, trust::Dossier&
     if (!limit) continue;
     if (run == runs.end()) run = runs.insert(run, {look.track});
     // A look whose limit is stretched counts for as much less.
-    *run = {look.track, *limit, run->length_s + step_s * limits_in(model, *limit).front() / weighed.limit_s};
+    const float share = limits_in(model, *limit).front() / weighed.limit_s;
+    // A ghost lasts while nobody can look, too.
+    const bool ghost = weighed.kind == FlagKind::kPhantom;
+    *run = {look.track, *limit,
+            ghost ? std::max(run->length_s, share * look.lasted_s) : run->length_s + share * step_s};
   }
   std::erase_if(runs, [&](const Run& run) {
     if (run.quiet_s >= kRunGapS) close(examination.vehicle, run);
