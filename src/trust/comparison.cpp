@@ -11,6 +11,7 @@ using fusion::Track;
 namespace {
 
 constexpr float kEngulfedM = 1.8F;
+constexpr int kFewObjects = 4;
 
 // Whether the view puts another vehicle where the sensor is. One that it has moved there is no excuse.
 bool engulfed(const fusion::View& view, std::span<const Look> looks) {
@@ -52,17 +53,28 @@ Fit Comparison::compare(const Matched& matched, fusion::View& view, std::vector<
     moved += looks_[index].finding == Finding::kMoved && looks_[index].others.seen >= 2;
   }
   // An object out of place is a lone sighting and a miss, though about half of the misses are in poor view,
-  // and all may be when the misplaced copies hide them.
-  fit.astray += std::max(moved, static_cast<int>(std::min(lone_.size(), 2 * plainly_missed_)));
+  // and all may be when the misplaced copies hide them. Coarse sensors have many of both anyway.
+  const auto unpaired = static_cast<float>(std::min(lone_.size(), 2 * plainly_missed_));
+  fit.astray +=
+      std::max(moved, static_cast<int>(std::lround(unpaired / std::sqrt(conditions_.coarseness()))));
   follow_lone(matched, view);
-  const bool errs = plainly_missed_ > 0 || std::ranges::any_of(looks_, [](const Look& look) {
-                      return look.finding > Finding::kMissed;
-                    });
-  fit.blinded = (plainly_missed_ > 0 && engulfed(view, looks_)) || (errs && matched.hemmed_in);
+  fit.blinded = blinded(matched, view, fit);
   std::erase_if(looks_, [&](const Look& look) {
     return look.slot == fusion::kNoSlot || !judged_.contains(look.position);
   });
   return fit;
+}
+
+bool Comparison::blinded(const Matched& matched, const fusion::View& view, const Fit& fit) const {
+  const auto altered = [](const Look& look) { return look.finding > Finding::kMissed; };
+  if (matched.hemmed_in && (plainly_missed_ > 0 || std::ranges::any_of(looks_, altered))) return true;
+  if (plainly_missed_ == 0 || !engulfed(view, looks_)) return false;
+  // On its own word alone, a sensor that sees all else is not blind to a truck.
+  const auto plain_truck = [](const Look& look) {
+    return look.finding == Finding::kMissed && look.clarity > 0 &&
+           fusion::family_of(look.object) == fusion::Family::kLarge;
+  };
+  return plainly_missed_ > 1 || fit.close < kFewObjects || std::ranges::none_of(looks_, plain_truck);
 }
 
 // Witnesses can only deny a new track after its first report, so a one-report phantom is judged a report

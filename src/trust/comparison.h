@@ -59,6 +59,7 @@ class Comparison {
 
  private:
   void look_again(const Matched& matched);
+  bool blinded(const Matched& matched, const fusion::View& view, const Fit& fit) const;
   void follow_lone(const Matched& matched, const fusion::View& view);
   void look_at_sighting(const Matched& matched, std::size_t index, fusion::Claim& claim, Fit& fit);
   float moved_distance_m(const Matched& matched, std::size_t claim, fusion::Family family,

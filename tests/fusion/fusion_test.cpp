@@ -215,6 +215,13 @@ TEST_F(FusionTest, ATruckIsSeenInTheOpenAndOverACarButNotThroughABus) {
   EXPECT_EQ(exposure_of(truck).above, 0);
 }
 
+TEST_F(FusionTest, AVanHidesATruckFromACarButNotFromAnotherTruck) {
+  const Slot truck = add(ObjectClass::kTruck, {35, 0});
+  tracks[add(ObjectClass::kCar, {10, 0})].size.height = 2.2F;
+  EXPECT_EQ(exposure_of(truck).above, 0);
+  EXPECT_EQ(exposure_of(truck, 3.7F).above, 1);
+}
+
 TEST_F(FusionTest, ABusAlongsideHidesWhatIsBehindItsFarEnd) {
   add(ObjectClass::kBus, {3, -3});
   EXPECT_EQ(exposure_of(add(ObjectClass::kCar, {-14, -14})).above, 0);

@@ -68,6 +68,15 @@ TEST_F(EyesightTest, AViewThatNeverFailedEarnsNothingWhileWorseOnesFailOften) {
   EXPECT_EQ(clarity(mostly_over_cars), 1);
 }
 
+TEST_F(EyesightTest, ATruckThatOnlyPeepsOverCarsIsBlamedWhereSuchViewsNeverFail) {
+  const Glimpse peeping = truck(0, 0.3F, 1);
+  learn(peeping, 0);
+  EXPECT_EQ(clarity(peeping), 1);
+  EXPECT_EQ(clarity(truck(0, 0, 1)), 0);
+  learn(peeping, 60);
+  EXPECT_EQ(clarity(peeping), 0);
+}
+
 TEST_F(EyesightTest, WhereCarsHideTrucksNoViewOverThemIsBlamed) {
   learn(mostly_over_cars, 0);
   learn(half_over_cars, 850);

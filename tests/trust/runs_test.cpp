@@ -1,0 +1,102 @@
+// A run convicts only once it is too long for a lapse or a ghost, and too sure for a blocked view.
+#include <gmock/gmock.h>
+
+#include "tests/trust/junction.h"
+#include "trust/miss_runs.h"
+
+namespace harborline::trust {
+namespace {
+
+MissRun missed_for(float span_s, bool abrupt, Miss miss, Vec2 velocity = {}) {
+  MissRun run{.abrupt = abrupt};
+  miss.step_s = 0.1F;
+  miss.pace = 1;
+  miss.limit_s = 2;
+  miss.witnessed = true;
+  miss.offset = {20, 0};
+  for (; run.age_s < span_s; miss.offset += velocity * miss.step_s) run.lengthen(miss);
+  return run;
+}
+
+TEST(MissRun, IsSureAtOnceIfTheObjectVanishedFromAGoodView) {
+  EXPECT_EQ(missed_for(0.1F, true, {.quality = 0.9F}).sureness(), 1);
+  EXPECT_EQ(missed_for(0.1F, true, {.quality = 0.6F}).sureness(), 0);
+}
+
+TEST(MissRun, NeverGrowsSureOrReachesItsLimitWhileAGoodViewStandsStill) {
+  const MissRun run = missed_for(60, false, {.quality = 0.9F, .can_be_swept = true});
+  EXPECT_EQ(run.sureness(), 0);
+  EXPECT_LT(run.lasted_s, 2);
+}
+
+TEST(MissRun, GrowsSureAsAGoodViewChangesButNotAPoorOne) {
+  EXPECT_EQ(missed_for(2, false, {.quality = 0.9F, .can_be_swept = true}, {0, 6}).sureness(), 1);
+  EXPECT_EQ(missed_for(60, false, {.quality = 0.6F, .can_be_swept = true}, {0, 6}).sureness(), 0);
+}
+
+class RunsTest : public testing::Test, protected Junction {
+ protected:
+  void SetUp() override { run(1s); }
+
+  void add_known(ObjectClass kind, Vec2 place) {
+    things.push_back({kind, place});
+    run(1s);
+  }
+  auto inventing(const char* name) {
+    return [this, name](Report& report, int) { report.objects.push_back(phantom(kEmptyPlace, name)); };
+  }
+  bool caught_in_time() { return time_to_catch(3s).has_value(); }
+};
+
+TEST_F(RunsTest, APedestrianWhoVanishesFromTheOpenIsCaught) {
+  add_known(ObjectClass::kPedestrian, kEmptyPlace);
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  EXPECT_TRUE(caught_in_time());
+}
+
+TEST_F(RunsTest, TwoLongLapsesOfOneCarDoNotAddUp) {
+  add_known(ObjectClass::kCar, kEmptyPlace);
+  for (int lapse = 0; lapse < 2; ++lapse) {
+    liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+    run(1700ms);
+    liar().tamper = nullptr;
+    run(200ms);
+  }
+  EXPECT_THAT(flags, testing::IsEmpty());
+}
+
+TEST_F(RunsTest, APhantomThatPausesHalfTheTimeIsCaught) {
+  liar().tamper = [this](Report& report, int round) {
+    if (round % 20 >= 10) report.objects.push_back(phantom(kEmptyPlace));
+  };
+  EXPECT_TRUE(caught_in_time());
+}
+
+TEST_F(RunsTest, AGhostThatOthersShareForAMomentIsNotChargedTwice) {
+  liar().tamper = inventing("liar");
+  run(1200ms);
+  for (const char* name : {"a", "b"}) drivers.at(name).tamper = inventing(name);
+  run(100ms);
+  for (const char* name : {"a", "b"}) drivers.at(name).tamper = nullptr;
+  run(800ms);
+  EXPECT_THAT(flags, testing::IsEmpty());
+  EXPECT_NE(time_to_catch(30s), std::nullopt);
+}
+
+TEST_F(RunsTest, AStandingCarMovedIntoItsOwnLineOfSightIsCaught) {
+  constexpr Vec2 kBehind{-28, -7};
+  add_known(ObjectClass::kCar, kBehind);
+  liar().tamper = [&](Report& report, int) { at(report, kBehind).offset.x += 5; };
+  EXPECT_TRUE(caught_in_time());
+}
+
+TEST_F(RunsTest, ACarInventedOnItsOwnSensorDoesNotExcuseAHider) {
+  liar().tamper = [this](Report& report, int) {
+    hide(report, kTruck);
+    report.objects.push_back({.kind = ObjectClass::kCar, .offset = {-0.5F, 0}});
+  };
+  EXPECT_TRUE(caught_in_time());
+}
+
+}  // namespace
+}  // namespace harborline::trust
