@@ -48,15 +48,10 @@ struct alignas(64) Rays {
 };
 
 struct Occluder {
-  Vec2 centre;
-  Vec2 axis;
-  float half_length = 0;
-  float half_width = 0;
-  float radius = 0;
-  float rise_m = 0;   // Of its top above the sensor.
-  float reach_m = 0;  // It stops a ray this far off, even one that has already arrived.
-  std::int32_t if_hit = 0;
-  std::int32_t if_near = 0;
+  float x, y, axis_x, axis_y, half_length, half_width, radius;
+  float rise_m;   // Of its top above the sensor.
+  float reach_m;  // It stops a ray this far off, even one that has already arrived.
+  std::int32_t if_hit, if_near;
 };
 
 // Where a ray ends, as a share of the diagonal.
@@ -77,92 +72,115 @@ void aim(Rays& __restrict rays, const Block& block, std::size_t lane) {
   }
 }
 
-// Returns how many rays have yet met nothing that surely stops them.
-int shade(Rays& __restrict rays, const Occluder occluder, float sensor_height_m, float levels_per_m) {
-  const float along = dot(occluder.centre, occluder.axis);
-  const float across = cross(occluder.centre, occluder.axis);
-  int open = 0;
+// Positive floats are in the order of their bits, and whole numbers are quicker to compare.
+float clamp_positive(float value, float low, float high) {
+  const auto bits = [](float number) { return std::bit_cast<std::int32_t>(number); };
+  return std::bit_cast<float>(std::min(std::max(bits(value), bits(low)), bits(high)));
+}
+
+void shade(Rays& __restrict rays, const Occluder occluder, float sensor_height_m, float levels_per_m) {
+  const Vec2 centre{occluder.x, occluder.y};
+  const Vec2 axis{occluder.axis_x, occluder.axis_y};
+  const float along = dot(centre, axis);
+  const float across = cross(centre, axis);
   for (int ray = 0; ray < kRays; ++ray) {
     const Vec2 way{rays.x[ray], rays.y[ray]};
-    const float per_along = 1 / (dot(way, occluder.axis) + 1e-9F);
-    const float per_across = 1 / (cross(way, occluder.axis) + 1e-9F);
+    const float per_along = 1 / (dot(way, axis) + 1e-9F);
+    const float per_across = 1 / (cross(way, axis) + 1e-9F);
     const float length = std::abs(occluder.half_length * per_along);
     const float width = std::abs(occluder.half_width * per_across);
     const float enters = std::max(along * per_along - length, across * per_across - width);
     const float leaves = std::min(along * per_along + length, across * per_across + width);
-    const bool hit =
-        (enters <= leaves) & (leaves > 0) & (enters < std::max(rays.length_m[ray], occluder.reach_m));
-    const bool near =
-        (std::abs(cross(way, occluder.centre)) < occluder.radius) & (dot(way, occluder.centre) > 0);
-    rays.met[ray] |= (hit ? occluder.if_hit : 0) | (near ? occluder.if_near : 0);
+    const std::int32_t hit =
+        -((enters <= leaves) & (leaves > 0) & (enters < std::max(rays.length_m[ray], occluder.reach_m)));
+    const std::int32_t near = -((std::abs(cross(way, centre)) < occluder.radius) & (dot(way, centre) > 0));
+    rays.met[ray] |= (hit & occluder.if_hit) | (near & occluder.if_near);
 
     // A box hides most at its near edge if it stands above the sensor, and at its far edge if below.
-    const float edge = std::min(std::max(occluder.rise_m > 0 ? enters : leaves, 0.3F), rays.length_m[ray]);
-    const float level = (sensor_height_m + occluder.rise_m * rays.length_m[ray] / edge) * levels_per_m;
-    const auto hidden = static_cast<std::int32_t>(std::min(std::max(level, 0.0F), float{kWhole}));
-    rays.level[ray] = std::max(rays.level[ray], hit ? hidden : 0);
-    open += ((rays.met[ray] & kTallBox) == 0) | (rays.level[ray] < kWhole / 2);
+    const float edge_m = clamp_positive(occluder.rise_m > 0 ? enters : leaves, 0.3F, rays.length_m[ray]);
+    const float level = (sensor_height_m + occluder.rise_m * rays.length_m[ray] / edge_m) * levels_per_m;
+    rays.level[ray] = std::max(rays.level[ray], std::min(static_cast<std::int32_t>(level), kWhole) & hit);
   }
-  return open;
 }
 
-// The accounts by which a box may show. Those of a test are in the order that passes() takes them.
-enum Account : std::uint8_t { kFlat, kSolid, kAbove, kRoomy, kWideTest, kPersonTest = 7, kAccounts = 16 };
+// Whether enough rays have yet met nothing that surely stops them.
+bool may_show(const Rays& rays) {
+  int open = 0;
+#pragma GCC unroll 1
+  for (int ray = 0; ray < kRays; ++ray)
+    open += ((rays.met[ray] & kTallBox) == 0) | (rays.level[ray] < kWhole / 2);
+  return open >= kLeastOpenRays;
+}
 
+// The accounts by which a box may show. Each names the things that hide a ray, however low they are.
+enum Account : std::uint8_t {
+  kFlat,
+  kAbove,
+  kRoomy,
+  kWideShadows,
+  kPeopleAlone,
+  kNoPeople,
+  kTallWideShadows,
+  kTallPeople,
+  kAccounts
+};
 using ByAccount [[gnu::vector_size(kAccounts * sizeof(std::int32_t))]] = std::int32_t;
 
-// By each account, rays that have met any of `stops` are hidden, and the others up to their level, masked by
-// `levels`.
 struct Accounts {
   explicit Accounts(Optics optics) {
     const std::int32_t wide = optics.wide_shadows ? kWide : 0;
     const std::int32_t all = kBox | wide | (optics.people_hide ? kPerson : 0);
-    stops = ByAccount{all, wide << kTallShift, all << kTallShift, kBox | kWide | kPerson};
-    levels[+kSolid] = ~0;
-    for (const auto& [test, doubted] : {std::pair{kWideTest, kWide}, {kPersonTest, kPerson}}) {
-      stops[+test] = kBox | doubted;
-      stops[test + 1] = (all | kPerson) & ~doubted;
-      stops[test + 2] = doubted << kTallShift;
-    }
+    stops = ByAccount{all,          all << kTallShift, kBox | kWide | kPerson,
+                      kBox | kWide, kBox | kPerson,    kBox | wide,
+                      kTallWide,    kTallPerson};
+    solid_stops = wide << kTallShift;
   }
 
-  alignas(64) ByAccount stops{};
-  ByAccount levels{};
+  alignas(sizeof(ByAccount)) ByAccount stops;
+  std::int32_t solid_stops;  // Other things hide a ray only up to its level.
 };
 
-// A sensor may count an outline by its length or by its angle, so this takes the lesser.
-std::array<float, kAccounts> shares_shown(const Rays& rays, const Accounts& accounts) {
-  ByAccount by_length{};
-  ByAccount by_angle{};
-  std::int32_t angle = 0;
-  for (int ray = 0; ray < kRays; ++ray) {
-    const ByAccount passes = ((rays.met[ray] & accounts.stops) - 1) >> 31;  // All ones, or none.
-    const ByAccount shown = passes & (kWhole - (rays.level[ray] & accounts.levels));
-    by_length += shown;
-    by_angle += shown * rays.angle[ray];
-    angle += rays.angle[ray];
-  }
-  std::array<float, kAccounts> shares;
-  for (int account = 0; account < kAccounts; ++account) {
-    shares[account] = std::min(static_cast<float>(by_length[account]) / kRays,
-                               static_cast<float>(by_angle[account]) / static_cast<float>(angle)) /
-                      kWhole;
-  }
-  return shares;
+// A sensor may count an outline by its length or by its angle, so this takes the lesser. The first two are in
+// kWhole.
+float share_shown(std::int32_t by_length, std::int32_t by_angle, std::int32_t angle) {
+  return std::min(static_cast<float>(by_length) / kRays,
+                  static_cast<float>(by_angle) / static_cast<float>(angle)) /
+         kWhole;
 }
 
 void sum_up(const Rays& rays, const Accounts& accounts, Exposure& out) {
-  const auto shares = shares_shown(rays, accounts);
-  const auto passes = [&](Account test) {
-    return (shares[test] < kHiddenShare) & (shares[test + 1] > kPlainShare) &
-           (shares[test + 2] < kHiddenShare);
+  constexpr int kOneAngle = 2 * kRays;  // A sum has the count of its rays below this, and their angle above.
+  Rays::Lanes<std::int32_t> weights;
+  std::int32_t by_length = 0;
+  std::int32_t by_angle = 0;
+  std::int32_t angle = 0;
+#pragma GCC unroll 1
+  for (int ray = 0; ray < kRays; ++ray) {
+    const std::int32_t shown = (kWhole - rays.level[ray]) & -((rays.met[ray] & accounts.solid_stops) == 0);
+    by_length += shown;
+    by_angle += shown * rays.angle[ray];
+    angle += rays.angle[ray];
+    weights[ray] = rays.angle[ray] * kOneAngle + 1;
+  }
+  ByAccount sums{};
+  for (int ray = 0; ray < kRays; ++ray) sums += (((rays.met[ray] & accounts.stops) - 1) >> 31) & weights[ray];
+  const ByAccount lengths = (sums & (kOneAngle - 1)) * kWhole;
+  const ByAccount angles = sums / kOneAngle * kWhole;
+  std::array<float, kAccounts> shares;
+#pragma GCC unroll 1
+  for (int account = 0; account < kAccounts; ++account)
+    shares[account] = share_shown(lengths[account], angles[account], angle);
+
+  const auto tests = [&](Account with, Account without, Account tall) {
+    return (shares[with] < kHiddenShare) & (shares[without] > kPlainShare) & (shares[tall] < kHiddenShare);
   };
   out.flat = shares[kFlat];
-  out.solid = shares[kSolid];
+  out.solid = share_shown(by_length, by_angle, angle);
   out.above = shares[kAbove];
   out.roomy = (shares[kFlat] == 1) & (shares[kRoomy] > kPlainShare);
-  out.test = static_cast<Exposure::Test>(std::max(passes(kWideTest) * raw(Exposure::Test::kWideShadows),
-                                                  passes(kPersonTest) * raw(Exposure::Test::kPeopleHide)));
+  out.test = static_cast<Exposure::Test>(
+      std::max(tests(kWideShadows, kPeopleAlone, kTallWideShadows) * raw(Exposure::Test::kWideShadows),
+               tests(kPeopleAlone, kNoPeople, kTallPeople) * raw(Exposure::Test::kPeopleHide)));
 }
 
 std::uint16_t depth_of(float range_m) {
@@ -286,7 +304,6 @@ class InTheWay {
 struct Subject {
   Rays rays;
   InTheWay in_the_way;
-  int open_rays;
   float squared_range_m;
   float tall_m;
   float levels_per_m;
@@ -300,8 +317,10 @@ Occluder occluder_of(const Block& block, std::size_t lane, const Subject& subjec
   // By the sign's bit, since the compiler would branch on a comparison.
   const int copies =
       1 | std::bit_cast<std::uint32_t>(subject.tall_m - block.height[lane]) >> 31 << kTallShift;
-  return {centre,
-          {block.axis_x[lane], block.axis_y[lane]},
+  return {centre.x,
+          centre.y,
+          block.axis_x[lane],
+          block.axis_y[lane],
           block.half_length[lane],
           block.half_width[lane],
           block.radius[lane],
@@ -336,34 +355,32 @@ HARBORLINE_VECTORISED void expose_batch(std::span<const Block> blocks, std::span
     const std::size_t lane = boxes[index] % kLanes;
     Subject& subject = subjects[index];
     aim(subject.rays, block, lane);
-    subject.open_rays = kRays;
     subject.squared_range_m = norm_squared({block.x[lane], block.y[lane]});
     subject.tall_m = std::min(kTallShare * block.height[lane], std::max(kVanHeightM, sensor_height_m));
     subject.levels_per_m = kWhole / block.height[lane];
     showing.add_if(true, index);
   }
   // Apart from the work on them, which would otherwise wait to learn where each is listed.
-  const auto sort = [&](std::span<const std::uint32_t> indexes) {
-    for (const std::uint32_t index : indexes) {
-      const bool shows = subjects[index].open_rays >= kLeastOpenRays;
-      const bool done = subjects[index].in_the_way.empty();
-      showing.add_if(shows & done, index);
-      shading.add_if(shows & !done, index);
-    }
+  const auto sort = [&](std::uint32_t index, bool shows) {
+    const bool done = subjects[index].in_the_way.empty();
+    showing.add_if(shows & done, index);
+    shading.add_if(shows & !done, index);
   };
   for (std::size_t first = 0; first < blocks.size(); first += InTheWay::kBlocks) {
     const auto some = blocks.subspan(first, std::min(InTheWay::kBlocks, blocks.size() - first));
     auto indexes = showing.take();
     for (const std::uint32_t index : indexes)
       subjects[index].in_the_way.find(some, blocks[boxes[index] / kLanes], boxes[index] % kLanes);
+    for (const std::uint32_t index : indexes) sort(index, true);
     // Each pass casts one more shadow on every box that is neither hidden nor done.
-    for (sort(indexes); !(indexes = shading.take()).empty(); sort(indexes)) {
+    while (!(indexes = shading.take()).empty()) {
       for (const std::uint32_t index : indexes) {
         Subject& subject = subjects[index];
         const auto [block, lane] = subject.in_the_way.take();
-        const Occluder occluder = occluder_of(some[block], lane, subject, sensor_height_m);
-        subject.open_rays = shade(subject.rays, occluder, sensor_height_m, subject.levels_per_m);
+        shade(subject.rays, occluder_of(some[block], lane, subject, sensor_height_m), sensor_height_m,
+              subject.levels_per_m);
       }
+      for (const std::uint32_t index : indexes) sort(index, may_show(subjects[index].rays));
     }
   }
   for (const std::uint32_t index : showing.take()) sum_up(subjects[index].rays, accounts, out[index]);

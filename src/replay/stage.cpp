@@ -1,6 +1,7 @@
 #include "replay/stage.h"
 
 #include "base/overloaded.h"
+#include "base/prefetch.h"
 
 namespace harborline::replay {
 
@@ -25,7 +26,10 @@ bool Stage::has_work_by(WallTime time) const {
 }
 
 void Stage::run(WallTime until) {
+  // Another thread parsed them.
+  if (!arrivals.empty()) hint_items(arrivals.front().report.objects);
   for (Arrival& arrival : arrivals) {
+    if (&arrival != &arrivals.back()) hint_items((&arrival + 1)->report.objects);
     now_ = at(std::max(now_.wall, arrival.time));
     std::visit(Overloaded{
                    [&](region::Accepted accepted) {
