@@ -35,10 +35,12 @@ constexpr float kLeastHeightM = 0.5F;
 // ago. A vehicle's own word makes none against two others', though only one of them has a clear view.
 Matter matter_of(const Track& track, bool reported, float unseen_s) {
   const Ballot& ballot = track.tally.ballot;
-  const bool gone = track.existence.mean() <= kBelievedExistence || unseen_s > kShadowLingersS;
-  const bool disputed = ballot.seen <= 1 && ballot.missed >= 1 && ballot.doubted >= 2;
-  if (ballot.denied() || (reported ? disputed : ballot.seen == 0 && gone)) return Matter::kNone;
-  return track.kind == ObjectClass::kPedestrian ? Matter::kPerson : Matter::kVehicle;
+  const bool gone = (track.existence.mean() <= kBelievedExistence) | (unseen_s > kShadowLingersS);
+  const bool disputed = (ballot.seen <= 1) & (ballot.missed >= 1) & (ballot.doubted >= 2);
+  const bool none = ballot.denied() | (reported & disputed) | (!reported & (ballot.seen == 0) & gone);
+  // With no branch, since none could be predicted.
+  static_assert(raw(Matter::kNone) == 0 && raw(Matter::kPerson) + 1 == raw(Matter::kVehicle));
+  return static_cast<Matter>(!none * (raw(Matter::kVehicle) - (track.kind == ObjectClass::kPedestrian)));
 }
 
 // Where nobody measures it now, its class says how large it may be.
@@ -84,6 +86,31 @@ bool overlaps_sensor(const Track& track, Vec2 offset, const Reach& reach, bool o
 
 }  // namespace
 
+void Cover::add_tracks(const Survey& survey, float range_m, const Associator& matches, const Tracks& tracks,
+                       const Forecast& forecast) {
+  const Reach reach = survey.reach;
+  subjects_.resize(near_.size());
+  std::uint16_t* subject = subjects_.data();
+  std::uint16_t boxes = 0;
+  bool hemmed_in = false;
+  for (const Slot slot : near_) {
+    const Track& track = tracks[slot];
+    const Vec2 offset = forecast.offset(slot);
+    const int claim = matches.claim_on(slot);
+    hemmed_in |= overlaps_sensor(track, offset, reach, claim == 0);
+    // The vehicle's own body is claim 0, and a track inside it is a duplicate of that.
+    if (claim == 0 || (track.echo && claim < 0) || norm_squared(offset) < 1) continue;
+    shadows_.add(box_of(track, offset, reach.ahead, claim > 0,
+                        forecast.since_epoch_s - tracks.since_epoch_s(track.seen)));
+    const bool wanted = (claim == Associator::kUnclaimed) | (survey.reported_too & (claim > 0));
+    *subject = boxes;
+    subject += wanted & (norm(offset) <= range_m);
+    near_[boxes++] = slot;
+  }
+  hemmed_in_ = hemmed_in;
+  subjects_.resize(subject - subjects_.data());
+}
+
 void Cover::add_walls(Vec2 standpoint) {
   for (const Wall& wall : walls_) {
     const float length_m = norm(wall.to - wall.from);
@@ -104,45 +131,33 @@ std::span<const Glimpse> Cover::survey(const City& city, const Survey& survey, c
   tracks.prefetch(near_);
   walls_.clear();
   city.walls_near(forecast.standpoint, range_m + kOverhangM, walls_);
-  hemmed_in_ = std::ranges::any_of(near_, [&](Slot slot) {
-    return overlaps_sensor(tracks[slot], forecast.offset(slot), reach, matches.claim_on(slot) == 0);
-  });
-  // The vehicle's own body is claim 0, and a track inside it is a duplicate of that.
-  std::erase_if(near_, [&](Slot slot) {
-    const int claim = matches.claim_on(slot);
-    return claim == 0 || (tracks[slot].echo && claim < 0) || norm_squared(forecast.offset(slot)) < 1;
-  });
   shadows_.clear(near_.size() + walls_.size());
-  for (const Slot slot : near_)
-    shadows_.add(box_of(tracks[slot], forecast.offset(slot), reach.ahead, matches.claim_on(slot) > 0,
-                        forecast.since_epoch_s - tracks.since_epoch_s(tracks[slot].seen)));
+  add_tracks(survey, range_m, matches, tracks, forecast);
   add_walls(forecast.standpoint);
   shadows_.project(reach.sensor_height_m);
 
-  subjects_.resize(near_.size());
-  std::iota(subjects_.begin(), subjects_.end(), 0);
-  keep_if(subjects_, [&](std::uint16_t index) {
-    const int claim = matches.claim_on(near_[index]);
-    const Vec2 offset = forecast.offset(near_[index]);
-    const bool wanted = (claim == Associator::kUnclaimed) | (survey.reported_too & (claim > 0));
-    return wanted & (norm(offset) <= range_m);
-  });
-  std::erase_if(subjects_, [&](std::uint16_t index) {
-    return !reach.faces(forecast.offset(near_[index]),
-                        (2 * kInViewShare - 1) * shadows_.half_span_turns(index));
-  });
+  if (reach.half_fov_turns < 0.5F) {
+    keep_if(subjects_, [&](std::uint16_t index) {
+      return reach.faces(forecast.offset(near_[index]),
+                         (2 * kInViewShare - 1) * shadows_.half_span_turns(index));
+    });
+  }
   shadows_.expose(subjects_, survey.optics, exposures_);
 
-  glimpses_.clear();
-  for (std::size_t index = 0; index < subjects_.size(); ++index) {
+  in_sight_.resize(subjects_.size());
+  std::iota(in_sight_.begin(), in_sight_.end(), 0);
+  keep_if(in_sight_, [&](std::uint16_t index) {
     const Exposure& exposure = exposures_[index];
-    if (std::max(exposure.above, exposure.solid) < kLeastShare && exposure.test == Exposure::Test::kNone)
-      continue;
+    return (std::max(exposure.above, exposure.solid) >= kLeastShare) |
+           (exposure.test != Exposure::Test::kNone);
+  });
+  glimpses_.resize(in_sight_.size());
+  std::ranges::transform(in_sight_, glimpses_.begin(), [&](std::uint16_t index) {
     const Slot slot = near_[subjects_[index]];
     const float distance_m = norm(forecast.offset(slot));
-    glimpses_.push_back({slot, family_of(tracks[slot].apparent_kind()), band_of(distance_m),
-                         distance_m <= reach.proven_m, exposure});
-  }
+    return Glimpse{slot, family_of(tracks[slot].apparent_kind()), band_of(distance_m),
+                   distance_m <= reach.proven_m, exposures_[index]};
+  });
   return glimpses_;
 }
 

@@ -32,6 +32,9 @@ class Cover {
   bool hemmed_in() const { return hemmed_in_; }
 
  private:
+  // Adds a box for each of `near_` that counts, moves those to its front, and picks the subjects.
+  void add_tracks(const Survey& survey, float range_m, const Associator& matches, const Tracks& tracks,
+                  const Forecast& forecast);
   void add_walls(Vec2 standpoint);
 
   std::vector<Wall> walls_;
@@ -40,6 +43,7 @@ class Cover {
   Shadows shadows_;
   std::vector<std::uint16_t> subjects_;  // Indexes into near_.
   std::vector<Exposure> exposures_;
+  std::vector<std::uint16_t> in_sight_;  // Indexes into subjects_.
   std::vector<Glimpse> glimpses_;
 };
 
