@@ -1,5 +1,7 @@
 #include "wire/delta.h"
 
+#include <bit>
+#include <cstring>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -73,27 +75,53 @@ struct Stretch {
   std::size_t count = 0;
 };
 
+template <class T>
+using Block [[gnu::vector_size(Columns::kBlockRows * sizeof(T))]] = T;
+using Values = Block<std::uint16_t>;
+
+Values block_at(const std::uint16_t* first) {
+  Values block;
+  std::memcpy(&block, first, sizeof block);
+  return block;
+}
+
+// What a block of positions has moved by, at the mean of two velocities.
+Values moved(Values old_velocity, Values velocity, std::int16_t gain) {
+  const auto sum = __builtin_convertvector(std::bit_cast<Block<std::int16_t>>(old_velocity + velocity),
+                                           Block<std::int32_t>);
+  return __builtin_convertvector((sum * gain + 0x8000) >> 16, Values);
+}
+
 // out = in + sign x prediction, modulo the column's range. A position is predicted from the mean of the two
-// velocities, and any other value is predicted to stay.
+// velocities, and any other value is predicted to stay. Stretches are short, so it takes whole blocks, and
+// leaves the rows past the end as it found them.
 template <int kSign>
-void apply_prediction(const Frame& base, const Frame& frame, Stretch stretch, std::size_t column,
-                      const std::uint16_t* __restrict in, std::uint16_t* __restrict out) {
-  const std::uint16_t* old = base.columns[column] + stretch.base_row;
-  if (column == kXLow || column == kYLow) {
-    const Column axis = column == kXLow ? kVelocityX : kVelocityY;
-    const std::uint16_t* old_velocity = base.columns[axis] + stretch.base_row;
-    const std::uint16_t* velocity = frame.columns[axis] + stretch.row;
-    const std::int16_t gain = motion_gain(base, frame);
-    for (std::size_t row = 0; row < stretch.count; ++row) {
-      const int moved = (static_cast<std::int16_t>(old_velocity[row] + velocity[row]) * gain + 0x8000) >> 16;
-      out[row] = in[row] + kSign * (old[row] + moved);
+void apply_prediction(const Frame& base, const Frame& frame, Stretch stretch, const Columns& in,
+                      std::size_t in_row, Columns& out, std::size_t out_row) {
+  constexpr std::uint16_t kHalfTurn = kSign < 0 ? 128 : 0;  // A difference is signed, and a heading is not.
+  const std::int16_t gain = motion_gain(base, frame);
+  const std::size_t base_stride = base.columns.stride();
+  const std::size_t in_stride = in.stride();
+  const std::size_t out_stride = out.stride();
+  for (std::size_t row = 0; row < stretch.count; row += Columns::kBlockRows) {
+    const auto within =
+        Block<std::int16_t>{0, 1, 2, 3, 4, 5, 6, 7} < static_cast<std::int16_t>(stretch.count - row);
+    const std::uint16_t* olds = base.columns[0] + stretch.base_row + row;
+    const std::uint16_t* ins = in[0] + in_row + row;
+    std::uint16_t* outs = out[0] + out_row + row;
+#pragma GCC unroll 16
+    for (std::size_t column = 0; column < kColumnCount; ++column) {
+      Values predicted = block_at(olds + column * base_stride);
+      if (column == kXLow || column == kYLow) {
+        const Column axis = column == kXLow ? kVelocityX : kVelocityY;
+        predicted += moved(block_at(olds + axis * base_stride),
+                           block_at(frame.columns[axis] + stretch.row + row), gain);
+      }
+      Values result = block_at(ins + column * in_stride) + (kSign < 0 ? -predicted : predicted);
+      if (column == kHeading) result = ((result + kHalfTurn) & 0xFF) - kHalfTurn;
+      result = within ? result : block_at(outs + column * out_stride);
+      std::memcpy(outs + column * out_stride, &result, sizeof result);
     }
-  } else if (column == kHeading) {
-    constexpr int kHalfTurn = kSign < 0 ? 128 : 0;  // A difference is signed, and a heading is not.
-    for (std::size_t row = 0; row < stretch.count; ++row)
-      out[row] = ((in[row] + kSign * old[row] + kHalfTurn) & 0xFF) - kHalfTurn;
-  } else {
-    for (std::size_t row = 0; row < stretch.count; ++row) out[row] = in[row] + kSign * old[row];
   }
 }
 
@@ -176,10 +204,7 @@ void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t 
         }
       },
       [&](Stretch stretch, std::size_t kept_row) {
-        for (std::size_t column = 0; column < kColumnCount; ++column) {
-          apply_prediction<-1>(base, frame, stretch, column, frame.columns[column] + stretch.row,
-                               script.kept[column] + kept_row);
-        }
+        apply_prediction<-1>(base, frame, stretch, frame.columns, stretch.row, script.kept, kept_row);
       });
   write_tables(script, runs_above_bytes, out);
 }
@@ -208,10 +233,7 @@ void read_delta(const Frame& base, Reader& reader, Frame& frame) {
           frame.columns[column][row] = previous[column] += script.added[column][added_row];
       },
       [&](Stretch stretch, std::size_t kept_row) {
-        for (std::size_t column = 0; column < kColumnCount; ++column) {
-          apply_prediction<+1>(base, frame, stretch, column, script.kept[column] + kept_row,
-                               frame.columns[column] + stretch.row);
-        }
+        apply_prediction<+1>(base, frame, stretch, script.kept, kept_row, frame.columns, stretch.row);
       });
 }
 

@@ -38,7 +38,8 @@ enum Column : std::uint8_t {
   kColumnCount,
 };
 
-// Rows of 16-bit values, stored by columns, each padded with zeros to a whole number of blocks.
+// Rows of 16-bit values, stored by columns, each padded with zeros to a whole number of blocks. A block's
+// worth may be read from any row.
 class Columns {
  public:
   static constexpr std::size_t kBlockRows = 8;
@@ -47,13 +48,13 @@ class Columns {
   void reset(std::size_t rows) {
     rows_ = rows;
     stride_ = (rows + kBlockRows - 1) / kBlockRows * kBlockRows;
-    values_.assign(stride_ * kColumnCount, 0);
+    values_.assign(stride_ * kColumnCount + kBlockRows, 0);
   }
   std::size_t rows() const { return rows_; }
   std::size_t stride() const { return stride_; }
   std::uint16_t* operator[](std::size_t column) { return values_.data() + column * stride_; }
   const std::uint16_t* operator[](std::size_t column) const { return values_.data() + column * stride_; }
-  std::span<const std::uint16_t> values() const { return values_; }
+  std::span<const std::uint16_t> values() const { return {values_.data(), stride_ * kColumnCount}; }
 
  private:
   std::size_t rows_ = 0;
