@@ -4,6 +4,7 @@
 
 #include "admin/processes.h"
 #include "admin/survey_text.h"
+#include "base/cores.h"
 #include "base/error.h"
 #include "node/node.h"
 #include "node/process_lock.h"
@@ -28,7 +29,7 @@ class Starter {
                   [](const cluster::Node& node) { return node.is_revoked() || !node::is_local(node); });
     if (local.empty())
       throw Error("this cluster's nodes are on other machines: run `harborline node` on each");
-    const std::size_t cores = node::available_cores() / local.size();
+    const std::size_t cores = available_cores() / local.size();
     for (const cluster::Node& node : local)
       starts_[node.name].threads = threads > 0 ? threads : node::default_lanes(cluster, node.id, cores);
   }

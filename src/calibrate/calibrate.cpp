@@ -10,7 +10,6 @@ namespace {
 // The false flags allowed to each limit, for each ten-minute drive. Less gives longer limits.
 constexpr double kFlagsPerDrive = 0.0003;
 constexpr double kDriveS = 600;
-constexpr double kReportS = 0.1;
 constexpr double kLongestLimitS = 600;
 // With less than this, a fit would be mostly noise.
 constexpr double kLeastJudgedS = 600;
@@ -44,7 +43,7 @@ void fit_limits(Census& census, double judged_s, trust::SensorModel& model) {
     for (const auto& entry : census.vehicles) fleet.push_back(std::move(census.runs[limit][entry.first]));
     if (const auto reports = rare_length(std::move(fleet), kFlagsPerDrive * judged_s / kDriveS)) {
       const std::span<float> limits_s = limits_in(model, limit);
-      const double stretch = std::max(*reports * kReportS / limits_s.front(), 1.0);
+      const double stretch = std::max(*reports * double{kReportS} / limits_s.front(), 1.0);
       for (float& limit_s : limits_s)
         limit_s = static_cast<float>(std::min(limit_s * stretch, kLongestLimitS));
     }

@@ -12,7 +12,6 @@ using trust::Look;
 constexpr Limit kLimitsPerFamily = 2;  // Misses, and then ghosts.
 constexpr Limit kMovedLimit = kLimitCount - 2;
 constexpr Limit kMislabelLimit = kLimitCount - 1;
-constexpr float kReportS = 0.1F;
 // A run with no look for this long is over.
 constexpr float kRunGapS = 2;
 constexpr std::uint64_t kReadConditionsEvery = 1000;  // Reports.

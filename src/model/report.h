@@ -11,6 +11,9 @@
 
 namespace harborline {
 
+// Between a vehicle's reports, as the sensor model counts them. A vehicle may send at another rate.
+inline constexpr float kReportS = 0.1F;
+
 struct Detection {
   std::optional<std::uint32_t> id;  // The sender's own track number: a hint.
   ObjectClass kind = ObjectClass::kUnknown;

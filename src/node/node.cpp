@@ -6,6 +6,7 @@
 
 #include <asio/signal_set.hpp>
 
+#include "base/cores.h"
 #include "base/replace_file.h"
 #include "node/lane.h"
 #include "node/monitor.h"
@@ -280,11 +281,6 @@ class BackgroundLog {
 };
 
 }  // namespace
-
-std::size_t available_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::size_t cores) {
   const std::size_t led = std::ranges::count_if(

@@ -12,7 +12,6 @@ struct Options {
   std::string metrics_address = "127.0.0.1";
 };
 
-std::size_t available_cores();
 std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::size_t cores);
 
 // Whether the node is one of a cluster on one machine, and so listens on loopback alone.

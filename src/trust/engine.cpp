@@ -88,7 +88,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, Dossier&
   const Stamp before = dossier.stamp();
   if (!fresh) note_travel(norm(arrival.position - file.position), elapsed_s, dossier);
   file.position = arrival.position;
-  if (!resent) update_bearings(fit, std::min(elapsed_s, kRoundS), dossier);
+  if (!resent) update_bearings(fit, std::min(elapsed_s, kReportS), dossier);
   Judgement judgement;
   if (dossier.bearings.lost()) {
     for (Pair& pair : dossier.pairs) {

@@ -1,11 +1,10 @@
 #include "trust/two_tier.h"
 
+#include "model/report.h"
 #include "trust/hearing.h"
 
 namespace harborline::trust {
 namespace {
-
-constexpr float kReportS = 0.1F;
 
 // A report with this many witnessed looks counts in full towards the broad Beta.
 constexpr float kLooksInFullReport = 6;
