@@ -310,6 +310,15 @@ TEST_F(RegionTest, ALeaderWithNoMajoritySaysThatReportsMayHaveGoneElsewhere) {
   EXPECT_FALSE(west.answers.back().second.truncated);
 }
 
+TEST_F(RegionTest, AViewThatWasHeldUpCarriesNoWeight) {
+  gather(0, 1s);
+  EXPECT_TRUE(west.stamp_of("a"));
+  east.mail_delay = 310ms;
+  gather(0, 800ms);
+  EXPECT_TRUE(contains(west.scenes.back().vehicles, vehicle_id("a"), &Contributor::vehicle));
+  EXPECT_FALSE(west.stamp_of("a"));
+}
+
 TEST_F(RegionTest, ScenesOnBothSidesSayThatReportsAreBeingShed) {
   gather(0, 1s);
   for (int round = 0; round < 3; ++round) {
