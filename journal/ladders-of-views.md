@@ -1,5 +1,7 @@
 # Ladders of views
 
+The ladders remain, but a rung is no longer blamed or not: see [Length and sureness](length-and-sureness.md). This design is last in b32936d.
+
 ## The problem
 
 [Seven kinds of sight](kinds-of-sight.md), each learned apart, failed both ways on [two new generators](generators-for-diagnosis.md). They
