@@ -59,9 +59,9 @@ void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
   const auto followers = services_.registers.peers(id_);
-  if (std::ranges::any_of(followers,
-                          [&](const replica::Peer& peer) { return may_answer_alone(peer, now.mono); }))
-    region_.note_unheard_reports(now.mono);
+  const bool absent = std::ranges::any_of(
+      followers, [&](const replica::Peer& peer) { return may_answer_alone(peer, now.mono); });
+  if (std::exchange(member_was_absent_, absent) || absent) region_.note_unheard_reports(now.mono);
   lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();
   region_.committed(now);
