@@ -39,8 +39,12 @@ Slot Owed::find_or_start(const Debt& debt, Claim sighting) {
   thread_local std::vector<Slot> near;
   tracks_.forecast(debt.place, debt.measured, forecast);
   forecast.around({}, debt.within_m, near);
-  const auto shown = std::ranges::find_if(
-      near, [&](Slot slot) { return tracks_[slot].tally.reporters > 0 || tracks_[slot].rounds_owed > 0; });
+  const auto shown = std::ranges::find_if(near, [&](Slot slot) {
+    const Track& track = tracks_[slot];
+    // An inherited track may seem too old to show, and a twin would stand in its place at the prior.
+    return track.tally.reporters > 0 || track.rounds_owed > 0 ||
+           (track.inherited && track.kind == sighting.kind);
+  });
   if (shown != near.end()) return *shown;
   sighting.position = debt.place;
   const Slot slot = tracks_.start(sighting, debt.measured);

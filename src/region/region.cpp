@@ -38,7 +38,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
   restore(committed, now);
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
-  if (setup.durable && !committed.empty()) note_unheard_reports(now.mono);
+  if (raw(setup.epoch) > 1) note_unheard_reports(now.mono);
 }
 
 void Region::restore(const State& committed, Now now) {

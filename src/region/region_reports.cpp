@@ -62,8 +62,11 @@ void Region::count_refusal(Refusal cause) {
 
 std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
                                     Now now) {
-  if (held != nullptr && held->overtook(report.measured, now)) return Refusal::kLate;
-  const auto weight = held != nullptr && trusted(now.mono) ? stamps_.usable(sender.vehicle) : std::nullopt;
+  // A report that was overtaken only by a date in the future may well be new. It shows, but isn't judged.
+  const bool overtaken = held != nullptr && held->overtook(report.measured, now);
+  if (overtaken && held->dossier.judged <= now.wall) return Refusal::kLate;
+  const auto weight =
+      held != nullptr && !overtaken && trusted(now.mono) ? stamps_.usable(sender.vehicle) : std::nullopt;
   if (const auto refusal =
           admission_.visitor(sender.vehicle).admit(report.measured, weight.has_value(), now)) {
     return refusal;

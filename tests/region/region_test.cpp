@@ -232,6 +232,22 @@ TEST(Takeover, ABeliefPassesToATwinThatWasSavedAtThePrior) {
   EXPECT_TRUE(believes(street.sites[0].answers.back().second));
 }
 
+TEST(Takeover, AViewThatSeemsTooOldToVoteShowsTheInheritedTrack) {
+  Street street;
+  street.gather(-30, 2s);
+  street.wait(600ms);
+  Report report = street.report_at({20, 0});
+  report.measured -= 490ms;
+  report.objects.push_back({.kind = ObjectClass::kTruck, .offset = {-50, 0}, .velocity = Vec2{}});
+  street.send(1, "slow clock", report);
+  street.now = {street.now.mono + 30ms, street.now.wall + 30ms};
+  street.fail_over(0);
+  street.wait(25ms);
+  street.send(0, "watcher", street.report_at({-250, 0}));
+  street.wait(15ms);
+  EXPECT_TRUE(believes(street.sites[0].answers.back().second));
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);

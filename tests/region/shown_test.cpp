@@ -54,6 +54,21 @@ TEST_F(ShownTest, APhantomThatFirstShowedForAnOvertakenReportIsStillRefuted) {
   }));
 }
 
+TEST_F(ShownTest, ANewLeaderShowsAReportFromAClockThatHasJustBeenSetRight) {
+  const Vec2 standpoint{-100, 0};
+  const Vec2 object{-80, 5};
+  for (int report = 0; report < 3; ++report) {
+    Report ahead = report_at(standpoint);
+    ahead.measured += 500ms;
+    send(0, "x", ahead);
+    wait(120ms);
+  }
+  fail_over(0);
+  const Report right = report_of(standpoint, object);
+  send(0, "x", right);
+  EXPECT_TRUE(west_shows(object, right.measured));
+}
+
 TEST_F(ShownTest, AnObjectShowsThoughTheNextReportGivesItsTrackToAnother) {
   const Vec2 standpoint{-100, 0};
   const Vec2 object{-80, 5};
