@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "base/progress.h"
-#include "records/report_reader.h"
+#include "replay/intake.h"
 
 namespace harborline::calibrate {
 namespace {
@@ -88,11 +88,9 @@ void fit_rates(const Census& census, trust::SensorModel& model) {
 
 }  // namespace
 
-Calibration::Calibration(const City& city) {
-  replay_ = std::make_unique<replay::Replay>(city, defaults_, [this] {
-    const std::lock_guard lock(censuses_mutex_);
-    return std::make_unique<CensusTaker>(censuses_.emplace_back());
-  });
+Calibration::Calibration(const City& city, replay::Crew* crew) {
+  const auto make_taker = [this] { return std::make_unique<CensusTaker>(censuses_.emplace_back()); };
+  replay_ = std::make_unique<replay::Replay>(city, defaults_, make_taker, crew);
 }
 
 void Calibration::feed(RecordedReport report) {
@@ -121,16 +119,18 @@ trust::SensorModel Calibration::finish() {
 }
 
 trust::SensorModel calibrate_file(const City& city, const std::filesystem::path& reports) {
-  records::ReportReader reader(reports);
-  Calibration calibration(city);
+  records::VehicleNames names;
+  replay::Intake intake(reports, names);
+  replay::Crew crew(replay::threads_for(city), [&] { return intake.parse_some(); });
+  Calibration calibration(city, &crew);
   Progress progress;
-  std::uint64_t fed = 0;
-  records::BrokenLines broken;
-  for (RecordedReport report; reader.next(report, broken);) {
-    calibration.feed(report);
-    progress.show("read {} reports", ++fed);
-  }
-  fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", fed, broken.count());
+  const auto feed = [&](RecordedReport& report) {
+    calibration.feed(std::move(report));
+    progress.show("read {} reports", intake.reports());
+  };
+  intake.drain(crew, feed, [] {});
+  fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", intake.reports(),
+             intake.broken_lines());
   return calibration.finish();
 }
 

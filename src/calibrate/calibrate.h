@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <filesystem>
-#include <mutex>
 
 #include "calibrate/census.h"
 #include "replay/replay.h"
@@ -14,7 +13,7 @@ namespace harborline::calibrate {
 class Calibration {
  public:
   // The city must outlive it.
-  explicit Calibration(const City& city);
+  explicit Calibration(const City& city, replay::Crew* crew = nullptr);
 
   // In order of arrival.
   void feed(RecordedReport report);
@@ -23,7 +22,6 @@ class Calibration {
 
  private:
   const trust::SensorModel defaults_;
-  std::mutex censuses_mutex_;
   std::deque<Census> censuses_;
   std::unique_ptr<replay::Replay> replay_;
 };

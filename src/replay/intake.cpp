@@ -41,4 +41,24 @@ bool Intake::parse_some() {
   return true;
 }
 
+void Intake::drain(Crew& crew, absl::FunctionRef<void(RecordedReport&)> on_report,
+                   absl::FunctionRef<void()> on_broken_line) {
+  while (true) {
+    crew.help_until([this] { return pieces_.front() != nullptr || (ended_ && pieces_.empty()); });
+    Piece* piece = pieces_.front();
+    if (piece == nullptr) return;
+    for (auto& line : *piece) {
+      if (auto* report = std::get_if<RecordedReport>(&line)) {
+        ++reports_;
+        on_report(*report);
+      } else {
+        broken_lines_.add(std::get<std::string>(line));
+        on_broken_line();
+      }
+    }
+    pieces_.pop();
+    crew.nudge();
+  }
+}
+
 }  // namespace harborline::replay

@@ -4,8 +4,10 @@
 #include <variant>
 
 #include "model/report.h"
+#include "records/broken_lines.h"
 #include "records/line_reader.h"
 #include "records/vehicle_names.h"
+#include "replay/crew.h"
 #include "replay/ordered_queue.h"
 
 namespace harborline::replay {
@@ -13,25 +15,28 @@ namespace harborline::replay {
 // Parses a recording ahead of its use, in short pieces, on whichever threads have time.
 class Intake {
  public:
+  Intake(const std::filesystem::path& path, records::VehicleNames& names);
+
+  // One of the crew's chores. Throws Error if the file can't be read.
+  bool parse_some();
+  // For the crew's leader. Passes on each report in order, and names each broken line on standard error.
+  void drain(Crew& crew, absl::FunctionRef<void(RecordedReport&)> on_report,
+             absl::FunctionRef<void()> on_broken_line);
+
+  std::uint64_t reports() const { return reports_; }
+  std::uint64_t broken_lines() const { return broken_lines_.count(); }
+
+ private:
   // Each is a report, or why the line is none.
   using Piece = std::vector<std::variant<RecordedReport, std::string>>;
 
-  Intake(const std::filesystem::path& path, records::VehicleNames& names);
-
-  // A chore, for any thread. Throws Error if the file can't be read.
-  bool parse_some();
-
-  // The rest are for one thread. Null until the next piece is parsed.
-  Piece* front() { return pieces_.front(); }
-  void pop() { pieces_.pop(); }
-  bool exhausted() const { return ended_ && pieces_.empty(); }
-
- private:
   std::mutex reading_;
   records::LineReader reader_;
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;
   std::atomic<bool> ended_ = false;
+  std::uint64_t reports_ = 0;
+  records::BrokenLines broken_lines_;
 };
 
 }  // namespace harborline::replay

@@ -1,5 +1,6 @@
 #include "replay/replay.h"
 
+#include "base/cores.h"
 #include "region/rhythm.h"
 
 namespace harborline::replay {
@@ -18,8 +19,16 @@ constexpr Duration kMisdated = region::kOldestReport / 2;
 constexpr std::size_t kLeastToShare = 6;
 // Bounds memory when a recording puts very many reports in one step.
 constexpr std::size_t kMostQueued = 1 << 15;
+// One each to parse, to fuse and to write, and more for many regions, until the busiest region sets the pace.
+constexpr std::size_t kLeastThreads = 3;
+constexpr std::size_t kRegionsPerThread = 4;
+constexpr std::size_t kMostThreads = 16;
 
 }  // namespace
+
+std::size_t threads_for(const City& city) {
+  return std::min({kLeastThreads + city.region_count() / kRegionsPerThread, kMostThreads, available_cores()});
+}
 
 Replay::Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner,
                Crew* crew)
@@ -50,10 +59,12 @@ void Replay::finish() {
 void Replay::start(WallTime time) {
   last_arrival_ = time;
   step_ends_ = time + kStep;
-  stages_.resize(city_.region_count());
-  for_each(stages_.size(), true, [&](std::size_t id) {
-    stages_[id] = std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_examiner_);
-  });
+  // Building areas is the slow part.
+  for_each(city_.region_count(), true,
+           [&](std::size_t id) { city_.tracked_area(static_cast<RegionId>(id)); });
+  for (std::size_t id = 0; id < city_.region_count(); ++id)
+    stages_.push_back(
+        std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_examiner_));
 }
 
 void Replay::place(RecordedReport report, bool misdated) {

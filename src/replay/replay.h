@@ -7,6 +7,9 @@
 
 namespace harborline::replay {
 
+// The size of crew that suits a replay of this city here.
+std::size_t threads_for(const City& city);
+
 // Runs every region of a city over a stream of reports, with commits that are instant and nothing that fails.
 //
 // Regions advance together in steps, in parallel, and mail sent in one step arrives in the next in order of
@@ -14,6 +17,7 @@ namespace harborline::replay {
 class Replay {
  public:
   // The city, the model and the crew must outlive it. With no crew, all runs on the caller's thread.
+  // Examiners are made there, in order of region.
   Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner = {},
          Crew* crew = nullptr);
 

@@ -1,23 +1,12 @@
 #include "replay/replay_file.h"
 
-#include "base/cores.h"
 #include "base/progress.h"
-#include "records/broken_lines.h"
 #include "replay/intake.h"
 #include "replay/replay.h"
 #include "replay/scribe.h"
 
 namespace harborline::replay {
 namespace {
-
-// One each to parse, to fuse and to write, and more for many regions, until the busiest region sets the pace.
-constexpr std::size_t kLeastThreads = 3;
-constexpr std::size_t kRegionsPerThread = 4;
-constexpr std::size_t kMostThreads = 16;
-
-std::size_t threads_for(const City& city) {
-  return std::min({kLeastThreads + city.region_count() / kRegionsPerThread, kMostThreads, available_cores()});
-}
 
 class Run {
  public:
@@ -31,12 +20,8 @@ class Run {
         replay_(city, model, {}, &crew_) {}
 
   void play() {
-    while (Intake::Piece* piece = next_piece()) {
-      feed(*piece);
-      intake_.pop();
-      crew_.nudge();
-      pass_on_records();
-    }
+    intake_.drain(
+        crew_, [this](RecordedReport& report) { feed(report); }, [this] { replay_.count_malformed(); });
     replay_.finish();
     pass_on_records();
     await_room();
@@ -45,7 +30,7 @@ class Run {
     writer_.flush();
   }
 
-  bool found_only_broken_lines() const { return reports_ == 0 && broken_lines_.count() > 0; }
+  bool found_only_broken_lines() const { return intake_.reports() == 0 && intake_.broken_lines() > 0; }
 
   void sum_up() const {
     std::string refusals;
@@ -54,27 +39,16 @@ class Run {
       if (counts[cause] > 0)
         refusals += fmt::format(", {} refused as {}", counts[cause], kRefusalNames[cause]);
     }
-    fmt::print(stderr, "replayed {} reports: {} flags{}\n", reports_, flags_, refusals);
+    fmt::print(stderr, "replayed {} reports: {} flags{}\n", intake_.reports(), flags_, refusals);
   }
 
  private:
-  Intake::Piece* next_piece() {
-    crew_.help_until([this] { return intake_.front() != nullptr || intake_.exhausted(); });
-    return intake_.front();
-  }
-
-  void feed(Intake::Piece& piece) {
-    for (auto& line : piece) {
-      if (auto* report = std::get_if<RecordedReport>(&line)) {
-        if (reports_++ == 0) first_arrival_ = report->arrives;
-        last_arrival_ = report->arrives;
-        replay_.feed(std::move(*report));
-      } else {
-        replay_.count_malformed();
-        broken_lines_.add(std::get<std::string>(line));
-      }
-    }
-    progress_.show("replayed {:.0f} s, {} reports", seconds(last_arrival_ - first_arrival_), reports_);
+  void feed(RecordedReport& report) {
+    if (intake_.reports() == 1) first_arrival_ = report.arrives;
+    progress_.show("replayed {:.0f} s, {} reports", seconds(report.arrives - first_arrival_),
+                   intake_.reports());
+    replay_.feed(std::move(report));
+    pass_on_records();
   }
 
   void await_room() {
@@ -96,11 +70,8 @@ class Run {
   Crew crew_;  // After all that its chores use.
   Replay replay_;
 
-  std::uint64_t reports_ = 0;
   std::uint64_t flags_ = 0;
-  records::BrokenLines broken_lines_;
   WallTime first_arrival_;
-  WallTime last_arrival_;
   Progress progress_;
 };
 
