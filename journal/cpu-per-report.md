@@ -5,7 +5,7 @@
 The pilot cost 149 to 170 us of node CPU a report, against a limit of 100 and an aim of 50. The profile was flat: no
 function had over 7%. But within the largest, about half of the samples fell on the first load of a track or of a vote. A
 lane serves many regions, sleeps between turns, and finds its caches cold each time. The first steps below did not reach the limit.
-[The second pass](#the-second-pass) did, narrowly, and **the aim is missed.**
+[The second pass](#the-second-pass) did, narrowly, and [the third](#the-third-pass) took off 6% more. **The aim is missed.**
 
 ## Before and after
 
@@ -59,7 +59,7 @@ None of these was kept, and none is in the history.
 ## The second pass
 
 Commit 91dc79c cost 126 to 147 us, and f81e573 costs 86 to 95, or 94 to 100 on the same regions as before. Association and cover
-gained about 6 us of new work in between. [Figures](../docs/figures.md) has the runs.
+gained about 6 us of new work in between.
 
 **I was wrong that it all waits for memory.** A replay in steps of 100 ms, which finds each region's tracks cached, fused a report
 in 33 us against 38. The time was in branches that can't be predicted, in chains of steps that each wait for the last, and in
@@ -83,13 +83,56 @@ the byte, and timed side by side on a busy machine.
 | Packing a scene's blocks with vectors | 0.2 us |
 | Building a JSON object's fields without clearing them first | 0.4 us of a replay's 52, and 3 us worse with `std::optional` |
 
+## The third pass
+
+The detector and the scenes had grown again, and the pilot touched the limit. Every step had to leave a replay's log the same to the
+byte, on six recordings, three of them from a generator that shares no code with ours. The final state also gives the same logs with
+SSE2, AVX2 and AVX-512.
+
+Commit 18d5beb ran in turn with itself less the six commits below, six times, on an otherwise idle 32-core EPYC of the Zen 3 family:
+
+| | without | with | ratio of medians |
+| --- | --- | --- | --- |
+| the pilot on 8 nodes, us a report | 90.1-95.7 | 80.9-95.1 | 0.94 |
+| its p99, ms | 14.1-14.4 | 13.7-14.1 | 1.00 |
+| a replay of 10 s on 8 cores, s | 3.07-3.27 | 2.75-3.07 | 0.91 |
+
+The worst run with the changes was no better than the runs without. No single step can be seen in such noise, so each was read from
+profiles, on a busy Zen 5, against functions that it didn't touch. These savings are rough.
+
+| step | commit | us a report saved |
+| --- | --- | --- |
+| Boxes go straight into blocks of 32 lanes, a subject's occluders are bits, and one vectorised function casts all rays | 035758d | 2 |
+| Ask for a vehicle's rows in five tables at once. Keep what each scene checks of a debt in 24 bytes of a vector | 446bb56 | 2 |
+| A track's status with no branches, and what scenes read of it in two cache lines. The alignment's sums as vectors | 9627d5c | 1 |
+| Clamp as whole numbers, and sum eight accounts of a view in place of sixteen | c4888da | 1 with AVX2 |
+| One pass over the tracks near a vehicle | c14a769 | 0.4 |
+| A delta's rows eight at a time | 113485d | 0.3 |
+
+| failed, and not kept | result |
+| --- | --- |
+| Link-time optimisation | 97 to 120 us, against 88 to 114 in the same four rounds |
+| x86-64-v3 throughout | 90 to 119 us in those rounds |
+| Pinning each lane to a core, since one wake-up in five moved it | 71 to 74 us against 72 to 73 |
+| OpenSSL's ChaCha20-Poly1305 for the node's datagrams, again | 0.69 us against 1.01 at 780 bytes: 1% in all. AES-GCM takes 0.48, and a new protocol |
+| Splitting a shadow's arithmetic into three short loops, so that more overlap | No gain |
+| A gate's four strips as one vector | 0.1 us |
+
+**I guessed wrong twice.** I expected 18% from this list, by adding up the samples of each function as if most would go. But a load
+that is asked for earlier still costs its slot, and half of what left one function turned up in another. And I tuned the rays on a
+processor with AVX-512, where they were 5% of a node. With AVX2 alone they were still 8% after the first step. g++ 12 also silently
+failed to vectorise two loops that looked plain, one of which tripled the function's time, so check a profile after any edit to `shadows.cpp`.
+
+The processor matters more than any of this. One program cost 58 us on the Zen 5 while it was quiet, and 93 us there beside other work.
+
 ## What is left
 
-The CPU goes roughly thus: 16% to cover, 13% to the lane's system calls, 12% to cutting and encoding frames, 9% to the disk, 7% to
-association, 6% to withdrawing and counting votes, and 6% to ciphers. No function has over 4%. Half of it can't be had by tuning:
-it would take judging fewer reports, or a cheaper model of sight. Untried:
+On the Zen 3, cover takes about 15% of the CPU, the lane's system calls 12%, cutting and encoding frames 11%, the disk 8%,
+association 7%, ciphers 6% and votes 5%. Half of the whole can't be had by tuning: it would take judging fewer reports, or a cheaper
+model of sight. Untried:
 
+- Casting no rays at tracks that nobody now reports. About a quarter of the boxes near a vehicle cast no shadow, but misses of
+  them are what refutes a phantom when it returns.
 - Narrowing the tracking margin from 80 m to about 64, which would crop views by a fifth and leave far phantoms near a boundary unjudged.
 - Placing regions by their load and not their count, which would give the busiest lane room.
-
-A quarter of a replay is parsing JSON. Five times real time on eight cores needs 40 us a report in all, and it takes about 75.
+- Keeping a frame only while some vehicle may build on it. Each is kept 450 ms, and together they are a node's largest use of the cache.

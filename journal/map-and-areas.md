@@ -42,6 +42,11 @@ An area is now sought within 125 m first, then 350 m, then 1 km. A line's Vorono
 that doesn't touch the smaller limit is whole. The median region there takes 1.2 ms, and the slowest of 299 took 7 ms.
 The same run then answered 99.3% fresh, on a busier machine.
 
+A far larger share still hurts. With 1,444 regions of a 100 m grid on four nodes and four cores, the areas take 3 s of CPU in all, and
+the first 3 s of a drive were 82 to 97% fresh. A thread that built a node's areas at its start gave 85 to 100%, in five runs each,
+and sparing the quadtree its copies and its needless tests saved a tenth. Neither was kept. With 417 regions on three nodes, three runs
+of four were wholly fresh, and the other 99.7%.
+
 `regions_near` needs no raster. A place within r of a vehicle that is d from a road belongs to a line within d + 2r of
 the vehicle. For an 80 m sensor that is hardly more than the 160 m that the tracking margin needs anyway. It takes 230 ns.
 

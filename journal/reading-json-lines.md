@@ -42,3 +42,30 @@ More threads can be worse, since idle ones spin. Six runs each of 30 s of the to
 
 So a replay takes three threads and one for every four regions, up to 16 (50f1e35). I expected a region to run faster if it kept to
 the thread that last had it. It made no difference, and was not kept.
+
+## A scanner, and a crew
+
+A quarter of a replay was still parsing, and its leading thread stood idle at each step's end.
+
+| step | commit | why |
+| --- | --- | --- |
+| Write numbers with no branch on their digits | 953c98f | their lengths can't be predicted |
+| Scan a report's objects by the text that repeats between them | 5517a04 | a recording's objects nearly all have the same keys in the same order, so the text from one value to the next is one comparison. Anything else goes to simdjson, and tests hold the two to the same answers |
+| A crew in place of TBB | b9a56a3 | threads were deep in long parsing tasks when a step began. A step's parts now come first, and short chores fill the gaps |
+
+The three were timed together, against b32936d, in turn and four times, on an otherwise idle 32-core EPYC. The logs were the same to
+the byte in every run, on any number of cores.
+
+| seconds | cores | b32936d | b9a56a3 | ratio of medians |
+| --- | --- | --- | --- | --- |
+| 10 s of the pilot | 8 | 3.56-4.47 | 2.92-3.43 | 0.85 |
+| | 32 | 2.43-2.88 | 2.26-2.41 | 0.88 |
+| 60 s of the town | 2 | 2.52-3.01 | 2.10-2.28 | 0.84 |
+| | 32 | 1.77-2.38 | 1.56-2.00 | 0.88 |
+
+On 32 cores the crew's sleeping and waking doubles the time in the kernel. **The aim of 2 s is missed.** Eight cores have 40 us for a
+report, and after [the engine's third pass](cpu-per-report.md#the-third-pass) it takes about 57. Parsing and writing are now a quarter
+of that together, so even free JSON would not quite reach it.
+
+`calibrate` drove the same regions from one thread. On the crew (5752c8b), 5 s of the pilot took 1.9 to 2.1 s on four busy cores, against
+8.0 to 8.3, and gave the same model. `check` still has one thread, and took 9 s of CPU on that recording and its log.
