@@ -86,7 +86,7 @@ the byte, and timed side by side on a busy machine.
 ## The third pass
 
 The detector and the scenes had grown again, and the pilot touched the limit. Every step had to leave a replay's log the same to the
-byte, on six recordings, three of them from a generator that shares no code with ours. The final state also gives the same logs with
+byte, on six recordings, four of them from a generator that shares no code with ours. The final state also gives the same logs with
 SSE2, AVX2 and AVX-512.
 
 Commit 18d5beb ran in turn with itself less the six commits below, six times, on an otherwise idle 32-core EPYC of the Zen 3 family:
@@ -103,7 +103,7 @@ profiles, on a busy Zen 5, against functions that it didn't touch. These savings
 | step | commit | us a report saved |
 | --- | --- | --- |
 | Boxes go straight into blocks of 32 lanes, a subject's occluders are bits, and one vectorised function casts all rays | 035758d | 2 |
-| Ask for a vehicle's rows in five tables at once. Keep what each scene checks of a debt in 24 bytes of a vector | 446bb56 | 2 |
+| Ask for a vehicle's rows in four tables at once. Keep what each scene checks of a debt in 24 bytes of a vector | 446bb56 | 2 |
 | A track's status with no branches, and what scenes read of it in two cache lines. The alignment's sums as vectors | 9627d5c | 1 |
 | Clamp as whole numbers, and sum eight accounts of a view in place of sixteen | c4888da | 1 with AVX2 |
 | One pass over the tracks near a vehicle | c14a769 | 0.4 |
@@ -123,7 +123,8 @@ that is asked for earlier still costs its slot, and half of what left one functi
 processor with AVX-512, where they were 5% of a node. With AVX2 alone they were still 8% after the first step. g++ 12 also silently
 failed to vectorise two loops that looked plain, one of which tripled the function's time, so check a profile after any edit to `shadows.cpp`.
 
-The processor matters more than any of this. One program cost 58 us on the Zen 5 while it was quiet, and 93 us there beside other work.
+The processor matters more than any of this. On the Zen 5 the pilot cost 58 us at the start of this pass, while the machine
+was fairly quiet, and 93 us at its end, beside other work.
 
 ## What is left
 
