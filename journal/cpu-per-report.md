@@ -121,7 +121,7 @@ profiles, on a busy Zen 5, against functions that it didn't touch. These savings
 **I guessed wrong twice.** I expected 18% from this list, by adding up the samples of each function as if most would go. But a load
 that is asked for earlier still costs its slot, and half of what left one function turned up in another. And I tuned the rays on a
 processor with AVX-512, where they were 5% of a node. With AVX2 alone they were still 8% after the first step. g++ 12 also silently
-failed to vectorise two loops that looked plain, one of which tripled the function's time, so check a profile after any edit to `shadows.cpp`.
+failed to vectorise two loops that looked plain, one of which tripled the function's time, so check a profile after any edit to `rays.h` or `shadows.cpp`.
 
 The processor matters more than any of this. On the Zen 5 the pilot cost 58 us at the start of this pass, while the machine
 was fairly quiet, and 93 us at its end, beside other work.
