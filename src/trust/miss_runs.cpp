@@ -86,6 +86,7 @@ void take_up(std::span<const Pair> pairs, float unjudged_s, Vec2 place, MissRun&
                kSameObjectM + norm(velocity) * kOnsetS + drift_m(candidate.object, outage_s);
   });
   if (pair == pairs.end()) return;
+  run.taken_up = true;
   run.lasted_s = pair->run_s + pair->quiet_s;
   const float earned = pair->inherited ? kProofPerInheritedS * run.lasted_s : 0;
   run.proof = pair->proven ? kMostProof : std::min(earned, kMostProof);
@@ -110,6 +111,8 @@ void MissRun::follow_quality(const Miss& miss) {
   };
   smooth(quality, kSmoothingS);
   smooth(usual, std::min(age_s + miss.step_s, kUsualOverS));
+  // After an outage the first looks lack witnesses, which is no sign of a broken view.
+  if (taken_up && age_s < kOnsetS) usual = miss.quality;
   best = age_s < kOnsetS ? quality : std::max(best - kBestFadePerS * miss.step_s, quality);
 }
 

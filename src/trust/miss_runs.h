@@ -31,6 +31,7 @@ struct MissRun {
   fusion::Family family{};
   bool abrupt = false;        // It began straight after a sighting.
   bool scarred = false;       // It follows another run on the same object, as misses in a poor view do.
+  bool taken_up = false;      // It goes on from a pair.
   bool in_sight = true;       // In the report that is being compared.
   std::uint8_t absences = 0;  // Reports since the object was last in sight.
   std::uint16_t reports = 0;

@@ -252,7 +252,7 @@ TEST(Moving, AnOutageInTheMiddleOfALieDoesNotStartItsCatchAfresh) {
          }}};
     const Duration undisturbed = judged_until_caught(seed, [](Testbed& /*testbed*/) {});
     for (const auto& [name, fault] : faults)
-      EXPECT_LT((judged_until_caught(seed, fault) - undisturbed) / 1ms, 1000) << name << ", seed " << seed;
+      EXPECT_LT((judged_until_caught(seed, fault) - undisturbed) / 1ms, 500) << name << ", seed " << seed;
   }
 }
 
