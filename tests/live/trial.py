@@ -98,8 +98,10 @@ class Trial:
         self._assert_all_served(self.calm_from, self.calm_from + seconds)
 
     def _assert_all_served(self, since, until):
+        start = round(self.record.reports[0]["t"])  # The simulator's is not START.
+
         def timely(one):
-            return since < one["t"] - START < until
+            return since < one["t"] - start < until
 
         served = {one["vehicle"] for one in self.record.deliveries if timely(one) and promises.is_fresh(one)}
         judged = {vehicle for vehicle, stamps in self.record.stamps().items() if any(map(timely, stamps))}
