@@ -52,6 +52,18 @@ a truck or bus, and each group shares its seeds.
 We guessed that vans caused raycast's flags, since most of the cases had one in the way. Counting them as tall changed little: half of those
 worlds send no boxes, and tall cars took their place. What the flags had in common was that none of the truck showed over the obstacle.
 
+## A busy junction
+
+We had tuned on streets. At the 300-vehicle junction each vehicle has many more objects in view, and 3.9% were flagged in ten minutes. The same few
+cars caused most flags for hiding a car: dark ones, which every vehicle loses more often. Counts are of 1,430 drives.
+
+| option | false flags | cost on the streets |
+| --- | --- | --- |
+| as above | 56 | |
+| a longer limit for an object that all have lately missed too often | 40 | 1 to 4 points of hidden cars |
+| and no gain for a truck that peeps over cars | 33 | 7 points of hidden trucks on flatland |
+| **or, instead, the shortest limit only in the open** | 30 | a truck behind cars takes 0.5 s longer, and one hidden half the time there is caught less often |
+
 ## What went wrong on the way
 
 - **State that isn't stored dies with a leader.** A run that was not yet sure had no pair, so a liar whose leader died every 0.7 s began again each

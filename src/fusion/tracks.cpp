@@ -38,7 +38,16 @@ HARBORLINE_VECTORISED void find_cells(const float* x, const float* y, const floa
     cells[index] = area.cell_at(Vec2{x[index], y[index]} + Vec2{vx[index], vy[index]} * time_s);
 }
 
+// Fewer notices sooner that an object is hard to see, and is swayed more by one vehicle's lapse.
+constexpr float kVotesKeptPerRound = 1 - 1.0F / 150;
+
 }  // namespace
+
+void RecentVotes::add_round(const Ballot& ballot) {
+  if (ballot.seen < 2) return;
+  all = kVotesKeptPerRound * all + static_cast<float>(ballot.seen + ballot.missed);
+  missed = kVotesKeptPerRound * missed + static_cast<float>(ballot.missed);
+}
 
 void Forecast::around(Vec2 centre, float radius_m, std::vector<Slot>& out) const {
   thread_local Marks marks;
@@ -180,13 +189,16 @@ void Tracks::advance(Slot slot, Duration step) {
 void Tracks::end_round(Instant now) {
   const Duration step = now - epoch_;
   epoch_ = now;
+  recent_votes_.resize(tracks_.size());
   std::erase_if(order_, [&](Slot slot) {
     if (tracks_[slot].tally.reporters > 0 || now - tracks_[slot].seen <= kTrackLifetime ||
         now < spared_until_) {
       advance(slot, step);
+      recent_votes_[slot].add_round(tracks_[slot].tally.ballot);
       return false;
     }
     tracks_[slot] = {};
+    recent_votes_[slot] = {};
     place(slot, kNowhere, {});
     free_.push_back(slot);
     return true;

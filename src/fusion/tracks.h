@@ -108,6 +108,14 @@ struct Forecast {
   void around(Vec2 centre, float radius_m, std::vector<Slot>& out) const;
 };
 
+// Witnesses' votes on a track over the last seconds, and those of them that were misses in clear view.
+struct RecentVotes {
+  float all = 0;
+  float missed = 0;
+
+  void add_round(const Ballot& ballot);
+};
+
 class Tracks {
  public:
   Track& operator[](Slot slot) { return tracks_[slot]; }
@@ -151,6 +159,9 @@ class Tracks {
 
   // Moves the epoch to `now`, ends tracks that nobody has seen for long, and refreshes boxes and velocities.
   void end_round(Instant now);
+  RecentVotes recent_votes(Slot slot) const {
+    return slot < recent_votes_.size() ? recent_votes_[slot] : RecentVotes{};
+  }
   void end_none_before(Instant time) { spared_until_ = time; }
 
   // Track ids go on from here.
@@ -170,6 +181,7 @@ class Tracks {
   Instant spared_until_ = Instant::min();
   std::uint32_t next_id_ = 1;
   std::vector<Track> tracks_;
+  std::vector<RecentVotes> recent_votes_;  // By slot, as of the last round.
   // Motion at the epoch, apart from the rest: every report reads all of it.
   std::vector<float> x_;
   std::vector<float> y_;

@@ -1,4 +1,5 @@
 // Objects in sight that a report leaves out, and what they teach the region.
+#include "base/ramp.h"
 #include "trust/comparison.h"
 
 namespace harborline::trust {
@@ -21,6 +22,11 @@ constexpr float kUnansweredQuality = 0.4F;
 constexpr float kSmallSweptAfterS = 3;
 // A large object stands out if it is in the open, or in a steady view of this quality.
 constexpr float kStandsOutQuality = 0.85F;
+// An object is hard to see from these multiples of the model's miss rate. The prior keeps one lapse from
+// saying so.
+constexpr float kHardFrom = 1.25F;
+constexpr float kFullyHard = 2.5F;
+constexpr float kHardnessPriorVotes = 300;
 constexpr int kDisputedReports = 6;
 constexpr int kLeastGrossMisses = 3;
 constexpr float kShoulderToShoulderM = 2.2F;
@@ -30,6 +36,11 @@ constexpr float kShoulderToShoulderM = 2.2F;
 bool long_disputed(const MissRun* run, const Glimpse& glimpse, const fusion::Ballot& others) {
   return run != nullptr && run->reports >= kDisputedReports && is_open(glimpse) &&
          others.missed + 1 >= others.seen;
+}
+
+float hardness_of(fusion::RecentVotes votes, float usual_miss_rate) {
+  return ramp(votes.missed / (votes.all + kHardnessPriorVotes), kHardFrom * usual_miss_rate,
+              kFullyHard * usual_miss_rate);
 }
 
 // A sensor may reach less far than it claims, so far off it answers only as far as it is seen to reach.
@@ -91,6 +102,8 @@ void Comparison::follow_miss(const Matched& matched, const Glimpse& glimpse, con
   const bool in_range = surely_in_range(glimpse);
   MissRun& run = matched.miss_runs.go_on(glimpse, look.track, look.position, matched.voter, matched.pairs,
                                          matched.unjudged_s);
+  if (run.age_s == 0)
+    run.hardness = hardness_of(tracks_.recent_votes(glimpse.slot), model_.of(glimpse.family).miss_rate[0]);
   run.reports += counts;
   run.open_reports += counts && look.open && in_range && !shadowed;
   run.plain_reports += worth.clear && well_seen;
@@ -119,6 +132,7 @@ void Comparison::follow_miss(const Matched& matched, const Glimpse& glimpse, con
   look.jumped = run.abrupt && !run.scarred;
   look.clarity = answers ? worth.clarity : 0;
   look.plain = run.is_plain();
+  look.hardness = run.hardness;
   look.lasted_s = run.lasted_s;
   look.sureness = worth.pace > 0 ? run.sureness() : 0;
 }

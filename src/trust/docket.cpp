@@ -137,9 +137,11 @@ Pair& Docket::open_pair() {
 void Docket::drop(Pair& pair) {
   if (pair.tier != Tier::kFlagged) {
     dossier_.slow_sum += std::max(std::min(pair.net(), kPromotionNats) - kEverydayNats, 0.0F);
+    // Another leader or holder may have seen the run.
+    const bool lasted = pair.lasted || examination_.conditions.is_long_ghost(pair.run_s);
     if (pair.kind == FlagKind::kPhantom && pair.against > 0)
       examination_.conditions.note_ghost(pair.returns > 0,
-                                         pair.lasted && dossier_.slow_sum < kSlowConvictionNats / 2);
+                                         lasted && dossier_.slow_sum < kSlowConvictionNats / 2);
   }
   pair = {};
 }

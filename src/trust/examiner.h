@@ -37,6 +37,7 @@ struct Look {
   // vehicle or its witnesses just can't see the object.
   float lasted_s = 0;
   float sureness = 0;
+  float hardness = 0;   // For a miss, from 0 to 1: the object is dark or odd, and all lose it for longer.
   float miss_rate = 0;  // For a miss: how often honest sensors miss such an object with such a view.
   // For a sighting that fewer than two others share.
   float range_m = 0;

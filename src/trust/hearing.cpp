@@ -79,7 +79,8 @@ class Hearing {
     }
   }
 
-  static void end_run(Pair& pair) {
+  void end_run(Pair& pair) const {
+    pair.lasted |= examination_.conditions.is_long_ghost(pair.run_s);
     pair.run_s = 0;
     pair.proven = pair.inherited = false;
   }

@@ -43,8 +43,10 @@ struct MissRun {
   float best = 0;      // The best such quality lately.
   float usual = 0;     // Its mean over the last seconds.
   float proof = 0;     // That the view is as it seems: from how the run began, or from its changing.
-  Vec2 offset;         // From the vehicle.
-  Vec2 anchor;         // The same, when the view last changed.
+  float hardness =
+      0;        // From 0 to 1: how far every vehicle was missing the object too often, before it began.
+  Vec2 offset;  // From the vehicle.
+  Vec2 anchor;  // The same, when the view last changed.
   absl::InlinedVector<fusion::Glimpse, 1> lessons;  // Held back while it may be a lie.
 
   void lengthen(const Miss& miss);

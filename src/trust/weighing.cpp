@@ -40,6 +40,8 @@ constexpr float kErrorLeniency = 4;
 // What the limit is multiplied by unless the error is plain: for a large object that is missed, and a move.
 constexpr float kBrokenViewStretch = 1.25F;
 constexpr float kShortMoveStretch = 1.4F;
+// And for a smaller object that every vehicle finds hard to see. A large one still convicts in time.
+constexpr float kHardObjectStretch = 2.5F;
 
 // Most honest ghosts are faint or far, so those get longer limits. A liar can choose its confidence, so that
 // stretches a limit only as far as kDiffidentLimitS, which still convicts in time.
@@ -102,12 +104,14 @@ Weighed weigh_phantom(const Look& look, const FamilyModel& family) {
 
 Weighed weigh_miss(const Look& look, const FamilyModel& family) {
   const bool large = fusion::family_of(look.object) == fusion::Family::kLarge;
-  const Weighed hidden{
-      .verdict = Verdict::kDisagrees,
-      .kind = FlagKind::kHidden,
-      .limit_s = family.miss_limit_s[look.band] * (large && !look.plain ? kBrokenViewStretch : 1),
-      .leniency = kSteadyLeniency,
-      .reference = firmness_of_sighting(look.others)};
+  const float stretch = !large                    ? std::lerp(1.0F, kHardObjectStretch, look.hardness)
+                        : look.plain && look.open ? std::lerp(1.0F, kBrokenViewStretch, look.hardness)
+                                                  : kBrokenViewStretch;
+  const Weighed hidden{.verdict = Verdict::kDisagrees,
+                       .kind = FlagKind::kHidden,
+                       .limit_s = family.miss_limit_s[look.band] * stretch,
+                       .leniency = kSteadyLeniency,
+                       .reference = firmness_of_sighting(look.others)};
   const float miss_rate = std::max(look.miss_rate, missed_by_others(look.others));
   if (large && look.plain && look.steady && miss_rate < kSteadyBelowMissRate) return hidden;
   return allow_flicker(hidden, std::max(miss_rate, look.steady ? kFlickerMissRate : kBrokenViewMissRate));

@@ -65,6 +65,33 @@ TEST_F(RunsTest, TwoLongLapsesOfOneCarDoNotAddUp) {
   EXPECT_THAT(flags, testing::IsEmpty());
 }
 
+TEST_F(RunsTest, ACarThatEveryVehicleKeepsLosingMayBeLostForLonger) {
+  add_known(ObjectClass::kCar, kEmptyPlace);
+  int turn = 0;
+  for (auto& [name, driver] : drivers) {
+    driver.tamper = [offset = kEmptyPlace - driver.place, mine = 3 * turn++](Report& report, int round) {
+      if (round % 12 == mine)
+        std::erase_if(report.objects, [&](const Detection& one) { return one.offset == offset; });
+    };
+  }
+  run(20s);
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  EXPECT_EQ(time_to_catch(4s), std::nullopt);
+}
+
+TEST_F(RunsTest, AnObjectOfNoClassOrSizeThatVanishesFromTheOpenIsCaught) {
+  const auto strip = [](Report& report, int) {
+    for (Detection& object : report.objects) object = {.offset = object.offset};
+  };
+  for (auto& [name, driver] : drivers) driver.tamper = strip;
+  add_known(ObjectClass::kCar, kEmptyPlace);
+  liar().tamper = [&](Report& report, int round) {
+    hide(report, kEmptyPlace);
+    strip(report, round);
+  };
+  EXPECT_NE(time_to_catch(7s), std::nullopt);
+}
+
 TEST_F(RunsTest, APhantomThatPausesHalfTheTimeIsCaught) {
   liar().tamper = [this](Report& report, int round) {
     if (round % 20 >= 10) report.objects.push_back(phantom(kEmptyPlace));
