@@ -67,9 +67,9 @@ class Planner {
     want(ablation_lies, cast.first, 80);
 
     if (cast.source != Source::kSimulator) return;
-    Study& intersection = add(cast, "production/intersection", 2 * kLiesRunS);
+    Study& intersection = add(cast, "intersection/drives", kDriveS);
     intersection.first.intersection = true;
-    intersection.vehicles = scaled(900);
+    intersection.vehicles = scaled(1800);
   }
 
   std::vector<Study> studies;

@@ -88,6 +88,9 @@ void take_up(std::span<const Pair> pairs, float unjudged_s, Vec2 place, MissRun&
   if (pair == pairs.end()) return;
   run.taken_up = true;
   run.lasted_s = pair->run_s + pair->quiet_s;
+  // What it would have taught the region went with the last leader.
+  if (pair->inherited && pair->proven)
+    run.reports = run.open_reports = static_cast<std::uint16_t>(pair->run_s / kReportS);
   const float earned = pair->inherited ? kProofPerInheritedS * run.lasted_s : 0;
   run.proof = pair->proven ? kMostProof : std::min(earned, kMostProof);
 }
@@ -182,7 +185,7 @@ void MissRuns::settle(const fusion::Associator& matches, float step_s, bool teac
     if (run.abrupt && run.reports >= kScarringReports) scars_.push_back({run.track, kScarLastsReports});
     if (!teach) return true;
     pass_on_lessons(run, conditions.eyesight());
-    const bool lapse = run.abrupt && run.reports <= kReportsPastConviction;
+    const bool lapse = (run.abrupt || run.taken_up) && run.reports <= kReportsPastConviction;
     if (lapse && run.open_reports >= kBlindAfterReports)
       conditions.note_blindness(run.family,
                                 static_cast<float>(run.open_reports + 1 - kBlindAfterReports) / kSampleEvery);
