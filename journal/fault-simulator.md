@@ -84,6 +84,8 @@ In a 40 s replay of 500 vehicles, that moved the time with `null` trust from 0.5
 | a0ca9e5 | 30,000 | nine in which a follower had no loan yet (f4072ea), and one late catch after wrong clocks that was not diagnosed |
 | 1673816 | 60,000 | 106773 |
 | 130a69a | 100,000, those 60,000 among them | none |
+| 4511cc7, with the rule for glimpses | stopped early | five, each just after a takeover (ba20096, 17c7dc3) |
+| 17c7dc3 | 100,000 | none |
 
 In 106773 a vehicle's clock is wrong for 2.6 s, which leaves misplaced copies of the cars as tracks that nobody sees. For a second
 after the faults the hider is asked about those, and never about the truck. A dead copy of the truck cast a shadow

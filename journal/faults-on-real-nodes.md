@@ -76,6 +76,11 @@ view had come. Scenes are marked only after 300 ms of silence, because the empty
 Sending that batch sooner would narrow the gap, and risks marks in calm runs. Neither that nor the checker was changed. The seed's
 later pass is timing, and no mend.
 
+**One that is open.** A hider that begins in an outage never showed that it could see the truck, so its run takes about a second to become sure.
+At 17c7dc3 seed 11 took 3.6 s, half a second of it because the run counted as one in broken view after a takeover (166966d). With that mended, seed 2
+took 3.4 s: its trust was untouched after 0.8 s under one leader, and the next needed 0.9 s more to lower it. The likely cause is that a pair stores only
+whether its run was sure, and not how near it had come. Seed 11's later pass may be timing.
+
 **Two new tests that were wrong.** Both failed on a busy machine with every promise kept, and were replaced in 866cf28. One restarted a
 follower every 0.4 s to use up its leader's blocks, but after one slow restart it was rightly lent no more. It now waits 2.3 s each time,
 so no test restarts a follower that quickly for that long. In the other, `up` took two seconds after each kill of a starved node, and
