@@ -115,7 +115,7 @@ void MissRun::follow_quality(const Miss& miss) {
   smooth(quality, kSmoothingS);
   smooth(usual, std::min(age_s + miss.step_s, kUsualOverS));
   // After an outage the first looks lack witnesses, which is no sign of a broken view.
-  if (taken_up && age_s < kOnsetS) usual = miss.quality;
+  if (!abrupt && age_s < kOnsetS) usual = miss.quality;
   best = age_s < kOnsetS ? quality : std::max(best - kBestFadePerS * miss.step_s, quality);
 }
 

@@ -152,10 +152,10 @@ Verdict verdict_of(const Look& look) {
 }
 
 bool is_blamed(const Look& look) {
-  // A plain miss of a vehicle opens a pair before it is sure, so that the run outlives its leader.
+  // A plain or open miss of a vehicle opens a pair before it is sure, so that the run outlives its leader.
   if (look.finding == Finding::kMissed)
     return look.lasted_s > 0 &&
-           (look.sureness > 0 || (look.plain && !is_small(fusion::family_of(look.object))));
+           (look.sureness > 0 || ((look.plain || look.open) && !is_small(fusion::family_of(look.object))));
   return look.lately_refuted || look.clarity + look.clarity_after_jump > 0;
 }
 

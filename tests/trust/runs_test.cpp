@@ -92,6 +92,17 @@ TEST_F(RunsTest, AnObjectOfNoClassOrSizeThatVanishesFromTheOpenIsCaught) {
   EXPECT_NE(time_to_catch(7s), std::nullopt);
 }
 
+TEST_F(RunsTest, ARunThatIsNotYetSureOutlivesEachOfItsLeaders) {
+  std::erase_if(things, [](const Thing& thing) { return thing.kind == ObjectClass::kCar; });
+  run(2s);
+  liar().tamper = [this](Report& report, int) { hide(report, kTruck); };
+  for (int leader = 0; leader < 5; ++leader) {
+    fail_over();
+    run(600ms);
+  }
+  EXPECT_EQ(flags.size(), 1);
+}
+
 TEST_F(RunsTest, APhantomThatPausesHalfTheTimeIsCaught) {
   liar().tamper = [this](Report& report, int round) {
     if (round % 20 >= 10) report.objects.push_back(phantom(kEmptyPlace));
