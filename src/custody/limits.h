@@ -23,6 +23,6 @@ inline constexpr std::size_t kMaxRemembered = 4096;
 // this many homes at a time, this far apart. Faster competes with the takeover. Slower leaves a pointer stale
 // for longer, if the last leader's notice was lost.
 inline constexpr std::size_t kHomesAtATime = 10;
-inline constexpr Duration kBetweenHomes = 100ms;
+inline constexpr Duration kBetweenHomes = 500ms;
 
 }  // namespace harborline::custody
