@@ -33,6 +33,10 @@ void Replica::govern(Leading& leading) {
 void Replica::plan(Leading& leading) {
   leading.plan_at = context_.now + (context_.retiring ? kRetry : kPlanInterval);
   leading.accepted.reset();  // It may have died since.
+  absent_since_.clear();
+  for (const Peer& peer : leading.peers) {
+    if (peer.asked_at && context_.now - *peer.asked_at >= kServed) absent_since_[peer.node] = peer.last_well;
+  }
   const bool slow = context_.disk.keeps_stalling(context_.now);
   std::vector<Peer> peers = leading.peers;
   if (slow && !context_.retiring)

@@ -20,7 +20,8 @@ void Replica::seat_peers(Leading& leading) {
   std::erase_if(leading.peers, [this](const Peer& peer) { return !membership_.is_voter(peer.node); });
   for (const NodeId voter : membership_.voters_besides(context_.self)) {
     if (!contains(leading.peers, voter, &Peer::node)) {
-      leading.peers.push_back({.node = voter, .last_well = context_.now});
+      const auto absent = absent_since_.extract(voter);
+      leading.peers.push_back({.node = voter, .last_well = absent ? absent.mapped() : context_.now});
     }
   }
 }

@@ -27,6 +27,7 @@ Replica::Replica(Context& context, StoredReplica stored)
 void Replica::receive(NodeId from, Message message) {
   if (std::holds_alternative<Inquiry>(message.body)) tolerance_.restarted(from);
   tolerance_.heard(from, context_.now);
+  absent_since_.erase(from);
   if (message.roster.is_newer_than(roster_)) learn(message.roster);
   if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) return on_inquiry(from, *inquiry);
   if (std::holds_alternative<Invite>(message.body)) return on_invite(from);

@@ -180,6 +180,8 @@ class Replica {
   Epoch leader_epoch_{};
   Instant leader_heard_;
   Tolerance tolerance_;
+  // Members that were silent when this replica last led, and have been since. Their absence goes on counting.
+  std::map<NodeId, Instant> absent_since_;
   std::optional<Granted> granted_;
   Duration stand_backoff_{};
   std::uint64_t commits_ = 0;

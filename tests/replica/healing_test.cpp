@@ -24,6 +24,18 @@ TEST(Healing, AReplicaThatIsDeadForThirtySecondsIsReplacedByTheFirstLiveSpare) {
   EXPECT_LT(rig.run_until_led_by(1), 20ms);
 }
 
+TEST(Healing, ADeadReplicaIsReplacedThoughTheLeadershipKeepsChangingHands) {
+  Rig rig(4);
+  rig.kill(2);
+  for (int turn = 1; turn <= 4; ++turn) {
+    rig.run(7s);
+    rig.prefer({turn % 2, 1 - turn % 2, 2, 3});
+    ASSERT_LT(rig.run_until_led_by(turn % 2), 1s);
+  }
+  rig.run(5s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 3}));
+}
+
 TEST(Healing, WithNoSpareTheStatusSaysSo) {
   Rig rig;
   rig.kill(2);
