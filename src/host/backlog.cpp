@@ -60,7 +60,7 @@ Backlog::Turn Backlog::take(Instant now) {
   auto first = waiting_.extract(waiting_.begin());
   Turn turn{std::move(first.mapped())};
   const auto unserved = unserved_for(turn.entry.request.sender.vehicle, now);
-  if (crossed_its_answer(turn.entry)) {
+  if (crossed_its_answer(turn.entry) && !is_cheap_second_way(turn.entry, now)) {
     turn.dropped = Refusal::kRepeated;
   } else if (shedder_.should_shed(now - turn.entry.caller.arrived, now,
                                   unserved.value_or(Shedder::kLongestTurn)) ||
@@ -112,6 +112,12 @@ bool Backlog::crossed_its_answer(const Entry& entry) const {
     return false;
   return entry.request.report.measured <= served->second.measured &&
          entry.caller.arrived < served->second.at + region::kFrameGap;
+}
+
+// A crowd's reports all queue, even when the lane keeps up. Then a copy is answered as any repeat is, since
+// the answers of the original's front may not be reaching the vehicle.
+bool Backlog::is_cheap_second_way(const Entry& entry, Instant now) {
+  return entry.caller.packed && now - entry.caller.arrived <= kBehindAfter;
 }
 
 std::optional<Duration> Backlog::unserved_for(VehicleId vehicle, Instant now) const {

@@ -48,6 +48,7 @@ class Backlog {
   using Queue = std::multimap<Instant, Entry>;
 
   bool crossed_its_answer(const Entry& entry) const;
+  static bool is_cheap_second_way(const Entry& entry, Instant now);
   bool better_left_to_next(const Entry& entry, Instant now) const;
   void put_original_first();
   void bring_forward_next_report(const wire::Request& missed, Instant place);

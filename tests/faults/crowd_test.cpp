@@ -121,6 +121,19 @@ TEST_F(CrowdedRegion, AFrontThatNoVehicleCanReachCostsNoReport) {
   EXPECT_EQ(next_second().missed, 0);
 }
 
+TEST_F(CrowdedRegion, AFrontWhoseAnswersAreLostCostsNoReport) {
+  gather(300);
+  node(kFront).mute = true;
+  for (int seconds = 0; seconds < 6; ++seconds) EXPECT_EQ(next_second().missed, 0);
+}
+
+TEST_F(CrowdedRegion, BothFrontsAnswersMayBeLost) {
+  gather(300);
+  node(kFront).mute = node(kOtherFront).mute = true;
+  EXPECT_LE(next_second().missed, 300) << "one report of each vehicle";
+  for (int seconds = 0; seconds < 5; ++seconds) EXPECT_EQ(next_second().missed, 0);
+}
+
 TEST_F(CrowdedRegion, ALeaderThatNoVehicleCanReachIsServedThroughItsFollowers) {
   road_.world.crowd_limit = SIZE_MAX;
   gather(150);

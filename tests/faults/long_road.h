@@ -29,6 +29,7 @@ class LongRoad {
     bool alive = true;
     bool cut_off = false;       // From the other nodes.
     bool out_of_range = false;  // Of the cars.
+    bool mute = false;          // To the cars.
     host::Dialect dialect = host::Dialect::kLatest;
     int datagrams_received = 0;
     int datagrams_sent = 0;
@@ -56,7 +57,7 @@ class LongRoad {
     void send_datagrams(const Endpoint& to, ByteView datagrams) override {
       wire::for_each_datagram(datagrams, [&](ByteView datagram) {
         ++datagrams_sent;
-        if (out_of_range) return;
+        if (out_of_range || mute) return;
         road_.world.after(kRadioDelay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
           road_.cars.at(station_at(to)).hear(bytes);
         });
