@@ -46,7 +46,7 @@ def main() -> None:
     axes.set_yscale("log")
     axes.set_yticks([5, 10, 25, 50, DEADLINE_MS, UNANSWERED_MS], ["5", "10", "25", "50", "150", "no answer"])
     axes.minorticks_off()
-    axes.legend(frameon=False, loc="lower left", ncols=3)
+    axes.legend(frameon=False, loc="lower right", ncols=3)
     figure.savefig(options.image, dpi=110)
 
 

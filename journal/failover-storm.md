@@ -50,5 +50,5 @@ new one deposed none in nine, and took 282 to 459 ms.
 ## What is left
 
 The new leader must still send each vehicle a whole scene, twice the datagrams of a delta, on top of its usual work. A
-core with little to spare works that off too slowly, and a gap can pass 300 ms. Sending those scenes through the idle
-follower would share the cost.
+core with little to spare works that off too slowly, and a gap can pass 300 ms. On one-core machines it did in 5 of 30 failovers, the worst
+at 497 ms. [Fronts](fronts.md) take those scenes from it.

@@ -27,8 +27,8 @@ generators that kept up.
    views, which come batched over TCP, and answering only a quarter of them. Packets are what the machine runs out of.
    The busiest node fell from 27% of a core to 21%, and the storms stopped.
 
-So on one-core nodes, give a junction's arms different regions in the city file. The pilot scenario keeps them in one,
-because that is the harder case for a benchmark.
+So our advice for one-core nodes was to give a junction's arms different regions, until [fronts](fronts.md). Split, the pilot ran ten minutes on 120
+machines at a p99 of 16 ms, and 19 ms at the junction (0395506).
 
 The same runs found that a power cut just after deployment emptied the nodes' key files, which the copy had not synced.
 A node now syncs them before it serves.

@@ -39,7 +39,7 @@ but for seed 105039, at 3.1 s, where a replica was slow to catch up. We did not 
 
 ## On separate machines
 
-[A run on 384 machines](../docs/figures.md#12000-vehicles-on-384-machines) had a median of 196 links at 10 s, against 347
+With 12,000 vehicles on 384 machines, the jam at the start lasted 4 s and cost 123,000 reports, against 5 s and 208,000 at ff1a981. After it 99.995% were fresh. That run had a median of 196 links at 10 s, against 347
 before. That is far more than the 105 that the test gives for 400 nodes and as many vehicles a region. The likely cause is that 329 leaders
 changed in the jam, and each new one wrote to its vehicles' homes. In steady running a node keeps about 110, which we take to be mostly homes.
 
@@ -48,4 +48,4 @@ changed in the jam, and each new one wrote to its vehicles' homes. In steady run
 - Only one size ran on separate machines, and there the old code's jam lasted just 5 s. The run on a thousand was not repeated.
 - Links to homes follow a node's vehicles and handoffs, not the city's size, but they are many. Each is a cold path on such a network.
 - The killed leader's gap was 764 ms, as it was 723 on a thousand. Its successor fell silent for a moment in another region too, so its
-  dials to homes may have taken its one core. That was not checked.
+  dials to homes may have taken its one core. [A later run](links-to-homes.md) points the same way.

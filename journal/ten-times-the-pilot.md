@@ -39,8 +39,9 @@ format, and was not built.
 
 ## The run on a thousand machines
 
-[The figures](../docs/figures.md#40000-vehicles-on-1000-machines) are of ba8a3fc. Cost held, the checker coped, and between
-troubles 99.96% of reports were fresh. But the run found what the rehearsal, on loopback and with a fortieth of the vehicles, could not.
+One run of 165 s at ba8a3fc had 920 one-core nodes and 80 generators, and a region for each arm of a hot junction. A report cost 245 us, against 278 in the
+pilot, and `check` merged the summaries in 0.5 s. Between troubles 99.96% of reports were fresh, at a p99 of 18 ms, and 90.1% in all. A killed leader cost 723 ms. Only 71 of
+345 steady liars were caught in 3 s, since they began in a jam. But the run found what the rehearsal, on loopback and with a fortieth of the vehicles, could not.
 
 **A slow network made the links all-to-all.** We expected about a hundred links a node. At 85 s the median was 934. That network holds
 up the first packets between two machines, and all 40,000 vehicles appeared in one instant, so few were answered at first. A
@@ -53,11 +54,11 @@ This chain was read from the code and those counts. The growth of links was [lat
 It was 180 s after the nodes had started, together, and each closed its idle links every 60 s from its start. That sweep was
 the first to find the jam's 400,000 links idle. Goodbyes to cold peers would jam the network again, and the seeds then remade the links.
 The timing is the only evidence. Links now take turns, a sixtieth each second (8a9a8e1). On 20 local nodes they
-closed over about 40 s. **The large run was not repeated**, so whether that is enough is not known.
+closed over about 40 s. Later runs, on 384 and [720 machines](links-to-homes.md), passed the sweeps with no stop.
 
 ## What is left
 
-- Another run on a thousand machines. One on 384 passed the sweeps with no stop.
+- Another run on a full thousand machines.
 - Liars in the large scenario start within 15 s, so that run says little of detection. The next should let the fleet appear gradually.
 - Followers and homes are drawn from the whole city, whatever the distance. That suits one city's network, and no wider one.
 - Every node holds the whole map, and looks up every node's host name when it starts.
