@@ -34,7 +34,7 @@ turns on the same machines. For the lower rows, a program of higher priority too
 An hour later the generators' own work took a third longer. With 40% taken, eight runs with fronts then missed 3,298 to 16,830 hot reports each, and with
 none taken 0 to 58. So fronts move the edge, and a core at under half of these machines' best speed is still past it.
 
-With the junction alone and the machines at full speed, neither version missed a report in 16 faults each.
+With the junction alone and the machines at full speed, neither version missed a report in 32 faults each, half of them on three nodes.
 
 ## The choice
 
@@ -56,7 +56,7 @@ fuse: the 416 ms was an heir that spent all that it had on catching up.
 
 We had seen gaps of 300 to 580 ms, of unknown cause. There are two kinds.
 
-- **A handover** set off the same storm as a takeover: 380 ms in one run without fronts. With them the worst was 175 ms, at 40% taken.
+- **A handover** set off the same storm as a takeover: 380 ms in one run without fronts. With them the worst in the table's runs was 175 ms.
 - **The network loses a path** for up to a second. The 566 missed reports above were one such: a generator's datagrams to a front stopped for
   0.9 s and then came in a burst, while several machines retransmitted at 200 and 400 ms. No core was busy. Another, of 700 ms, hit an ordinary
   region. One lost path costs nothing in `tests/faults/crowd_test.cpp`, so we take it that several went together, though the counts don't prove it.

@@ -17,12 +17,12 @@ the network holds up when they have been quiet for 30 s.
 ## What the runs showed
 
 The first two, with [fronts](fronts.md), ran on 120 machines against 8c65213, twice each. As 4,000 vehicles appeared, the old code missed 336 reports in one
-run and none in the other, and the new none in either. [On 720 machines](../docs/figures.md#40000-vehicles-on-720-machines) the jam lasted 5 s, nearly all of it in
+run and none in the other, and the new none in either. [On 720 machines](../docs/figures.md#40000-vehicles-on-720-machines) the jam lasted 5 s, most of it in
 the first two, and the city did not stop as idle links closed. These changes came together, so no run says what each gave.
 
 **The gap was not cured there, and cold paths were a poor guess.** 64 nodes each sent one datagram to a generator chosen without regard to their traffic. The echo took
-at most 60 ms. Yet the gaps at hot junctions were 181 ms to 1.5 s. Seven of the nine heirs that we examined had a full core from about 0.4 s after the takeover, for
-two seconds or more. That is when they wrote to some 260 homes, and they already had 200 to 430 links, which the window doesn't hold back. Those heirs also led two other
+at most 60 ms. Yet the gaps at hot junctions were 181 ms to 1.5 s. After the kill, six of the nine heirs that we examined had a full core from about half a second after the takeover,
+for over a second. That is when they wrote to some 260 homes, and they already had 200 to 430 links, which the window doesn't hold back. Those heirs also led other
 regions, and their hosts took up to 30% of the core.
 
 So notices now go a fifth as fast. The timing is the only evidence. We tried both paces on 120 machines with 35% of each core taken, three runs each, but the
