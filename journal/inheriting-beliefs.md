@@ -34,3 +34,16 @@ Each gave the sightings to a twin at the prior.
 
 The live case first looked like the checker's error, since the believed track was still in the scene. It had already been superseded, and was
 only owed one more frame.
+
+## Outages of 1.3 to 2 s
+
+The simulator's one truck has no lane, and its referee follows a belief for only 350 ms. A live check of every object (`test_continuity.py`) failed in 9
+of 10 seeds, for two reasons.
+
+| seen | cause | mend |
+| --- | --- | --- |
+| a few cars of a lane at the prior | tracks over 1.3 s old were left where they were saved, so each car took the track of one ahead | carry them on for up to 2.3 s |
+| all 39 objects at the prior | a paused leader woke, ended every track as unseen, and saved that for its successor | a leader whose lease has lapsed keeps tracks for 2.55 s |
+
+The price is that a clock which is 1 to 2 s fast now carries tracks too far. A right clock is the commoner case. Scenes are degraded until a moving
+track that was carried over 1.3 s is saved again. Doing so for every long-lost track degraded nearly all first scenes, and two tests refused it.

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMostMisdated = 2s;
 constexpr auto kMostMisdatedS = static_cast<float>(seconds(kMostMisdated));
 static_assert(kLongLost - 500ms > kMostMisdated, "a track is long lost even to a report that comes late");
+// A track that was carried on for no longer is still carried by a leader that takes over a second later.
+constexpr Duration kSafelyCarried = 1300ms;
 // How far from its path an object may be at once, and how hard a vehicle may have turned or braked since.
 constexpr float kOffPathM = 2.5F;
 constexpr float kOffCourseMps = 3;
@@ -30,6 +32,13 @@ float misfit(const Claim& sighting, Instant measured, Slot slot, const Tracks& t
   return std::max(off_path, sighting.has_velocity ? off_course : 0);
 }
 
+// If so, it may seem too old to the next leader, which would leave it where it was saved.
+bool was_carried_far(Slot slot, Instant now, const Tracks& tracks) {
+  const Duration carried = now - tracks[slot].seen - kLongLost;
+  return tracks[slot].inherited && carried > kSafelyCarried &&
+         norm(tracks.velocity(slot)) * static_cast<float>(seconds(carried)) > kOffPathM;
+}
+
 }  // namespace
 
 Inheritance::Inheritance(const Tracks& tracks) {
@@ -40,6 +49,7 @@ Inheritance::Inheritance(const Tracks& tracks) {
 void Inheritance::pass_to(Slot slot, const Claim& sighting, Instant measured, bool newly_heard,
                           Tracks& tracks) {
   Track& heir = tracks[slot];
+  open_ |= newly_heard && was_carried_far(slot, measured, tracks);
   if (heir.tally.reporters > 0 || heir.existence.affirmed + heir.existence.denied > 0) return;
   std::erase_if(bequests_, [&](const Bequest& bequest) {
     const Track& track = tracks[bequest.slot];

@@ -7,9 +7,6 @@
 
 namespace harborline::fusion {
 
-// A restored track that may be far out of date counts as unseen for this long, the most that a save holds.
-inline constexpr Duration kLongLost = 2550ms;
-
 // Only the time of day says how far a saved track should be carried on, and it may be wrong. The object may
 // also have turned meanwhile. So its sighting may start a new track, which then takes the old one's belief.
 class Inheritance {
@@ -24,8 +21,8 @@ class Inheritance {
   // crowd starts tracks all the time, and would keep its scenes degraded.
   void pass_to(Slot slot, const Claim& sighting, Instant measured, bool newly_heard, Tracks& tracks);
 
-  // Whether a belief has been passed on from a long-lost track, and no commit has that yet. The next leader
-  // might not find the way from one to the other, so until then nobody may rely on it.
+  // Whether a long-lost track's object has been found again, and no commit has that yet. The next leader
+  // might not find it, so until then nobody may rely on its belief.
   bool unsaved() const { return open_ || proposed_; }
   bool wants_commit() const { return open_; }
   void prepare_commit() { proposed_ = std::exchange(open_, false); }

@@ -1,7 +1,5 @@
 #include "fusion/saved_tracks.h"
 
-#include "fusion/inheritance.h"
-
 namespace harborline::fusion {
 namespace {
 
@@ -12,9 +10,9 @@ constexpr float kStepsPerM = 8;
 constexpr float kStepsPerMps = 4;
 constexpr float kAgeStepsPerS = 100;
 constexpr std::uint8_t kHasHeading = 8;
-// The last leader may have seen a track again after it saved it, so an inherited one has this long to be
-// seen.
-constexpr Duration kInheritedFor = 500ms;
+// Tracks that seem no older than this are carried on by their age: an outage of 2 s, and the lease before it.
+// Others stay where they were saved. More survives longer outages, and lets a wrong clock carry them too far.
+constexpr Duration kLongestCarried = 2300ms;
 // Tracks that seem older than this, or from the future, are long lost. More lets a leader publish a belief
 // that its successor can't find again, and less degrades more first scenes.
 constexpr Duration kSurelyRecent = 700ms;
@@ -83,7 +81,7 @@ void save_tracks(const Tracks& tracks, Instant now, Writer& writer) {
 
 void restore_tracks(Reader& reader, Duration age, Instant now, Tracks& tracks) {
   const bool recent = age >= -kClockSkew && age <= kSurelyRecent;
-  const Instant saved_at = age > Duration{} && age <= kTrackLifetime ? now - age : now;
+  const Instant saved_at = age > Duration{} && age <= kLongestCarried ? now - age : now;
   std::uint32_t next_id = 0;
   std::vector<SavedTrack> all;
   reader(next_id, all);
@@ -113,7 +111,8 @@ void restore_tracks(Reader& reader, Duration age, Instant now, Tracks& tracks) {
     track.inherited = true;
   }
   tracks.set_next_id(next_id + kIdsSkipped);
-  tracks.end_none_before(now + kInheritedFor);
+  // The last leader may have seen a track again after it saved it.
+  tracks.end_none_before(now + kTimeToReturn);
 }
 
 }  // namespace harborline::fusion

@@ -190,9 +190,9 @@ void Tracks::end_round(Instant now) {
   const Duration step = now - epoch_;
   epoch_ = now;
   recent_votes_.resize(tracks_.size());
+  const Duration lifetime = now < lenient_until_ ? kLongLost : kTrackLifetime;
   std::erase_if(order_, [&](Slot slot) {
-    if (tracks_[slot].tally.reporters > 0 || now - tracks_[slot].seen <= kTrackLifetime ||
-        now < spared_until_) {
+    if (tracks_[slot].tally.reporters > 0 || now - tracks_[slot].seen <= lifetime || now < spared_until_) {
       advance(slot, step);
       recent_votes_[slot].add_round(tracks_[slot].tally.ballot);
       return false;

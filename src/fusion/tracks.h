@@ -15,6 +15,11 @@ inline constexpr std::size_t kMaxTracks = 8192;
 // A track outlives its last sighting by this much. More keeps ids through gaps and shows a phantom's return
 // to the same witnesses, and costs time on ghosts.
 inline constexpr Duration kTrackLifetime = 1300ms;
+// An outage keeps a track for this long, the most that a save holds. A restored one that may be far out of
+// date counts as unseen for as long.
+inline constexpr Duration kLongLost = 2550ms;
+// After an outage, a track has this long to be seen again.
+inline constexpr Duration kTimeToReturn = 500ms;
 // A vehicle keeps its spot this long without claiming it again.
 inline constexpr Duration kSpotLifetime = 500ms;
 // More forgives the last vehicle that still sees a hard object, and one that goes on claiming what has gone.
@@ -163,6 +168,8 @@ class Tracks {
     return slot < recent_votes_.size() ? recent_votes_[slot] : RecentVotes{};
   }
   void end_none_before(Instant time) { spared_until_ = time; }
+  // Reports may be going unheard, so for a while a track ends only once it is long lost.
+  void note_outage(Instant now) { lenient_until_ = now + kTimeToReturn; }
 
   // Track ids go on from here.
   std::uint32_t next_id() const { return next_id_; }
@@ -179,6 +186,7 @@ class Tracks {
 
   Instant epoch_;
   Instant spared_until_ = Instant::min();
+  Instant lenient_until_ = Instant::min();
   std::uint32_t next_id_ = 1;
   std::vector<Track> tracks_;
   std::vector<RecentVotes> recent_votes_;  // By slot, as of the last round.

@@ -89,7 +89,10 @@ Instant Region::work(Now now) {
   const bool shows_scenes = now.mono - last_input_ < kIdleAfter;
   neighbours_.listen(shows_scenes && setup_.durable);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
-  if (!trusted(now.mono)) note_unheard_reports(now.mono);
+  if (!trusted(now.mono)) {
+    note_unheard_reports(now.mono);
+    if (setup_.durable) engine_.note_outage(now.mono);
+  }
   if (std::exchange(has_shed_, false)) note_unheard_reports(now.mono);
   if (shows_scenes) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),

@@ -209,6 +209,8 @@ Load Engine::end_round(Instant now) {
   return load;
 }
 
+void Engine::note_outage(Instant now) { state_->tracks.note_outage(now); }
+
 void Engine::prepare_commit(Instant now, Bytes* out) {
   State& state = *state_;
   state.voters.expire(now);

@@ -81,6 +81,8 @@ class Engine {
 
   // Housekeeping, about every 100 ms, whether or not commits succeed.
   Load end_round(Instant now);
+  // The vehicles may be reporting to another node, so their silence says nothing of the tracks.
+  void note_outage(Instant now);
 
   // Sets aside the existence beliefs for the next commit. At most one commit is pending, and commits may come
   // more often than rounds. Appends the tracks to `out`, unless that is null.
