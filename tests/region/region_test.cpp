@@ -213,6 +213,85 @@ TEST(Outage, AnObjectThatIsFoundAgainLateDegradesNoScene) {
   EXPECT_TRUE(believes(street.sites[0].answers.back().second));
 }
 
+// Three cars take turns to report a lane of trucks, one second apart, from the given second of their drive.
+constexpr int kTrucksInLane = 4;
+void watch_lane(Street& street, std::size_t reports, float& second) {
+  constexpr float kSpeedMps = 14;
+  for (std::size_t car = 0; car < reports; ++car, second += 0.035F) {
+    const Vec2 place{-270.0F + 20 * static_cast<float>(car % 3), 25};
+    Report report = street.report_at(place);
+    for (int truck = 0; truck < kTrucksInLane; ++truck) {
+      const Vec2 position{-300 + kSpeedMps * (second + static_cast<float>(truck)), 0};
+      report.objects.push_back(
+          {.kind = ObjectClass::kTruck, .offset = position - place, .velocity = Vec2{kSpeedMps, 0}});
+    }
+    street.send(0, std::array{"a", "b", "c"}.at(car % 3), report);
+    street.wait(35ms);
+  }
+}
+
+void pause_for(Duration span, Street& street, float& second) {
+  street.now = {street.now.mono + span, street.now.wall + span};
+  second += static_cast<float>(seconds(span));
+}
+
+void expect_lane_is_believed(Street& street, float& second) {
+  auto& answers = street.sites[0].answers;
+  answers.clear();
+  watch_lane(street, 9, second);
+  for (const auto& [ticket, scene] : answers) {
+    const auto believed = std::ranges::count_if(scene.objects, [](const SceneObject& object) {
+      return object.kind == ObjectClass::kTruck && object.existence > 0.9F && object.age_s < 0.15F;
+    });
+    EXPECT_TRUE(scene.degraded || believed == kTrucksInLane) << believed << " are believed";
+  }
+  EXPECT_FALSE(answers.back().second.degraded);
+}
+
+class LongOutage : public testing::TestWithParam<int> {
+ protected:
+  LongOutage() {
+    watch_lane(street, 60, second);
+    pause_for(GetParam() * 1ms, street, second);
+  }
+
+  Street street;
+  float second = 0;
+};
+
+TEST_P(LongOutage, EachTruckOfALaneKeepsItsBelief) {
+  street.fail_over(0);
+  expect_lane_is_believed(street, second);
+}
+
+TEST_P(LongOutage, ALeaderThatWakesKeepsItsBeliefs) {
+  street.wait(10ms);
+  expect_lane_is_believed(street, second);
+}
+
+TEST_P(LongOutage, ALeaderThatWakesSavesItsBeliefsForItsSuccessor) {
+  street.wait(10ms);
+  street.fail_over(0);
+  expect_lane_is_believed(street, second);
+}
+
+TEST_P(LongOutage, WhatTheFirstLeaderPublishesOutlivesItToo) {
+  street.fail_over(0);
+  street.sites[0].stalled = true;
+  street.sites[0].answers.clear();
+  watch_lane(street, 3, second);
+  if (!believes(street.sites[0].answers.back().second)) {
+    street.sites[0].stalled = false;
+    watch_lane(street, 6, second);
+  }
+  ASSERT_TRUE(believes(street.sites[0].answers.back().second));
+  pause_for(600ms, street, second);
+  street.fail_over(0);
+  expect_lane_is_believed(street, second);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfMs, LongOutage, testing::Range(800, 2200, 150));
+
 TEST(Takeover, ABeliefPassesToATwinThatWasSavedAtThePrior) {
   Street street;
   street.gather(-250, 2s);
@@ -502,10 +581,11 @@ TEST_F(RegionTest, ScenesSayWhenAVehicleCrossesOverAndItsLastViewWasLost) {
 }
 
 TEST_F(RegionTest, ScenesSayWhenANeighboursViewsAreCutOffAndNotWhenTheyEnd) {
-  wait(50ms);  // The leaders have yet to hear of each other.
   gather(0, 1s);
   gather(-250, 1s);
-  EXPECT_TRUE(std::ranges::none_of(west.answers, [](const auto& answer) { return answer.second.truncated; }));
+  // Only the very first is cut before the neighbour has attested anything.
+  for (const auto& [ticket, scene] : west.answers)
+    EXPECT_EQ(scene.truncated, ticket == west.answers.front().first) << raw(ticket);
   gather(0, 1s);
   east.cut_off = true;
   gather(0, 500ms);
@@ -597,6 +677,31 @@ TEST(Flood, ItCostsAVehicleItsWeightOnlyWhileItsReportsAreDisputed) {
 }
 
 TEST(Flood, ABurstFromAStalledLinkIsNone) { EXPECT_FALSE(stamp_after_a_flood(true, 100ms).down_weighted()); }
+
+// The views come from another street, so the east only seems to hold the four. Then it is cut off.
+TEST_F(RegionTest, AWrongHintOfTheHolderDoesNotKeepAVehicleFromBeingJudged) {
+  Street other;
+  other.send(0, "watcher", other.report_at({-250, 0}));
+  other.gather(30, 1s);
+  other.sites[1].mail_delay = 1h;
+  other.gather(30, 100ms);
+  wait(1100ms);
+  const RegionId from = std::get<Elsewhere>(send(0, "lost", report_at({250, 0}))).region;
+  for (auto& [due, to, message] : other.sites[1].in_flight)
+    west.region->receive(from, std::move(message), now);
+  Street unhinted;
+  for (Street* street : {static_cast<Street*>(this), &unhinted}) {
+    street->sites[1].cut_off = true;
+    street->gather(-250, 2s);
+  }
+  int at_home = 0;
+  for (const std::string_view car : {"liar", "a", "b", "c"}) {
+    if (!unhinted.sites[0].stamp_of(car)) continue;
+    ++at_home;
+    EXPECT_TRUE(west.stamp_of(car)) << car;
+  }
+  EXPECT_GT(at_home, 0);
+}
 
 ViewHeader last_view_sent(const Street::Site& site) {
   ViewHeader header;
