@@ -30,6 +30,8 @@ Convoy::Pose Convoy::pose_at(Vec2 station) const {
           forward * static_cast<float>(speed_mps_ * radius_m / kRingRadiusM), heading_of(forward)};
 }
 
+Vec2 Convoy::truck_place(float ahead_m) const { return pose_at(kTruckStation + Vec2{ahead_m, 0}).position; }
+
 Detection Convoy::detect(Vec2 station, ObjectClass kind, Vec2 from) {
   const Pose pose = pose_at(station);
   const Vec2 noise{static_cast<float>(world_.between(-kNoiseM, kNoiseM)),

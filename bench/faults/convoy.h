@@ -20,6 +20,8 @@ class Convoy {
 
   // What the car says now, undated.
   Report report(int car);
+  // Where the truck truly is, or will be once it has gone this far.
+  Vec2 truck_place(float ahead_m) const;
   Duration lie_begins() const { return lie_begins_; }
 
  private:

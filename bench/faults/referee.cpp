@@ -1,6 +1,5 @@
 #include "bench/faults/referee.h"
 
-#include "bench/faults/convoy.h"
 #include "region/frame_number.h"
 
 namespace harborline::faults {
@@ -17,6 +16,8 @@ constexpr int kFewestWitnesses = 2;
 constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
 constexpr Duration kInheritWithin = 350ms;
+// A track may leave a segment's area this far ahead of its truck.
+constexpr float kTrackErrorM = 0.5F;
 
 constexpr std::size_t kFramesKept = 200;
 
@@ -110,7 +111,8 @@ void Referee::check_objects(const Scene& scene, Reel& reel) {
   }
   if (scene.degraded) return;
   // It has driven out of the segment's area under this leader, and only an echo of it may be left there.
-  if (truck.existence == 0 && reel.truck && leader_of(reel.truck->frame) == leader_of(scene.frame))
+  if (truck.existence == 0 && reel.truck && leader_of(reel.truck->frame) == leader_of(scene.frame) &&
+      !city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM)))
     reel.truck.reset();
   if (truck.existence > 0) check_belief(scene.segment, truck, reel.truck);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/faults/convoy.h"
 #include "bench/faults/glimpses.h"
 #include "bench/faults/ledger.h"
 #include "city/city.h"
@@ -12,8 +13,8 @@ namespace harborline::faults {
 // promises and against what is committed.
 class Referee {
  public:
-  Referee(World& world, const City& city, const Ledger& ledger, VehicleId liar)
-      : glimpses(world, city), world_(world), city_(city), ledger_(ledger), liar_(liar) {}
+  Referee(World& world, const City& city, const Ledger& ledger, const Convoy& convoy, VehicleId liar)
+      : glimpses(world, city), world_(world), city_(city), ledger_(ledger), convoy_(convoy), liar_(liar) {}
 
   void on_reply(int machine, ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
@@ -63,6 +64,7 @@ class Referee {
   World& world_;
   const City& city_;
   const Ledger& ledger_;
+  const Convoy& convoy_;
   VehicleId liar_;
   std::map<SegmentId, Reel> reels_;
   std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.

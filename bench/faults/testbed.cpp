@@ -8,8 +8,8 @@ Testbed::Testbed(World& its_world, const Town& town, Map map, double speed_mps)
       network(world, kMachines),
       ledger(world, cluster->city->region_count()),
       liar(town.credentials(Convoy::kLiar).certificate.identity.vehicle),
-      referee(world, *cluster->city, ledger, liar),
-      convoy(world, cluster->city->plane(), speed_mps) {
+      convoy(world, cluster->city->plane(), speed_mps),
+      referee(world, *cluster->city, ledger, convoy, liar) {
   for (int index = 0; index < kMachines; ++index)
     machines.emplace_back(Machine::Ties{world, network, ledger, referee}, cluster);
   for (int car = 0; car < Convoy::kCars; ++car)

@@ -20,8 +20,8 @@ struct Testbed {
   Network network;
   Ledger ledger;
   VehicleId liar;
-  Referee referee;
   Convoy convoy;
+  Referee referee;
   std::deque<Machine> machines;
   std::deque<Vehicle> vehicles;
 
