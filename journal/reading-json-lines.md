@@ -64,8 +64,8 @@ the byte in every run, on any number of cores.
 | | 32 | 1.77-2.38 | 1.56-2.00 | 0.88 |
 
 On 32 cores the crew's sleeping and waking doubles the time in the kernel. **The aim of 2 s is missed.** Eight cores have 40 us for a
-report, and after [the engine's third pass](cpu-per-report.md#the-third-pass) it takes about 57. Parsing and writing are now a quarter
-of that together, so even free JSON would not quite reach it.
+report, and after [the engine's third pass](cpu-per-report.md#the-third-pass) it takes about 58, which is 0.60 of `baseline`. Parsing and
+writing are now a quarter of that together, so even free JSON would not quite reach it.
 
 `calibrate` drove the same regions from one thread. On the crew (5752c8b), 5 s of the pilot took 1.9 to 2.1 s on four busy cores, against
 8.0 to 8.3, and gave the same model. `check` still has one thread, and took 9 s of CPU on that recording and its log.
