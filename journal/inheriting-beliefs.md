@@ -38,12 +38,13 @@ only owed one more frame.
 ## Outages of 1.3 to 2 s
 
 The simulator's one truck has no lane, and its referee follows a belief for only 350 ms. A live check of every object (`test_continuity.py`) failed in 9
-of 10 seeds, for two reasons.
+of 10 seeds, for three reasons.
 
 | seen | cause | mend |
 | --- | --- | --- |
 | a few cars of a lane at the prior | tracks over 1.3 s old were left where they were saved, so each car took the track of one ahead | carry them on for up to 2.3 s |
 | all 39 objects at the prior | a paused leader woke, ended every track as unseen, and saved that for its successor | a leader whose lease has lapsed keeps tracks for 2.55 s |
+| the same, in 1 seed of 9 after those mends | the vehicles stayed with the old leader, and the new one ended the tracks | so does one with a silent member, and restored tracks last 2.3 s from their save |
 
 The price is that a clock which is 1 to 2 s fast now carries tracks too far. A right clock is the commoner case. Scenes are degraded until a moving
 track that was carried over 1.3 s is saved again. Doing so for every long-lost track degraded nearly all first scenes, and two tests refused it.

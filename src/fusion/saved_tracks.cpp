@@ -111,8 +111,8 @@ void restore_tracks(Reader& reader, Duration age, Instant now, Tracks& tracks) {
     track.inherited = true;
   }
   tracks.set_next_id(next_id + kIdsSkipped);
-  // The last leader may have seen a track again after it saved it.
-  tracks.end_none_before(now + kTimeToReturn);
+  // The last leader may have seen a track again after it saved it, and may still have the vehicles.
+  tracks.end_none_before(std::max(now + kTimeToReturn, saved_at + kLongestCarried));
 }
 
 }  // namespace harborline::fusion

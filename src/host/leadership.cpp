@@ -61,7 +61,7 @@ void Leadership::follow_register(Now now) {
   const auto followers = services_.registers.peers(id_);
   const bool absent = std::ranges::any_of(
       followers, [&](const replica::Peer& peer) { return may_answer_alone(peer, now.mono); });
-  if (std::exchange(member_was_absent_, absent) || absent) region_.note_unheard_reports(now.mono);
+  if (std::exchange(member_was_absent_, absent) || absent) region_.note_rival(now.mono);
   lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();
   region_.committed(now);

@@ -68,6 +68,11 @@ void Region::note_unheard_reports(Instant now) {
   neighbours_.withhold_word_until(incomplete_until_);
 }
 
+void Region::note_rival(Instant now) {
+  note_unheard_reports(now);
+  if (setup_.durable) engine_.note_outage(now);
+}
+
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
 
 void Region::receive(RegionId from, Message message, Now now) {
@@ -89,10 +94,7 @@ Instant Region::work(Now now) {
   const bool shows_scenes = now.mono - last_input_ < kIdleAfter;
   neighbours_.listen(shows_scenes && setup_.durable);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
-  if (!trusted(now.mono)) {
-    note_unheard_reports(now.mono);
-    if (setup_.durable) engine_.note_outage(now.mono);
-  }
+  if (!trusted(now.mono)) note_rival(now.mono);
   if (std::exchange(has_shed_, false)) note_unheard_reports(now.mono);
   if (shows_scenes) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),

@@ -48,8 +48,8 @@ class Region {
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
   // A report for this region that was refused before it got here.
   void count_refusal(Refusal cause);
-  // There may be reports for this region that neither it nor its neighbours have had.
-  void note_unheard_reports(Instant now);
+  // Another node may be answering vehicles that this leader doesn't hear.
+  void note_rival(Instant now);
   void receive(RegionId from, Message message, Now now);
 
   // Does what is due, and returns when more will be, commits aside.
@@ -97,6 +97,8 @@ class Region {
   // region.cpp
   void restore(const State& committed, Now now);
   void note_own_stamps(Instant now);
+  // There may be reports for this region that neither it nor its neighbours have had.
+  void note_unheard_reports(Instant now);
   void note_lost_input(Instant now) { incomplete_until_ = now + kIncompleteFor; }
   void save_round(Changes& changes, Now now);
   void end_round(Now now);

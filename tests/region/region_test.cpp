@@ -292,6 +292,25 @@ TEST_P(LongOutage, WhatTheFirstLeaderPublishesOutlivesItToo) {
 
 INSTANTIATE_TEST_SUITE_P(OfMs, LongOutage, testing::Range(800, 2200, 150));
 
+// The vehicles stay with a member that is cut off. The parameter is how much of the 2 s had no leader.
+class DeafLeader : public testing::TestWithParam<int> {};
+
+TEST_P(DeafLeader, KeepsItsBeliefsUntilTheVehiclesReachIt) {
+  Street street;
+  float second = 0;
+  watch_lane(street, 60, second);
+  const Duration leaderless = GetParam() * 1ms;
+  pause_for(leaderless, street, second);
+  if (leaderless > Duration{}) street.fail_over(0);
+  for (Duration passed = leaderless; passed < 2s; passed += 50ms, second += 0.05F) {
+    street.sites[0].region->note_rival(street.now.mono);
+    street.wait(50ms);
+  }
+  expect_lane_is_believed(street, second);
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterMs, DeafLeader, testing::Values(0, 150, 600, 900, 1400));
+
 TEST(Takeover, ABeliefPassesToATwinThatWasSavedAtThePrior) {
   Street street;
   street.gather(-250, 2s);
@@ -516,7 +535,7 @@ TEST(Views, ALeaderWhoseMemberMayAnswerAloneAttestsNothing) {
   Street street;
   drive_on_both_sides(street, 1s, false);
   for (int round = 0; round < 4; ++round) {
-    street.sites[1].region->note_unheard_reports(street.now.mono);
+    street.sites[1].region->note_rival(street.now.mono);
     drive_on_both_sides(street, 100ms, false);
   }
   EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
