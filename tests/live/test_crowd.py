@@ -47,8 +47,10 @@ def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
         cluster.settle()
         members = cluster.status()["regions"][0]["replicas"]
         with Trial(cluster, junction) as trial:
-            fronts = eventually(lambda: len(found := busiest_receivers(cluster)) == 2 and found, timeout=5)
-            assert fronts.isdisjoint(members)
+            # The first count may span the move from the leader to the fronts, so the next one is judged.
+            eventually(lambda: len(busiest_receivers(cluster)) == 2, timeout=5)
+            fronts = busiest_receivers(cluster)
+            assert len(fronts) == 2 and fronts.isdisjoint(members)
             pause(cluster, members[0], seconds=0.5)
             time.sleep(0.5)
             pause(cluster, min(fronts), seconds=0.5)
