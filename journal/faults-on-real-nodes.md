@@ -76,10 +76,12 @@ view had come. Scenes are marked only after 300 ms of silence, because the empty
 Sending that batch sooner would narrow the gap, and risks marks in calm runs. Neither that nor the checker was changed. The seed's
 later pass is timing, and no mend.
 
-**One that is open.** A hider that begins in an outage never showed that it could see the truck, so its run takes about a second to become sure.
+**A hider in short spells.** One that begins in an outage never showed that it could see the truck, so its run takes about a second to become sure.
 At 17c7dc3 seed 11 took 3.6 s, half a second of it because the run counted as one in broken view after a takeover (166966d). With that mended, seed 2
-took 3.4 s: its trust was untouched after 0.8 s under one leader, and the next needed 0.9 s more to lower it. The likely cause is that a pair stores only
-whether its run was sure, and not how near it had come. Seed 11's later pass may be timing.
+took 3.4 s: its trust was untouched after 0.8 s under one leader, and the next needed 0.9 s more to lower it. The first guess was that a pair stores only
+whether its run was sure. But takeovers alone, every 0.5 to 0.9 s, gave catches in 1.7 to 2.1 s. It takes a spell that begins with one witness: those poor looks
+lowered the run's mean quality, so it opened no pair for the next leader. In `spells_test.cpp`'s platoon such a hider went uncaught for 8 s, and since 727226a takes 1.8 to 2.6 s.
+Spells of 0.3 s, and some of 0.4 s, still leave nothing.
 
 **Two new tests that were wrong.** Both failed on a busy machine with every promise kept, and were replaced in 866cf28. One restarted a
 follower every 0.4 s to use up its leader's blocks, but after one slow restart it was rightly lent no more. It now waits 2.3 s each time,
