@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Plants each bug of planted-bugs.toml in a scratch copy, and prints how the fault simulator finds it."""
+"""Plants each bug of planted-bugs.toml in a scratch copy, and prints how the fault simulator finds it.
+
+A bug that the simulator is known to miss names the `test` program that must find it.
+"""
 
 import argparse
 import re
@@ -22,12 +25,12 @@ def planted(source: str, right: str, wrong: str) -> str:
     return changed
 
 
-def build(copy: Path, jobs: int) -> Path:
-    command = ["ninja", "-C", str(copy / "build"), f"-j{jobs}", "fault-simulator"]
+def build(copy: Path, jobs: int, program: str = "fault-simulator") -> Path:
+    command = ["ninja", "-C", str(copy / "build"), f"-j{jobs}", program]
     built = subprocess.run(command, capture_output=True, text=True)
     if built.returncode != 0:
         sys.exit(built.stdout + built.stderr)
-    return copy / "build/fault-simulator"
+    return copy / "build" / program
 
 
 def first_failure(simulator: Path, first: int, seeds: int, jobs: int) -> tuple[int, str] | None:
@@ -35,6 +38,11 @@ def first_failure(simulator: Path, first: int, seeds: int, jobs: int) -> tuple[i
     run = subprocess.run([str(simulator), *options], capture_output=True, text=True)
     failures = re.findall(r"^seed (\d+) fails.*?: (.*)", run.stdout, re.MULTILINE)
     return min(((int(seed), why) for seed, why in failures), default=None)
+
+
+def failed_tests(program: Path) -> set[str]:
+    run = subprocess.run([str(program)], capture_output=True, text=True)
+    return set(re.findall(r"^\[  FAILED  \] (\S+\.[\w/]+)", run.stdout, re.MULTILINE))
 
 
 def main() -> int:
@@ -59,14 +67,20 @@ def main() -> int:
         for name, source in sources.items():
             path = copy / bugs[name]["file"]
             original = path.read_text()
-            path.write_text(source)
-            failure = first_failure(build(copy, arguments.jobs), 0, arguments.seeds, arguments.jobs)
+            if test := bugs[name].get("test"):
+                failing = failed_tests(build(copy, arguments.jobs, test))
+                path.write_text(source)
+                finders = failed_tests(build(copy, arguments.jobs, test)) - failing
+                verdict = finders and f"not by the simulator, but by {test}: {min(finders)}"
+            else:
+                path.write_text(source)
+                failure = first_failure(build(copy, arguments.jobs), 0, arguments.seeds, arguments.jobs)
+                if failure and first_failure(sound, failure[0], 1, 1):
+                    sys.exit(f"seed {failure[0]} fails with no bug planted: mend that first")
+                verdict = failure and f"seed {failure[0]}: {failure[1]}"
             path.write_text(original)
-            if failure and first_failure(sound, failure[0], 1, 1):
-                sys.exit(f"seed {failure[0]} fails with no bug planted: mend that first")
-            verdict = f"seed {failure[0]}: {failure[1]}" if failure else "NOT FOUND"
-            print(f"{name}\n    {verdict}", flush=True)
-            missed += failure is None
+            print(f"{name}\n    {verdict or 'NOT FOUND'}", flush=True)
+            missed += not verdict
     return 1 if missed else 0
 
 
