@@ -39,10 +39,14 @@ void OneStage::hear(const trust::Examination& examination, const trust::Look& lo
   pair.slot = look.slot;
   pair.object = look.object;
   pair.position = look.position;
+  if (weighed.verdict != trust::Verdict::kUnwitnessed) charge(examination, look, weighed, pair);
   pair.quiet_s = 0;
-  if (weighed.verdict == trust::Verdict::kUnwitnessed) return;
+}
+
+void OneStage::charge(const trust::Examination& examination, const trust::Look& look,
+                      const trust::Weighed& weighed, trust::Pair& pair) const {
   const float step_s = trust::step_of(examination);
-  if (disagrees) {
+  if (weighed.verdict == trust::Verdict::kDisagrees) {
     const float nats = trust::lengthen_run(look, weighed, step_s, examination.conditions, pair);
     pair.kind = weighed.kind;
     pair.leniency = weighed.leniency;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trust/two_tier.h"
+#include "trust/weighing.h"
 
 namespace harborline::variants {
 
@@ -19,6 +20,8 @@ class OneStage final : public trust::Examiner {
                std::vector<trust::Conviction>& convictions) override;
 
  private:
+  void charge(const trust::Examination& examination, const trust::Look& look, const trust::Weighed& weighed,
+              trust::Pair& pair) const;
   void hear(const trust::Examination& examination, const trust::Look& look,
             std::vector<trust::Pair>& pairs) const;
 

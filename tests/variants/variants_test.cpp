@@ -39,6 +39,12 @@ TEST(Variants, EachThatKeepsPairsCatchesAHiddenTruck) {
     EXPECT_TRUE(Contest({method}).time_to_catch_hider()) << Contender{method}.name();
 }
 
+TEST(Variants, SumsAloneCatchAMovedTruckInTime) {
+  Contest contest({Method::kNoSecondTier});
+  contest.liar().tamper = [&](Report& report, int) { contest.at(report, Contest::kTruck).offset.x += 5; };
+  EXPECT_TRUE(contest.time_to_catch(3s));
+}
+
 TEST(Variants, OneLieIsDilutedInOneScoreForTheVehicle) {
   EXPECT_FALSE(Contest({Method::kBroadOnly}).time_to_catch_hider());
   EXPECT_FALSE(Contest({Method::kPooled, 0.5F}).time_to_catch_hider());
