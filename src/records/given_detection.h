@@ -45,7 +45,7 @@ struct GivenDetection {
     out.id = id;
     out.kind = kind;
     out.offset = {numbers[kEast], numbers[kNorth]};
-    if (has(kVEast) && has(kVNorth)) out.velocity.emplace(numbers[kVEast], numbers[kVNorth]);
+    if (has(kVEast) && has(kVNorth)) out.velocity = Vec2{numbers[kVEast], numbers[kVNorth]};
     if (has(kHeading)) out.heading_deg = numbers[kHeading];
     take(kLength, out.size.length);
     take(kWidth, out.size.width);

@@ -221,7 +221,7 @@ const char* scan_objects(const char* list, std::vector<Detection>& out) {
     if (lead.opens_object && key != kListStart && !close(object, out)) return nullptr;
     at += lead.size;
     key = lead.key;
-    if (key >= kEast && key < kKeyCount && *past_spaces(at) != 'n') {
+    if (key >= kEast && key < GivenDetection::kKeyCount && *past_spaces(at) != 'n') {
       float number = 0;
       at = scan_number(at, number);
       object.set(key, number);

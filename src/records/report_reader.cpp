@@ -16,7 +16,7 @@ void read_detection(JsonElement element, Detection& out) {
   } else if (fields[kId]) {
     given.set_id(fields[kId].name());
   }
-  for (std::size_t key = kEast; key < kKeyCount; ++key) {
+  for (std::size_t key = kEast; key < GivenDetection::kKeyCount; ++key) {
     if (fields[key] || key <= kNorth) given.set(key, fields[key].real());
   }
   given.fill(out);
