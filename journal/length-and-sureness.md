@@ -75,6 +75,9 @@ cars caused most flags for hiding a car: dark ones, which every vehicle loses mo
 
 ## What is left
 
+The held-out model was read three times, for totals only: 1.0% at 856bbb7, 1.2% at 6c260b7 and 0.5% at 727226a, each on new seeds. Its hidden trucks stayed at
+58 to 62%, so whatever hides them there is not what we mended on flatland. The cost of the change is time: a steady phantom takes 2.5 s, and took 2.2.
+
 Of 227 false flags in 7,700 drives, 26% were for trucks and buses, 26% for smaller hidden objects, 33% for phantoms and 13% for alterations. On flatland
 and raycast about 1% of drives have a true ghost of 2.5 s or more, and 0.3% a car's lapse as long. Nothing tells those from a lie in 3 s, so 0.5% can't
 be had there with 99% of phantoms. Giving up hidden pedestrians would save a seventh of the flags. We kept them: on the simulator they cost 0.15% of drives.

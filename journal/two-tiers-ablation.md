@@ -39,6 +39,13 @@ At 3a3010c and `--seed 13000000`, on the simulator / held out, the product caugh
 it caught 95% / 77%, without leave-one-out 86% / 72%, and without screening 27% / 28%. A pooled score caught 4% at best. So leave-one-out
 now lies clear of its interval on the simulator, and the second tier's gain is within chance on both.
 
+## Again, with length and sureness
+
+At `--seed 60000000` the product caught 98% / 82%. Without the second tier it caught 97% / 82%, without screening 72% / 50%, and a pooled score 14% at
+best. The first run gave the second tier a gain of 27 to 34 points, all in moved cars. That was a fault in the variant, which we found because the gain
+was too good. Leave-one-out now shows no gain, but its variant no longer removes it whole: a run's sureness is worked out before the examiner, without
+the vehicle's own vote.
+
 ## What it doesn't show
 
 The one-stage variants use the product's evidence for each look, but not its slow sum, its count of a phantom's returns, or its
