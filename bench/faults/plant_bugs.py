@@ -71,7 +71,7 @@ def main() -> int:
                 failing = failed_tests(build(copy, arguments.jobs, test))
                 path.write_text(source)
                 finders = failed_tests(build(copy, arguments.jobs, test)) - failing
-                verdict = finders and f"not by the simulator, but by {test}: {min(finders)}"
+                verdict = f"by {test}, in place of the simulator: {min(finders)}" if finders else None
             else:
                 path.write_text(source)
                 failure = first_failure(build(copy, arguments.jobs), 0, arguments.seeds, arguments.jobs)
