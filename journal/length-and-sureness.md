@@ -73,6 +73,20 @@ cars caused most flags for hiding a car: dark ones, which every vehicle loses mo
 - **A flood hid a lie**, from 63% caught to none, because a run's first look counted for 10 ms. The scripted test, which asks only that half be caught
   at all, passed.
 
+## Faults and false flags
+
+The independent check found that faults raised false flags where sensors were coarser than the model, nearly all in a region's first seconds. Counts are honest
+vehicles flagged in 25 s of `streets.toml` at seed 9206 with `sensors.worst_grade=1`, on three nodes with a fault each second. With no faults it is 1.
+
+| option | three runs |
+| --- | --- |
+| 67df1fb, in which long ghosts and taken-up lapses already teach after a takeover | 5, 7, 12 |
+| a new leader charges on from what the pair holds, and not from today's curve | 4, 4, 3 |
+| **and a commit includes the open misses that runs are holding back** | 1, 2, 1 |
+
+Both causes hid in learning. Limits grow as a region finds its sensors dim, so the heir saw a ghost as undercharged. And long runs hold most of the misses,
+and died with their leader, so the sensors looked better than they were.
+
 ## What is left
 
 The held-out model was read three times, for totals only: 1.0% at 856bbb7, 1.2% at 6c260b7 and 0.5% at 727226a, each on new seeds. Its hidden trucks stayed at

@@ -220,7 +220,11 @@ void Engine::prepare_commit(Instant now, Bytes* out) {
   if (out == nullptr) return;
   Writer writer(*out);
   writer(kSavedFormat);
-  state.conditions.write(writer);
+  // Runs die with their leader. Without their misses, its heir would take the sensors for better than they
+  // are.
+  Conditions conditions = state.conditions;
+  for (const auto& [vehicle, file] : state.cases) file.miss_runs.disclose(conditions.eyesight());
+  conditions.write(writer);
   save_tracks(state.tracks, now, writer);
 }
 

@@ -175,6 +175,14 @@ bool MissRuns::shadow(ObjectId track, Vec2 offset) const {
   });
 }
 
+void MissRuns::disclose(Eyesight& eyesight) const {
+  for (const MissRun& run : runs_) {
+    for (const fusion::Glimpse& lesson : run.lessons) {
+      if (is_open(lesson)) eyesight.note(lesson, Outcome::kMissed);
+    }
+  }
+}
+
 void MissRuns::settle(const fusion::Associator& matches, float step_s, bool teach, Conditions& conditions) {
   std::erase_if(scars_, [](Scar& scar) { return --scar.reports_left == 0; });
   std::erase_if(runs_, [&](MissRun& run) {

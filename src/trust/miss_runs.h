@@ -75,6 +75,8 @@ class MissRuns {
   // Whether another object has long been missed on this bearing. A blind sector, or something in the way that
   // nobody reports, hides more than one.
   bool shadow(ObjectId track, Vec2 offset) const;
+  // Notes the misses in the open that are being held back, and goes on holding them.
+  void disclose(Eyesight& eyesight) const;
   // Ends the runs whose objects this report lists, or has long lost sight of. With `teach`, they give the
   // region what they held back.
   void settle(const fusion::Associator& matches, float step_s, bool teach, Conditions& conditions);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/trust/junction.h"
+#include "trust/charges.h"
 #include "trust/miss_runs.h"
 
 namespace harborline::trust {
@@ -32,6 +33,25 @@ TEST(MissRun, NeverGrowsSureOrReachesItsLimitWhileAGoodViewStandsStill) {
 TEST(MissRun, GrowsSureAsAGoodViewChangesButNotAPoorOne) {
   EXPECT_EQ(missed_for(2, false, {.quality = 0.9F, .can_be_swept = true}, {0, 6}).sureness(), 1);
   EXPECT_EQ(missed_for(60, false, {.quality = 0.6F, .can_be_swept = true}, {0, 6}).sureness(), 0);
+}
+
+TEST(MissRuns, DiscloseTheOpenMissesThatTheyHoldBack) {
+  const SensorModel model;
+  Eyesight eyesight(model);
+  const fusion::Glimpse open{.family = fusion::Family::kCar, .exposure = {1, 1, 1}};
+  const auto misses = [&] { return eyesight.open_misses()[raw(open.family)][0].total; };
+  MissRuns runs;
+  runs.go_on(open, ObjectId{1}, {}, {}, {}, 0).teach(open, eyesight);
+  ASSERT_EQ(misses(), 0);
+  runs.disclose(eyesight);
+  EXPECT_EQ(misses(), 1);
+}
+
+TEST(Charges, ATakeoverChargesNothingMoreForARunWhoseLimitHasGrown) {
+  const SensorModel model;
+  Pair pair{.kind = FlagKind::kPhantom, .against = 10, .run_s = 1.8F, .inherited = true};
+  const Weighed stretched{.verdict = Verdict::kDisagrees, .kind = FlagKind::kPhantom, .limit_s = 9};
+  EXPECT_EQ(lengthen_run({.lasted_s = 1.9F, .sureness = 1}, stretched, 0.1F, Conditions(model), pair), 0);
 }
 
 class RunsTest : public testing::Test, protected Junction {
