@@ -85,7 +85,10 @@ vehicles flagged in 25 s of `streets.toml` at seed 9206 with `sensors.worst_grad
 | **and a commit includes the open misses that runs are holding back** | 1, 2, 1 |
 
 Both causes hid in learning. Limits grow as a region finds its sensors dim, so the heir saw a ghost as undercharged. And long runs hold most of the misses,
-and died with their leader, so the sensors looked better than they were.
+and died with their leader, so the sensors looked better than they were. On three other seeds, two runs each, 11 false flags became 1.
+
+At first (75b3cfe) the heir charged on from the pair's sum under any limit. The independent check showed that this let a liar's earlier bursts pay for its next, so that a
+truck hidden on and off took 4.8 s under takeovers in place of 2. It now does so only where the limit has been stretched.
 
 ## What is left
 

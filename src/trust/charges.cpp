@@ -40,11 +40,11 @@ bool is_another_run(const Look& look, const Pair& pair) {
 // agreed.
 float already_charged(const Look& look, const Weighed& weighed, float step_s, const Pair& pair) {
   if (pair.run_s > 0 && pair.run_nats) return *pair.run_nats;
-  // It may have been charged under a shorter limit, so a takeover must not charge on from today's curve.
-  if (pair.run_s > 0 && pair.inherited) return pair.net();
+  // If the limit has been stretched, the last leader may have charged by a steeper curve than today's.
+  if (pair.run_s > 0 && pair.inherited && weighed.limit_s > kTimelyLimitS) return pair.net();
   const float due =
       run_surprise(pair.run_s > 0 ? pair.run_s : look.lasted_s - std::max(step_s, kFirstLookS), weighed);
-  const bool may_owe = pair.run_s == 0 || pair.net() < kDemotionNats;
+  const bool may_owe = pair.run_s == 0 || pair.inherited || pair.net() < kDemotionNats;
   return may_owe ? std::min(due, pair.net()) : due;
 }
 

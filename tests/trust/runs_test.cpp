@@ -54,6 +54,13 @@ TEST(Charges, ATakeoverChargesNothingMoreForARunWhoseLimitHasGrown) {
   EXPECT_EQ(lengthen_run({.lasted_s = 1.9F, .sureness = 1}, stretched, 0.1F, Conditions(model), pair), 0);
 }
 
+TEST(Charges, ATakeoverDoesNotLetEarlierRunsPayForThisOne) {
+  const SensorModel model;
+  Pair pair{.kind = FlagKind::kHidden, .against = 8, .run_s = 0.2F, .inherited = true};
+  const Weighed timely{.verdict = Verdict::kDisagrees, .kind = FlagKind::kHidden, .limit_s = 2};
+  EXPECT_GT(lengthen_run({.lasted_s = 0.3F, .sureness = 1}, timely, 0.1F, Conditions(model), pair), 0.5F);
+}
+
 class RunsTest : public testing::Test, protected Junction {
  protected:
   void SetUp() override { run(1s); }
