@@ -4,7 +4,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import promises
@@ -34,7 +34,8 @@ class SmallMachines(WiredCluster):
             os.sched_setaffinity(0, cores)
         for index, node in enumerate(self.names):
             for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
-                os.sched_setaffinity(int(thread), {cores[(os.getpid() + index) % len(cores)]})
+                with suppress(ProcessLookupError):  # Its node may be stopping.
+                    os.sched_setaffinity(int(thread), {cores[(os.getpid() + index) % len(cores)]})
 
     def fronts(self) -> list[str]:
         """The nodes whose networks take in over a quarter of all datagrams."""
