@@ -27,18 +27,19 @@ constexpr float kEverydayNats = 3;
 
 float search_radius_m(const Pair& pair) { return kSamePlaceM + drift_m(pair.object, pair.adrift_s); }
 
+// From the pair's place. A phantom may also have gone where its claimed motion would take it.
+float squared_distance_m(const Pair& pair, Vec2 place) {
+  const Vec2 carried =
+      pair.position + pair.velocity.value() * (pair.kind == FlagKind::kPhantom ? pair.quiet_s : 0);
+  return std::min(norm_squared(place - pair.position), norm_squared(place - carried));
+}
+
 }  // namespace
 
 float drift_m(ObjectClass object, float unseen_s) {
   return fusion::is_small(fusion::family_of(object))
              ? unseen_s
              : std::min(unseen_s * (1 + kManoeuvreMps2 / 2 * unseen_s), kFarthestAdriftM);
-}
-
-float squared_distance_m(const Pair& pair, Vec2 place) {
-  const Vec2 carried =
-      pair.position + pair.velocity.value() * (pair.kind == FlagKind::kPhantom ? pair.quiet_s : 0);
-  return std::min(norm_squared(place - pair.position), norm_squared(place - carried));
 }
 
 bool Docket::tracked(const Pair& pair) const { return examination_.tracks.holds(pair.slot, pair.track); }

@@ -13,8 +13,6 @@ inline constexpr float kSlowConvictionNats = 26;
 
 // How far an object may stray from its reckoned place in that time.
 float drift_m(ObjectClass object, float unseen_s);
-// From the pair's place. A phantom may also have gone where its claimed motion would take it.
-float squared_distance_m(const Pair& pair, Vec2 place);
 
 class Docket {
  public:
