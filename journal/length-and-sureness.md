@@ -24,9 +24,9 @@ False flags in ten minutes, and lies caught in 3 s, as simulator / flatland / ra
 | extrapolate each region's curve of misses to the view in hand | | 54% on flatland | too few failures to extrapolate from |
 | a formula with 39 fitted parameters | | | good only on the worlds that it was fitted to |
 | two accounts, both earned whether or not anyone watched | 14.7% | | runs built up unwitnessed, and convicted once witnesses came |
-| **two accounts, for misses earned only before two witnesses** (856bbb7) | 1.2 / 2.7 / 4.3% | 95 / 79 / 63% | kept |
+| **two accounts, for misses earned only before two witnesses** (measured shortly before 856bbb7) | 1.2 / 2.7 / 4.3% | 95 / 79 / 63% | kept |
 
-The first four losers were measured on recorded runs or in a working copy, and not committed. The trees told us where to look. The view at
+The four middle rows were measured on recorded runs or in a working copy, and not committed. The trees told us where to look. The view at
 the moment that the object vanished mattered most. Wider margins, a ray to the centre, and the vehicle's history added nothing.
 
 The same split suits phantoms. A ghost's age doesn't depend on who looks, so its clock runs unwitnessed and through pauses. Only the
@@ -34,8 +34,8 @@ refutation needs witnesses. That raised flashed phantoms from 83 / 71 / 65% to 8
 
 ## How far to trust a view past cars
 
-Where lower objects hide nothing, a truck behind a car is in plain view, and is the commonest lie that we missed. Counts are false flags for
-a truck or bus, and each group shares its seeds.
+Where lower objects hide nothing, a truck behind a car is in plain view, and is the commonest lie that we missed. Cells give false flags for
+a truck or bus, and hidden trucks caught in 3 s. Each group shares its seeds. These losers were not committed, nor were those of the next section.
 
 | option | flatland | raycast | simulator |
 | --- | --- | --- | --- |
