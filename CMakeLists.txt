@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(harborline VERSION 0.3.0 LANGUAGES C CXX)
+project(harborline VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -29,7 +29,7 @@ include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-harborline_add_each(src)
+harborline_add_each(src/*)
 add_subdirectory(packaging)
 if(HARBORLINE_TESTS)
   enable_testing()

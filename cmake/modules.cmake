@@ -7,12 +7,29 @@ function(harborline_add_each parent)
   endforeach()
 endfunction()
 
-# Builds this folder's sources as the library hl_<name>, linked to the remaining arguments.
+# Builds this folder's sources and schemas as the library hl_<name>, linked to the remaining arguments. An include
+# names the folder and not its group: "base/time.h", or "replica/messages.pb.h" for replica/messages.proto.
 function(harborline_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH group)
   add_library(hl_${name} STATIC ${sources})
-  target_include_directories(hl_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(hl_${name} PUBLIC ${group})
   target_link_libraries(hl_${name} PUBLIC ${ARGN})
+  if(NOT schemas)
+    return()
+  endif()
+  set(generated ${PROJECT_BINARY_DIR}/schemas)
+  foreach(schema ${schemas})
+    cmake_path(GET schema STEM stem)
+    set(code ${generated}/${name}/${stem}.pb)
+    add_custom_command(OUTPUT ${code}.cc ${code}.h DEPENDS ${schema}
+                       COMMAND protobuf::protoc --cpp_out=lite:${generated} -I${group}
+                               -I${PROJECT_SOURCE_DIR}/src/common ${schema})
+    target_sources(hl_${name} PRIVATE ${code}.cc ${code}.h)
+  endforeach()
+  target_include_directories(hl_${name} SYSTEM PUBLIC ${generated})
+  target_link_libraries(hl_${name} PUBLIC protobuf::libprotobuf-lite)
 endfunction()
 
 # Builds this folder's sources as the test program <name>_test, linked to the remaining arguments.

@@ -1,4 +1,4 @@
-/* Custody (src/custody): one dossier for each vehicle, never forked and never reset, and its home can find it.
+/* Custody (src/service/custody): one dossier for each vehicle, never forked and never reset, and its home can find it.
  *
  * Each region has a committed state, which the fenced register keeps, and its leader's working state. A commit
  * copies one to the other, and a takeover copies it back. A letter that could ever be sent may arrive at any

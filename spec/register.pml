@@ -1,5 +1,5 @@
 /*
- * The fenced register of src/replica: commits, takeover, recovery and successive replacements.
+ * The fenced register of src/service/replica: commits, takeover, recovery and successive replacements.
  *
  * Claims: an epoch has at most one leader, a generation has one roster, and once a value has been served no
  * later epoch serves a state without it. One write, the mark, stands for any value.

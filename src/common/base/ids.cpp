@@ -29,4 +29,8 @@ GroupId group_id(std::string_view group, std::string_view vehicle) {
   return GroupId{group.empty() ? hash_name("alone:", vehicle) : hash_name("group:", group)};
 }
 
+MakeId make_id(std::string_view make) {
+  return make.empty() ? kDefaultMake : MakeId{hash_name("make:", make)};
+}
+
 }  // namespace harborline

@@ -2,7 +2,7 @@
 include(CMakePackageConfigHelpers)
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
 
-add_library(harborline-client SHARED c_interface.cpp ../model/object_class.cpp)
+add_library(harborline-client SHARED c_interface.cpp ../../common/model/object_class.cpp)
 target_link_libraries(harborline-client PRIVATE hl_client)
 target_link_options(harborline-client PRIVATE LINKER:--gc-sections,--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
@@ -21,11 +21,11 @@ add_library(client_cxx INTERFACE)
 target_link_libraries(client_cxx INTERFACE harborline-client)
 target_compile_features(client_cxx INTERFACE cxx_std_20)
 target_include_directories(client_cxx INTERFACE $<INSTALL_INTERFACE:${cxx_headers}>)
-foreach(header base/geometry base/ids base/time client/client client/freshness model/object_class
-        model/refusal model/report model/scene)
-  cmake_path(GET header PARENT_PATH folder)
-  install(FILES ../${header}.h DESTINATION ${cxx_headers}/${folder})
-endforeach()
+set(common ${PROJECT_SOURCE_DIR}/src/common)
+install(FILES ${common}/base/geometry.h ${common}/base/ids.h ${common}/base/time.h DESTINATION ${cxx_headers}/base)
+install(FILES ../client/client.h ../client/freshness.h DESTINATION ${cxx_headers}/client)
+install(FILES ${common}/model/object_class.h ${common}/model/refusal.h ${common}/model/report.h
+              ${common}/model/scene.h DESTINATION ${cxx_headers}/model)
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/harborline)
 install(TARGETS harborline-client client_cxx EXPORT harborline)

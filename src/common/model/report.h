@@ -64,10 +64,17 @@ struct SensorProfile {
   void fields(auto& io) { io(min_range_m, min_fov_deg, min_sigma_m, max_sigma_m, min_confidence); }
 };
 
+// A roadside sensor is a witness like any other, and is no object.
+enum class Station : std::uint8_t { kVehicle, kRoadside, kLast = kRoadside };
+
 struct Identity {
   VehicleId vehicle{};
   GroupId group{};
   SensorProfile profile;
+  MakeId make = kDefaultMake;
+  Station station = Station::kVehicle;
+  bool thinned = false;   // It lists an object only as often as ETSI's CPM rules demand.
+  bool on_trial = false;  // Not certified: a node sets it from the cluster file.
 
   void fields(auto& io) { io(vehicle, group, profile); }
 };
@@ -78,6 +85,9 @@ struct RecordedReport {
   std::string group;  // Empty when the vehicle is alone in its group.
   WallTime arrives;
   Report report;
+  std::string make;  // Empty for the default make.
+  Station station = Station::kVehicle;
+  bool thinned = false;
 };
 
 }  // namespace harborline

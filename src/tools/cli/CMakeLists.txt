@@ -5,8 +5,8 @@ add_executable(harborline ${sources})
 target_compile_definitions(harborline PRIVATE HARBORLINE_VERSION="${PROJECT_VERSION}")
 
 # The program is every module.
-file(GLOB lists RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
-list(TRANSFORM lists REPLACE "(.*)/CMakeLists.txt" "$<TARGET_NAME_IF_EXISTS:hl_\\1>")
+file(GLOB lists ${PROJECT_SOURCE_DIR}/src/*/*/CMakeLists.txt)
+list(TRANSFORM lists REPLACE ".*/(.*)/CMakeLists.txt" "$<TARGET_NAME_IF_EXISTS:hl_\\1>")
 target_link_libraries(harborline PRIVATE ${lists} CLI11::CLI11)
 # The sanitizers bring their own allocator.
 if(NOT HARBORLINE_SANITIZE)
