@@ -1,0 +1,83 @@
+// The boundary between the tracker, which says what a vehicle and the others saw, and the judge.
+// Places and directions are on the city's plane, aligned, and at the instant of the report.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "model/report.h"
+
+namespace harborline::trust {
+
+// The judge needs a look at each track this near the vehicle, and at each that the vehicle listed.
+inline constexpr float kLookRangeM = 56;
+
+// An object as one vehicle listed it, or as several agree on it.
+struct Figure {
+  Vec2 position;
+  Vec2 velocity;
+  Vec2 axis;  // A unit vector along its length, or zero if nobody gave a heading and it has never moved.
+  Size size;  // Zero where nobody measured it.
+  ObjectClass kind{};
+  bool has_velocity = false;
+};
+
+// What independent witnesses now say of an object, without the judged vehicle's own group.
+struct Ballot {
+  std::uint8_t seen = 0;    // A connected vehicle sees itself.
+  std::uint8_t sure = 0;    // Those of `seen` whose confidence was at least their profile's least.
+  std::uint8_t sized = 0;   // Those of `seen` that measured its box.
+  std::uint8_t missed = 0;  // They cast a miss: the judge gave their look some `miss_nats`.
+  float seen_weight = 0;    // Sums of trust.
+  float missed_weight = 0;
+  float miss_nats = 0;  // The sum over those that missed it.
+};
+
+// Whether the vehicle listed the object in its report before this one.
+enum class Before : std::uint8_t { kUnlisted, kListed, kUnknown };
+
+enum class Listing : std::uint8_t {
+  kNone,
+  kListed,   // If in several parts, the claim is the box that holds them all.
+  kOwnBody,  // The object is the vehicle itself.
+  kExcused,  // It is inside a merged box of people, or a thinned list may leave it out just now.
+};
+
+// One track, beside what one report says of it.
+struct Look {
+  ObjectId object{};
+  Listing listing{};
+  Before before{};
+  Ballot others;
+  // From the others' sightings. Where they have none, it is the track as it stands.
+  Figure reference;
+  float sigma_m = 0;  // Of the reference's position, on each axis.
+  float age_s = 0;    // Since any vehicle listed it.
+  // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
+  float since_witnessed_s = 0;
+  Figure claim;          // With kListed and kOwnBody.
+  float confidence = 1;  // As the vehicle gave it.
+
+  // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
+  float miss_nats = 0;   // How surprising the miss of a real object would be. Zero casts no vote.
+  bool covered = false;  // Its view was good enough to count it among the scene's witnesses.
+};
+
+// How a whole report fitted the witnesses' objects, after alignment.
+struct Fit {
+  int close = 0;   // Sightings that lie on an object that witnesses see.
+  int astray = 0;  // Sightings that lie on none, near one that the report then lacks.
+};
+
+// One report, as the judge needs it.
+struct Examination {
+  const Identity& sender;
+  const Report& report;
+  Vec2 position;        // Of the vehicle.
+  Vec2 ahead;           // A unit vector: its stated heading.
+  float elapsed_s = 0;  // Since its last judged report, here or elsewhere.
+  Fit fit;
+  std::span<Look> looks;
+};
+
+}  // namespace harborline::trust
