@@ -46,6 +46,16 @@ TEST(Reports, AbsentAndNullFieldsTakeTheirDefaults) {
   EXPECT_EQ(encode(recorded.report.objects.at(0)), encode(Detection{.offset = {1, 2}}));
 }
 
+TEST(Reports, WhatEnrolmentNeedsIsReadAndWrittenBack) {
+  std::string line;
+  append_report(parsed(with(R"("make":"acme 2","station":"Roadside","thinned":true)")), line);
+  const RecordedReport recorded = parsed(line);
+  EXPECT_EQ(recorded.make, "acme 2");
+  EXPECT_EQ(recorded.station, Station::kRoadside);
+  EXPECT_TRUE(recorded.thinned);
+  EXPECT_THAT(refusal_of(with(R"("station":"pole")")), HasSubstr(R"(must be "vehicle" or "roadside")"));
+}
+
 TEST(Reports, IdsMayBeTextOrNumbers) {
   const RecordedReport recorded =
       parsed(with(R"("vehicle":17,"group":3,"objects":[{"id":"a","east":1,"north":2},

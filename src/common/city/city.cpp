@@ -11,9 +11,6 @@
 namespace harborline {
 namespace {
 
-// A longer wall is indexed in parts, or it would be listed in a whole square of cells.
-constexpr float kLongestWallM = 250;
-
 bool is_on_the_plane(std::span<const Vec2> points) {
   return std::ranges::all_of(points, [](Vec2 point) { return norm(point) <= kPlaneReachM; });
 }
@@ -34,6 +31,14 @@ void check_shapes(const CityPlan& plan) {
       throw Error("a building is over {} km from the city's centre", kPlaneReachM / 1000);
     }
   }
+  if (!std::ranges::all_of(plan.barriers, is_on_the_plane, &Barrier::line) ||
+      !std::ranges::all_of(plan.ways, is_on_the_plane, &Way::line)) {
+    throw Error("a barrier, bridge or tunnel is over {} km from the city's centre", kPlaneReachM / 1000);
+  }
+  for (const Way& way : plan.ways) {
+    if (!(way.width_m > 0 && way.width_m <= kWidestWayM))
+      throw Error("a bridge or tunnel is {} m wide, and the most is {}", way.width_m, kWidestWayM);
+  }
 }
 
 CityPlan with_regions(CityPlan plan) {
@@ -44,21 +49,6 @@ CityPlan with_regions(CityPlan plan) {
     throw Error("the city needs {} regions, and the most is {}", count, raw(kNoRegion));
   plan.region_count = static_cast<std::uint16_t>(count);
   return plan;
-}
-
-std::vector<Wall> walls_of(std::span<const Building> buildings) {
-  std::vector<Wall> walls;
-  for (const Building& building : buildings) {
-    for (const std::vector<Vec2>& ring : building.rings) {
-      for (std::size_t corner = 0; corner < ring.size(); ++corner) {
-        each_short_part(ring[corner], ring[(corner + 1) % ring.size()], kLongestWallM,
-                        [&](Vec2 from, Vec2 to) {
-                          walls.push_back({from, to});
-                        });
-      }
-    }
-  }
-  return walls;
 }
 
 struct LazyArea {
@@ -73,7 +63,8 @@ struct City::Indexed {
       : plan(std::move(checked)),
         plane(plan.origin),
         roads(plan.segments),
-        walls(walls_of(plan.buildings)),
+        walls(walls_of(plan)),
+        levels(plan.ways),
         members(plan.region_count),
         scene_areas(plan.segments.size()),
         tracked_areas(plan.region_count) {
@@ -95,6 +86,7 @@ struct City::Indexed {
   Plane plane;
   RoadIndex roads;
   Grid<Wall> walls;
+  LevelIndex levels;
   absl::flat_hash_map<std::string_view, SegmentId> ids;
   std::vector<std::vector<SegmentId>> members;
   mutable std::vector<LazyArea> scene_areas;
@@ -109,6 +101,8 @@ City::City(CityPlan plan) {
 City::City(LatLon origin, std::vector<Segment> segments, std::vector<Building> buildings)
     : City(with_regions(
           {.origin = origin, .segments = std::move(segments), .buildings = std::move(buildings)})) {}
+
+City City::with_own_regions(CityPlan plan) { return City(with_regions(std::move(plan))); }
 
 const CityPlan& City::plan() const { return map_->plan; }
 const Plane& City::plane() const { return map_->plane; }
@@ -158,16 +152,24 @@ void City::regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) 
   std::sort(out.begin() + first, out.end());
 }
 
-void City::walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const {
+void City::walls_near(Vec2 place, float radius_m, std::vector<Wall>& out, Levels on) const {
   const auto is_near = [&](const Wall& wall) {
     const Vec2 along = wall.to - wall.from;
     const Vec2 offset = place - wall.from;
     // Its absolute values keep this within 0 and 1 with no branch.
     const float share = dot(offset, along) / (norm_squared(along) + 1e-12F);
     const float clamped = (std::abs(share) - std::abs(share - 1) + 1) / 2;
-    return norm_squared(offset - along * clamped) <= radius_m * radius_m;
+    return norm_squared(offset - along * clamped) <= radius_m * radius_m && wall.levels.meets(on);
   };
   map_->walls.append_in(Bounds::around(place, radius_m), is_near, out);
+}
+
+Levels City::levels_at(Vec2 place, std::optional<Vec2> direction) const {
+  return map_->levels.at(place, direction);
+}
+
+bool City::has_levels_near(Vec2 place, float radius_m) const {
+  return map_->levels.any_near(place, radius_m);
 }
 
 }  // namespace harborline

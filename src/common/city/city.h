@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "city/area.h"
+#include "city/levels.h"
 #include "city/plan.h"
 #include "city/plane.h"
+#include "city/walls.h"
 
 namespace harborline {
 
@@ -21,18 +23,15 @@ inline constexpr float kTrackingMarginM = 80;
 // A region keeps a vehicle until another's line is this much nearer. More means fewer handoffs in a weave.
 inline constexpr float kHysteresisM = 10;
 
-struct Wall {
-  Vec2 from;
-  Vec2 to;
-};
-
 // The map. Immutable, cheap to copy, and safe across threads. Areas are built on first use, so a node pays
 // only for its own.
 class City {
  public:
   // Throws Error if the plan has no road, or is not whole.
   explicit City(CityPlan plan);
-  // Groups the segments into regions, whatever their `region` says. Positions are on the origin's plane.
+  // Groups the plan's segments into regions, whatever their `region` says.
+  static City with_own_regions(CityPlan plan);
+  // The same, from its parts. Positions are on the origin's plane.
   City(LatLon origin, std::vector<Segment> segments, std::vector<Building> buildings = {});
 
   const CityPlan& plan() const;
@@ -56,8 +55,13 @@ class City {
   // Appends, in rising order, each region whose tracked area may come within `radius_m` of the place.
   // Never too few, but for where a tracked area overlaps what belongs to another region.
   void regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const;
-  // Appends, once each, the walls that may come within `radius_m` of the place.
-  void walls_near(Vec2 place, float radius_m, std::vector<Wall>& out) const;
+  // Appends, once each, the walls that may come within `radius_m` of the place, on any of these levels.
+  void walls_near(Vec2 place, float radius_m, std::vector<Wall>& out, Levels on = kGround) const;
+  // The levels on which a road user at this place may be: never none, and the ground alone where no bridge or
+  // tunnel is. A direction of travel, of any length and either sign, rules out the ways that it crosses.
+  Levels levels_at(Vec2 place, std::optional<Vec2> direction = std::nullopt) const;
+  // False if levels_at is the ground alone everywhere within `radius_m` of the place.
+  bool has_levels_near(Vec2 place, float radius_m) const;
 
  private:
   struct Indexed;

@@ -107,6 +107,13 @@ class Grid {
   std::vector<Entry> entries_;
 };
 
+// Visits the two ends of each leg of a line, but for legs of no length.
+inline void each_leg(std::span<const Vec2> line, auto&& visit) {
+  for (std::size_t point = 1; point < line.size(); ++point) {
+    if (line[point - 1] != line[point]) visit(line[point - 1], line[point]);
+  }
+}
+
 // Cuts a straight line into equal parts that each touch few cells, and visits each part's two ends.
 inline void each_short_part(Vec2 from, Vec2 to, float longest_m, auto&& visit) {
   const int parts = std::max(1, static_cast<int>(std::ceil(norm(to - from) / longest_m)));
@@ -117,6 +124,10 @@ inline void each_short_part(Vec2 from, Vec2 to, float longest_m, auto&& visit) {
     visit(start, end);
     start = end;
   }
+}
+
+inline void each_short_leg(std::span<const Vec2> line, float longest_m, auto&& visit) {
+  each_leg(line, [&](Vec2 from, Vec2 to) { each_short_part(from, to, longest_m, visit); });
 }
 
 }  // namespace harborline

@@ -15,6 +15,8 @@ inline constexpr float kOffMapM = 1000;
 // Every whole scene carries its segment's name.
 inline constexpr std::size_t kMaxSegmentNameBytes = 200;
 
+inline constexpr float kWidestWayM = 40;
+
 struct Segment {
   std::string name;
   std::vector<Vec2> line;
@@ -33,11 +35,33 @@ struct Building {
   void fields(auto& io) { io(rings); }
 };
 
+// A wall, a hedge or the like. A sensor may see over it.
+struct Barrier {
+  std::vector<Vec2> line;
+  float height_m = 0;
+  std::int8_t level = 0;
+
+  bool operator==(const Barrier&) const = default;
+};
+
+// A road or footbridge whose level matters: one off the ground, one on the ground beside such a way, or a
+// passage through a building.
+struct Way {
+  std::vector<Vec2> line;
+  float width_m = 0;
+  std::int8_t level = 0;  // OpenStreetMap's layer: 0 is the ground, and a tunnel is below it.
+  bool passage = false;   // It makes an opening in each wall that it crosses.
+
+  bool operator==(const Way&) const = default;
+};
+
 struct CityPlan {
   LatLon origin;
   std::uint16_t region_count = 0;
   std::vector<Segment> segments;
   std::vector<Building> buildings;
+  std::vector<Barrier> barriers;
+  std::vector<Way> ways;
 
   bool operator==(const CityPlan&) const = default;
   void fields(auto& io) { io(origin, region_count, segments, buildings); }

@@ -29,6 +29,10 @@ City remap(const City& running, const City& next) {
   for (Building& building : plan.buildings) {
     for (std::vector<Vec2>& ring : building.rings) ring = moved(std::move(ring));
   }
+  plan.barriers = next.plan().barriers;
+  for (Barrier& barrier : plan.barriers) barrier.line = moved(std::move(barrier.line));
+  plan.ways = next.plan().ways;
+  for (Way& way : plan.ways) way.line = moved(std::move(way.line));
   return City(std::move(plan));
 }
 

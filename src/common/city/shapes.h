@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <span>
 
 #include "base/geometry.h"
@@ -41,6 +42,16 @@ inline Vec2 nearest_between(Vec2 from, Vec2 to, Vec2 place) {
   if (reach <= 0) return from;
   const float length_squared = norm_squared(along);
   return reach >= length_squared ? to : from + along * (reach / length_squared);
+}
+
+// How far from `from` towards `to` the other straight line crosses, from 0 to 1, or nothing if it doesn't.
+inline std::optional<float> crossing(Vec2 from, Vec2 to, Vec2 other_from, Vec2 other_to) {
+  const float turn = cross(to - from, other_to - other_from);
+  if (turn == 0) return std::nullopt;
+  const float share = cross(other_from - from, other_to - other_from) / turn;
+  const float others_share = cross(other_from - from, to - from) / turn;
+  const bool meet = share >= 0 && share <= 1 && others_share >= 0 && others_share <= 1;
+  return meet ? std::optional(share) : std::nullopt;
 }
 
 inline float length_of(std::span<const Vec2> line) {

@@ -53,6 +53,11 @@ ObjectClass Field::object_class() const {
   return parse_object_class({word.data(), word.size()}).value_or(ObjectClass::kUnknown);
 }
 
+bool Field::is_word(const char* word) const {
+  const std::string_view given = if_it_is<std::string_view>().value_or("");
+  return absl::EqualsIgnoreCase(absl::StripAsciiWhitespace({given.data(), given.size()}), word);
+}
+
 std::string Field::name() const {
   if (const auto whole = if_it_is<std::int64_t>()) return std::to_string(*whole);
   if (const auto large = if_it_is<std::uint64_t>()) return std::to_string(*large);

@@ -43,8 +43,9 @@ class Field {
   std::string_view text() const { return as<std::string_view>("text"); }
   simdjson::dom::array list() const { return as<simdjson::dom::array>("a list"); }
   WallTime time() const;
-  ObjectClass object_class() const;  // Unknown, unless it names one.
-  std::string name() const;          // Text, or a number as text.
+  ObjectClass object_class() const;      // Unknown, unless it names one.
+  bool is_word(const char* word) const;  // In any letter case, and with any spaces around it.
+  std::string name() const;              // Text, or a number as text.
 
   [[noreturn]] void refuse(std::string_view expected) const;
 
@@ -74,7 +75,7 @@ template <std::size_t N>
   std::array<Field, N> fields;
   auto next = object.begin();
   const auto end = object.end();
-#pragma GCC unroll 16
+#pragma GCC unroll 20
   for (std::size_t index = 0; index < N; ++index) {
     const bool is_next = next != end && next.key() == keys[index] && !next.value().is_null();
     fields[index] = {keys[index], is_next ? std::optional(next.value()) : std::nullopt};

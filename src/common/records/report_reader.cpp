@@ -37,11 +37,18 @@ void read_detections(const Field& objects, std::vector<Detection>& out) {
   }
 }
 
+Station station_in(const Field& station) {
+  if (!station || station.is_word("vehicle")) return Station::kVehicle;
+  if (!station.is_word("roadside")) station.refuse(R"("vehicle" or "roadside")");
+  return Station::kRoadside;
+}
+
 // Returns the field "objects", unread.
 Field read_sender(JsonElement element, RecordedReport& out) {
-  const auto [t, arrives, vehicle, group, lat, lon, heading, speed, sigma, length, width, height, range, fov,
-              objects] = pick(element, {"t", "arrives", "vehicle", "group", "lat", "lon", "heading", "speed",
-                                        "sigma", "length", "width", "height", "range", "fov", "objects"});
+  const auto [t, arrives, vehicle, group, make, station, thinned, lat, lon, heading, speed, sigma, length,
+              width, height, range, fov, objects] =
+      pick(element, {"t", "arrives", "vehicle", "group", "make", "station", "thinned", "lat", "lon",
+                     "heading", "speed", "sigma", "length", "width", "height", "range", "fov", "objects"});
   const Report defaults;
   Report& report = out.report;
   report.measured = t.time();
@@ -49,6 +56,9 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   out.vehicle = vehicle.name();
   if (out.vehicle.empty()) vehicle.refuse("a name");
   out.group = group ? group.name() : "";
+  out.make = make ? make.name() : "";
+  out.station = station_in(station);
+  out.thinned = thinned.is_true();
   report.position = {lat.number(), lon.number()};
   report.heading_deg = heading.real();
   report.speed_mps = speed.real();

@@ -35,6 +35,9 @@ void put(const Detection& object, JsonText& json) {
   if (recorded.arrives != report.measured) json.time(R"(,"arrives":)", recorded.arrives);
   json.text(R"(,"vehicle":)", recorded.vehicle);
   if (!recorded.group.empty()) json.text(R"(,"group":)", recorded.group);
+  if (!recorded.make.empty()) json.text(R"(,"make":)", recorded.make);
+  if (recorded.station == Station::kRoadside) json.raw(R"(,"station":"roadside")");
+  if (recorded.thinned) json.raw(R"(,"thinned":true)");
   json.fixed<8>(R"(,"lat":)", report.position.lat).fixed<8>(R"(,"lon":)", report.position.lon);
   json.fixed<2>(R"(,"heading":)", report.heading_deg).fixed<2>(R"(,"speed":)", report.speed_mps);
   json.fixed<2>(R"(,"sigma":)", report.sigma_m);
