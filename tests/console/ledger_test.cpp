@@ -15,7 +15,7 @@ FlagRecord flag(VehicleId vehicle, std::uint32_t serial, Duration time) {
 }
 
 std::string cleared_for(const Ledger& ledger, VehicleId vehicle, std::uint32_t serial) {
-  return ledger.find(vehicle, serial)->clearance.value_or(Clearance{.reason = "still open"}).reason;
+  return ledger.find(vehicle, serial)->clearance.value_or(FlagEvent{.reason = "still open"}).reason;
 }
 
 TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {

@@ -17,7 +17,7 @@ class RegionTest : public testing::Test, protected Street {
 
   Finding clear(std::uint32_t through_serial) {
     const VehicleId liar = vehicle_id("liar");
-    const Clearance clearance{liar, through_serial, now.wall, "ada", "faulty lidar replaced"};
+    const FlagEvent clearance{liar, through_serial, now.wall, "ada", "faulty lidar replaced"};
     west.region->receive(RegionId{}, Errand{.vehicle = liar, .purpose = Inquiry{{}, clearance}}, now);
     gather(-250, 500ms);
     return west.findings.back();
@@ -767,7 +767,7 @@ TEST_F(RegionTest, AnOperatorClearsOnlyTheFlagsThatTheyHaveSeen) {
   EXPECT_EQ(west.stamp_of("liar").value().flags, 0U);
   EXPECT_FALSE(west.stamp_of("liar").value().down_weighted());
   fail_over(0);
-  EXPECT_EQ(west.region->archive().clearances().at(0).cleared_by, "ada");
+  EXPECT_EQ(west.region->archive().clearances().at(0).by, "ada");
 }
 
 TEST_F(RegionTest, AnIdleRegionWritesNothing) {

@@ -9,8 +9,9 @@ struct Sighting {
   ObjectClass kind{};
   Vec2 position;
   Size size;
+  std::optional<float> heading_deg;  // On the city's plane, like every heading here.
 
-  void fields(auto& io) { io(kind, position, size); }
+  void fields(auto& io) { io(kind, position, size, heading_deg); }
 };
 
 struct Testimony {
@@ -27,34 +28,29 @@ struct EvidenceSample {
   std::optional<Sighting> claimed;    // What it reported at the place.
   std::optional<Sighting> reference;  // What its witnesses saw there.
   std::vector<Testimony> witnesses;
-  float sum = 0;
-  float pair_score = 1;
+  float sum = 0;         // The screen's cumulative sum, in nats.
+  float pair_score = 1;  // The mean of the pair's Beta.
   float trust = 1;
+  float heading_deg = 0;  // The suspect's sensors, as it was judged. A range of zero means not known.
+  float range_m = 0;
+  float fov_deg = 0;
+  std::vector<Sighting> occluders;  // The boxes on or near its line of sight to the place.
 
   void fields(auto& io) {
-    io(before_flag, standpoint, claimed, reference, witnesses, sum, pair_score, trust);
+    io(before_flag, standpoint, claimed, reference, witnesses, sum, pair_score, trust, heading_deg, range_m,
+       fov_deg, occluders);
   }
 };
 
 inline constexpr std::size_t kMaxEvidenceSamples = 40;
 inline constexpr std::size_t kMaxTestimonies = 6;
+inline constexpr std::size_t kMaxOccluders = 6;
 
 struct FlagEvidence {
   FlagRecord flag;
   std::vector<EvidenceSample> samples;  // Oldest first.
 
   void fields(auto& io) { io(flag, samples); }
-};
-
-// An operator's clearing of a vehicle's flags, up to and including one serial.
-struct Clearance {
-  VehicleId vehicle{};
-  std::uint32_t through_serial = 0;
-  WallTime time;
-  std::string cleared_by;
-  std::string reason;
-
-  void fields(auto& io) { io(vehicle, through_serial, time, cleared_by, reason); }
 };
 
 }  // namespace harborline

@@ -1,6 +1,7 @@
 // The records of the operator feed and the log.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <variant>
@@ -16,11 +17,12 @@ inline constexpr float kDownWeightedBelow = 0.5F;
 struct Stamp {
   std::uint64_t version = 0;
   float trust = 0;
-  std::uint32_t flags = 0;
+  std::uint32_t flags = 0;  // Those that are neither cleared nor worked off.
+  bool held = false;        // One of them waits for an operator.
 
   bool down_weighted() const { return trust < kDownWeightedBelow; }
   bool operator==(const Stamp&) const = default;
-  void fields(auto& io) { io(version, trust, flags); }
+  void fields(auto& io) { io(version, trust, flags, held); }
 };
 
 // A vehicle whose report went into a frame.
@@ -46,6 +48,24 @@ constexpr std::string_view name_of(FlagKind kind) {
   return kind == FlagKind::kHidden ? "hidden" : kind == FlagKind::kPhantom ? "phantom" : "altered";
 }
 
+// Why a flag waits for an operator, and is not worked off by good driving.
+enum class HoldCause : std::uint8_t {
+  kNone,
+  kDuration,     // The lie adds up to too many witnessed seconds.
+  kInterrupted,  // A fault cut its episode short, so its length is not known.
+  kHistory,      // The vehicle's flags are unlike an honest vehicle's of its make.
+  kOperator,
+  kSetting,  // The cluster holds every flag.
+  kUpgrade,  // It was stored by a version that held every flag.
+  kLast = kUpgrade,
+};
+
+constexpr std::string_view name_of(HoldCause cause) {
+  constexpr std::array kNames{"none", "duration", "interrupted", "history", "operator", "setting", "upgrade"};
+  return kNames[raw(cause)];
+}
+
+// A flag as it was raised. What happened to it later is in FlagEvents.
 struct FlagRecord {
   VehicleId vehicle{};
   // Counts the vehicle's flags from 1, cleared ones too. The id is "<name>-<serial>".
@@ -55,8 +75,40 @@ struct FlagRecord {
   ObjectClass object{};
   Vec2 position;
   std::vector<VehicleId> witnessed_by;
+  HoldCause hold = HoldCause::kNone;
+  MakeId make = kDefaultMake;
+  GroupId group{};      // Zero if not known.
+  std::string segment;  // Its name on the map of that time. Empty if not known.
 
-  void fields(auto& io) { io(vehicle, serial, time, kind, object, position, witnessed_by); }
+  bool held() const { return hold != HoldCause::kNone; }
+  void fields(auto& io) {
+    io(vehicle, serial, time, kind, object, position, witnessed_by, hold, make, group, segment);
+  }
+};
+
+// Confirming says that the lie was real, and holds the flag too.
+enum class FlagEventKind : std::uint8_t { kCleared, kWorkedOff, kHeld, kConfirmed, kLast = kConfirmed };
+
+constexpr std::string_view name_of(FlagEventKind kind) {
+  constexpr std::array kNames{"cleared", "worked_off", "held", "confirmed"};
+  return kNames[raw(kind)];
+}
+
+// What an operator or a rule did to those of a vehicle's flags, from `first_serial` to `serial`, that were
+// still open.
+struct FlagEvent {
+  VehicleId vehicle{};
+  std::uint32_t serial = 0;
+  WallTime time;
+  std::string by;  // The operator. Empty for a rule.
+  std::string reason;
+  FlagEventKind kind = FlagEventKind::kCleared;
+  HoldCause hold = HoldCause::kNone;  // For kHeld and kConfirmed.
+  std::uint32_t first_serial = 1;
+
+  bool closes() const { return kind == FlagEventKind::kCleared || kind == FlagEventKind::kWorkedOff; }
+  bool operator==(const FlagEvent&) const = default;
+  void fields(auto& io) { io(vehicle, serial, time, by, reason, kind, hold, first_serial); }
 };
 
 // One second of one region.
@@ -92,6 +144,6 @@ struct DeliveryRecord {
   void fields(auto& io) { io(vehicle, time, latency, segment, frame, digest, stale, degraded, delay); }
 };
 
-using Record = std::variant<SceneRecord, FlagRecord, LoadRecord, DeliveryRecord>;
+using Record = std::variant<SceneRecord, FlagRecord, LoadRecord, DeliveryRecord, FlagEvent>;
 
 }  // namespace harborline

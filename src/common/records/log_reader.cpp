@@ -18,6 +18,10 @@ Duration span_in(const Field& milliseconds) {
   return from_seconds(std::clamp(milliseconds.number(), -1e12, 1e12) / 1000);
 }
 
+HoldCause hold_in(const Field& field) {
+  return field ? one_of<HoldCause>(field, "a cause for holding a flag") : HoldCause::kNone;
+}
+
 class RecordParser {
  public:
   RecordParser(const City& city, VehicleNames& names) : city_(city), names_(names) {}
@@ -28,6 +32,7 @@ class RecordParser {
     if (type == "delivery") return delivery(element);
     if (type == "load") return load(element);
     if (type == "flag") return flag(element);
+    if (type == "flag_event") return flag_event(element);
     return std::nullopt;
   }
 
@@ -62,10 +67,11 @@ class RecordParser {
   }
 
   Contributor contributor(JsonElement element) const {
-    const auto [vehicle, trust, flags, version, lat, lon] =
-        pick(element, {"vehicle", "trust", "flags", "version", "lat", "lon"});
+    const auto [vehicle, trust, flags, version, held, lat, lon] =
+        pick(element, {"vehicle", "trust", "flags", "version", "held", "lat", "lon"});
     Contributor result{.vehicle = names_.add(vehicle.name())};
-    if (trust) result.stamp = Stamp{version.count(), trust.real(), flags.small_count_or_zero()};
+    if (trust)
+      result.stamp = Stamp{version.count(), trust.real(), flags.small_count_or_zero(), held.is_true()};
     if (lat) result.position = place(lat, lon);
     return result;
   }
@@ -86,19 +92,34 @@ class RecordParser {
   }
 
   FlagRecord flag(JsonElement element) const {
-    const auto [id, t, vehicle, kind, object_class, lat, lon, witnessed_by] =
-        pick(element, {"id", "t", "vehicle", "kind", "class", "lat", "lon", "witnessed_by"});
+    const auto [id, t, vehicle, kind, object_class, lat, lon, witnessed_by, hold, segment] = pick(
+        element, {"id", "t", "vehicle", "kind", "class", "lat", "lon", "witnessed_by", "hold", "segment"});
     const std::string name = id.name();
     FlagRecord result{.vehicle = names_.add(vehicle.name()),
                       .serial = whole_number<std::uint32_t>(name.substr(name.rfind('-') + 1)).value_or(0),
                       .time = t.time(),
                       .kind = one_of<FlagKind>(kind, "a kind of flag"),
                       .object = object_class.object_class(),
-                      .position = place(lat, lon)};
+                      .position = place(lat, lon),
+                      .hold = hold_in(hold),
+                      .segment = segment ? segment.name() : ""};
     for (const JsonElement witness : witnessed_by.list()) {
       result.witnessed_by.push_back(names_.add(Field("witnessed_by", witness).name()));
     }
     return result;
+  }
+
+  FlagEvent flag_event(JsonElement element) const {
+    const auto [event, t, vehicle, first_serial, serial, hold, by, reason] =
+        pick(element, {"event", "t", "vehicle", "first_serial", "serial", "hold", "by", "reason"});
+    return {.vehicle = names_.add(vehicle.name()),
+            .serial = serial.small_count_or_zero(),
+            .time = t.time(),
+            .by = std::string(by ? by.text() : ""),
+            .reason = std::string(reason ? reason.text() : ""),
+            .kind = one_of<FlagEventKind>(event, "cleared, worked_off, held or confirmed"),
+            .hold = hold_in(hold),
+            .first_serial = first_serial.small_count_or_zero()};
   }
 
   static LoadRecord load(JsonElement element) {

@@ -29,6 +29,7 @@ void put(const std::optional<Stamp>& stamp, JsonText& json) {
     json.exact(R"(,"trust":)", stamp->trust)
         .integer(R"(,"flags":)", stamp->flags)
         .integer(R"(,"version":)", stamp->version);
+    if (stamp->held) json.raw(R"(,"held":true)");
   } else {
     json.raw(R"(,"trust":null,"flags":null,"version":null)");
   }
@@ -70,9 +71,21 @@ void LogFormat::append(const FlagRecord& flag, std::string& out) const {
   json.time(R"(,"t":)", flag.time + time_shift).text(R"(,"vehicle":)", vehicle);
   json.text(R"(,"kind":)", name_of(flag.kind)).text(R"(,"class":)", name_of(flag.object));
   put_place(city.plane().to_lat_lon(flag.position), json);
+  if (!flag.segment.empty()) json.text(R"(,"segment":)", flag.segment);
+  if (flag.held()) json.text(R"(,"held":true,"hold":)", name_of(flag.hold));
   json.raw(R"(,"witnessed_by":[)");
   for (const VehicleId witness : flag.witnessed_by) json.item().text("", names.name_of(witness));
   json.raw("]}\n");
+}
+
+void LogFormat::append(const FlagEvent& event, std::string& out) const {
+  JsonText json(out);
+  json.text(R"({"type":"flag_event","event":)", name_of(event.kind));
+  json.time(R"(,"t":)", event.time + time_shift).text(R"(,"vehicle":)", names.name_of(event.vehicle));
+  json.integer(R"(,"first_serial":)", event.first_serial).integer(R"(,"serial":)", event.serial);
+  if (event.hold != HoldCause::kNone) json.text(R"(,"hold":)", name_of(event.hold));
+  if (!event.by.empty()) json.text(R"(,"by":)", event.by).text(R"(,"reason":)", event.reason);
+  json.raw("}\n");
 }
 
 void LogFormat::append(const LoadRecord& load, std::string& out) const {

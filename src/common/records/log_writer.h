@@ -18,6 +18,7 @@ struct LogFormat {
   void append(const Record& record, std::string& out) const;
   void append(const SceneRecord& record, std::string& out) const;
   void append(const FlagRecord& flag, std::string& out) const;
+  void append(const FlagEvent& event, std::string& out) const;
   void append(const LoadRecord& load, std::string& out) const;
   void append(const DeliveryRecord& delivery, std::string& out) const;
 };

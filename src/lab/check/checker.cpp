@@ -80,7 +80,7 @@ void Checker::take(Record&& record) {
     if (delivery.latency)
       frames_.add(delivery, *delivery.latency, trust_.role_of(delivery.vehicle) != Role::kLiar);
   };
-  std::visit(Overloaded{take_scene, take_flag, take_load, take_delivery}, record);
+  std::visit(Overloaded{take_scene, take_flag, take_load, take_delivery, [](const FlagEvent&) {}}, record);
 }
 
 void Checker::take(TruthFrame&& frame) {

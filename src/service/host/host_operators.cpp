@@ -2,6 +2,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "host/host.h"
+#include "schema/stored_flags.h"
 
 namespace harborline::host {
 namespace {
@@ -33,7 +34,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const ClearFlags& order) {
                    inquire(
                        asker, order.vehicle,
-                       Clearance{order.vehicle, order.through_serial, now.wall, operator_name, order.reason},
+                       FlagEvent{order.vehicle, order.through_serial, now.wall, operator_name, order.reason},
                        now);
                  },
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
@@ -86,12 +87,13 @@ void Host::report_evidence(const Asker& asker, const AskEvidence& question) {
   });
   const State& state = registers_.state(question.region);
   const auto stored = state.find(region::Archive::flag_key(question.vehicle, question.serial));
-  auto evidence = committed && stored != state.end() ? decode<FlagEvidence>(stored->second) : std::nullopt;
+  auto evidence =
+      committed && stored != state.end() ? schema::read_flag(stored->first, stored->second) : std::nullopt;
   feed_.reply(asker,
               evidence ? ReplyBody{std::move(*evidence)} : ReplyBody{Failed{"the region has no such flag"}});
 }
 
-void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<Clearance> clearance, Now now) {
+void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEvent> clearance, Now now) {
   const RegionId home = custody::home_of(vehicle, context_.cluster->city->region_count());
   if (!context_.lane.has(home)) return;
   if (const auto fault = clearance ? fault_in_reason(clearance->reason) : std::nullopt) {

@@ -75,7 +75,7 @@ struct StatusReply {
 struct RegionFlags {
   RegionId region{};
   std::vector<FlagRecord> flags;
-  std::vector<Clearance> clearances;
+  std::vector<FlagEvent> clearances;
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
 
   void fields(auto& io) { io(region, flags, clearances, vouches); }

@@ -1,1 +1,1 @@
-harborline_library(region hl_trust hl_custody)
+harborline_library(region hl_trust hl_custody hl_schema)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/codec.h"
+#include "schema/stored_flags.h"
 
 namespace harborline::region {
 namespace {
@@ -13,8 +13,8 @@ constexpr std::size_t kMostClips = 256;
 constexpr std::size_t kMostRecords = 8192;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.serial); }
-Key key_of(const Clearance& clearance) {
-  return {Table::kClearance, raw(clearance.vehicle), clearance.through_serial};
+Key key_of(const FlagEvent& clearance) {
+  return {Table::kClearance, raw(clearance.vehicle), clearance.serial};
 }
 
 template <class Item>
@@ -27,9 +27,9 @@ void drop_oldest(std::deque<Item>& items, Changes& out) {
 Archive::Archive(const State& committed) {
   for (const auto& [key, value] : committed) {
     if (key.table == Table::kFlag) {
-      if (auto evidence = decode<FlagEvidence>(value)) flags_.push_back(std::move(evidence->flag));
+      if (auto evidence = schema::read_flag(key, value)) flags_.push_back(std::move(evidence->flag));
     } else if (key.table == Table::kClearance) {
-      if (auto clearance = decode<Clearance>(value)) clearances_.push_back(std::move(*clearance));
+      if (auto clearance = schema::read_flag_event(key, value)) clearances_.push_back(std::move(*clearance));
     }
   }
   const auto earlier = [](const auto& a, const auto& b) { return a.time < b.time; };
@@ -40,23 +40,23 @@ Archive::Archive(const State& committed) {
 void Archive::prepare_commit(WallTime now, Changes& out) {
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     evidence.flag.time = now;
-    out.push_back({key_of(evidence.flag), encode(evidence)});
+    out.push_back({key_of(evidence.flag), schema::stored(evidence)});
     const std::size_t position = flags_.size() + proposed_flags_.size();
     if (position >= kMostClips && position - kMostClips < flags_.size()) {
       const FlagRecord& old = flags_[position - kMostClips];
-      out.push_back({key_of(old), encode(FlagEvidence{.flag = old})});
+      out.push_back({key_of(old), schema::stored(FlagEvidence{.flag = old})});
     }
     proposed_flags_.push_back(std::move(evidence.flag));
   }
   proposed_clearances_ = std::exchange(new_clearances_, {});
-  for (const Clearance& clearance : proposed_clearances_)
-    out.push_back({key_of(clearance), encode(clearance)});
+  for (const FlagEvent& clearance : proposed_clearances_)
+    out.push_back({key_of(clearance), schema::stored(clearance)});
   drop_oldest(flags_, out);
   drop_oldest(clearances_, out);
 }
 
 std::vector<FlagRecord> Archive::committed() {
-  for (Clearance& clearance : std::exchange(proposed_clearances_, {}))
+  for (FlagEvent& clearance : std::exchange(proposed_clearances_, {}))
     clearances_.push_back(std::move(clearance));
   flags_.insert(flags_.end(), proposed_flags_.begin(), proposed_flags_.end());
   return std::exchange(proposed_flags_, {});

@@ -18,7 +18,7 @@ class Archive {
   }
 
   void add(FlagEvidence evidence) { new_flags_.push_back(std::move(evidence)); }
-  void add(Clearance clearance) { new_clearances_.push_back(std::move(clearance)); }
+  void add(FlagEvent clearance) { new_clearances_.push_back(std::move(clearance)); }
 
   // Dates the new flags, and appends all that is new to `out`.
   void prepare_commit(WallTime now, Changes& out);
@@ -27,15 +27,15 @@ class Archive {
 
   // Committed ones, oldest first.
   const std::deque<FlagRecord>& flags() const { return flags_; }
-  const std::deque<Clearance>& clearances() const { return clearances_; }
+  const std::deque<FlagEvent>& clearances() const { return clearances_; }
 
  private:
   std::deque<FlagRecord> flags_;
-  std::deque<Clearance> clearances_;
+  std::deque<FlagEvent> clearances_;
   std::vector<FlagRecord> proposed_flags_;
-  std::vector<Clearance> proposed_clearances_;
+  std::vector<FlagEvent> proposed_clearances_;
   std::vector<FlagEvidence> new_flags_;
-  std::vector<Clearance> new_clearances_;
+  std::vector<FlagEvent> new_clearances_;
 };
 
 }  // namespace harborline::region

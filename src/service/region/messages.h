@@ -69,7 +69,7 @@ struct StrayReport {
 // An operator's question about a dossier, or order to clear its flags.
 struct Inquiry {
   Bytes return_address;  // Opaque to regions.
-  std::optional<Clearance> clearance;
+  std::optional<FlagEvent> clearance;
 
   void fields(auto& io) { io(return_address, clearance); }
 };

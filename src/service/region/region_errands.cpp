@@ -82,9 +82,9 @@ void Region::open_inquiry(VehicleId vehicle, Inquiry inquiry, Held* held, Now no
   Finding finding{.return_address = std::move(inquiry.return_address)};
   if (held != nullptr) {
     held->last_report = now.mono;
-    if (inquiry.clearance && inquiry.clearance->through_serial != held->dossier.flags_raised) {
+    if (inquiry.clearance && inquiry.clearance->serial != held->dossier.flags_raised) {
       finding.refusal = fmt::format("the vehicle's latest flag is number {}, not {}",
-                                    held->dossier.flags_raised, inquiry.clearance->through_serial);
+                                    held->dossier.flags_raised, inquiry.clearance->serial);
     } else if (inquiry.clearance && held->dossier.stamp().flags > 0) {
       engine_.close(vehicle, held->dossier, now.mono);
       held->dossier.clear_flags();

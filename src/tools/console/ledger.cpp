@@ -21,12 +21,11 @@ std::size_t Ledger::open_count() const {
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent) {
   using Serial = std::pair<VehicleId, std::uint32_t>;
   std::map<Serial, LedgerFlag> flags;
-  std::map<Serial, std::pair<RegionId, Clearance>> clearances;
+  std::map<Serial, std::pair<RegionId, FlagEvent>> clearances;
   std::set<std::pair<RegionId, Bytes>> vouches;
   for (const auto& [region, stored] : regions) {
     for (const FlagRecord& flag : stored.flags) flags[{flag.vehicle, flag.serial}] = {flag, region};
-    for (const Clearance& act : stored.clearances)
-      clearances[{act.vehicle, act.through_serial}] = {region, act};
+    for (const FlagEvent& act : stored.clearances) clearances[{act.vehicle, act.serial}] = {region, act};
     for (const Bytes& vouch : stored.vouches) vouches.emplace(region, vouch);
   }
 

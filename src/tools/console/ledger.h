@@ -11,12 +11,12 @@ namespace harborline::console {
 struct LedgerFlag {
   FlagRecord record;
   RegionId region{};                   // Where it was raised, and where its evidence is.
-  std::optional<Clearance> clearance;  // Stored by whichever region held the dossier then.
+  std::optional<FlagEvent> clearance;  // Stored by whichever region held the dossier then.
 };
 
 struct Ledger {
   std::vector<LedgerFlag> flags;                           // Newest first.
-  std::vector<std::pair<RegionId, Clearance>> clearances;  // Oldest first.
+  std::vector<std::pair<RegionId, FlagEvent>> clearances;  // Oldest first.
   std::vector<std::pair<RegionId, replica::VouchRecord>> vouches;
   std::vector<RegionId> silent;  // These did not answer, so flags or clearances may be missing.
 

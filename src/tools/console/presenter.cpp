@@ -8,8 +8,8 @@ namespace {
 // A float would otherwise print with a double's worth of noise.
 double rounded(double value, double scale = 1e4) { return std::round(value * scale) / scale; }
 
-Json clearance_of(const Clearance& act) {
-  return {{"t", unix_seconds(act.time)}, {"by", act.cleared_by}, {"reason", act.reason}};
+Json clearance_of(const FlagEvent& act) {
+  return {{"t", unix_seconds(act.time)}, {"by", act.by}, {"reason", act.reason}};
 }
 
 Json silent_regions(const Ledger& ledger) {
@@ -129,7 +129,7 @@ Json Presenter::audit(const Ledger& ledger) {
   for (const auto& [region, act] : ledger.clearances) {
     const std::string vehicle = registry_.name_of(act.vehicle);
     Json event{{"type", "clearance"},
-               {"id", fmt::format("{}-{}", vehicle, act.through_serial)},
+               {"id", fmt::format("{}-{}", vehicle, act.serial)},
                {"vehicle", vehicle},
                {"region", region_name(region)}};
     event.update(clearance_of(act));

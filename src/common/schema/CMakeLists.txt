@@ -1,0 +1,1 @@
+harborline_library(schema hl_model)

@@ -1,0 +1,13 @@
+// The positional layouts in which 0.3.0 and earlier stored flags and clearances.
+#pragma once
+
+#include "base/bytes.h"
+#include "model/evidence.h"
+
+namespace harborline::schema {
+
+// Those versions held every flag, and so the flag is held.
+std::optional<FlagEvidence> read_released_flag(ByteView value);
+std::optional<FlagEvent> read_released_clearance(ByteView value);
+
+}  // namespace harborline::schema
