@@ -1,6 +1,7 @@
 // A region's durable state: what its leader commits and its replicas store.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <map>
 #include <optional>
@@ -9,7 +10,7 @@
 
 namespace harborline {
 
-// These numbers are stored. Add to the end.
+// Every table but kWorking is part of the record. These numbers are stored. Add to the end.
 enum class Table : std::uint8_t {
   kRound,      // What changes every round: held dossiers, stamps and tracks.
   kFlag,       // A flag raised here, with its evidence.
@@ -19,7 +20,10 @@ enum class Table : std::uint8_t {
   kOutbox,     // Custody: a transfer not yet acknowledged.
   kChannel,    // Custody: sequence numbers to and from another region.
   kVouch,      // An operator's vouching for disks.
-  kLast = kVouch,
+  // Working state. After a power cut it may be missing, or a little older than the record.
+  kWorking,
+  kLoss,  // The register's word that this state lacks commits. An operator's vouch erases it.
+  kLast = kLoss,
 };
 
 struct Key {
@@ -42,6 +46,12 @@ struct Change {
 
 // Applied in order, all or none.
 using Changes = std::vector<Change>;
+
+// Changes to the record commit once a quorum has synced them, and the others once a quorum holds them.
+inline bool touches_record(const Changes& changes) {
+  return std::ranges::any_of(changes,
+                             [](const Change& change) { return change.key.table != Table::kWorking; });
+}
 
 inline void apply_changes(Changes changes, State& state) {
   for (Change& change : changes) {

@@ -61,9 +61,10 @@ class Registers {
   const State& state(RegionId region) const;
   // While leading: whether propose may be called now.
   bool can_propose(RegionId region) const;
-  // Starts a commit. Empty changes are a heartbeat, which needs no disk: a sole member commits one at once.
+  // Starts a commit, which waits for syncs only if it touches the record. Empty changes are a heartbeat: a
+  // sole member commits one at once.
   void propose(RegionId region, Changes changes, Instant now);
-  // While leading: the last proposal is not yet synced on a majority. If the epoch ends first, its fate is
+  // While leading: the last proposal is not yet committed. If the epoch ends first, its fate is
   // unknown, so look at leading() before this.
   bool has_pending(RegionId region) const;
   // While leading: when the latest committed write was sent.
