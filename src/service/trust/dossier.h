@@ -99,7 +99,21 @@ struct Dossier {
   WallTime judged;  // The last judged report's own time. It only moves pairs' places on after a handoff.
   std::vector<Pair> pairs;
 
-  Stamp stamp() const { return {version, trust, flags}; }
+  bool behind = false;  // A home or a neighbour knew of a later state, so it has no weight until cleared.
+
+  Stamp stamp() const { return {version, trust, flags, flags > 0}; }
+  // An operator's act: holds the open flags with these serials. False if there is none.
+  bool hold_flags(std::uint32_t first_serial, std::uint32_t last_serial) const {
+    return flags > 0 && first_serial <= flags_raised && last_serial > flags_raised - flags;
+  }
+  // Takes on the open flags of a rival copy, apart from those that this one has closed.
+  void merge_flags(const Dossier& rival) {
+    if (rival.flags == 0 || rival.flags_raised <= flags_raised) return;
+    flags += std::min(rival.flags, rival.flags_raised - flags_raised);
+    flags_raised = rival.flags_raised;
+    trust = std::min(trust, kFlaggedTrust);
+    version = std::max(version, rival.version) + 1;
+  }
   // An operator's act: drops the flags, their cap and the evidence behind them, and raises the version.
   void clear_flags() { *this = {.version = version + 1, .flags_raised = flags_raised}; }
 
@@ -107,5 +121,21 @@ struct Dossier {
     io(Varint{version}, Varint{flags_raised}, Varint{flags}, trust, broad, slow_sum, bearings, judged, pairs);
   }
 };
+
+inline Bytes stored(const Dossier& dossier) {
+  Bytes bytes = encode(dossier);
+  if (dossier.behind) bytes.push_back(1);
+  return bytes;
+}
+
+// Reads what any version has stored. Nothing if it is malformed.
+inline std::optional<Dossier> read_dossier(ByteView bytes) {
+  Reader reader(bytes);
+  Dossier dossier;
+  reader(dossier);
+  dossier.behind = reader.rest().size() == 1;
+  if (!reader.ok() || reader.rest().size() > 1) return std::nullopt;
+  return dossier;
+}
 
 }  // namespace harborline::trust

@@ -25,6 +25,8 @@ struct Judgement {
   std::optional<Stamp> stamp;
   // Raised just now. The region fills in their time of day, and publishes them once they are committed.
   std::vector<FlagEvidence> flags;
+  std::vector<FlagEvent>
+      events;  // Flags that a rule has held or worked off, to be dated and published likewise.
 };
 
 struct Load {
