@@ -1,46 +1,50 @@
-// How honest sensors err. The defaults describe a production tracker, and `harborline calibrate` fits others.
+// How honest sensors err, for each make. The built-in model serves every make that `harborline calibrate` has
+// not fitted.
 #pragma once
 
-#include "fusion/family.h"
+#include <memory>
+#include <string>
+
+#include "sight/forest.h"
+#include "trust/kinds.h"
+#include "trust/rates.h"
 
 namespace harborline::trust {
 
-inline constexpr std::uint32_t kSensorModelFormat = 1;
+template <class T>
+using ByFamily = std::array<T, kFamilyCount>;
 
-// The longest limit that still catches a lie within the promised 3 s.
-inline constexpr float kTimelyLimitS = 2.8F;
+struct MakeModel {
+  std::string name;     // Empty for the default make.
+  std::string version;  // A digest of the rest, or "built-in".
+  sight::Forest forest;
+  // The odds of seeing, in nats, at which a missed look has a strength of 1.
+  ByFamily<float> clear_nats{};
+  // The length of run that honest sensors almost never reach, and so the shortest that convicts. Longer means
+  // fewer false flags and slower catches.
+  std::array<ByFamily<float>, kLieCount> limits_s{};
+  Rates usual{};  // Assumed until a region has counted them.
+  Rates least{};  // What a region counts can only raise these, and so only makes the judge more cautious.
 
-// A "limit" is the length of run that honest sensors almost never reach, and so the run that convicts.
-// Longer limits mean fewer false flags and slower catches.
-struct FamilyModel {
-  std::array<float, fusion::kBandCount> miss_rate{};  // Of looks in clear view, by range band.
-  std::array<float, fusion::kBandCount> miss_limit_s{};
-  float ghost_limit_s = 0;
-
-  bool operator==(const FamilyModel&) const = default;
-  void fields(auto& io) { io(miss_rate, miss_limit_s, ghost_limit_s); }
+  bool operator==(const MakeModel&) const = default;
 };
 
-struct SensorModel {
-  std::uint32_t format = kSensorModelFormat;
-  std::array<FamilyModel, fusion::kFamilyCount> families{{
-      {{0.04F, 0.04F, 0.06F, 0.2F}, {2.75F, 2.75F, 9, 20}, 2.4F},  // Pedestrians.
-      {{0.04F, 0.04F, 0.06F, 0.2F}, {6, 6, 9, 20}, 2.6F},          // Two-wheelers.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {2.7F, 2.7F, 9, 10}, 2.8F},   // Cars.
-      {{0.02F, 0.02F, 0.02F, 0.03F}, {2, 2, 2.1F, 2.1F}, 2.8F},    // Trucks and buses.
-  }};
-  float position_sigma_m = 0.33F;  // On each axis, between an aligned detection and its reference.
-  float size_sigma = 0.075F;       // Of a reported length, as a share of the reference's.
-  float moved_limit_s = 1.8F;
-  float mislabel_limit_s = 2.5F;    // For a wrong size or class.
-  float ghost_recurrence = 0.002F;  // The chance that a ghost, once gone, comes back at the same place.
+const MakeModel& built_in_model();
 
-  const FamilyModel& of(fusion::Family family) const { return families[raw(family)]; }
+// The service always uses two tiers. Benchmarks compare the others with it.
+enum class Method : std::uint8_t { kTwoTiers, kScreenAlone, kBroadAlone };
+
+struct SensorModel {
+  std::vector<std::pair<MakeId, MakeModel>> makes;
+  bool hold_all_flags = false;
+  Method method = Method::kTwoTiers;
+
+  // A make with no model of its own has the default make's, or else the built-in one.
+  const MakeModel& of(MakeId make) const;
+  // In place of any model of the same name.
+  void put(MakeModel model);
 
   bool operator==(const SensorModel&) const = default;
-  void fields(auto& io) {
-    io(format, families, position_sigma_m, size_sigma, moved_limit_s, mislabel_limit_s, ghost_recurrence);
-  }
 };
 
 }  // namespace harborline::trust

@@ -1,0 +1,1 @@
+harborline_library(sight hl_model)

@@ -1,0 +1,80 @@
+#include "sight/reach.h"
+
+#include <vector>
+
+namespace harborline::sight {
+namespace {
+
+// A sighting shows a wider field of view only if all of its box lies this far outside the claimed one.
+constexpr float kSeenPastDeg = 8;
+// A vehicle that sees this far round sees all round. Otherwise nothing would make it answer for what is straight
+// behind it.
+constexpr float kBehindDeg = 125;
+
+struct SecondGreatest {
+  float first = 0;
+  float second = 0;
+
+  void add(float value) {
+    second = std::max(second, std::min(first, value));
+    first = std::max(first, value);
+  }
+};
+
+float degrees_off(Bearing ahead, Vec2 offset) {
+  return static_cast<float>(std::abs(turn_between(ahead, bearing_of(offset)))) / kBearingsPerDegree;
+}
+
+// The narrowest field that holds every confirmed sighting.
+Reach field_seen(std::span<const Listed> listed) {
+  std::vector<Bearing> bearings;
+  for (const Listed& object : listed) {
+    if (object.confirmed) bearings.push_back(bearing_of(object.offset));
+  }
+  std::ranges::sort(bearings);
+  Reach seen{.half_fov_deg = bearings.size() < 2 ? 0.0F : 180.0F};
+  for (std::size_t index = 0; index < bearings.size(); ++index) {
+    const Bearing first = bearings[(index + 1) % bearings.size()];
+    const int half = static_cast<Bearing>(bearings[index] - first) / 2;
+    const float half_deg = static_cast<float>(half) / kBearingsPerDegree;
+    if (half_deg < seen.half_fov_deg) seen = {.ahead = static_cast<Bearing>(first + half), .half_fov_deg = half_deg};
+  }
+  return seen;
+}
+
+}  // namespace
+
+float Reach::inside_deg(Vec2 offset) const {
+  return half_fov_deg >= 180 ? 180 : half_fov_deg - degrees_off(ahead, offset);
+}
+
+Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
+               std::span<const Listed> listed) {
+  Reach reach{.ahead = bearing_of(ahead.value_or(Vec2{})), .half_fov_deg = std::max(report.fov_deg, profile.min_fov_deg) / 2};
+  SecondGreatest farthest;
+  SecondGreatest confirmed;
+  SecondGreatest widest;
+  for (const Listed& object : listed) {
+    farthest.add(norm_squared(object.offset));
+    if (!object.confirmed) continue;
+    confirmed.add(norm_squared(object.offset));
+    if (reach.half_fov_deg < 180)
+      widest.add(degrees_off(reach.ahead, object.offset) - object.radius_m / (norm(object.offset) + 0.1F) / kRadiansPerDegree);
+  }
+  reach.range_m = std::max({report.range_m, profile.min_range_m, std::sqrt(confirmed.second)});
+  reach.listed_m = std::max(std::sqrt(farthest.second), profile.min_range_m);
+  if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg)) return reach;
+
+  // It sees outside its claimed field. Either its heading is wrong, or the field is wider than it says.
+  const Reach seen = field_seen(listed);
+  if (!ahead || seen.half_fov_deg <= reach.half_fov_deg + kSeenPastDeg) {
+    reach.ahead = seen.ahead;
+    reach.half_fov_deg = seen.half_fov_deg;
+  } else {
+    reach.half_fov_deg = widest.second;
+  }
+  if (reach.half_fov_deg > kBehindDeg && seen.half_fov_deg > report.fov_deg / 2 + kSeenPastDeg) reach.half_fov_deg = 180;
+  return reach;
+}
+
+}  // namespace harborline::sight

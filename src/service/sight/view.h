@@ -1,0 +1,67 @@
+// One vehicle's view of one object, as the numbers from which a make's model says how likely it is to be blind to it.
+#pragma once
+
+#include <string_view>
+
+#include "sight/shadows.h"
+
+namespace harborline::sight {
+
+// The first kRuleCount are the shares that show.
+enum Feature : std::uint8_t {
+  kFlatCentre = kRuleCount,
+  kTallCentre,
+  kSpanDeg,
+  kRangeM,
+  kInsideRangeM,  // From the object to the end of the vehicle's range.
+  kInsideListM,   // And to the far end of its list, which may have been cut short.
+  kInsideFieldDeg,
+  kListLength,
+  kFamily,
+  kMeasured,  // Witnesses give the object's box.
+  // How often the make's vehicles now miss objects: in this kind of view, in the open, and partly hidden.
+  kMissedLikeThis,
+  kMissedInOpen,
+  kMissedInPart,
+  kFeatureCount
+};
+
+using View = std::array<float, kFeatureCount>;
+
+struct FeatureTraits {
+  std::string_view name;  // As a sensor model's file has it.
+  int slope;              // 1 if more of it can only make blindness likelier, -1 if only less likely.
+};
+
+inline constexpr std::array<FeatureTraits, kFeatureCount> kFeatures{{
+    {"flat", -1},
+    {"flat_wide", -1},
+    {"flat_wider", -1},
+    {"round", -1},
+    {"tall", -1},
+    {"tall_wider", -1},
+    {"above_sensor", -1},
+    {"lower_third", -1},
+    {"middle", -1},
+    {"middle_wider", -1},
+    {"top", -1},
+    {"top_wider", -1},
+    {"people", -1},
+    {"doubtful", -1},
+    {"walls_wider", -1},
+    {"flat_centre", -1},
+    {"tall_centre", -1},
+    {"span_deg", 0},
+    {"range_m", 1},
+    {"inside_range_m", -1},
+    {"inside_list_m", -1},
+    {"inside_field_deg", -1},
+    {"list_length", 1},
+    {"family", 0},
+    {"measured", 0},
+    {"missed_like_this", 1},
+    {"missed_in_open", 1},
+    {"missed_in_part", 1},
+}};
+
+}  // namespace harborline::sight

@@ -1,0 +1,49 @@
+// What one report's looks show for and against its vehicle.
+#pragma once
+
+#include "trust/survey.h"
+
+namespace harborline::trust {
+
+// One disagreement with the reference.
+struct Finding {
+  Lie lie{};
+  ObjectClass object{};
+  Family family{};
+  ObjectId track{};
+  Vec2 position;
+  Vec2 velocity;
+  float strength = 0;  // At 1, a run of such looks convicts when it has lasted its horizon.
+  float ago_s = 0;     // The sighting was this long before the report, and witnesses have only now looked.
+  bool vanished = false;  // The vehicle listed the object in its last report, and now doesn't.
+};
+
+struct Findings {
+  std::vector<Finding> against;
+  float agreeing = 0;  // The objects that it lists as two witnesses do.
+};
+
+// Compares looks with their references. It keeps only buffers from one report to the next.
+class Finder {
+ public:
+  Finder(const City& city, Observer* observer) : survey_(city, observer) {}
+
+  // Fills in the looks' votes. With `tallies`, it counts the vehicle's errors too. Valid until the next call.
+  const Findings& find(const Examination& examination, const MakeModel& model, const Rates& rates, Tallies* tallies);
+  const Survey& survey() const { return survey_; }
+
+ private:
+  void pair_strays(std::span<const Look> looks);
+  void find_miss(std::span<const Look> looks, const Look& look, const MakeModel& model);
+  void find_phantom(std::span<const Look> looks, const Look& look);
+  void find_alterations(const Examination& examination, const Look& look, const Figure& claim, const Rates& rates,
+                        Tallies* tallies);
+
+  Survey survey_;
+  Findings findings_;
+  std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
+  std::vector<std::uint16_t> lone_;    // And the reverse.
+  std::vector<std::int32_t> partners_;  // For each of those, the other that may be the same object, or -1.
+};
+
+}  // namespace harborline::trust

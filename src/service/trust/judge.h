@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+
+#include "trust/census.h"
+#include "trust/findings.h"
+
+namespace harborline::trust {
+
+// A flag raised just now.
+struct Conviction {
+  std::uint32_t serial = 0;
+  FlagKind kind{};
+  HoldCause hold{};
+  ObjectClass object{};
+  Vec2 position;
+  ObjectId track{};  // Zero if the object has none now.
+};
+
+struct Verdict {
+  bool lost = false;  // The vehicle has lost its position, so this report has no weight.
+  std::vector<Conviction> convictions;
+  std::vector<FlagEvent> events;  // Undated.
+  std::uint32_t pairs_in_view = 0;
+  sight::Reach reach;  // What the vehicle was taken to answer for.
+};
+
+using ObserverMaker = std::function<std::unique_ptr<Observer>()>;
+
+// Both tiers of trust, for the vehicles that one region holds. All that it knows of a vehicle is in the dossier.
+class Judge {
+ public:
+  // The city and the model must outlive it. With an observer, it blames nobody.
+  Judge(const City& city, const SensorModel& model, std::unique_ptr<Observer> observer = nullptr);
+
+  // Fills in the looks' votes, and updates the dossier and its version, but not its alignment or time.
+  Verdict judge(const Examination& examination, Dossier& dossier);
+  // Call it about every 100 ms.
+  void end_round() { census_.end_round(); }
+
+ private:
+  const SensorModel& model_;
+  std::unique_ptr<Observer> observer_;
+  Census census_;
+  Finder finder_;
+};
+
+}  // namespace harborline::trust

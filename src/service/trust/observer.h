@@ -1,0 +1,20 @@
+#pragma once
+
+#include "sight/view.h"
+#include "trust/dossier.h"
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+// Watches one region's judge, to fit a model. Calls come on the region's thread.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+
+  // A sample of the views of objects that two others see, listed or not.
+  virtual void sample(const Examination& examination, const Look& look, const sight::View& view) = 0;
+  // Each report, once it is judged, with the rates that it was judged by.
+  virtual void judged(const Examination& examination, const Dossier& dossier, const Rates& rates) = 0;
+};
+
+}  // namespace harborline::trust

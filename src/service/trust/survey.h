@@ -1,0 +1,49 @@
+// What a vehicle could see of each object near it, and how surprising each of its misses is.
+#pragma once
+
+#include "city/city.h"
+#include "sight/reach.h"
+#include "trust/observer.h"
+#include "trust/sensor_model.h"
+
+namespace harborline::trust {
+
+inline std::optional<Family> family_of(const Figure& figure) { return family_of(figure.kind, figure.size.length); }
+
+// Two independent others see the object, with a clear majority of the weight.
+inline bool is_witnessed(const Ballot& others) {
+  return others.sure >= 2 && others.seen_weight >= kMajority * (others.seen_weight + others.missed_weight);
+}
+
+inline bool is_refuted(const Ballot& others) {
+  return others.missed >= 2 && others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight);
+}
+
+class Survey {
+ public:
+  Survey(const City& city, Observer* observer) : city_(city), observer_(observer) {}
+
+  // Fills in the votes of the looks that the vehicle didn't list. With `tallies`, it counts its views of all.
+  void run(const Examination& examination, const MakeModel& model, const Rates& rates, Tallies* tallies);
+
+  const sight::Reach& reach() const { return reach_; }
+  std::uint32_t in_view() const { return in_view_; }
+
+ private:
+  void cast_shadows(const Examination& examination);
+  Levels levels_of(const Figure& figure) const;
+  // False if the vehicle can't be expected to see the object at all.
+  bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
+
+  const City& city_;
+  Observer* observer_;
+  sight::Reach reach_;
+  sight::Shadows shadows_;
+  std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
+  bool blinded_ = false;
+  std::uint32_t in_view_ = 0;
+  std::vector<sight::Listed> listed_;
+  std::vector<Wall> walls_;
+};
+
+}  // namespace harborline::trust
