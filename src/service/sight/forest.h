@@ -10,14 +10,15 @@ struct Tree {
   static constexpr std::size_t kSplits = (1 << kDepth) - 1;
 
   std::array<std::uint8_t, kSplits> features{};
-  std::array<float, kSplits> thresholds{};  // A view goes to the second child if its feature is at least this.
+  std::array<float, kSplits>
+      thresholds{};  // A view goes to the second child if its feature is at least this.
   std::array<float, kSplits + 1> leaves{};
 
   bool operator==(const Tree&) const = default;
 };
 
-// Boosted trees. Their sum is ln(P(sees) / P(blind)) for an honest sensor, where blind means that it lists the
-// object neither now nor in the next second.
+// Boosted trees. Their sum is ln(P(sees) / P(blind)) for an honest sensor, where blind means that it lists
+// the object neither now nor in the next second.
 using Forest = std::vector<Tree>;
 
 inline float odds_of_seeing_nats(const Forest& forest, const View& view) {

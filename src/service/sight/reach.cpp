@@ -7,8 +7,8 @@ namespace {
 
 // A sighting shows a wider field of view only if all of its box lies this far outside the claimed one.
 constexpr float kSeenPastDeg = 8;
-// A vehicle that sees this far round sees all round. Otherwise nothing would make it answer for what is straight
-// behind it.
+// A vehicle that sees this far round sees all round. Otherwise nothing would make it answer for what is
+// straight behind it.
 constexpr float kBehindDeg = 125;
 
 struct SecondGreatest {
@@ -37,7 +37,8 @@ Reach field_seen(std::span<const Listed> listed) {
     const Bearing first = bearings[(index + 1) % bearings.size()];
     const int half = static_cast<Bearing>(bearings[index] - first) / 2;
     const float half_deg = static_cast<float>(half) / kBearingsPerDegree;
-    if (half_deg < seen.half_fov_deg) seen = {.ahead = static_cast<Bearing>(first + half), .half_fov_deg = half_deg};
+    if (half_deg < seen.half_fov_deg)
+      seen = {.ahead = static_cast<Bearing>(first + half), .half_fov_deg = half_deg};
   }
   return seen;
 }
@@ -50,7 +51,8 @@ float Reach::inside_deg(Vec2 offset) const {
 
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
                std::span<const Listed> listed) {
-  Reach reach{.ahead = bearing_of(ahead.value_or(Vec2{})), .half_fov_deg = std::max(report.fov_deg, profile.min_fov_deg) / 2};
+  Reach reach{.ahead = bearing_of(ahead.value_or(Vec2{})),
+              .half_fov_deg = std::max(report.fov_deg, profile.min_fov_deg) / 2};
   SecondGreatest farthest;
   SecondGreatest confirmed;
   SecondGreatest widest;
@@ -59,11 +61,13 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
     if (!object.confirmed) continue;
     confirmed.add(norm_squared(object.offset));
     if (reach.half_fov_deg < 180)
-      widest.add(degrees_off(reach.ahead, object.offset) - object.radius_m / (norm(object.offset) + 0.1F) / kRadiansPerDegree);
+      widest.add(degrees_off(reach.ahead, object.offset) -
+                 object.radius_m / (norm(object.offset) + 0.1F) / kRadiansPerDegree);
   }
   reach.range_m = std::max({report.range_m, profile.min_range_m, std::sqrt(confirmed.second)});
   reach.listed_m = std::max(std::sqrt(farthest.second), profile.min_range_m);
-  if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg)) return reach;
+  if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
+    return reach;
 
   // It sees outside its claimed field. Either its heading is wrong, or the field is wider than it says.
   const Reach seen = field_seen(listed);
@@ -73,7 +77,8 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   } else {
     reach.half_fov_deg = widest.second;
   }
-  if (reach.half_fov_deg > kBehindDeg && seen.half_fov_deg > report.fov_deg / 2 + kSeenPastDeg) reach.half_fov_deg = 180;
+  if (reach.half_fov_deg > kBehindDeg && seen.half_fov_deg > report.fov_deg / 2 + kSeenPastDeg)
+    reach.half_fov_deg = 180;
   return reach;
 }
 

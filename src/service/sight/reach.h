@@ -26,8 +26,8 @@ struct Reach {
   float inside_deg(Vec2 offset) const;
 };
 
-// What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead` is
-// its heading, if it knows one.
+// What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead`
+// is its heading, if it knows one.
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
                std::span<const Listed> listed);
 

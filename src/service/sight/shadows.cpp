@@ -25,7 +25,8 @@ constexpr int kLeastOpenRays = 8;
 // The rays between two bearings, counted from the object's first.
 Rays rays_between(int from, int to, float rays_per_bearing) {
   const auto below = [&](int bearing) {
-    const float rays = std::clamp(static_cast<float>(bearing) * rays_per_bearing + 0.5F, 0.0F, float{kRayCount});
+    const float rays =
+        std::clamp(static_cast<float>(bearing) * rays_per_bearing + 0.5F, 0.0F, float{kRayCount});
     return (std::uint64_t{1} << static_cast<int>(rays)) - 1;
   };
   return static_cast<Rays>(below(to) & ~below(from));
@@ -35,7 +36,9 @@ std::uint16_t angle_of(float width_m, float range_m, float most) {
   return static_cast<std::uint16_t>(std::min(width_m / range_m * kBearingsPerRadian, most));
 }
 
-std::uint16_t decimetres(float range_m) { return static_cast<std::uint16_t>(std::min(range_m, 6000.0F) * 10); }
+std::uint16_t decimetres(float range_m) {
+  return static_cast<std::uint16_t>(std::min(range_m, 6000.0F) * 10);
+}
 
 }  // namespace
 
@@ -64,7 +67,9 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
   const Vec2 stretch = to - from;
   const float nearest = std::clamp(-dot(from, stretch) / (norm_squared(stretch) + 1e-6F), 0.0F, 1.0F);
   add_chord(from, to, norm(from + stretch * nearest),
-            {.centre = from + stretch * 0.5F, .size = {0, 0, std::min(height_m, 1000.0F)}, .matter = Matter::kWall});
+            {.centre = from + stretch * 0.5F,
+             .size = {0, 0, std::min(height_m, 1000.0F)},
+             .matter = Matter::kWall});
 }
 
 void Shadows::add_chord(Vec2 right, Vec2 left, float near_m, const Box& box) {
@@ -77,7 +82,8 @@ void Shadows::add_chord(Vec2 right, Vec2 left, float near_m, const Box& box) {
                     std::sqrt(std::max(norm_squared(right), norm_squared(left))),
                     box.size.height,
                     first,
-                    static_cast<Bearing>(std::clamp<int>(static_cast<Bearing>(bearing_of(left) - first + 64) - 64, 1, 32767)),
+                    static_cast<Bearing>(
+                        std::clamp<int>(static_cast<Bearing>(bearing_of(left) - first + 64) - 64, 1, 32767)),
                     bearing_of(box.centre),
                     angle_of(kWideM, range_m, kMostWidening),
                     angle_of(kWiderM + box.slack_m, range_m, kMostWidening),
@@ -117,12 +123,14 @@ bool Shadows::expose(std::size_t box, Exposure& exposure) {
     const int from = turn_between(middle, chord.first + chord.span / 2) + object.span / 2 - chord.span / 2;
     const int to = from + chord.span;
     // One ray, through the middle of their common bearings, tells which of the two is in front.
-    const float through = 0.5F * static_cast<float>(std::clamp<int>(from, 0, object.span) + std::clamp<int>(to, 0, object.span));
+    const float through = 0.5F * static_cast<float>(std::clamp<int>(from, 0, object.span) +
+                                                    std::clamp<int>(to, 0, object.span));
     const Vec2 end = object.right + (object.left - object.right) * (through * rays_per_bearing / kRayCount);
     const float end_m = norm(end);
     const float slant = cross(end, chord.left - chord.right);
-    const float met_m = slant > 1e-3F ? std::clamp(end_m * cross(chord.right, chord.left) / slant, chord.near_m, chord.far_m)
-                                      : chord.far_m;
+    const float met_m =
+        slant > 1e-3F ? std::clamp(end_m * cross(chord.right, chord.left) / slant, chord.near_m, chord.far_m)
+                      : chord.far_m;
     if (met_m >= end_m) return;
 
     const Rays exact = rays_between(from, to, rays_per_bearing);
@@ -171,7 +179,8 @@ bool Shadows::expose(std::size_t box, Exposure& exposure) {
   const int centre = turn_between(object.first, object.centre);
   const Rays central = rays_between(centre - object.span / 8, centre + object.span / 8, rays_per_bearing);
   const auto share_of_centre = [&](Rule rule) {
-    return static_cast<float>(std::popcount(central & ~hidden[rule])) / static_cast<float>(std::popcount(central | 1));
+    return static_cast<float>(std::popcount(central & ~hidden[rule])) /
+           static_cast<float>(std::popcount(central | 1));
   };
   exposure.flat_centre = share_of_centre(kFlatWide);
   exposure.tall_centre = share_of_centre(kTallWider);

@@ -1,20 +1,17 @@
-// Tells a vehicle that has lost its position from one that lies about an object, or dodges judgement.
+// Whether a vehicle knows where it is.
 #pragma once
 
-#include "trust/comparison.h"
+#include "trust/dossier.h"
+#include "trust/look.h"
 
 namespace harborline::trust {
 
-// Decides from one report's fit whether the vehicle is lost. Getting lost again and again lowers its trust.
-void update_bearings(const Fit& fit, float step_s, Dossier& dossier);
-
-// Whether no vehicle could have come so far in that time.
+// Whether no vehicle could have gone so far.
 bool is_leap(float travelled_m, float elapsed_s);
-// A leap counts as a loss, so one identity that reports from two places loses its weight.
+// A leap counts as a loss of position. It may lower the trust, and leaves the version to the caller.
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier);
 
-// A report came too fast to be judged. While those that are judged keep a pair in the second tier, it counts
-// as wrong, since a flood would otherwise thin out the evidence.
-void note_flood(Dossier& dossier);
+// A vehicle whose whole report misfits is lost. Being so again and again, or for long, lowers its broad Beta.
+void update_bearings(const Examination& examination, float step_s, Dossier& dossier);
 
 }  // namespace harborline::trust

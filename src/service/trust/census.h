@@ -8,16 +8,17 @@
 
 namespace harborline::trust {
 
-// What a region's vehicles show of how each make errs now: in fog, say, or when it has no model of its own. Each
-// group has one voice, and the best and the worst are left out, so no few vehicles teach. It is worked out from
-// the dossiers, and needs no storing.
+// What a region's vehicles show of how each make errs now: in fog, say, or when it has no model of its own.
+// Each group has one voice, and the best and the worst are left out, so no few vehicles teach. It is worked
+// out from the dossiers, and needs no storing.
 class Census {
  public:
   // For a vehicle in good standing.
   void note(const Identity& sender, const Tallies& tallies);
   void end_round();
 
-  // The rates to judge the vehicle by, never below its model's. Its dossier remembers them for emptier streets.
+  // The rates to judge the vehicle by, never below its model's. Its dossier remembers them for emptier
+  // streets.
   Rates rates_for(const Identity& sender, const MakeModel& model, Dossier& dossier) const;
 
  private:

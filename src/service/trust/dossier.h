@@ -11,6 +11,11 @@ struct BroadBeta {
   float disagreed = 0;
 
   float mean() const { return (kBroadPrior * kNewcomerTrust + agreed) / (kBroadPrior + agreed + disagreed); }
+  // This many reports, wrong in this share of their looks. They fade as many older ones.
+  void add(float reports, float wrong) {
+    const float kept = std::max(1 - reports / kBroadMemory, 0.0F);
+    *this = {agreed * kept + reports * (1 - wrong), disagreed * kept + reports * wrong};
+  }
 };
 
 // What the tracker adds to a vehicle's claims.

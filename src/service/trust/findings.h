@@ -15,7 +15,8 @@ struct Finding {
   Vec2 velocity;
   float strength = 0;  // At 1, a run of such looks convicts when it has lasted its horizon.
   float ago_s = 0;     // The sighting was this long before the report, and witnesses have only now looked.
-  bool vanished = false;  // The vehicle listed the object in its last report, and now doesn't.
+  // From 0 to 1: how far honest sensors hold such an object without flicker, so that a short miss counts.
+  float steadiness = 0;
 };
 
 struct Findings {
@@ -29,21 +30,21 @@ class Finder {
   Finder(const City& city, Observer* observer) : survey_(city, observer) {}
 
   // Fills in the looks' votes. With `tallies`, it counts the vehicle's errors too. Valid until the next call.
-  const Findings& find(const Examination& examination, const MakeModel& model, const Rates& rates, Tallies* tallies);
+  const Findings& find(const Examination& examination, const MakeModel& model, const Rates& rates,
+                       Tallies* tallies);
   const Survey& survey() const { return survey_; }
 
  private:
-  void pair_strays(std::span<const Look> looks);
-  void find_miss(std::span<const Look> looks, const Look& look, const MakeModel& model);
+  void find_moves(const Examination& examination, const Rates& rates);
+  void find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model);
   void find_phantom(std::span<const Look> looks, const Look& look);
-  void find_alterations(const Examination& examination, const Look& look, const Figure& claim, const Rates& rates,
-                        Tallies* tallies);
+  void find_alterations(const Examination& examination, const Look& look, const Figure& claim,
+                        const Rates& rates, Tallies* tallies);
 
   Survey survey_;
   Findings findings_;
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.
-  std::vector<std::int32_t> partners_;  // For each of those, the other that may be the same object, or -1.
 };
 
 }  // namespace harborline::trust

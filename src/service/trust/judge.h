@@ -27,7 +27,8 @@ struct Verdict {
 
 using ObserverMaker = std::function<std::unique_ptr<Observer>()>;
 
-// Both tiers of trust, for the vehicles that one region holds. All that it knows of a vehicle is in the dossier.
+// Both tiers of trust, for the vehicles that one region holds. All that it knows of a vehicle is in the
+// dossier.
 class Judge {
  public:
   // The city and the model must outlive it. With an observer, it blames nobody.

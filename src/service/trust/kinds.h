@@ -8,7 +8,11 @@ namespace harborline::trust {
 // Classes that honest detectors mix up freely share a family.
 enum class Family : std::uint8_t { kPedestrian, kTwoWheeler, kCar, kLarge, kLast = kLarge };
 inline constexpr std::size_t kFamilyCount = raw(Family::kLast) + 1;
-inline constexpr std::array<std::string_view, kFamilyCount> kFamilyNames{"pedestrian", "two_wheeler", "car", "large"};
+inline constexpr std::array<std::string_view, kFamilyCount> kFamilyNames{"pedestrian", "two_wheeler", "car",
+                                                                         "large"};
+
+template <class T>
+using ByFamily = std::array<T, kFamilyCount>;
 
 // An object of unknown class goes by its length. A short one is clutter, which no make is bound to list.
 constexpr std::optional<Family> family_of(ObjectClass kind, float length_m) {
@@ -46,11 +50,13 @@ enum class Lie : std::uint8_t {
   kLast = kTurned
 };
 inline constexpr std::size_t kLieCount = raw(Lie::kLast) + 1;
-inline constexpr std::array<std::string_view, kLieCount> kLieNames{"hidden",       "phantom",  "moved", "resized",
-                                                                   "reclassified", "velocity", "turned"};
+inline constexpr std::array<std::string_view, kLieCount> kLieNames{
+    "hidden", "phantom", "moved", "resized", "reclassified", "velocity", "turned"};
 
 constexpr FlagKind flag_kind_of(Lie lie) {
-  return lie == Lie::kHidden ? FlagKind::kHidden : lie == Lie::kPhantom ? FlagKind::kPhantom : FlagKind::kAltered;
+  return lie == Lie::kHidden    ? FlagKind::kHidden
+         : lie == Lie::kPhantom ? FlagKind::kPhantom
+                                : FlagKind::kAltered;
 }
 
 }  // namespace harborline::trust

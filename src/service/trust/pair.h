@@ -31,6 +31,7 @@ struct Pair {
   float limit_s = 1;         // That the run was last measured against.
   float quiet_s = 0;         // Of reports since the vehicle last disagreed.
   float returns = 0;         // The account of runs that come back. It flags at 1.
+  float steadiness = 0;      // The least in the current run.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 
   FlagKind kind() const { return flag_kind_of(lie); }

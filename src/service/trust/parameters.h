@@ -1,87 +1,116 @@
-// Every parameter of the judge that is the same for all makes. docs/trust-method.md has the equations.
+// Every parameter of the judge. docs/trust-method.md has the equations.
 #pragma once
 
+#include "trust/kinds.h"
 #include "trust/rates.h"
 
 namespace harborline::trust {
 
+// The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
+// built_in_forest.json. The budget of false flags goes first to the lies that do most harm.
+inline constexpr ByFamily<float> kClearNats{5.5F, 5.5F, 6, 5};
+inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
+    {4.5F, 6, 3.4F, 2.2F},     // Hidden.
+    {2.6F, 3.4F, 3.4F, 2.8F},  // Phantom.
+    {4, 4, 2.3F, 2.6F},        // Moved.
+    {6, 6, 3.2F, 3.2F},        // Resized.
+    {3.2F, 3.2F, 2.8F, 2.8F},  // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},  // Velocity.
+    {8, 8, 8, 8},              // Turned.
+}};
+
 // Time.
-inline constexpr float kLongestStepS = 0.5F;  // That one report stands for. More is quicker on slow senders, and less sure.
-inline constexpr float kThinnedStepS = 1;     // The same for a thinned list.
+inline constexpr float kLongestStepS =
+    0.5F;  // That one report stands for. More is quicker on slow senders, and less sure.
+inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
-inline constexpr float kJudgedRangeM = 52;    // Nobody answers for what is farther off.
-inline constexpr float kMastM = 0.1F;         // Of the sensor above the roof.
+inline constexpr float kJudgedRangeM = 52;     // Nobody answers for what is farther off.
+inline constexpr float kMastM = 0.1F;          // Of the sensor above the roof.
 inline constexpr float kLeastVoteNats = 1.2F;  // A less surprising miss casts no vote.
 inline constexpr float kCoveredNats = 3.5F;    // From here, a miss counts among a scene's witnesses.
 inline constexpr float kMostNats = 10;         // No view is surer than this.
-inline constexpr float kShadowLingersS = 0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
+inline constexpr float kShadowLingersS =
+    0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
 
 // The reference.
-inline constexpr float kMajority = 0.6F;      // Of the witnesses' weight. Two against one is enough.
-inline constexpr float kCorroboratedS = 3;    // What two witnesses saw this lately is no phantom.
-inline constexpr float kCrowdM = 1.3F;        // Nobody can tell two people this near apart. The doubt ends at twice it.
-inline constexpr float kFarthestMoveM = 6.5F;  // A sighting farther from a missed object is a phantom, and no move.
+inline constexpr float kMajority = 0.6F;    // Of the witnesses' weight. Two against one is enough.
+inline constexpr float kCorroboratedS = 3;  // What two witnesses saw this lately is no phantom.
+inline constexpr float kCrowdM =
+    1.3F;  // Nobody can tell two people this near apart. The doubt ends at twice it.
+inline constexpr float kFarthestMoveM =
+    6.5F;  // A sighting farther from a missed object is a phantom, and no move.
 
 // The strength of a look. At 1, a run convicts when it has lasted its horizon.
-inline constexpr float kHorizon = 1.27F;        // In limits. More lets weaker looks convict, later.
-inline constexpr float kStrongestMiss = 1.5F;   // More lets a moment's good view make up for a poor one.
-inline constexpr float kWeakestMiss = 0.4F;     // A weaker look neither lengthens a run nor ends it.
-inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
-inline constexpr float kRefusalNats = 7;        // Of the witnesses' misses together, for a strength of 1.
-inline constexpr float kSeconderNats = 4;       // More, for each that sees it too.
-inline constexpr float kMovedSigmas[]{3.5F, 5.5F};   // Where strength begins, and is full.
-inline constexpr float kResizedSigmas[]{4, 6};       //
-inline constexpr float kWrongVelocityMps[]{4, 7};    // And a quarter of the object's speed more.
-inline constexpr float kTurnedSine[]{0.6F, 0.85F};   //
+inline constexpr float kHorizon = 1.27F;            // In limits. More lets weaker looks convict, later.
+inline constexpr float kStrongestMiss = 1.5F;       // More lets a moment's good view make up for a poor one.
+inline constexpr float kWeakestMiss = 0.4F;         // A weaker look neither lengthens a run nor ends it.
+inline constexpr float kStrongestRefusal = 2.5F;    // The same for a phantom.
+inline constexpr float kRefusalNats = 7;            // Of the witnesses' misses together, for a strength of 1.
+inline constexpr float kSeconderNats = 4;           // More, for each that sees it too.
+inline constexpr float kMovedSigmas[]{3.5F, 5.5F};  // Where strength begins, and is full.
+inline constexpr float kResizedSigmas[]{4, 6};      //
+inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
+inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
 
 // Pairs.
-inline constexpr std::size_t kMaxPairs = 12;  // More follows more disagreements, and makes every round larger.
-inline constexpr float kPairGateM = 2;        // Within which a pair finds its object again.
-inline constexpr float kPromotion = 0.3F;     // The share of a conviction at which a pair enters the second tier.
-inline constexpr float kDrift = 0.2F;         // What a second of agreement takes off the screen's sum, in seconds.
+inline constexpr std::size_t kMaxPairs =
+    12;                                 // More follows more disagreements, and makes every round larger.
+inline constexpr float kPairGateM = 2;  // Within which a pair finds its object again.
+inline constexpr float kPromotion =
+    0.3F;                              // The share of a conviction at which a pair enters the second tier.
+inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
 inline constexpr float kLongestBlipS = 0.35F;   // The same for an alteration.
 inline constexpr float kPairMemoryS = 4;        // Of reports that say nothing against it.
 inline constexpr float kFlaggedMemoryS = 30;    //
 
 // The accounts for lies told in pieces, in convictions. Each flags at 1.
-inline constexpr float kReturnShare = 0.1F;    // That a large object adds to its pair by vanishing from the open again.
+inline constexpr float kReturnShare =
+    0.1F;  // That a large object adds to its pair by vanishing from the open again.
+inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
+inline constexpr float kSteadyMissRates[]{
+    0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFreeShare = 0.22F;     // Of a run, which the vehicle's slow sum doesn't take.
-inline constexpr float kMostFolded = 0.35F;    // So that no two honest runs add up to a flag.
-inline constexpr float kSlowDrain = 0.0012F;   // For each second of agreement about one object.
+inline constexpr float kFreeShare = 0.22F;        // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kMostFolded = 0.35F;       // So that no two honest runs add up to a flag.
+inline constexpr float kSlowDrain = 0.0012F;      // For each second of agreement about one object.
 
 // The broad Beta, in reports.
-inline constexpr float kBroadPrior = 40;    // More shields a newcomer's bad first second, and is slower on a gross liar.
-inline constexpr float kBroadMemory = 80;   // More is steadier, and lets a good past hide a gross lie for longer.
+inline constexpr float kBroadPrior =
+    40;  // More shields a newcomer's bad first second, and is slower on a gross liar.
+inline constexpr float kBroadMemory =
+    80;  // More is steadier, and lets a good past hide a gross lie for longer.
 inline constexpr float kFullReportLooks = 6;  // A report with fewer witnessed looks counts for less.
-inline constexpr float kGrossLooks = 4;     // A report that disagrees in this many looks,
-inline constexpr float kGrossShare = 0.4F;  // and this share of them, is wholly wrong.
+inline constexpr float kGrossLooks = 4;       // A report that disagrees in this many looks,
+inline constexpr float kGrossShare = 0.4F;    // and this share of them, is wholly wrong.
 
 // A lost position.
-inline constexpr int kLeastAstray = 4;       // A report misfits with this many objects astray, if fewer fit.
-inline constexpr float kRecoveryS = 0.35F;   // Of reports that fit. More flickers less, and gives no weight for longer.
-inline constexpr float kLossS = 3;           // What each loss or leap adds to the seconds spent lost.
-inline constexpr float kFreeLostS = 15;      // Beyond these, each second lost counts as wrong reports.
-inline constexpr float kLostDrain = 0.2F;    // For each second that fits.
-inline constexpr float kLeapM = 40;          // Beyond what the next speed allows.
-inline constexpr float kFastestMps = 70;     //
+inline constexpr int kLeastAstray = 4;  // A report misfits with this many objects astray, if fewer fit.
+inline constexpr float kRecoveryS =
+    0.35F;  // Of reports that fit. More flickers less, and gives no weight for longer.
+inline constexpr float kLossS = 3;         // What each loss or leap adds to the seconds spent lost.
+inline constexpr float kFreeLostS = 15;    // Beyond these, each second lost counts as wrong reports.
+inline constexpr float kLostDrain = 0.2F;  // For each second that fits.
+inline constexpr float kLeapM = 40;        // Beyond what the next speed allows.
+inline constexpr float kFastestMps = 70;   //
 
 // Trust and flags.
 inline constexpr float kNewcomerTrust = 0.9F;
 inline constexpr float kFlaggedTrust = 0.25F;
-inline constexpr float kTrustSteps = 10;      // Shown trust is rounded down to these. More needs more syncs.
+inline constexpr float kTrustSteps = 10;       // Shown trust is rounded down to these. More needs more syncs.
 inline constexpr float kTrustRisePerS = 0.1F;  // Of witnessed agreement.
-inline constexpr std::size_t kMaxFlags = 4;   // Open at once.
-inline constexpr float kWorkOffS = 600;       // Of witnessed agreement.
-inline constexpr float kHeldLieS = 10;        // Of witnessed lying, over all open flags.
-inline constexpr float kInterruptionS = 1.5F;  // A longer gap in an episode holds its flag.
-inline constexpr float kHistoryS = 6 * 3600;  // Of witnessed agreement, in which the count of past flags fades to 1/e.
-inline constexpr float kHeldHistory = 1.4F;   // A flag that follows this many is held.
+inline constexpr std::size_t kMaxFlags = 4;    // No more are raised while this many are open.
+inline constexpr std::size_t kMaxOpenFlags = 16;  // With those that are merged in.
+inline constexpr float kWorkOffS = 600;           // Of witnessed agreement.
+inline constexpr float kHeldLieS = 10;            // Of witnessed lying, over all open flags.
+inline constexpr float kInterruptionS = 1.5F;     // A longer gap in an episode holds its flag.
+inline constexpr float kHistoryS =
+    6 * 3600;  // Of witnessed agreement, in which the count of past flags fades to 1/e.
+inline constexpr float kHeldHistory = 1.4F;  // A flag that follows this many is held.
 
 // Live learning.
-inline constexpr float kSampleEveryS = 0.5F;  // Less learns sooner, and casts more rays.
+inline constexpr float kSampleEveryS = 0.5F;   // Less learns sooner, and casts more rays.
 inline constexpr float kTrimmedShare = 0.25F;  // Of the groups at each end, which teach nothing.
 inline constexpr float kTrimmedGroups = 2;     // And at least this many.
 
@@ -107,8 +136,5 @@ inline constexpr std::array<RateTraits, kRateCount> kRateTraits{{
     {0.11F, 0.09F, 10, 400},    // kPlaceVariance
     {0.006F, 0.005F, 10, 400},  // kSizeVariance
 }};
-
-// A limit grows by this power of how much commoner long runs are than its model says.
-inline constexpr float kStretchPower = 0.75F;
 
 }  // namespace harborline::trust

@@ -19,7 +19,8 @@ enum Rate : std::uint8_t {
   kMissInPart,        // About half of it shows.
   kMissBesideLong,    // It would be hidden if a long vehicle were round.
   kMissBehindPeople,  //
-  // The seconds that runs spend between half a second and a second and a half long, for each witnessed second.
+  // The seconds that runs spend between half a second and a second and a half long, for each witnessed
+  // second.
   kLongGhosts,
   kLongErrors,  // Of place, size, class or motion.
   // The mean square error of a place, in square metres, and of a length as a share, for a car at 30 m.
@@ -29,9 +30,9 @@ enum Rate : std::uint8_t {
 };
 
 inline constexpr std::array<std::string_view, kRateCount> kRateNames{
-    "miss_open",    "miss_open_small",  "miss_far",           "miss_far_small", "miss_over_lower", "miss_behind_lower",
-    "miss_in_part", "miss_beside_long", "miss_behind_people", "long_ghosts",    "long_errors",     "place_variance",
-    "size_variance"};
+    "miss_open",         "miss_open_small", "miss_far",         "miss_far_small",     "miss_over_lower",
+    "miss_behind_lower", "miss_in_part",    "miss_beside_long", "miss_behind_people", "long_ghosts",
+    "long_errors",       "place_variance",  "size_variance"};
 
 using Rates = std::array<float, kRateCount>;
 
@@ -41,7 +42,7 @@ struct Tally {
   float samples = 0;
 
   void add(float value, float weight, float memory) {
-    const float kept = samples + weight > memory ? (memory - weight) / samples : 1;
+    const float kept = samples + weight > memory && samples > 0 ? (memory - weight) / samples : 1;
     *this = {sum * kept + value, samples * kept + weight};
   }
 };

@@ -11,9 +11,6 @@
 
 namespace harborline::trust {
 
-template <class T>
-using ByFamily = std::array<T, kFamilyCount>;
-
 struct MakeModel {
   std::string name;     // Empty for the default make.
   std::string version;  // A digest of the rest, or "built-in".

@@ -8,9 +8,14 @@
 
 namespace harborline::trust {
 
-// A field that is left out keeps its default. Throws Error, naming the file and the cause.
+// A field that is left out keeps the built-in model's value. Both throw Error, naming the source and the
+// cause.
 SensorModel read_sensor_model(const std::filesystem::path& path);
+SensorModel parse_sensor_model(std::string_view text, std::string_view source);
 
 std::string to_json(const SensorModel& model);
+
+sight::Forest parse_forest(std::string_view text);
+std::string to_json(const sight::Forest& forest);
 
 }  // namespace harborline::trust

@@ -8,7 +8,9 @@
 
 namespace harborline::trust {
 
-inline std::optional<Family> family_of(const Figure& figure) { return family_of(figure.kind, figure.size.length); }
+inline std::optional<Family> family_of(const Figure& figure) {
+  return family_of(figure.kind, figure.size.length);
+}
 
 // Two independent others see the object, with a clear majority of the weight.
 inline bool is_witnessed(const Ballot& others) {
@@ -16,7 +18,8 @@ inline bool is_witnessed(const Ballot& others) {
 }
 
 inline bool is_refuted(const Ballot& others) {
-  return others.missed >= 2 && others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight);
+  return others.missed >= 2 &&
+         others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight);
 }
 
 class Survey {
@@ -28,6 +31,8 @@ class Survey {
 
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
+  // How often the make misses objects in a view like that of this unlisted one, if only for a report.
+  float miss_rate(std::size_t look) const { return miss_rates_[look]; }
 
  private:
   void cast_shadows(const Examination& examination);
@@ -44,6 +49,7 @@ class Survey {
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   std::vector<Wall> walls_;
+  std::vector<float> miss_rates_;
 };
 
 }  // namespace harborline::trust

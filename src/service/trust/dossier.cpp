@@ -1,0 +1,41 @@
+#include "trust/dossier.h"
+
+#include <algorithm>
+
+namespace harborline::trust {
+
+Stamp Dossier::stamp() const {
+  const float steps = std::floor(trust * kTrustSteps + 1e-4F);
+  return {version, steps / kTrustSteps, static_cast<std::uint32_t>(open_flags.size()),
+          std::ranges::any_of(open_flags, &OpenFlag::held)};
+}
+
+bool Dossier::hold_flags(std::uint32_t first_serial, std::uint32_t last_serial) {
+  bool any = false;
+  amend([&] {
+    for (OpenFlag& flag : open_flags) {
+      if (flag.serial < first_serial || flag.serial > last_serial) continue;
+      if (!flag.held()) flag.hold = HoldCause::kOperator;
+      any = true;
+    }
+  });
+  return any;
+}
+
+void Dossier::merge_flags(const Dossier& rival) {
+  const Stamp before = stamp();
+  for (OpenFlag flag : rival.open_flags) {
+    const auto own = std::ranges::find(open_flags, flag.serial, &OpenFlag::serial);
+    if (own != open_flags.end() && !own->held()) own->hold = flag.hold;
+    if (flag.serial <= flags_raised) continue;
+    // How its episode ended is not known here.
+    if (!flag.held()) flag.hold = HoldCause::kInterrupted;
+    if (open_flags.size() < kMaxOpenFlags) open_flags.push_back(flag);
+    trust = std::min(trust, kFlaggedTrust);
+  }
+  flags_raised = std::max(flags_raised, rival.flags_raised);
+  history = std::max(history, rival.history);
+  if (stamp() != before) version = std::max(version, rival.version) + 1;
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,205 @@
+#include "trust/findings.h"
+
+#include "base/ramp.h"
+
+namespace harborline::trust {
+namespace {
+
+// One witness can't refute, but its miss starts the run's clock.
+constexpr float kLoneRefusal = 0.25F;
+// A late look is at a sighting no older than this.
+constexpr float kLatestLookS = 0.6F;
+
+float rising(float value, const float (&range)[2]) {
+  return kStrongestMiss * ramp(value, range[0], range[1]);
+}
+
+bool claims(const Look& look) {
+  return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
+}
+
+bool is_small(const Figure& figure) { return is_small(family_of(figure).value_or(Family::kPedestrian)); }
+
+// Whether a detector could give both classes to one object.
+bool confusable(const Figure& one, const Figure& other) {
+  return one.kind == ObjectClass::kUnknown || other.kind == ObjectClass::kUnknown ||
+         is_small(one) == is_small(other);
+}
+
+// How far a claim lies from the reference. A box that shares an end with it, as when only that end is seen,
+// or a vehicle's own position at its bumper, is in the right place.
+Vec2 error_of(const Figure& claim, const Look& look) {
+  const Figure& reference = look.reference;
+  const Vec2 error = claim.position - reference.position;
+  const float length_m = size_or_typical(reference.size, reference.kind).length;
+  const bool sized = claim.size.length > 0 && reference.size.length > 0;
+  const float slack_m = look.listing == Listing::kOwnBody ? length_m / 2
+                        : sized                           ? std::abs(length_m - claim.size.length) / 2
+                                                          : std::max(length_m - 5, 0.0F) / 3;
+  const Vec2 axis = reference.axis != Vec2{} ? reference.axis : error * (1 / (norm(error) + 1e-6F));
+  return error - axis * std::clamp(dot(error, axis), -slack_m, slack_m);
+}
+
+// Far and long objects are placed worse. It is 1 for a car at 30 m.
+float error_growth(float range_m, float length_m) { return (0.7F + range_m / 100) * (0.82F + length_m / 25); }
+
+// From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
+float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival) {
+  float nearest_m2 = 1e6F;
+  for (const Look& other : looks) {
+    const float apart_m2 = norm_squared(other.reference.position - figure.position);
+    if (apart_m2 < nearest_m2 && &other != &look && is_rival(other) && confusable(other.reference, figure))
+      nearest_m2 = apart_m2;
+  }
+  return ramp(std::sqrt(nearest_m2), kCrowdM, 2 * kCrowdM);
+}
+
+}  // namespace
+
+const Findings& Finder::find(const Examination& examination, const MakeModel& model, const Rates& rates,
+                             Tallies* tallies) {
+  survey_.run(examination, model, rates, tallies);
+  findings_.against.clear();
+  findings_.agreeing = 0;
+  missed_.clear();
+  lone_.clear();
+  const std::span<const Look> looks = examination.looks;
+  for (std::size_t index = 0; index < looks.size(); ++index) {
+    const Look& look = looks[index];
+    if (is_witnessed(look.others)) {
+      if (look.listing == Listing::kNone) missed_.push_back(index);
+      if (claims(look)) find_alterations(examination, look, look.claim, rates, tallies);
+      findings_.agreeing += look.listing == Listing::kExcused ? 1 : 0;
+    } else if (claims(look)) {
+      lone_.push_back(index);
+    } else if (look.listing == Listing::kNone && look.before == Before::kListed && look.others.seen == 0 &&
+               look.age_s < kLatestLookS) {
+      find_phantom(looks, look);
+    }
+  }
+  find_moves(examination, rates);
+  for (const std::uint16_t index : missed_) find_miss(looks, index, model);
+  for (const std::uint16_t index : lone_) find_phantom(looks, looks[index]);
+  return findings_;
+}
+
+// A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
+void Finder::find_moves(const Examination& examination, const Rates& rates) {
+  const std::span<const Look> looks = examination.looks;
+  std::erase_if(lone_, [&](std::uint16_t lone) {
+    const Figure& claim = looks[lone].claim;
+    if (looks[lone].others.seen >= 2) return false;
+    auto nearest = missed_.end();
+    float nearest_m = is_small(claim) ? 2 * kCrowdM : kFarthestMoveM;
+    for (auto missed = missed_.begin(); missed != missed_.end(); ++missed) {
+      const Look& look = looks[*missed];
+      if (norm_squared(look.reference.position - claim.position) > 4 * kFarthestMoveM * kFarthestMoveM)
+        continue;
+      // Unless it is right on the object, it may be of another that only this vehicle sees.
+      const float apart_m = norm(error_of(claim, look));
+      const bool same = apart_m < kCrowdM ||
+                        (confusable(claim, look.reference) &&
+                         (apart_m < 2 * kCrowdM || look.miss_nats > 0 || looks[lone].others.missed > 0));
+      if (!same || apart_m >= nearest_m) continue;
+      nearest = missed;
+      nearest_m = apart_m;
+    }
+    if (nearest == missed_.end()) return false;
+    find_alterations(examination, looks[*nearest], claim, rates, nullptr);
+    missed_.erase(nearest);
+    return true;
+  });
+}
+
+void Finder::find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model) {
+  const Look& look = looks[index];
+  if (look.miss_nats == 0) return;
+  const Family family = *family_of(look.reference);
+  // An object that others miss too is a hard one, whatever the views.
+  const float firmness =
+      ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F);
+  const float strength = std::min(look.miss_nats / model.clear_nats[raw(family)], kStrongestMiss) * firmness *
+                         apartness(looks, look, look.reference,
+                                   [](const Look& other) { return other.listing != Listing::kNone; });
+  if (strength < kWeakestMiss) return;
+  const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
+  findings_.against.push_back({Lie::kHidden, look.reference.kind, family, look.object,
+                               look.reference.position, look.reference.velocity, strength, 0,
+                               by_size * ramp(strength, 0.8F, 1.1F) *
+                                   ramp(survey_.miss_rate(index), kSteadyMissRates[0], kSteadyMissRates[1])});
+}
+
+void Finder::find_phantom(std::span<const Look> looks, const Look& look) {
+  const Ballot& others = look.others;
+  if (others.missed == 0 || others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return;
+  const bool late = !claims(look);
+  const Figure& claim = late ? look.reference : look.claim;
+  const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
+  if (!family) return;
+  const float refusal =
+      std::min(others.miss_nats / (kRefusalNats + kSeconderNats * others.seen), kStrongestRefusal);
+  const float strength =
+      (is_refuted(others) ? refusal : kLoneRefusal) *
+      apartness(looks, look, claim, [](const Look& other) { return other.others.seen >= 2; });
+  if (strength <= kDrift) return;
+  const float ago_s = late ? look.age_s : 0;
+  findings_.against.push_back({Lie::kPhantom, claim.kind, *family, look.object,
+                               claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s});
+}
+
+void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,
+                              const Rates& rates, Tallies* tallies) {
+  const Figure& reference = look.reference;
+  const float range_m = norm(reference.position - examination.position);
+  const auto family = family_of(reference);
+  if (!family || range_m > kLookRangeM) {
+    findings_.agreeing += 1;
+    return;
+  }
+  const std::size_t before = findings_.against.size();
+  const auto find = [&](Lie lie, float strength) {
+    if (strength > kDrift)
+      findings_.against.push_back(
+          {lie, reference.kind, *family, look.object, reference.position, reference.velocity, strength});
+  };
+  const auto tally = [&](Rate rate, float variance) {
+    constexpr float kMostVariances = 16;
+    if (tallies != nullptr)
+      (*tallies)[rate].add(std::min(variance, kMostVariances * rates[rate]), 1, kRateTraits[rate].memory);
+  };
+
+  const float length_m = size_or_typical(reference.size, reference.kind).length;
+  const float growth = error_growth(range_m, length_m);
+  const float error_m2 = norm_squared(error_of(claim, look));
+  const float variance_m2 = rates[kPlaceVariance] * growth * growth + look.sigma_m * look.sigma_m / 2;
+  if (error_m2 > kMovedSigmas[0] * kMovedSigmas[0] * variance_m2)
+    find(Lie::kMoved, rising(std::sqrt(error_m2 / variance_m2), kMovedSigmas));
+  if (look.listing != Listing::kOwnBody) tally(kPlaceVariance, error_m2 / (2 * growth * growth));
+
+  if (!is_small(*family) && claim.size.length > 0) {
+    const bool measured = look.others.sized >= 2 && reference.size.length > 0;
+    const float stretch = (claim.size.length - length_m) / std::sqrt(claim.size.length * length_m);
+    const float girth =
+        claim.size.width > 0 && reference.size.width > 0 ? claim.size.width / reference.size.width - 1 : 0;
+    // A short box at one end of a long vehicle is an honest guess.
+    const float off_centre_m = std::abs(dot(claim.position - reference.position, reference.axis));
+    const bool from_one_end =
+        stretch < 0 && *family == Family::kLarge && off_centre_m > (length_m - claim.size.length) / 4;
+    const float error = std::max(from_one_end ? 0 : std::abs(stretch), girth / 2);
+    if (measured) {
+      find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
+      tally(kSizeVariance, error * error);
+    }
+  }
+  if (!confusable(claim, reference)) find(Lie::kReclassified, kStrongestMiss);
+  if (claim.has_velocity && reference.has_velocity) {
+    const float wrong_mps = norm(claim.velocity - reference.velocity);
+    if (wrong_mps > kWrongVelocityMps[0])
+      find(Lie::kVelocity, rising(wrong_mps - norm(reference.velocity) / 4, kWrongVelocityMps));
+  }
+  if (!is_small(*family) && look.listing == Listing::kListed && look.others.sized >= 2)
+    find(Lie::kTurned, rising(std::abs(cross(claim.axis, reference.axis)), kTurnedSine));
+  findings_.agreeing += findings_.against.size() == before ? 1 : 0;
+}
+
+}  // namespace harborline::trust

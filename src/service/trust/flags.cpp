@@ -1,0 +1,58 @@
+#include "trust/flags.h"
+
+#include <algorithm>
+
+namespace harborline::trust {
+namespace {
+
+FlagEvent event_of(VehicleId vehicle, const OpenFlag& flag, FlagEventKind kind) {
+  return {.vehicle = vehicle,
+          .serial = flag.serial,
+          .kind = kind,
+          .hold = flag.hold,
+          .first_serial = flag.serial};
+}
+
+}  // namespace
+
+const OpenFlag* raise_flag(FlagKind kind, float lied_s, bool hold_all, Dossier& dossier) {
+  if (dossier.open_flags.size() >= kMaxFlags) return nullptr;
+  const HoldCause hold = hold_all                          ? HoldCause::kSetting
+                         : dossier.history >= kHeldHistory ? HoldCause::kHistory
+                                                           : HoldCause::kNone;
+  dossier.history += 1;
+  dossier.lied_s += lied_s;
+  for (OpenFlag& flag : dossier.open_flags) flag.agreed_s = 0;
+  return &dossier.open_flags.emplace_back(OpenFlag{++dossier.flags_raised, kind, hold});
+}
+
+void hold_flags_by_rule(VehicleId vehicle, float gap_s, bool hold_all, Dossier& dossier,
+                        std::vector<FlagEvent>& events) {
+  for (OpenFlag& flag : dossier.open_flags) {
+    if (flag.held()) continue;
+    const auto is_going_on = [&](const Pair& pair) {
+      return pair.serial == flag.serial && pair.length_s > 0 && pair.quiet_s <= kLongestPauseS;
+    };
+    if (hold_all) {
+      flag.hold = HoldCause::kSetting;
+    } else if (dossier.lied_s >= kHeldLieS) {
+      flag.hold = HoldCause::kDuration;
+    } else if (gap_s > kInterruptionS && std::ranges::any_of(dossier.pairs, is_going_on)) {
+      flag.hold = HoldCause::kInterrupted;
+    }
+    if (flag.held()) events.push_back(event_of(vehicle, flag, FlagEventKind::kHeld));
+  }
+}
+
+void work_off(VehicleId vehicle, float agreed_s, Dossier& dossier, std::vector<FlagEvent>& events) {
+  dossier.history *= 1 - agreed_s / kHistoryS;
+  for (OpenFlag& flag : dossier.open_flags) flag.agreed_s += flag.held() ? 0 : agreed_s;
+  std::erase_if(dossier.open_flags, [&](const OpenFlag& flag) {
+    if (flag.held() || flag.agreed_s < kWorkOffS) return false;
+    events.push_back(event_of(vehicle, flag, FlagEventKind::kWorkedOff));
+    return true;
+  });
+  if (dossier.open_flags.empty()) dossier.lied_s = 0;
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,88 @@
+#include "trust/judge.h"
+
+#include "trust/bearings.h"
+#include "trust/flags.h"
+#include "trust/pairs.h"
+
+namespace harborline::trust {
+namespace {
+
+// Returns the seconds of witnessed agreement that the report is worth.
+float update_broad(const Findings& findings, const Scales& scales, BroadBeta& broad) {
+  float disagreeing = 0;
+  for (const Finding& finding : findings.against) {
+    // An error that a make shows for long says little in one report.
+    const float usual = built_in_model().limits_s[raw(finding.lie)][raw(finding.family)] /
+                        scales.limit_s(finding.lie, finding.family);
+    disagreeing += std::min(finding.strength, 1.0F) * std::min(usual, 1.0F);
+  }
+  const float looks = findings.agreeing + disagreeing;
+  if (looks <= 0) return 0;
+  const float witnessed_s = std::min(looks / kFullReportLooks, 1.0F) * scales.step_s;
+  const float share = disagreeing / looks;
+  const bool gross = disagreeing >= kGrossLooks && share >= kGrossShare;
+  broad.add(witnessed_s / kReportS, gross ? 1 : share);
+  return share < kGrossShare ? witnessed_s : 0;
+}
+
+// Trust falls at once, and rises only with witnessed agreement.
+void update_trust(float agreed_s, Method method, Dossier& dossier) {
+  float most = dossier.broad.mean();
+  if (dossier.slow_sum >= kPromotion) most = std::min(most, 1 / (1 + dossier.slow_sum));
+  for (const Pair& pair : dossier.pairs) {
+    if (method == Method::kTwoTiers && pair.second_tier())
+      most = std::min(most, std::max(pair.score(), kDownWeightedBelow));
+  }
+  if (!dossier.open_flags.empty()) most = std::min(most, kFlaggedTrust);
+  dossier.trust = std::min(most, dossier.trust + kTrustRisePerS * agreed_s);
+}
+
+}  // namespace
+
+Judge::Judge(const City& city, const SensorModel& model, std::unique_ptr<Observer> observer)
+    : model_(model), observer_(std::move(observer)), finder_(city, observer_.get()) {}
+
+Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
+  const Identity& sender = examination.sender;
+  const MakeModel& model = model_.of(sender.make);
+  const Rates rates = census_.rates_for(sender, model, dossier);
+  const Scales scales{std::min(examination.elapsed_s, sender.thinned ? kThinnedStepS : kLongestStepS), model,
+                      rates, model_.method};
+  Verdict verdict;
+  dossier.amend([&] {
+    hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
+    update_bearings(examination, scales.step_s, dossier);
+    verdict.lost = dossier.bearings.lost();
+    if (verdict.lost) {
+      for (Pair& pair : dossier.pairs) pair.position += pair.velocity * scales.step_s;
+      return;
+    }
+
+    dossier.unsampled_s += scales.step_s;
+    const bool sampled = dossier.unsampled_s >= kSampleEveryS - 0.01F;
+    if (sampled) dossier.unsampled_s = 0;
+    const Findings& findings = finder_.find(examination, model, rates, sampled ? &dossier.tallies : nullptr);
+    if (sampled && !dossier.stamp().down_weighted()) census_.note(sender, dossier.tallies);
+    verdict.reach = finder_.survey().reach();
+    verdict.pairs_in_view = finder_.survey().in_view();
+
+    const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
+    if (observer_ != nullptr) return observer_->judged(examination, dossier, rates);
+    const float agreed_s = update_broad(findings, scales, dossier.broad);
+    const bool lying = std::ranges::any_of(
+        dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });
+    work_off(sender.vehicle, lying ? 0 : agreed_s, dossier, verdict.events);
+    for (const Charge& charge : charges) {
+      const OpenFlag* flag =
+          raise_flag(flag_kind_of(charge.lie), charge.lied_s, model_.hold_all_flags, dossier);
+      if (charge.pair >= 0) dossier.pairs[charge.pair].serial = dossier.flags_raised;
+      if (flag != nullptr)
+        verdict.convictions.push_back(
+            {flag->serial, flag->kind, flag->hold, charge.object, charge.position, charge.track});
+    }
+    update_trust(agreed_s, model_.method, dossier);
+  });
+  return verdict;
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,209 @@
+#include "trust/pairs.h"
+
+namespace harborline::trust {
+namespace {
+
+// A pair's object is carried on for no longer than this, whatever a vehicle's clock says.
+constexpr float kLongestReckoningS = 5;
+// The lengths of run that count towards a make's rate of long ones.
+constexpr float kLongRunS[]{0.5F, 1.5F};
+constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
+
+// x^(3/4), exactly alike on every processor.
+float stretch_of(float ratio) { return std::sqrt(ratio * std::sqrt(ratio)); }
+
+class Update {
+ public:
+  Update(const Examination& examination, const Scales& scales, Dossier& dossier)
+      : looks_(examination.looks),
+        scales_(scales),
+        dossier_(dossier),
+        pairs_(dossier.pairs),
+        elapsed_s_(std::min(examination.elapsed_s, kLongestReckoningS)) {}
+
+  std::vector<Charge> run(const Findings& findings) {
+    for (const Finding& finding : findings.against) {
+      const int index = pair_for(finding);
+      if (index >= 0) disagree(index, finding);
+    }
+    for (std::size_t index = 0; index < pairs_.size(); ++index) {
+      if (!tracks_[index]) follow(pairs_[index]);
+    }
+    dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * findings.agreeing * scales_.step_s, 0.0F);
+    dossier_.tallies[kLongGhosts].add(long_s_[0], findings.agreeing > 0 ? scales_.step_s : 0,
+                                      kRateTraits[kLongGhosts].memory);
+    dossier_.tallies[kLongErrors].add(long_s_[1], findings.agreeing > 0 ? scales_.step_s : 0,
+                                      kRateTraits[kLongErrors].memory);
+
+    std::size_t kept = 0;
+    for (std::size_t index = 0; index < pairs_.size(); ++index) {
+      const Pair& pair = pairs_[index];
+      const bool spent =
+          pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.returns <= 0;
+      if (spent) continue;
+      if (pair.serial == 0 && convicts(pair))
+        charges_.push_back({pair.lie, pair.object, pair.position, tracks_[index].value_or(ObjectId{}),
+                            pair.length_s, static_cast<int>(kept)});
+      pairs_[kept++] = pair;
+    }
+    pairs_.resize(kept);
+    return std::move(charges_);
+  }
+
+ private:
+  bool convicts(const Pair& pair) const {
+    return scales_.method == Method::kTwoTiers
+               ? pair.guilt() >= 1 - 1e-4F
+               : scales_.method == Method::kScreenAlone && pair.sum >= pair.limit_s;
+  }
+
+  // How far the place is from the pair's, as a share of its gate. A phantom need not move as it claims to.
+  float distance(const Pair& pair, Vec2 place, float ago_s) const {
+    const float since_s = elapsed_s_ - ago_s;
+    float apart_m2 = norm_squared(pair.position + pair.velocity * since_s - place);
+    float gate_m = kPairGateM * kGateShares[raw(pair.family)];
+    if (pair.lie == Lie::kPhantom) {
+      apart_m2 = std::min(apart_m2, norm_squared(pair.position - pair.velocity * pair.quiet_s - place));
+      gate_m = kPairGateM * kGateShares[1];
+    }
+    gate_m += std::min(elapsed_s_, 2.0F);
+    return apart_m2 / (gate_m * gate_m);
+  }
+
+  // The finding's own pair, or a new one, in place of the weakest if need be. Negative if it gets none.
+  int pair_for(const Finding& finding) {
+    int nearest = -1;
+    float least = 1;
+    for (std::size_t index = 0; index < pairs_.size(); ++index) {
+      const Pair& pair = pairs_[index];
+      if (pair.lie != finding.lie ||
+          (pair.lie != Lie::kPhantom && is_small(pair.family) != is_small(finding.family)))
+        continue;
+      const float apart = distance(pair, finding.position, finding.ago_s);
+      // Two sightings on one spot are one phantom.
+      if (tracks_[index] && pair.lie == Lie::kPhantom && norm(pair.position - finding.position) < kCrowdM)
+        return -1;
+      if (!tracks_[index] && apart < least)
+        std::tie(nearest, least) = std::pair(static_cast<int>(index), apart);
+    }
+    // A sighting that was charged in its own report is not charged again.
+    if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
+    if (pairs_.size() < kMaxPairs) {
+      pairs_.push_back({.lie = finding.lie});
+      return static_cast<int>(pairs_.size()) - 1;
+    }
+    const auto worth = [](const Pair& pair) {
+      return pair.sum + pair.returns + (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
+    };
+    const auto weakest = std::ranges::min_element(pairs_, {}, worth);
+    if (worth(*weakest) >= (finding.strength - kDrift) * scales_.step_s * 2) return -1;
+    end_run(*weakest);
+    *weakest = {.lie = finding.lie};
+    return static_cast<int>(weakest - pairs_.begin());
+  }
+
+  void disagree(int index, const Finding& finding) {
+    Pair& pair = pairs_[index];
+    tracks_[index] = finding.track;
+    const bool begins = pair.length_s == 0;
+    // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
+    // sighting.
+    float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
+    if (pair.lie == Lie::kPhantom)
+      span_s += begins ? (finding.ago_s == 0 ? kReportS : 0)
+                       : std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
+    pair.object = finding.object;
+    pair.family = finding.family;
+    pair.position = finding.position + finding.velocity * finding.ago_s;
+    pair.velocity = finding.velocity;
+    pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
+    lengthen(pair, finding.strength, std::max(span_s, 0.0F));
+    pair.quiet_s = finding.ago_s;
+    if (pair.serial != 0 && finding.strength >= 1) dossier_.lied_s += scales_.step_s;
+  }
+
+  void lengthen(Pair& pair, float strength, float span_s) {
+    const float before_s = pair.length_s;
+    pair.limit_s = scales_.limit_s(pair.lie, pair.family);
+    pair.length_s += span_s;
+    pair.window.add(strength, span_s / (kHorizon * pair.limit_s));
+    pair.sum = std::min(pair.sum + (strength - kDrift) * span_s, kHorizon * pair.limit_s);
+    if (pair.lie == Lie::kHidden || strength < 1) return;
+    long_s_[pair.lie == Lie::kPhantom ? 0 : 1] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) -
+                                                  std::clamp(before_s, kLongRunS[0], kLongRunS[1]);
+  }
+
+  // For a pair against which this report has nothing.
+  void follow(Pair& pair) {
+    const Look* nearest = nullptr;
+    float least = 1;
+    for (const Look& look : looks_) {
+      const float apart = distance(pair, look.reference.position, 0);
+      if (apart < least &&
+          (pair.lie == Lie::kPhantom ? look.listing != Listing::kNone : look.others.seen > 0))
+        std::tie(nearest, least) = std::pair(&look, apart);
+    }
+    const float step_s = scales_.step_s;
+    pair.position =
+        nearest != nullptr ? nearest->reference.position : pair.position + pair.velocity * elapsed_s_;
+    if (nearest != nullptr) pair.velocity = nearest->reference.velocity;
+    const bool listed = nearest != nullptr && nearest->listing != Listing::kNone;
+    pair.quiet_s += step_s;
+    if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
+      // It is still claimed, and nobody can look.
+      lengthen(pair, 0, step_s);
+      pair.quiet_s = 0;
+      if (pair.sum <= 0) end_run(pair);
+      return;
+    }
+    const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
+                             : !listed                  ? kPairMemoryS
+                             : pair.lie == Lie::kHidden ? 0
+                                                        : kLongestBlipS;
+    if (pair.quiet_s > patience_s) {
+      if (listed && pair.length_s > 0)
+        pair.returns += pair.steadiness * (kReturnShare + std::min(pair.window.mean(), 1.0F) / 2);
+      end_run(pair);
+    }
+    if (pair.length_s == 0) pair.returns = std::max(pair.returns - kReturnDrainPerS * step_s, 0.0F);
+  }
+
+  // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
+  void end_run(Pair& pair) {
+    const float share = std::min(pair.window.mean(), pair.length_s / pair.limit_s);
+    if (pair.serial == 0 && share > kFreeShare && scales_.method != Method::kBroadAlone) {
+      dossier_.slow_sum += std::min(share - kFreeShare, kMostFolded);
+      if (dossier_.slow_sum >= 1) {
+        charges_.push_back({pair.lie, pair.object, pair.position, {}, kHeldLieS / 2});
+        dossier_.slow_sum = 0;
+      }
+    }
+    pair.window = {};
+    pair.sum = pair.length_s = 0;
+  }
+
+  std::span<const Look> looks_;
+  const Scales& scales_;
+  Dossier& dossier_;
+  std::vector<Pair>& pairs_;
+  float elapsed_s_;
+  std::array<std::optional<ObjectId>, kMaxPairs>
+      tracks_{};  // Of the pairs that this report has a finding for.
+  std::array<float, 2> long_s_{};
+  std::vector<Charge> charges_;
+};
+
+}  // namespace
+
+float Scales::limit_s(Lie lie, Family family) const {
+  const Rate rate = lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
+  return model.limits_s[raw(lie)][raw(family)] *
+         (lie == Lie::kHidden ? 1 : stretch_of(rates[rate] / model.least[rate]));
+}
+
+std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
+                                 const Scales& scales, Dossier& dossier) {
+  return Update(examination, scales, dossier).run(findings);
+}
+
+}  // namespace harborline::trust

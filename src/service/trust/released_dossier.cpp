@@ -1,0 +1,97 @@
+#include "trust/released_dossier.h"
+
+#include "base/codec.h"
+
+namespace harborline::trust {
+namespace {
+
+// The evidence that convicted a pair, and the slow sum.
+constexpr float kPairNats = 12;
+constexpr float kSlowNats = 26;
+constexpr float kVelocitySteps = 50;
+constexpr std::uint8_t kFlaggedTier = 2;
+
+struct ReleasedPair {
+  FlagKind kind{};
+  ObjectClass object{};
+  Vec2 position;
+  std::array<std::int16_t, 2> velocity{};
+  float against = 0, leniency = 0;
+  std::uint8_t tier = 0, returns = 0;
+  bool proven = false, lingered = false;
+  float credit = 0, run_s = 0, adrift_s = 0, quiet_s = 0;
+
+  void fields(auto& io) {
+    io(kind, object, position, velocity, against, leniency,
+       Sparse{tier, returns, proven, lingered, credit, run_s, adrift_s, quiet_s});
+  }
+};
+
+struct ReleasedDossier {
+  std::uint64_t version = 0;
+  std::uint32_t flags_raised = 0, flags = 0;
+  float trust = 0, agreed = 0, disagreed = 0, slow_sum = 0;
+  Vec2 shift;
+  float turn_rad = 0, lead_s = 0;
+  std::uint8_t reports_to_recover = 0;
+  float recent_losses = 0;
+  WallTime judged;
+  std::vector<ReleasedPair> pairs;
+
+  void fields(auto& io) {
+    io(Varint{version}, Varint{flags_raised}, Varint{flags}, trust, agreed, disagreed, slow_sum, shift,
+       turn_rad, lead_s, reports_to_recover, recent_losses, judged, pairs);
+  }
+};
+
+// It keeps the share of a conviction that it had reached.
+Pair pair_of(const ReleasedPair& old, std::uint32_t serial) {
+  const float share = std::clamp((old.against - old.credit) / kPairNats, 0.0F, 0.99F);
+  Pair pair{.lie = old.kind == FlagKind::kHidden    ? Lie::kHidden
+                   : old.kind == FlagKind::kPhantom ? Lie::kPhantom
+                                                    : Lie::kMoved,
+            .object = old.object,
+            .family = family_of(old.object, 0).value_or(Family::kPedestrian),
+            .position = old.position,
+            .velocity = Vec2{static_cast<float>(old.velocity[0]), static_cast<float>(old.velocity[1])} *
+                        (1 / kVelocitySteps),
+            .sum = share,
+            .length_s = std::max({old.run_s, share, kReportS}),
+            .quiet_s = std::max(old.quiet_s, 0.0F),
+            .serial = old.tier == kFlaggedTier ? serial : 0};
+  pair.window.add(1, share);
+  return pair;
+}
+
+}  // namespace
+
+std::optional<Dossier> read_released_dossier(ByteView bytes) {
+  auto old = decode<ReleasedDossier>(bytes);
+  if (!old || old->flags > old->flags_raised || old->trust < 0 || old->trust > 1 ||
+      std::min({old->agreed, old->disagreed, old->slow_sum}) < 0)
+    return std::nullopt;
+  Dossier dossier{.version = old->version,
+                  .flags_raised = old->flags_raised,
+                  .history = static_cast<float>(old->flags),
+                  .trust = old->trust,
+                  .broad = {old->agreed, old->disagreed},
+                  .slow_sum = std::min(old->slow_sum / kSlowNats, 0.99F),
+                  .bearings = {.alignment = {old->shift, old->turn_rad, old->lead_s},
+                               .recovery_s = static_cast<float>(old->reports_to_recover) * kReportS,
+                               .lost_s = std::clamp(old->recent_losses * kLossS, 0.0F, 2 * kFreeLostS)},
+                  .judged = old->judged};
+  std::ranges::stable_sort(old->pairs, std::greater{}, &ReleasedPair::against);
+  old->pairs.resize(std::min(old->pairs.size(), kMaxPairs));
+  for (const ReleasedPair& pair : old->pairs) dossier.pairs.push_back(pair_of(pair, old->flags_raised));
+  const auto flagged = std::ranges::find(old->pairs, kFlaggedTier, &ReleasedPair::tier);
+  for (std::uint32_t back = std::min<std::uint32_t>(old->flags, kMaxOpenFlags); back > 0; --back) {
+    dossier.open_flags.push_back({old->flags_raised - back + 1,
+                                  flagged != old->pairs.end() ? flagged->kind : FlagKind{},
+                                  HoldCause::kUpgrade});
+  }
+  // Trust is now shown in coarser steps, and one version has one trust.
+  if (dossier.stamp().trust != old->trust) ++dossier.version;
+  return dossier;
+}
+
+}  // namespace harborline::trust

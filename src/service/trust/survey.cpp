@@ -1,0 +1,165 @@
+#include "trust/survey.h"
+
+namespace harborline::trust {
+namespace {
+
+using sight::Matter;
+
+// No box casts a larger shadow than a real object of its family could.
+constexpr ByFamily<Size> kLargest{{{2, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, {22, 3, 4.5F}}};
+// How far an unmeasured object may reach beyond its class's usual box.
+constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.3F, 2.5F};
+// A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
+constexpr int kSightingsOfTheSighted = 6;
+
+bool lists(const Look& look) { return look.listing == Listing::kListed; }
+
+// A refuted box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
+Matter matter_of(const Look& look, Family family) {
+  if (look.listing == Listing::kOwnBody || is_refuted(look.others)) return Matter::kNone;
+  if (lists(look) || look.others.seen >= 2 || look.since_witnessed_s < kShadowLingersS)
+    return is_small(family) ? Matter::kPerson : Matter::kVehicle;
+  return look.others.missed > 0 || is_small(family) ? Matter::kNone : Matter::kDoubtful;
+}
+
+sight::Box box_of(const Look& look, const Examination& examination) {
+  const Figure& figure = lists(look) && look.others.seen == 0 ? look.claim : look.reference;
+  const bool nameless = figure.kind == ObjectClass::kUnknown && figure.size.length == 0;
+  const Family family = nameless ? Family::kCar : family_of(figure).value_or(Family::kPedestrian);
+  const Size size = size_or_typical(figure.size, nameless ? ObjectClass::kCar : figure.kind);
+  const Size& largest = kLargest[raw(family)];
+  const bool oriented = figure.axis != Vec2{};
+  // With no known heading it lies along the vehicle's own road.
+  const Vec2 axis = oriented ? figure.axis : examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
+  return {figure.position - examination.position,
+          axis,
+          {std::min(size.length, largest.length), std::min(size.width, largest.width),
+           std::clamp(size.height, 0.5F, largest.height)},
+          (figure.size.length > 0 ? 0 : kUnmeasuredSlackM[raw(family)]) +
+              (oriented ? 0 : (size.length - size.width) / 4),
+          matter_of(look, family)};
+}
+
+bool holds_sensor(const sight::Box& box) {
+  return std::abs(dot(box.centre, box.axis)) < box.size.length / 2 &&
+         std::abs(cross(box.centre, box.axis)) < box.size.width / 2 + 0.2F;
+}
+
+// The kind of view whose live rate of misses says most about this one, and whether it is a pure example of
+// it.
+std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
+  using namespace sight;
+  const bool small = is_small(family);
+  const bool edge =
+      std::min(view[kInsideRangeM], view[kInsideListM] + (view[kListLength] < 24 ? 100.0F : 0)) < 2 ||
+      view[kInsideFieldDeg] < 8;
+  if (view[kFlat] >= 0.9F) {
+    if (view[kRound] < 0.55F) return {kMissBesideLong, !edge && !small};
+    if (view[kPeople] < 0.55F) return {kMissBehindPeople, !edge};
+    const bool far = view[kRangeM] > (small ? 25 : 38);
+    const Rate rate = small ? (far ? kMissFarSmall : kMissOpenSmall) : (far ? kMissFar : kMissOpen);
+    return {rate, !edge && view[kFlatWide] >= 0.9F && view[kRound] >= 0.9F && view[kPeople] >= 0.9F};
+  }
+  if (view[kTall] > view[kFlat] + 0.15F) {
+    const bool pure = !edge && view[kFlat] < 0.5F && view[kTall] >= 0.9F;
+    return {view[kMiddle] >= 0.75F ? kMissOverLower : kMissBehindLower, pure};
+  }
+  return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.7F};
+}
+
+}  // namespace
+
+void Survey::cast_shadows(const Examination& examination) {
+  listed_.clear();
+  int shared = 0;
+  for (const Look& look : examination.looks) {
+    if (!lists(look)) continue;
+    listed_.push_back({look.claim.position - examination.position,
+                       size_or_typical(look.reference.size, look.reference.kind).length / 2,
+                       look.others.seen > 0});
+    shared += look.others.seen > 0 ? 1 : 0;
+  }
+  const auto ahead = examination.ahead == Vec2{} ? std::nullopt : std::optional(examination.ahead);
+  reach_ = sight::reach_of(examination.report, examination.sender.profile, ahead, listed_);
+  levels_.reset();
+  if (city_.has_levels_near(examination.position, kLookRangeM))
+    levels_ = city_.levels_at(examination.position, ahead);
+
+  shadows_.stand(size_or_typical(examination.report.size, ObjectClass::kCar).height + kMastM);
+  blinded_ = false;
+  for (const Look& look : examination.looks) {
+    sight::Box box = box_of(look, examination);
+    if (box.matter != Matter::kNone && holds_sensor(box)) {
+      blinded_ |= box.matter == Matter::kVehicle && shared < kSightingsOfTheSighted;
+      box.matter = Matter::kNone;
+    }
+    if (levels_ && !levels_->meets(levels_of(look.reference))) box.matter = Matter::kNone;
+    shadows_.add(box);
+  }
+  walls_.clear();
+  city_.walls_near(examination.position, kJudgedRangeM, walls_, levels_.value_or(kGround));
+  for (const Wall& wall : walls_)
+    shadows_.add_wall(wall.from - examination.position, wall.to - examination.position, wall.height_m);
+}
+
+Levels Survey::levels_of(const Figure& figure) const {
+  const bool follows_road =
+      figure.axis != Vec2{} && !is_small(family_of(figure).value_or(Family::kPedestrian));
+  return city_.levels_at(figure.position, follows_road ? std::optional(figure.axis) : std::nullopt);
+}
+
+bool Survey::view_of(const Examination& examination, std::size_t index, Family family, sight::View& view) {
+  using namespace sight;
+  const Figure& figure = examination.looks[index].reference;
+  const Vec2 offset = figure.position - examination.position;
+  const float range_m = norm(offset);
+  if (range_m > std::min(reach_.range_m, kJudgedRangeM) || range_m < 1) return false;
+  const float inside_deg = reach_.inside_deg(offset);
+  Exposure exposure;
+  if (inside_deg <= 0 || !shadows_.expose(index, exposure)) return false;
+  if (levels_ && !levels_->is_surely(levels_of(figure))) return false;
+  std::ranges::copy(exposure.shares, view.begin());
+  view[kFlatCentre] = exposure.flat_centre;
+  view[kTallCentre] = exposure.tall_centre;
+  view[kSpanDeg] = exposure.span_deg;
+  view[kRangeM] = range_m;
+  view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
+  view[kInsideListM] = std::clamp(reach_.listed_m - range_m, -10.0F, 10.0F);
+  view[kInsideFieldDeg] = std::min(inside_deg, 45.0F);
+  // A list may have been cut short only if it ends before the object.
+  view[kListLength] = view[kInsideListM] < 2 ? std::min(static_cast<float>(listed_.size()), 40.0F) : 0;
+  view[kFamily] = raw(family);
+  view[kMeasured] = figure.size.length > 0 ? 1 : 0;
+  return true;
+}
+
+void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates,
+                 Tallies* tallies) {
+  cast_shadows(examination);
+  in_view_ = static_cast<std::uint32_t>(listed_.size());
+  miss_rates_.assign(examination.looks.size(), 1);
+  if (blinded_) return;
+  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
+    Look& look = examination.looks[index];
+    const bool missed = look.listing == Listing::kNone;
+    const bool sampled = tallies != nullptr && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
+    if (!missed && !sampled) continue;
+    const auto family = family_of(look.reference);
+    sight::View view;
+    if (!family || !view_of(examination, index, *family, view)) continue;
+    const auto [rate, pure] = kind_of(view, *family);
+    view[sight::kMissedLikeThis] = miss_rates_[index] = rates[rate];
+    view[sight::kMissedInOpen] = rates[is_small(*family) ? kMissOpenSmall : kMissOpen];
+    view[sight::kMissedInPart] = rates[kMissInPart];
+    if (sampled && pure) (*tallies)[rate].add(missed ? 1 : 0, 1, kRateTraits[rate].memory);
+    if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
+    if (!missed) continue;
+    const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
+    if (nats < kLeastVoteNats) continue;
+    look.miss_nats = nats;
+    look.covered = nats >= kCoveredNats;
+    ++in_view_;
+  }
+}
+
+}  // namespace harborline::trust
