@@ -2,14 +2,34 @@
 
 #include <chrono>
 #include <cmath>
+#include <ctime>
 
 namespace harborline {
 
 using namespace std::chrono_literals;
 
 using Duration = std::chrono::microseconds;
-// Monotonic, and meaningless on another machine. Every time-out uses it.
-using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+// A monotonic clock that runs while the machine is suspended, as std::chrono::steady_clock does not. A lease
+// or a scene from before a suspend would otherwise still look fresh after it.
+struct BootClock {
+  // NOLINTBEGIN(readability-identifier-naming): the standard names a clock's members.
+  using duration = Duration;
+  using rep = duration::rep;
+  using period = duration::period;
+  using time_point = std::chrono::time_point<BootClock>;
+  static constexpr bool is_steady = true;
+  // NOLINTEND(readability-identifier-naming)
+
+  static time_point now() {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return time_point{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
+  }
+};
+
+// Meaningless on another machine. Every time-out uses it.
+using Instant = BootClock::time_point;
 // The time of day. It may be wrong and may jump, so no safety rule rests on it.
 using WallTime = std::chrono::sys_time<Duration>;
 
@@ -29,8 +49,7 @@ inline WallTime from_unix_seconds(double value) { return WallTime{from_seconds(v
 
 // For drivers alone.
 inline Now read_clocks() {
-  return {std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()),
-          std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now())};
+  return {BootClock::now(), std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now())};
 }
 
 }  // namespace harborline

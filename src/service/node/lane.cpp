@@ -117,7 +117,7 @@ void Lane::wait_for_input(Instant due) {
   // An alarm that rings early costs one idle turn, and moving it would cost as much.
   if (!alarm_due_ || due < *alarm_due_) {
     alarm_due_ = due;
-    alarm_.expires_at(due);
+    alarm_.expires_after(due - BootClock::now());
     alarm_.async_wait([this](asio::error_code moved) {
       if (!moved) alarm_due_.reset();
     });
