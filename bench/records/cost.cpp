@@ -3,8 +3,8 @@
 //   records_cost_bench CITY RECORDING
 #include <fmt/format.h>
 
-#include "base/codec.h"
 #include "city/city_file.h"
+#include "city/plan_codec.h"
 #include "records/log_reader.h"
 #include "records/log_writer.h"
 #include "records/report_reader.h"
@@ -93,7 +93,7 @@ void run(const char* city_path, const char* recording_path) {
     records::parse_report(block.lines[index], reports[index]);
   fmt::print("{} segments, {} regions and {} buildings in {} KiB; reports of {} bytes\n",
              city.segments().size(), city.region_count(), city.buildings().size(),
-             encode(city.plan()).size() >> 10, block.storage.size() / reports.size());
+             to_message(city.plan()).ByteSizeLong() >> 10, block.storage.size() / reports.size());
   measure_map(city, reports);
   measure_lines(city, block, reports);
 }

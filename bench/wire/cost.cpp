@@ -34,9 +34,8 @@ void measure(std::size_t objects) {
   const wire::Credentials credentials = samples::credentials("v1");
   const wire::Contact node = samples::contact(0);
   client::Sealer vehicle(credentials.key, credentials.certificate, wire::random_number);
-  wire::Gateway gateway(
-      node.node, samples::key(0), samples::authority().public_key(),
-      [](VehicleId, const wire::PublicKey&) { return false; }, wire::random_number);
+  wire::Gateway gateway(node.node, samples::key(0), samples::authority().public_key(), samples::as_certified,
+                        wire::random_number);
   wire::SceneEncoder encoder("quay-1", Plane(samples::kOrigin));
   samples::Street street(objects, 1);
   const Report report = samples::report(40);

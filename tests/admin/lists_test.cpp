@@ -54,8 +54,13 @@ TEST(FleetList, AVehicleOrGroupMayBeNamedMuchLikeATotal) {
   EXPECT_EQ(fleet_in("group,name\nTotal,tanker\n,total-7\n"), "tanker|Total|0 total-7||0 ");
 }
 
-TEST(FleetList, TwoUnicodeFormsOfAGroupAreOneGroup) {
-  EXPECT_EQ(fleet_in("name,group\na,Su\u0308d\nb,S\u00FCd\n"), "a|Su\u0308d|0 b|Su\u0308d|0 ");
+TEST(FleetList, ReadsTheSensorsColumnsAsASpreadsheetSavesThem) {
+  const FleetList list =
+      parse_fleet_list("Name,Make,Station,Thinned\na,Acme,Roadside,TRUE\nb,,,\nc,,,no\n", "f");
+  EXPECT_EQ(list.vehicles.at(0).applied_to({}),
+            (cluster::Enrolment{"a", "", "Acme", Station::kRoadside, true}));
+  EXPECT_EQ(list.vehicles.at(1).applied_to({}), cluster::Enrolment{"b"});
+  EXPECT_EQ(list.vehicles.at(2).thinned, false);
 }
 
 TEST(FleetList, NamesTheLineAndCauseOfAFault) {
@@ -66,7 +71,8 @@ TEST(FleetList, NamesTheLineAndCauseOfAFault) {
       {"name,note\na,\"x\ny\"\na,\n", "f:4: \"a\" is listed twice"},
       {"name\nb\u00FCs\nbu\u0308s\n", "is listed twice"},
       {"name,group\n,Nord\n", "f:2: the vehicle has no name"},
-      {"name,group\na,Nord\nb,NORD\n", "f:3: the group \"NORD\" is spelt \"Nord\""},
+      {"name,station\na,pole\n", "f:2: station is \"pole\""},
+      {"name,thinned\na,often\n", "f:2: thinned is \"often\""},
       {"name\na\n\"b\nc\n", "f:3: a quote is never closed"},
       {"name\nb\xFCs\n", "f:2: the name is not UTF-8"},
       {"name,vehicle\na,b\n", "f:1: the columns"},

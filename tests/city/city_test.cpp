@@ -5,9 +5,9 @@
 
 #include <random>
 
-#include "base/codec.h"
 #include "base/error.h"
 #include "city/city_file.h"
+#include "city/plan_codec.h"
 #include "city/territory.h"
 
 namespace harborline {
@@ -134,7 +134,7 @@ TEST_F(Tangle, WallsNearListsEachWallInReachOnce) {
 }
 
 TEST_F(Tangle, ThePlanSurvivesTheCodec) {
-  EXPECT_EQ(City(decode<CityPlan>(encode(city_.plan())).value_or(CityPlan{})).plan(), city_.plan());
+  EXPECT_EQ(City(from_message(to_message(city_.plan()))).plan(), city_.plan());
 }
 
 TEST_F(Tangle, APlaceThatIsNotANumberIsNowhere) {

@@ -30,9 +30,9 @@ class Rig final : Driver {
   }
 
   void restart(std::uint8_t node) {
-    nodes.at(node).gateway = std::make_unique<wire::Gateway>(
-        NodeId{node}, samples::key(node), samples::authority().public_key(),
-        [](VehicleId, const wire::PublicKey&) { return false; }, std::ref(random_));
+    nodes.at(node).gateway =
+        std::make_unique<wire::Gateway>(NodeId{node}, samples::key(node), samples::authority().public_key(),
+                                        samples::as_certified, std::ref(random_));
   }
   void route_to(std::initializer_list<std::uint8_t> members) {
     steering_ = {RegionId{4}, steering_.digest + 1};

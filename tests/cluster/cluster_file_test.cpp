@@ -11,7 +11,7 @@ TEST(ClusterFile, GivesBackWhatWasSigned) {
   cluster.nodes[1].endpoint.port = 7400;
   cluster.nodes[2].host = "::1";
   cluster.sensor_model.size_sigma = 0.25F;
-  cluster.revoke(VehicleId{5}, {1});
+  cluster.revoked_keys.insert({VehicleId{5}, {1}});
 
   const auto opened = file_of(cluster).cluster;
   EXPECT_EQ(opened->version, 9);

@@ -14,21 +14,21 @@ class RegistryTest : public testing::Test {
 };
 
 TEST_F(RegistryTest, KeepsAVehiclesFirstGroup) {
-  Registry(directory).enrol("bus-1", "transit");
-  EXPECT_EQ(Registry(directory).enrol("bus-1", "taxis").group, "transit");
+  Registry(directory).enrol({"bus-1", "transit"});
+  EXPECT_EQ(Registry(directory).enrol({"bus-1", "taxis"}).group, "transit");
 }
 
 TEST_F(RegistryTest, SeesWhatAnotherEnrolsLater) {
   Registry reader(directory);
   EXPECT_EQ(reader.name_of(VehicleId{0xAB}), "00000000000000ab");
-  Registry(directory).enrol("Straßenbahn \"7\"\n", "");
+  Registry(directory).enrol({"Straßenbahn \"7\"\n"});
   EXPECT_EQ(reader.name_of(vehicle_id("Straßenbahn \"7\"\n")), "Straßenbahn \"7\"\n");
 }
 
 TEST_F(RegistryTest, LosesOnlyALineThatACrashCutShort) {
-  Registry(directory).enrol("before", "");
+  Registry(directory).enrol({"before"});
   std::ofstream(directory.registry_path(), std::ios::app) << R"({"format":1,"name":"cut)";
-  Registry(directory).enrol("after", "");
+  Registry(directory).enrol({"after"});
   Registry registry(directory);
   EXPECT_TRUE(registry.find(vehicle_id("before")));
   EXPECT_TRUE(registry.find(vehicle_id("after")));

@@ -32,9 +32,8 @@ Bytes sealed(const wire::Header& header, ByteView message, bool up) {
 }
 
 void to_node(ByteView input) {
-  wire::Gateway gateway(
-      NodeId{}, samples::key(0), samples::authority().public_key(),
-      [](VehicleId, const wire::PublicKey&) { return false; }, [] { return 0; });
+  wire::Gateway gateway(NodeId{}, samples::key(0), samples::authority().public_key(), samples::as_certified,
+                        [] { return 0; });
   const auto open = [&](ByteView datagram) {
     const auto opened = gateway.open(datagram, {}, {});
     if (const auto* request = std::get_if<const wire::Request*>(&opened))

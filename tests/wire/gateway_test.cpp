@@ -22,7 +22,10 @@ class GatewayTest : public testing::Test {
  protected:
   Gateway start_node(std::uint8_t node = 0) {
     return {NodeId{node}, samples::key(node), samples::authority().public_key(),
-            [this](VehicleId vehicle, const PublicKey&) { return vehicle == revoked_; }, std::ref(random_)};
+            [this](const Certificate& given) {
+              return given.identity.vehicle == revoked_ ? std::nullopt : std::optional(given.identity);
+            },
+            std::ref(random_)};
   }
   client::Sealer start_vehicle(const Credentials& credentials) {
     return {credentials.key, credentials.certificate, std::ref(random_)};

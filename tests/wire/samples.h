@@ -17,6 +17,10 @@ inline const wire::SigningKey& authority() {
   return signer;
 }
 
+inline std::optional<Identity> as_certified(const wire::Certificate& certificate) {
+  return certificate.identity;
+}
+
 inline wire::Contact contact(std::uint8_t node) {
   return {NodeId{node}, {.port = node}, key(node).public_key()};
 }

@@ -1,5 +1,6 @@
 #include "base/ids.h"
 
+#include <absl/strings/ascii.h>
 #include <sodium.h>
 
 #include <array>
@@ -30,7 +31,7 @@ GroupId group_id(std::string_view group, std::string_view vehicle) {
 }
 
 MakeId make_id(std::string_view make) {
-  return make.empty() ? kDefaultMake : MakeId{hash_name("make:", make)};
+  return make.empty() ? kDefaultMake : MakeId{hash_name("make:", absl::AsciiStrToLower(std::string(make)))};
 }
 
 }  // namespace harborline

@@ -1,4 +1,4 @@
-// A city as GeoJSON. Its binary form is City::plan(), through base/codec.h.
+// A city as GeoJSON. Its binary form is in plan.proto.
 #pragma once
 
 #include <filesystem>

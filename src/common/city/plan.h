@@ -25,14 +25,12 @@ struct Segment {
   // A new map dropped it. It keeps its id, name and region, so that its frame numbers rise if it returns.
   bool retired() const { return line.empty(); }
   bool operator==(const Segment&) const = default;
-  void fields(auto& io) { io(name, line, region); }
 };
 
 struct Building {
   std::vector<std::vector<Vec2>> rings;  // The outline, then any courtyards. The first point is not repeated.
 
   bool operator==(const Building&) const = default;
-  void fields(auto& io) { io(rings); }
 };
 
 // A wall, a hedge or the like. A sensor may see over it.
@@ -64,7 +62,6 @@ struct CityPlan {
   std::vector<Way> ways;
 
   bool operator==(const CityPlan&) const = default;
-  void fields(auto& io) { io(origin, region_count, segments, buildings); }
 };
 
 }  // namespace harborline

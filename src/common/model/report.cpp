@@ -1,5 +1,7 @@
 #include "model/report.h"
 
+#include <absl/strings/ascii.h>
+
 namespace harborline {
 namespace {
 
@@ -36,7 +38,7 @@ std::optional<std::string_view> fault_in(const Report& report) {
   if (!within(report.position.lat, 90)) return "lat is outside -90 to 90";
   if (!within(report.position.lon, 180)) return "lon is outside -180 to 180";
   if (!std::isfinite(report.heading_deg)) return "heading is not a number";
-  if (!within(report.speed_mps, kMaxSpeedMps)) return "speed is over 150 m/s";
+  if (!within(report.speed().value_or(0), kMaxSpeedMps)) return "speed is over 150 m/s";
   if (!is_sigma(report.sigma_m)) return "sigma is negative or not a number";
   if (!is_box(report.size)) return "the vehicle's size is outside 0 to 100 m";
   if (!std::isfinite(report.range_m) || report.range_m < 0) return "range is negative or not a number";
@@ -45,6 +47,14 @@ std::optional<std::string_view> fault_in(const Report& report) {
     if (const auto fault = fault_in(object)) return fault;
   }
   return std::nullopt;
+}
+
+Identity identity_of(const RecordedReport& first) {
+  return {.vehicle = vehicle_id(first.vehicle),
+          .group = group_id(absl::AsciiStrToLower(first.group), first.vehicle),
+          .make = make_id(first.make),
+          .station = first.station,
+          .thinned = first.thinned};
 }
 
 }  // namespace harborline

@@ -14,6 +14,13 @@ namespace harborline {
 // Between a vehicle's reports, as the sensor model counts them. A vehicle may send at another rate.
 inline constexpr float kReportS = 0.1F;
 
+// What ETSI's messages give for a heading or a speed that the sender doesn't know.
+inline constexpr float kUnknownHeadingDeg = 3601;
+inline constexpr float kUnknownSpeedMps = 16383;
+
+// Any number outside the circle means that the heading is unknown.
+constexpr bool is_heading(float degrees) { return degrees >= -360 && degrees <= 360; }
+
 struct Detection {
   std::optional<std::uint32_t> id;  // The sender's own track number: a hint.
   ObjectClass kind = ObjectClass::kUnknown;
@@ -30,14 +37,20 @@ struct Detection {
 struct Report {
   WallTime measured;  // By the vehicle's clock.
   LatLon position;
-  float heading_deg = 0;
-  float speed_mps = 0;
+  float heading_deg = 0;  // Or kUnknownHeadingDeg.
+  float speed_mps = 0;    // Or kUnknownSpeedMps.
   float sigma_m = 0.5F;
   Size size;
   float range_m = 80;
   float fov_deg = 360;
   std::vector<Detection> objects;
 
+  std::optional<float> heading() const {
+    return is_heading(heading_deg) ? std::optional(heading_deg) : std::nullopt;
+  }
+  std::optional<float> speed() const {
+    return speed_mps == kUnknownSpeedMps ? std::nullopt : std::optional(speed_mps);
+  }
   void fields(auto& io) {
     io(measured, position, heading_deg, speed_mps, sigma_m, size, range_m, fov_deg, objects);
   }
@@ -76,7 +89,7 @@ struct Identity {
   bool thinned = false;   // It lists an object only as often as ETSI's CPM rules demand.
   bool on_trial = false;  // Not certified: a node sets it from the cluster file.
 
-  void fields(auto& io) { io(vehicle, group, profile); }
+  void fields(auto& io) { io(vehicle, group, profile, make, station, thinned, on_trial); }
 };
 
 // One line of a recording.
@@ -89,5 +102,8 @@ struct RecordedReport {
   Station station = Station::kVehicle;
   bool thinned = false;
 };
+
+// Whom a replay takes the sender for. Letter case doesn't tell groups apart.
+Identity identity_of(const RecordedReport& first);
 
 }  // namespace harborline

@@ -5,17 +5,28 @@
 namespace harborline::wire {
 namespace {
 
-constexpr std::string_view kPurpose = "harborline vehicle certificate 1";
+std::string_view purpose_of(const Certificate& certificate) {
+  return certificate.is_version_2() ? "harborline vehicle certificate 2" : "harborline vehicle certificate 1";
+}
+
+Bytes signed_part(Certificate certificate) {
+  Bytes bytes = encode(certificate);
+  bytes.resize(bytes.size() - sizeof(Signature));
+  Writer writer(bytes);
+  if (certificate.is_version_2()) certificate.sensor_fields(writer);
+  return bytes;
+}
 
 }  // namespace
 
 Certificate certify(const SigningKey& authority, const Identity& identity, const PublicKey& key) {
-  return {identity, key, authority.sign(kPurpose, encode(std::tie(identity, key)))};
+  Certificate certificate{identity, key};
+  certificate.signature = authority.sign(purpose_of(certificate), signed_part(certificate));
+  return certificate;
 }
 
 bool verify(const PublicKey& authority, const Certificate& certificate) {
-  return verify(authority, kPurpose, encode(std::tie(certificate.identity, certificate.key)),
-                certificate.signature);
+  return verify(authority, purpose_of(certificate), signed_part(certificate), certificate.signature);
 }
 
 }  // namespace harborline::wire

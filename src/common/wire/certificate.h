@@ -11,7 +11,13 @@ struct Certificate {
   PublicKey key{};
   Signature signature{};
 
-  void fields(auto& io) { io(identity, key, signature); }
+  // Version 2 adds the sensor's fields. It is used only where they say something, so that every other
+  // certificate still suits a client that knows version 1 alone.
+  bool is_version_2() const {
+    return identity.make != kDefaultMake || identity.station != Station::kVehicle || identity.thinned;
+  }
+  void fields(auto& io) { io(identity.vehicle, identity.group, identity.profile, key, signature); }
+  void sensor_fields(auto& io) { io(identity.make, identity.station, identity.thinned); }
 };
 
 Certificate certify(const SigningKey& authority, const Identity& identity, const PublicKey& key);

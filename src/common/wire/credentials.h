@@ -13,7 +13,10 @@ struct Credentials {
   Certificate certificate;
   std::vector<Contact> seeds;  // Nodes to ask first, and again whenever all others are silent.
 
-  void fields(auto& io) { io(key, certificate, seeds); }
+  void fields(auto& io) {
+    io(key, certificate, seeds);
+    if (has_more(io, certificate.is_version_2())) certificate.sensor_fields(io);
+  }
 };
 
 Credentials make_credentials(const SigningKey& authority, const Identity& identity, const SecretKey& key,

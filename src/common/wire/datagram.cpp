@@ -11,7 +11,14 @@ constexpr std::size_t kPieceHeaderBytes = 6;
 constexpr std::size_t kSealBytes = kNonceBytes + kPieceHeaderBytes + kTagBytes;
 
 void write_header(const Header& header, Bytes& out) {
-  std::visit([&](const auto& kind) { Writer{out}(kind.kType, kind); }, header);
+  Writer writer(out);
+  const auto* certified = std::get_if<CertifiedHeader>(&header);
+  if (certified != nullptr && certified->certificate.is_version_2()) {
+    writer(CertifiedHeader::kVersion2Type, *certified);
+    Certificate(certified->certificate).sensor_fields(writer);
+  } else {
+    std::visit([&](const auto& kind) { writer(kind.kType, kind); }, header);
+  }
 }
 
 }  // namespace
@@ -43,6 +50,10 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
   switch (type) {
     case CertifiedHeader::kType:
       reader(sealed.header.emplace<CertifiedHeader>());
+      break;
+    case CertifiedHeader::kVersion2Type:
+      reader(sealed.header.emplace<CertifiedHeader>());
+      std::get<CertifiedHeader>(sealed.header).certificate.sensor_fields(reader);
       break;
     case TicketedHeader::kType:
       reader(sealed.header.emplace<TicketedHeader>());

@@ -25,7 +25,8 @@ enum class Ticket : std::uint64_t {
 
 // From a vehicle that the node may not know.
 struct CertifiedHeader {
-  static constexpr std::uint8_t kType = 0x10;  // The protocol's version, then the kind of datagram.
+  static constexpr std::uint8_t kType = 0x10;          // The protocol's version, then the kind of datagram.
+  static constexpr std::uint8_t kVersion2Type = 0x13;  // The certificate's sensor fields follow it.
   RegionId region{};
   RunId run{};
   Certificate certificate;

@@ -20,12 +20,6 @@ constexpr Duration kSweepEvery = 10s;
 constexpr std::size_t kMaxSenders = 100'000;
 constexpr std::size_t kMaxRunsPerSender = 8;
 
-std::size_t bucket_of(const Endpoint& from, std::size_t buckets) {
-  std::size_t hash = from.port;
-  for (const std::uint8_t byte : from.address) hash = hash * 31 + byte;
-  return hash % buckets;
-}
-
 }  // namespace
 
 // One life of a client. A restart is a new run with counters of its own, so it is never locked out.
@@ -34,11 +28,13 @@ struct Gateway::Run {
   Ticket ticket{};
   ReplayWindow window;
   std::optional<std::uint32_t> last_sequence;
+  bool wants_held = false;
   Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
 };
 
 struct Gateway::Sender {
   Certificate certificate;
+  Identity identity;
   SharedKeys keys;
   Instant last_heard;
   Allowance<kSenderRate> allowance;
@@ -46,13 +42,13 @@ struct Gateway::Sender {
   Reassembler reassembler;
 };
 
-Gateway::Gateway(NodeId self, const SecretKey& key, const PublicKey& authority,
-                 std::function<bool(VehicleId, const PublicKey&)> revoked, Random random)
+Gateway::Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of,
+                 Random random)
     : self_(self),
       key_(key),
       public_key_(key.public_key()),
       authority_(authority),
-      revoked_(std::move(revoked)),
+      holder_of_(std::move(holder_of)),
       random_(std::move(random)),
       counter_(static_cast<std::uint32_t>(random_())) {}
 
@@ -101,26 +97,26 @@ std::variant<Gateway::Sender*, Refusal> Gateway::admit(const Certificate& certif
   if (sender != nullptr && sender->allowance.spent(now)) return Refusal::kTooFrequent;
   // The identity that counts is the stored one, and only the stored key's owner can seal for it.
   if (sender != nullptr && sender->certificate.signature == certificate.signature) return sender;
-  if (revoked_(vehicle, certificate.key)) return Refusal::kRevoked;
+  const std::optional<Identity> holder = holder_of_(certificate);
+  if (!holder) return Refusal::kRevoked;
 
-  auto& failed_here = failed_by_address_[bucket_of(from, kAddressBuckets)];
-  if (failed_here.spent(now) || failed_.spent(now)) return Refusal::kUnauthenticated;
+  if (!checks_.allows(from, now)) return Refusal::kUnauthenticated;
   if (sender == nullptr && senders_.size() == kMaxSenders) return Refusal::kOverloaded;
   ++certificates_checked_;
   const auto keys =
       verify(authority_, certificate) ? agree_as_node(key_, public_key_, certificate.key) : std::nullopt;
   // Certificates travel in the clear, so one changes nothing here until it comes with proof of its key.
   if (!keys || !open_piece(sealed, keys->receive, buffer_)) {
-    failed_here.charge(now);
-    failed_.charge(now);
+    checks_.charge(from, now);
     return Refusal::kUnauthenticated;
   }
   if (sender == nullptr) {
     sender = senders_.emplace(vehicle, std::make_unique<Sender>()).first->second.get();
   } else {
-    failed_here.charge(now);  // Else swapping between two good certificates would buy checks without limit.
+    checks_.charge(from, now);  // Else swapping between two good certificates would buy endless checks.
   }
   sender->certificate = certificate;
+  sender->identity = *holder;
   sender->keys = *keys;
   return sender;
 }
@@ -148,9 +144,10 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   Reader reader(*message);
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
-  request_.sender = sender.certificate.identity;
+  request_.sender = sender.identity;
   request_.region = region;
   run.last_sequence = request_.sequence;
+  run.wants_held = request_.wants_held;
   return &request_;
 }
 
@@ -166,24 +163,29 @@ void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   answer_.clear();
   Writer writer(answer_);
   writer(run.ticket);
-  const_cast<Answer&>(answer).head_fields(writer);  // A Writer only reads.
+  Answer head = answer;
+  if (!run.wants_held) head.held.reset();
+  head.head_fields(writer);
   writer.append(answer.scene.data(), answer.scene.size());
   seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out);
 }
 
 void Gateway::revocations_changed() {
-  forget_if([&](const Sender& sender) {
-    return revoked_(sender.certificate.identity.vehicle, sender.certificate.key);
+  forget_if([&](Sender& sender) {
+    const std::optional<Identity> holder = holder_of_(sender.certificate);
+    if (holder) sender.identity = *holder;
+    return !holder;
   });
 }
 
 void Gateway::sweep(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
+  checks_.forget_old(now);
   forget_if([&](const Sender& sender) { return now - sender.last_heard > kForgetAfter; });
 }
 
-void Gateway::forget_if(const std::function<bool(const Sender&)>& condition) {
+void Gateway::forget_if(const std::function<bool(Sender&)>& condition) {
   absl::erase_if(senders_, [&](const auto& entry) {
     if (!condition(*entry.second)) return false;
     for (const Run& run : entry.second->runs) tickets_.erase(run.ticket);

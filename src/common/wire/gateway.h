@@ -4,8 +4,8 @@
 
 #include <memory>
 
+#include "wire/check_budget.h"
 #include "wire/datagram.h"
-#include "wire/guards.h"
 #include "wire/messages.h"
 #include "wire/scene_codec.h"
 
@@ -20,10 +20,10 @@ struct Incomplete {
 class Gateway {
  public:
   using Opened = std::variant<const Request*, Incomplete, Refusal>;
+  // Who a certificate's holder is today, or nothing if it is revoked.
+  using HolderOf = std::function<std::optional<Identity>(const Certificate&)>;
 
-  // `revoked` is asked again of every known sender after revocations_changed.
-  Gateway(NodeId self, const SecretKey& key, const PublicKey& authority,
-          std::function<bool(VehicleId, const PublicKey&)> revoked, Random random);
+  Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of, Random random);
   ~Gateway();
 
   // The request is valid until the next call. A refusal here is to be counted, and never answered.
@@ -32,6 +32,7 @@ class Gateway {
   // Appends nothing if the vehicle is not known here.
   void seal(VehicleId vehicle, const Answer& answer, Bytes& out);
 
+  // Asks `holder_of` again of every known sender.
   void revocations_changed();
   // Forgets idle senders. Call it about once a second.
   void sweep(Instant now);
@@ -44,13 +45,6 @@ class Gateway {
   struct Run;
   struct Sender;
 
-  // A check that fails is charged to both, and a known vehicle's change of certificate to the first, so a
-  // vehicle with one good certificate never uses these up. The first keeps one forger from spending the
-  // second, which holds forgeries from every address together to a tenth of a core.
-  static constexpr Rate kFailedChecksPerAddress{.per_second = 5, .burst = 5};
-  static constexpr Rate kFailedChecks{.per_second = 1000, .burst = 50};
-  static constexpr std::size_t kAddressBuckets = 4096;
-
   Opened open_certified(const CertifiedHeader& header, const Sealed& sealed, const Endpoint& from,
                         Instant now);
   Opened open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now);
@@ -58,19 +52,18 @@ class Gateway {
                                        const Endpoint& from, Instant now);
   Run& run_of(Sender& sender, RunId id);
   Opened accept(Sender& sender, Run& run, const Piece& piece, RegionId region, Instant now);
-  void forget_if(const std::function<bool(const Sender&)>& condition);
+  void forget_if(const std::function<bool(Sender&)>& condition);
 
   NodeId self_;
   SecretKey key_;
   PublicKey public_key_;
   PublicKey authority_;
-  std::function<bool(VehicleId, const PublicKey&)> revoked_;
+  HolderOf holder_of_;
   Random random_;
 
   absl::flat_hash_map<VehicleId, std::unique_ptr<Sender>> senders_;
   absl::flat_hash_map<Ticket, Sender*> tickets_;
-  std::vector<Allowance<kFailedChecksPerAddress>> failed_by_address_{kAddressBuckets};
-  Allowance<kFailedChecks> failed_;
+  CheckBudget checks_;
   std::uint64_t certificates_checked_ = 0;
   std::uint32_t counter_;
   Instant next_sweep_ = Instant::min();

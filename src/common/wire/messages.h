@@ -10,12 +10,27 @@
 
 namespace harborline::wire {
 
+// Whether a last, optional part of a layout is there: it is read if bytes are left, and written if needed.
+inline bool has_more(const Reader& reader, bool /*needed*/) { return !reader.rest().empty(); }
+bool has_more(const auto& /*writer*/, bool needed) { return needed; }
+
+// Codes flags as the bits of one byte, lowest first.
+void flag_byte(auto& io, std::same_as<bool> auto&... flags) {
+  unsigned bit = 0;
+  std::uint8_t byte = 0;
+  ((byte |= static_cast<unsigned>(flags) << bit++), ...);
+  io(byte);
+  if constexpr (std::is_same_v<decltype(io), Reader&>) {
+    bit = 0;
+    ((flags = (byte >> bit++ & 1U) != 0), ...);
+  }
+}
+
 // The last scene that the client holds whole, which the answer may build on.
 struct Acknowledged {
   SegmentId segment{};
   FrameNumber frame{};
-  // Sent as the frame's top bit. To a node that knows no runs, that names no frame, so it sends a whole
-  // scene.
+  // Sent as the frame's top bit.
   bool reads_runs = true;
 
   void fields(auto& io) {
@@ -37,10 +52,19 @@ struct Request {
   std::optional<Acknowledged> acknowledged;
   Report report;
   WallTime sent;  // The vehicle's time of day when it sealed this copy.
+  bool wants_held = false;
+  bool wants_uncertainty = false;
 
-  void fields(auto& io) { io(sender, sequence, region, route_digest, resent, acknowledged, report, sent); }
+  void fields(auto& io) {
+    head_fields(io);
+    io(sender, region, report);
+  }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
-  void head_fields(auto& io) { io(sequence, sent, route_digest, resent, acknowledged); }
+  void head_fields(auto& io) {
+    io(sequence, sent, route_digest);
+    flag_byte(io, resent, wants_held, wants_uncertainty);
+    io(acknowledged);
+  }
 };
 
 struct Contact {
@@ -69,9 +93,17 @@ struct Answer {
   std::optional<Refusal> refusal;
   std::optional<Steering> steering;  // Only when the client's is out of date.
   ByteView scene;                    // From a SceneEncoder. Empty with a refusal.
+  std::optional<bool> held;          // Whether the vehicle has a held flag, if its dossier is at hand.
 
   // What a node sends between the ticket and the scene.
-  void head_fields(auto& io) { io(sequence, stale, refusal, steering); }
+  void head_fields(auto& io) {
+    bool held_known = held.has_value();
+    bool is_held = held.value_or(false);
+    io(sequence);
+    flag_byte(io, stale, held_known, is_held);
+    io(refusal, steering);
+    held = held_known ? std::optional(is_held) : std::nullopt;
+  }
 };
 
 }  // namespace harborline::wire

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "wire/messages.h"
+
 namespace harborline::wire {
 namespace {
 
@@ -77,16 +79,17 @@ Vec2 read_pair(Reader& reader, float steps) {
 
 void write_object(const Detection& object, Writer& writer) {
   const std::uint32_t id = object.id.value_or(0);
+  const bool has_heading = object.heading_deg && is_heading(*object.heading_deg);
   const std::uint8_t form = raw(object.kind) | (object.id ? kHasIdLow : 0) |
                             (id > UINT16_MAX ? kHasIdHigh : 0) | (object.velocity ? kHasVelocity : 0) |
-                            (object.heading_deg ? kHasHeading : 0) | (object.size != Size{} ? kHasSize : 0);
+                            (has_heading ? kHasHeading : 0) | (object.size != Size{} ? kHasSize : 0);
   writer(form, pair_of(object.offset, kOffsetStepsPerM),
          quantise<std::uint8_t>(object.sigma_m, kObjectSigmaStepsPerM),
          quantise<std::uint8_t>(object.confidence, kConfidenceSteps));
   if (form & kHasIdLow) writer(static_cast<std::uint16_t>(id));
   if (form & kHasIdHigh) writer(static_cast<std::uint16_t>(id >> 16));
   if (object.velocity) writer(pair_of(*object.velocity, kHundredths));
-  if (object.heading_deg) writer(heading_steps<std::uint8_t>(*object.heading_deg));
+  if (has_heading) writer(heading_steps<std::uint8_t>(*object.heading_deg));
   if (form & kHasSize) writer(box_of(object.size));
 }
 
@@ -114,11 +117,14 @@ void write_report(const Report& report, Bytes& out) {
   };
   Writer writer(out);
   writer(report.measured, arc(report.position.lat), arc(report.position.lon),
-         heading_steps<std::uint16_t>(report.heading_deg),
-         quantise<std::int16_t>(report.speed_mps, kHundredths), hundredths(report.sigma_m),
+         heading_steps<std::uint16_t>(report.heading().value_or(0)),
+         quantise<std::int16_t>(report.speed().value_or(0), kHundredths), hundredths(report.sigma_m),
          box_of(report.size), quantise<std::uint16_t>(report.range_m, kRangeStepsPerM),
          hundredths(report.fov_deg), static_cast<std::uint8_t>(report.objects.size()));
   for (const Detection& object : report.objects) write_object(object, writer);
+  bool heading_unknown = !report.heading();
+  bool speed_unknown = !report.speed();
+  if (heading_unknown || speed_unknown) flag_byte(writer, heading_unknown, speed_unknown);
 }
 
 // Flattened so that the reader stays in registers across some 500 fields.
@@ -135,6 +141,14 @@ void write_report(const Report& report, Bytes& out) {
   report.fov_deg = read_hundredths(reader);
   report.objects.assign(read<std::uint8_t>(reader), {});
   for (Detection& object : report.objects) read_object(reader, object);
+  if (!reader.rest().empty()) {
+    bool heading_unknown = false;
+    bool speed_unknown = false;
+    flag_byte(reader, heading_unknown, speed_unknown);
+    if (heading_unknown) report.heading_deg = kUnknownHeadingDeg;
+    if (speed_unknown) report.speed_mps = kUnknownSpeedMps;
+    if (!heading_unknown && !speed_unknown) reader.fail();
+  }
   return reader.ok() && reader.rest().empty() && !fault_in(report);
 }
 

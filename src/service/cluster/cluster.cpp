@@ -18,12 +18,6 @@ const Item* first_of(const std::vector<Item>& items, const auto& matches) {
 
 void Cluster::place_regions() { placement = place(placement, city->region_count(), active_nodes()); }
 
-void Cluster::revoke(VehicleId vehicle, const wire::PublicKey& key) {
-  if (is_revoked(vehicle, key)) return;
-  const std::pair entry{vehicle, key};
-  revoked_vehicles.insert(std::ranges::upper_bound(revoked_vehicles, entry), entry);
-}
-
 const Node* Cluster::find(NodeId id) const {
   const auto found = std::ranges::lower_bound(nodes, id, {}, &Node::id);
   return found != nodes.end() && found->id == id ? &*found : nullptr;
@@ -86,7 +80,17 @@ std::vector<wire::Contact> Cluster::contacts_of(RegionId region) const {
 }
 
 bool Cluster::is_revoked(VehicleId vehicle, const wire::PublicKey& key) const {
-  return std::ranges::binary_search(revoked_vehicles, std::pair{vehicle, key});
+  const auto sole = sole_keys.find(vehicle);
+  return (sole != sole_keys.end() && sole->second != key) || revoked_keys.contains({vehicle, key});
+}
+
+std::optional<Identity> Cluster::holder_of(const wire::Certificate& certificate) const {
+  const VehicleId vehicle = certificate.identity.vehicle;
+  if (is_revoked(vehicle, certificate.key)) return std::nullopt;
+  const auto listed = vehicles.find(vehicle);
+  Identity identity = listed == vehicles.end() ? certificate.identity : listed->second.identity();
+  identity.on_trial = trial_makes.contains(identity.make) || trial_groups.contains(identity.group);
+  return identity;
 }
 
 }  // namespace harborline::cluster

@@ -1,14 +1,18 @@
-// What the cluster file says: the nodes, the map, who may operate, revoked keys and settings. No I/O.
+// What the cluster file says: the nodes, the map, who may operate and report, and settings. No I/O.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/endpoint.h"
 #include "city/city.h"
+#include "cluster/enrolment.h"
 #include "cluster/placement.h"
 #include "trust/sensor_model.h"
+#include "wire/certificate.h"
 #include "wire/messages.h"
 
 namespace harborline::cluster {
@@ -23,7 +27,7 @@ enum class Standing : std::uint8_t {
 struct Node {
   NodeId id{};
   std::string name;
-  Endpoint endpoint;  // UDP for vehicles and TCP for links. The address is `host`, resolved on loading.
+  Endpoint endpoint;  // UDP for vehicles and TCP for links. The address is zeros until `host` resolves.
   wire::PublicKey key{};
   std::string host;
   std::uint16_t metrics_port = 0;
@@ -32,14 +36,23 @@ struct Node {
   bool is_revoked() const { return standing == Standing::kRevoked; }
   bool is_resolved() const { return endpoint.address != Endpoint{}.address; }
   wire::Contact contact() const { return {id, endpoint, key}; }
-  void fields(auto& io) { io(id, name, host, endpoint.port, metrics_port, key, standing); }
 };
 
 struct Operator {
   std::string name;
   wire::PublicKey key{};
+};
 
-  void fields(auto& io) { io(name, key); }
+// A change that the authority signed, for the audit.
+struct Act {
+  std::uint64_t version = 0;  // Of the cluster file that made it.
+  WallTime time;
+  std::string operator_name;
+  std::string kind;     // Such as "rekey" or "node_replaced". docs/runbook.md lists them.
+  std::string subject;  // The name of the vehicle, node, operator, make or group.
+  std::string detail;
+
+  bool operator==(const Act&) const = default;
 };
 
 // To build one in memory, set `city` and `nodes`, and call place_regions.
@@ -51,12 +64,20 @@ struct Cluster {
   wire::PublicKey authority{};
   std::vector<Node> nodes;  // In rising order of id. Revoked ones stay, so that no id is used twice.
   std::vector<Operator> operators;
-  std::vector<std::pair<VehicleId, wire::PublicKey>> revoked_vehicles;  // Sorted.
   Placement placement;
+  // The enrolments so far. One here outranks the vehicle's certificate, and any directory's registry.
+  std::map<VehicleId, Enrolment> vehicles;
+  // For each vehicle that was ever revoked or rekeyed, the one key that still speaks for it, if any. Naming
+  // the good key shuts out every other, including those of which no record is left.
+  std::map<VehicleId, std::optional<wire::PublicKey>> sole_keys;
+  std::set<std::pair<VehicleId, wire::PublicKey>> revoked_keys;  // Format 1 named the bad keys instead.
+  bool hold_all_flags = false;                                   // No flag is worked off by evidence.
+  std::map<MakeId, std::string> trial_makes;
+  std::map<GroupId, std::string> trial_groups;
+  std::vector<Act> history;  // Oldest first.
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.
   void place_regions();
-  void revoke(VehicleId vehicle, const wire::PublicKey& key);
 
   const Node* find(NodeId id) const;
   // Of the nodes that are not revoked.
@@ -77,6 +98,8 @@ struct Cluster {
   std::vector<NodeId> members_of(RegionId region) const;
   std::vector<wire::Contact> contacts_of(RegionId region) const;
   bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;
+  // Who the certificate's holder is today, or nothing if its key is revoked. It checks no signature.
+  std::optional<Identity> holder_of(const wire::Certificate& certificate) const;
 };
 
 }  // namespace harborline::cluster

@@ -15,8 +15,12 @@ struct ClusterFile {
 
 Bytes sign_cluster(const Cluster& cluster, const wire::SigningKey& authority);
 
-// Verifies and decodes, and resolves the nodes' host names. A name that doesn't resolve leaves its node with
-// an address of zeros. While the map is unchanged, the result shares `previous`'s city. Throws Error.
+// Verifies and decodes, and never waits for DNS: a node has the address that its host spells out, or that
+// `previous` has for that host, or else zeros. While the map is unchanged, the result shares `previous`'s
+// city. Throws Error.
 ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous = nullptr);
+
+// Looks up every host name, which may block for many seconds. One that doesn't resolve keeps its address.
+ClusterFile resolve_hosts(const ClusterFile& file);
 
 }  // namespace harborline::cluster

@@ -1,18 +1,33 @@
 #include "cluster/composed.h"
 
+#include <unicase.h>
 #include <uninorm.h>
 
 #include <memory>
 
 namespace harborline::cluster {
+namespace {
 
-std::string composed(std::string_view text) {
+std::string converted(std::string_view text, const auto& convert) {
   std::size_t size = 0;
-  const auto* bytes = reinterpret_cast<const std::uint8_t*>(text.data());
   const std::unique_ptr<std::uint8_t, decltype(&free)> result(
-      u8_normalize(UNINORM_NFC, bytes, text.size(), nullptr, &size), free);
+      convert(reinterpret_cast<const std::uint8_t*>(text.data()), &size), free);
   if (!result) throw std::bad_alloc();
   return {result.get(), result.get() + size};
+}
+
+}  // namespace
+
+std::string composed(std::string_view text) {
+  return converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
+    return u8_normalize(UNINORM_NFC, bytes, text.size(), nullptr, size);
+  });
+}
+
+std::string folded(std::string_view text) {
+  return converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
+    return u8_casefold(bytes, text.size(), nullptr, UNINORM_NFC, nullptr, size);
+  });
 }
 
 }  // namespace harborline::cluster

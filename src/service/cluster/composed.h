@@ -9,4 +9,7 @@ namespace harborline::cluster {
 // tell them apart.
 std::string composed(std::string_view text);
 
+// The same for all spellings that differ only in that form or in letter case.
+std::string folded(std::string_view text);
+
 }  // namespace harborline::cluster

@@ -62,15 +62,17 @@ void Directory::write_operator_key(const MemberKey& key) const {
   wire::write_key_file(root_ / "operator.key", "operator", key);
 }
 
-ClusterFile Directory::cluster_file() const { return read_cluster(cluster_path(), operator_key().authority); }
+ClusterFile Directory::cluster_file() const {
+  return resolve_hosts(read_cluster(cluster_path(), operator_key().authority));
+}
 
 ClusterFile Directory::cluster_file(const NodeFolder& node) const {
   require_cluster();
   const wire::PublicKey authority = node.key().authority;
   ClusterFile given = read_cluster(cluster_path(), authority);
-  if (!std::filesystem::exists(node.cluster_path())) return given;
+  if (!std::filesystem::exists(node.cluster_path())) return resolve_hosts(given);
   ClusterFile passed_on = read_cluster(node.cluster_path(), authority, given.cluster.get());
-  return passed_on.cluster->version > given.cluster->version ? passed_on : given;
+  return resolve_hosts(passed_on.cluster->version > given.cluster->version ? passed_on : given);
 }
 
 }  // namespace harborline::cluster

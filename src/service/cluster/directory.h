@@ -62,7 +62,7 @@ class Directory {
   MemberKey operator_key() const;
   void write_operator_key(const MemberKey& key) const;
 
-  // As the operator sees it.
+  // Both resolve the nodes' host names. As the operator sees it.
   ClusterFile cluster_file() const;
   // As a node sees it: the newer of the directory's and the node's own.
   ClusterFile cluster_file(const NodeFolder& node) const;

@@ -28,6 +28,9 @@ std::string line_of(const Enrolment& enrolment) {
   const nlohmann::json line{{"format", kFormat},
                             {"name", enrolment.name},
                             {"group", enrolment.group},
+                            {"make", enrolment.make},
+                            {"roadside", enrolment.station == Station::kRoadside},
+                            {"thinned", enrolment.thinned},
                             {"profile", enrolment.profile},
                             {"key_number", enrolment.key_number}};
   // The leading break keeps this line whole even if a crash cut the one before it short.
@@ -39,7 +42,13 @@ std::optional<Enrolment> enrolment_in(const std::string& text) {
   const auto line = nlohmann::json::parse(text, nullptr, false);
   if (line.is_discarded()) return std::nullopt;
   if (line.at("format") != kFormat) throw Error("written by a later version of harborline");
-  return Enrolment{line.at("name"), line.at("group"), line.at("profile"), line.at("key_number")};
+  return Enrolment{.name = line.at("name"),
+                   .group = line.at("group"),
+                   .make = line.value("make", ""),
+                   .station = line.value("roadside", false) ? Station::kRoadside : Station::kVehicle,
+                   .thinned = line.value("thinned", false),
+                   .profile = line.at("profile"),
+                   .key_number = line.at("key_number")};
 }
 
 }  // namespace
@@ -52,7 +61,8 @@ void Registry::read_new_lines() {
   // A line with no end is still being written.
   for (std::string text; std::getline(file, text) && !file.eof();) {
     try {
-      if (auto enrolment = enrolment_in(text)) remember(*enrolment);
+      const auto enrolment = enrolment_in(text);
+      if (enrolment && !published_.contains(vehicle_id(enrolment->name))) remember(*enrolment);
     } catch (const std::exception& error) {
       throw Error("{}:{}: {}", path_.string(), lines_read_ + 1, error.what());
     }
@@ -76,17 +86,35 @@ void Registry::record(const Enrolment& enrolment) {
   remember(enrolment);
 }
 
-void Registry::remember(const Enrolment& enrolment) {
-  vehicles_.insert_or_assign(vehicle_id(enrolment.name), enrolment);
+void Registry::remember(Enrolment enrolment) {
   names_.try_emplace(composed(enrolment.name), enrolment.name);
-  groups_.try_emplace(composed(enrolment.group), enrolment.group);
+  enrolment.group = groups_.try_emplace(folded(enrolment.group), enrolment.group).first->second;
+  enrolment.make = makes_.try_emplace(folded(enrolment.make), enrolment.make).first->second;
+  const VehicleId id = vehicle_id(enrolment.name);
+  vehicles_.insert_or_assign(id, std::move(enrolment));
 }
 
-Enrolment Registry::enrol(std::string_view name, std::string_view group) {
-  if (auto known = find(vehicle_id(name)); known && known->name == name) return std::move(*known);
-  Enrolment enrolment{std::string(name), std::string(group)};
+void Registry::adopt(const Cluster& cluster) {
+  const std::lock_guard lock(mutex_);
+  vehicles_.clear();
+  groups_.clear();
+  makes_.clear();
+  for (const auto& [id, group] : cluster.trial_groups) groups_[folded(group)] = group;
+  for (const auto& [id, make] : cluster.trial_makes) makes_[folded(make)] = make;
+  published_.clear();
+  for (const auto& [id, enrolment] : cluster.vehicles) {
+    published_.insert(id);
+    remember(enrolment);
+  }
+  bytes_read_ = lines_read_ = 0;
+  read_new_lines();
+}
+
+Enrolment Registry::enrol(const Enrolment& enrolment) {
+  const VehicleId id = vehicle_id(enrolment.name);
+  if (auto known = find(id); known && known->name == enrolment.name) return std::move(*known);
   record(enrolment);
-  return enrolment;
+  return find(id).value_or(enrolment);
 }
 
 void Registry::sync() const {
@@ -113,14 +141,27 @@ std::string Registry::name_as_enrolled(std::string_view name) {
   return found == names_.end() ? std::string(name) : found->second;
 }
 
-std::string Registry::group_as_enrolled(std::string_view group) {
+std::string Registry::group_as_enrolled(std::string_view group) { return spelling_in(groups_, group); }
+std::string Registry::make_as_enrolled(std::string_view make) { return spelling_in(makes_, make); }
+
+std::string Registry::spelling_in(const Spellings& spellings, std::string_view text) {
   const std::lock_guard lock(mutex_);
-  const auto found = groups_.find(composed(group));
-  return found == groups_.end() ? std::string(group) : found->second;
+  const auto found = spellings.find(folded(text));
+  return found == spellings.end() ? std::string(text) : found->second;
 }
 
-Issuer::Issuer(const wire::SigningKey& authority, std::shared_ptr<const Cluster> cluster)
-    : authority_(authority), cluster_(std::move(cluster)), active_nodes_(cluster_->active_nodes()) {}
+std::map<VehicleId, Enrolment> Registry::all() {
+  const std::lock_guard lock(mutex_);
+  read_new_lines();
+  return {vehicles_.begin(), vehicles_.end()};
+}
+
+Issuer::Issuer(const wire::SigningKey& authority, const std::shared_ptr<const Cluster>& cluster)
+    : authority_(authority) {
+  for (const Node& node : cluster->nodes) {
+    if (node.standing == Standing::kActive && node.is_resolved()) contacts_.push_back(node.contact());
+  }
+}
 
 wire::SecretKey Issuer::key_of(const Enrolment& enrolment) const {
   const Bytes subject = encode(std::tuple{std::string("vehicle key"), enrolment.name, enrolment.key_number});
@@ -132,14 +173,13 @@ wire::SecretKey Issuer::key_of(const Enrolment& enrolment) const {
 }
 
 wire::Credentials Issuer::credentials_of(const Enrolment& enrolment) const {
+  if (contacts_.empty()) throw Error("no node's host name resolves from here, so vehicles could reach none");
   const Identity identity = enrolment.identity();
-  const std::size_t count = std::min(kSeeds, active_nodes_.size());
-  const std::size_t first = raw(identity.vehicle) % active_nodes_.size();
+  const std::size_t count = std::min(kSeeds, contacts_.size());
+  const std::size_t first = raw(identity.vehicle) % contacts_.size();
   std::vector<wire::Contact> seeds;
-  for (std::size_t seed = 0; seed < count; ++seed) {
-    const std::size_t index = (first + seed * active_nodes_.size() / count) % active_nodes_.size();
-    seeds.push_back(cluster_->find(active_nodes_[index])->contact());
-  }
+  for (std::size_t seed = 0; seed < count; ++seed)
+    seeds.push_back(contacts_[(first + seed * contacts_.size() / count) % contacts_.size()]);
   return wire::make_credentials(authority_, identity, key_of(enrolment), std::move(seeds));
 }
 

@@ -1,8 +1,9 @@
 // The enrolled vehicles. The file holds no secret: a vehicle's key is derived from the authority's, its name
-// and a count of its rekeyings, so every copy of the directory issues the same credentials.
+// and its key's number, so every copy of the directory issues the same credentials.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 #include <optional>
@@ -12,24 +13,15 @@
 
 namespace harborline::cluster {
 
-struct Enrolment {
-  std::string name;
-  std::string group;  // Empty when the vehicle is alone in its group.
-  SensorProfile profile;
-  std::uint32_t key_number = 0;  // Rises with each rekeying.
-
-  Identity identity() const { return {vehicle_id(name), group_id(group, name), profile}; }
-  bool operator==(const Enrolment&) const = default;
-};
-
 // Safe across threads, and across processes that share the directory.
 class Registry {
  public:
   explicit Registry(const Directory& directory);
 
-  // Enrols the vehicle with the default sensor profile, unless it is enrolled already, in which case it keeps
-  // the group that it has. Returns what is on record.
-  Enrolment enrol(std::string_view name, std::string_view group);
+  // Takes in the cluster file's enrolments and spellings, which outrank the directory's.
+  void adopt(const Cluster& cluster);
+  // Records the enrolment unless the vehicle is enrolled already, and returns what is on record.
+  Enrolment enrol(const Enrolment& enrolment);
   // Records the enrolment, in place of any earlier one of that name.
   void record(const Enrolment& enrolment);
   // Makes all that was recorded survive a power cut.
@@ -37,25 +29,30 @@ class Registry {
 
   // These two also see what other processes have enrolled since.
   std::optional<Enrolment> find(VehicleId vehicle);
-  // The id in hexadecimal, if the vehicle was enrolled from another copy of the directory.
+  // The id in hexadecimal, if the vehicle is not known here.
   std::string name_of(VehicleId vehicle);
+  std::map<VehicleId, Enrolment> all();
 
-  // The text, unless it is enrolled only in another Unicode form. Ids are hashes of bytes, so the form that
-  // was enrolled first stands for the others.
+  // Ids are hashes of bytes, so the spelling that was enrolled first stands for those that differ from it in
+  // Unicode form or, for a group or make, in letter case.
   std::string name_as_enrolled(std::string_view name);
   std::string group_as_enrolled(std::string_view group);
+  std::string make_as_enrolled(std::string_view make);
 
  private:
-  using Spellings = absl::flat_hash_map<std::string, std::string>;  // By their composed form.
+  using Spellings = absl::flat_hash_map<std::string, std::string>;  // By their plainest form.
 
   void read_new_lines();
-  void remember(const Enrolment& enrolment);
+  void remember(Enrolment enrolment);
+  std::string spelling_in(const Spellings& spellings, std::string_view text);
 
   std::filesystem::path path_;
   std::mutex mutex_;
   absl::flat_hash_map<VehicleId, Enrolment> vehicles_;
   Spellings names_;
   Spellings groups_;
+  Spellings makes_;
+  absl::flat_hash_set<VehicleId> published_;
   std::uint64_t bytes_read_ = 0;
   std::uint64_t lines_read_ = 0;
 };
@@ -63,16 +60,15 @@ class Registry {
 // Makes vehicles' credentials, in memory. Safe across threads.
 class Issuer {
  public:
-  Issuer(const wire::SigningKey& authority, std::shared_ptr<const Cluster> cluster);
+  Issuer(const wire::SigningKey& authority, const std::shared_ptr<const Cluster>& cluster);
 
   wire::SecretKey key_of(const Enrolment& enrolment) const;
-  // Its seeds are a few active nodes, which differ from vehicle to vehicle.
+  // Its seeds are a few active nodes, which differ from vehicle to vehicle. Throws Error if none resolves.
   wire::Credentials credentials_of(const Enrolment& enrolment) const;
 
  private:
   wire::SigningKey authority_;
-  std::shared_ptr<const Cluster> cluster_;
-  std::vector<NodeId> active_nodes_;
+  std::vector<wire::Contact> contacts_;
 };
 
 }  // namespace harborline::cluster

@@ -12,8 +12,8 @@ Door::Door(Context& context, const wire::SecretKey& key)
     : context_(context),
       gateway_(
           context.self, key, context.cluster->authority,
-          [&context](VehicleId vehicle, const wire::PublicKey& held) {
-            return context.cluster->is_revoked(vehicle, held);
+          [&context](const wire::Certificate& certificate) {
+            return context.cluster->holder_of(certificate);
           },
           [&context] { return context.driver.random(); }) {}
 
@@ -26,7 +26,7 @@ std::optional<wire::Steering> Door::steering(const Route& route, std::uint32_t c
     members.insert(members.begin(), *route.leader);
   }
   for (const NodeId member : members) {
-    if (const cluster::Node* node = context_.cluster->find(member))
+    if (const cluster::Node* node = context_.cluster->find(member); node != nullptr && node->is_resolved())
       steering.contacts.push_back(node->contact());
   }
   return steering;

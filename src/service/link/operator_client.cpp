@@ -144,6 +144,7 @@ class OperatorClient::Worker final : public Mesh::Events {
     try {
       cluster::ClusterFile file = cluster::open_cluster(std::move(bytes), known->authority, known.get());
       if (file.cluster->version <= known->version) return;
+      file = cluster::resolve_hosts(file);
       newest_ = file.cluster;
       mesh_.set_cluster(std::move(file));
       subscribe_where_missing();

@@ -201,7 +201,7 @@ class Node {
                                    [](auto& node) { return !node.is_revoked() && !node.is_resolved(); });
     };
     if (unresolved(*file_.cluster) == 0) return;
-    auto again = cluster::open_cluster(*file_.bytes, file_.cluster->authority, file_.cluster.get());
+    auto again = cluster::resolve_hosts(file_);
     if (unresolved(*again.cluster) < unresolved(*file_.cluster)) use(std::move(again));
   }
 

@@ -44,14 +44,18 @@ void each_number(auto& model, auto&& visit) {
 
 SensorModel read_sensor_model(const std::filesystem::path& path) {
   InputFile file(path);
+  return parse_sensor_model(file.read_all(kMaxFileBytes), file.name());
+}
+
+SensorModel parse_sensor_model(std::string_view text, std::string_view source) {
   Json json;
   try {
-    json = Json::parse(file.read_all(kMaxFileBytes));
+    json = Json::parse(text);
   } catch (const Json::exception& fault) {
-    throw Error("{}: {}", file.name(), fault.what());
+    throw Error("{}: {}", source, fault.what());
   }
   if (!json.contains("format") || json["format"] != kSensorModelFormat) {
-    throw Error("{}: not a sensor model: \"format\" must be {}", file.name(), kSensorModelFormat);
+    throw Error("{}: not a sensor model: \"format\" must be {}", source, kSensorModelFormat);
   }
   SensorModel model;
   each_number(model, [&](const std::string& name, float& value, Limits limits) {
@@ -59,7 +63,7 @@ SensorModel read_sensor_model(const std::filesystem::path& path) {
     if (!json.contains(pointer)) return;
     const Json& given = json[pointer];
     if (!given.is_number() || given.get<float>() < limits.low || given.get<float>() > limits.high) {
-      throw Error("{}: {} must be a number from {} to {}", file.name(), name, limits.low, limits.high);
+      throw Error("{}: {} must be a number from {} to {}", source, name, limits.low, limits.high);
     }
     value = given.get<float>();
   });

@@ -11,6 +11,8 @@ namespace harborline::trust {
 // A field that is left out keeps its default. Throws Error, naming the file and the cause.
 SensorModel read_sensor_model(const std::filesystem::path& path);
 
+SensorModel parse_sensor_model(std::string_view text, std::string_view source);
+
 std::string to_json(const SensorModel& model);
 
 }  // namespace harborline::trust

@@ -20,12 +20,23 @@ std::optional<std::string> fault_in_name(const std::string& name) {
 
 }  // namespace
 
+Station station_in(const std::string& word, std::string_view origin) {
+  for (const Station station : {Station::kVehicle, Station::kRoadside}) {
+    if (absl::AsciiStrToLower(word) == name_of(station)) return station;
+  }
+  throw Error("{}station is \"{}\", and must be vehicle or roadside", origin, word);
+}
+
 cluster::Enrolment Application::applied_to(cluster::Enrolment enrolment) const {
   enrolment.name = name;
   enrolment.group = group.value_or(enrolment.group);
+  enrolment.make = make.value_or(enrolment.make);
+  enrolment.station = station.value_or(enrolment.station);
+  enrolment.thinned = thinned.value_or(enrolment.thinned);
   if (name.empty()) throw Error("{}the vehicle has no name", origin);
   if (const auto fault = fault_in_name(name)) throw Error("{}the name {}", origin, *fault);
   if (const auto fault = fault_in_name(enrolment.group)) throw Error("{}the group {}", origin, *fault);
+  if (const auto fault = fault_in_name(enrolment.make)) throw Error("{}the make {}", origin, *fault);
   for (std::size_t index = 0; index < profile.size(); ++index) {
     const ProfileField& field = kProfileFields[index];
     float& value = enrolment.profile.*field.member;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/progress.h"
+#include "cluster/composed.h"
 
 namespace harborline::admin {
 namespace {
@@ -19,20 +20,40 @@ std::string file_name_of(std::string_view name) {
   return text + ".key";
 }
 
-Application as_enrolled(Application vehicle, cluster::Registry& registry) {
-  vehicle.name = registry.name_as_enrolled(vehicle.name);
-  if (vehicle.group) vehicle.group = registry.group_as_enrolled(*vehicle.group);
-  return vehicle;
+// The applications as enrolments. Two spellings of one group would count as independent witnesses, so each
+// group and make takes the first on record, or else the first in the list.
+std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles,
+                                              cluster::Registry& registry) {
+  std::map<std::string, std::string> groups;
+  std::map<std::string, std::string> makes;
+  const auto first_in = [](auto& spellings, const std::string& text) {
+    return spellings.try_emplace(cluster::folded(text), text).first->second;
+  };
+  std::vector<cluster::Enrolment> enrolments;
+  for (Application& vehicle : vehicles) {
+    vehicle.name = registry.name_as_enrolled(vehicle.name);
+    const auto known = registry.find(vehicle_id(vehicle.name));
+    cluster::Enrolment& enrolment =
+        enrolments.emplace_back(vehicle.applied_to(known.value_or(cluster::Enrolment{})));
+    enrolment.group = first_in(groups, registry.group_as_enrolled(enrolment.group));
+    enrolment.make = first_in(makes, registry.make_as_enrolled(enrolment.make));
+  }
+  return enrolments;
 }
 
-// The record comes first, so that no credentials exist that `revoke` doesn't know of.
-std::vector<Issued> issue(cluster::Registry& registry, const cluster::Issuer& issuer,
-                          const std::vector<cluster::Enrolment>& enrolments,
+std::string description_of(const cluster::Enrolment& enrolment) {
+  return fmt::format("group \"{}\", make \"{}\", {}{}", enrolment.group, enrolment.make,
+                     name_of(enrolment.station), enrolment.thinned ? ", thinned" : "");
+}
+
+std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolment>& enrolments,
                           const std::filesystem::path& folder) {
+  cluster::Registry& registry = next.registry();
   for (const cluster::Enrolment& enrolment : enrolments) {
     if (registry.find(vehicle_id(enrolment.name)) != enrolment) registry.record(enrolment);
   }
-  registry.sync();
+  if (std::filesystem::exists(next.directory().registry_path())) registry.sync();
+  const cluster::Issuer issuer(next.directory().authority(), next.before().cluster);
   std::vector<Issued> issued;
   Progress progress;
   for (const cluster::Enrolment& enrolment : enrolments) {
@@ -45,57 +66,63 @@ std::vector<Issued> issue(cluster::Registry& registry, const cluster::Issuer& is
 
 }  // namespace
 
-std::vector<Issued> enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,
-                          const std::filesystem::path& folder) {
-  const auto cluster = directory.cluster_file().cluster;
-  const cluster::Issuer issuer(directory.authority(), cluster);
-  cluster::Registry registry(directory);
-  std::vector<cluster::Enrolment> enrolments;
-  for (const Application& given : vehicles) {
-    const Application vehicle = as_enrolled(given, registry);
-    const VehicleId id = vehicle_id(vehicle.name);
-    const auto known = registry.find(id);
-    enrolments.push_back(vehicle.applied_to(known.value_or(cluster::Enrolment{})));
-    if (!known) continue;
-    // Its old certificate would stay valid beside the new one.
-    if (*known != enrolments.back())
-      throw Error("{}\"{}\" is enrolled with another group or profile: use `rekey`", vehicle.origin,
-                  vehicle.name);
-    if (cluster->is_revoked(id, issuer.key_of(*known).public_key()))
-      throw Error("{}\"{}\" is revoked: use `rekey` to admit it again", vehicle.origin, vehicle.name);
-  }
-  std::filesystem::create_directories(folder);
-  return issue(registry, issuer, enrolments, folder);
-}
-
-std::vector<cluster::Enrolment> revoke_vehicles(Publication& next, const std::vector<Application>& vehicles) {
-  const cluster::Issuer issuer(next.directory().authority(), next.before().cluster);
-  cluster::Registry registry(next.directory());
-  std::vector<cluster::Enrolment> enrolments;
-  for (const Application& vehicle : vehicles) {
-    const VehicleId id = vehicle_id(registry.name_as_enrolled(vehicle.name));
-    const auto known = registry.find(id);
-    if (!known) throw Error("{}no vehicle named \"{}\" is enrolled", vehicle.origin, vehicle.name);
-    next.draft().revoke(id, issuer.key_of(*known).public_key());
-    enrolments.push_back(*known);
-  }
-  return enrolments;
-}
-
-Rekeyed rekey(const cluster::Directory& directory, const std::vector<Application>& vehicles,
-              const std::filesystem::path& folder) {
+Enrolled enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,
+               const std::filesystem::path& folder) {
   Publication next(directory);
-  std::vector<cluster::Enrolment> enrolments = revoke_vehicles(next, vehicles);
-  cluster::Registry registry(directory);
+  const cluster::Issuer issuer(directory.authority(), next.before().cluster);
+  const std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
+  bool any_new = false;
+  bool any_changed = false;
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
-    enrolments[index] = as_enrolled(vehicles[index], registry).applied_to(enrolments[index]);
-    ++enrolments[index].key_number;
+    const cluster::Enrolment& enrolment = enrolments[index];
+    const VehicleId id = vehicle_id(enrolment.name);
+    const auto known = next.registry().find(id);
+    if (known && (known->group != enrolment.group || known->profile != enrolment.profile))
+      throw Error("{}\"{}\" is enrolled with another group or profile: use `rekey`", vehicles[index].origin,
+                  enrolment.name);
+    if (next.draft().is_revoked(id, issuer.key_of(enrolment).public_key()))
+      throw Error("{}\"{}\" is revoked: use `rekey` to admit it again", vehicles[index].origin,
+                  enrolment.name);
+    if (known == enrolment && next.draft().vehicles.contains(id)) continue;
+    (known && known != enrolment ? any_changed : any_new) = true;
+    next.draft().vehicles[id] = enrolment;
+    next.note("enrol", enrolment.name, description_of(enrolment));
   }
   std::filesystem::create_directories(folder);
-  // Before the registry moves on, so that an interrupted rekeying leaves no old key in force and forgotten.
+  // A newcomer's certificate says all that a node needs, so with no node in reach its listing can wait for
+  // the next version, and can't be made from a stale one.
+  std::optional<Survey> survey;
+  if (any_changed || (any_new && reaches_any_node(next.before()))) survey = next.publish();
+  return {issue(next, enrolments, folder), std::move(survey)};
+}
+
+void revoke_vehicle(Publication& next, const std::string& name, Risk risk) {
+  const std::string enrolled = next.registry().name_as_enrolled(name);
+  if (risk == Risk::kRefuse && !next.registry().find(vehicle_id(enrolled)))
+    throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
+  next.draft().sole_keys[vehicle_id(enrolled)] = std::nullopt;
+  next.note("vehicle_revoked", enrolled);
+}
+
+Enrolled rekey(const cluster::Directory& directory, const std::vector<Application>& vehicles,
+               const std::filesystem::path& folder) {
+  Publication next(directory);
+  const cluster::Issuer issuer(directory.authority(), next.before().cluster);
+  std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
+  for (std::size_t index = 0; index < vehicles.size(); ++index) {
+    cluster::Enrolment& enrolment = enrolments[index];
+    const VehicleId id = vehicle_id(enrolment.name);
+    if (!next.registry().find(id) && !next.draft().sole_keys.contains(id))
+      throw Error("{}no vehicle named \"{}\" is enrolled", vehicles[index].origin, enrolment.name);
+    // Drawn and not counted, since a count restored from a backup would give an old key again.
+    enrolment.key_number = static_cast<std::uint32_t>(wire::random_number());
+    next.draft().sole_keys[id] = issuer.key_of(enrolment).public_key();
+    next.draft().vehicles[id] = enrolment;
+    next.note("rekey", enrolment.name, description_of(enrolment));
+  }
+  std::filesystem::create_directories(folder);
   Survey survey = next.publish();
-  const cluster::Issuer issuer(directory.authority(), survey.cluster);
-  return {issue(registry, issuer, enrolments, folder), std::move(survey)};
+  return {issue(next, enrolments, folder), std::move(survey)};
 }
 
 }  // namespace harborline::admin

@@ -12,21 +12,22 @@ struct Issued {
   std::filesystem::path file;
 };
 
-// Writes NAME.key in `folder` for each. A vehicle that is enrolled just so already gets its credentials
-// again.
-std::vector<Issued> enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,
-                          const std::filesystem::path& folder);
-
-// Revokes the vehicles' keys in the draft, and returns them as they are enrolled.
-std::vector<cluster::Enrolment> revoke_vehicles(Publication& next, const std::vector<Application>& vehicles);
-
-struct Rekeyed {
+struct Enrolled {
   std::vector<Issued> issued;
-  Survey survey;
+  std::optional<Survey> survey;  // If a new cluster file was published.
 };
 
-// Publishes the old keys' revocation, and issues new ones. A dossier goes by the name, so it is kept.
-Rekeyed rekey(const cluster::Directory& directory, const std::vector<Application>& vehicles,
-              const std::filesystem::path& folder);
+// Writes NAME.key in `folder` for each. A vehicle that is enrolled already gets its credentials again, and
+// may change its make, station and thinning, which the nodes then apply to the credentials that it has.
+Enrolled enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,
+               const std::filesystem::path& folder);
+
+// Shuts out every key that the vehicle was ever given, in the draft. A name that is not on record is taken
+// for a slip, unless the risk is accepted.
+void revoke_vehicle(Publication& next, const std::string& name, Risk risk);
+
+// Issues new keys, and shuts out all others. A dossier goes by the name, so it is kept.
+Enrolled rekey(const cluster::Directory& directory, const std::vector<Application>& vehicles,
+               const std::filesystem::path& folder);
 
 }  // namespace harborline::admin

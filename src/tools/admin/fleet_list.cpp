@@ -31,6 +31,9 @@ struct Columns {
   std::size_t count = 0;
   std::optional<std::size_t> name;
   std::optional<std::size_t> group;
+  std::optional<std::size_t> make;
+  std::optional<std::size_t> station;
+  std::optional<std::size_t> thinned;
   std::array<std::optional<std::size_t>, kProfileFields.size()> profile;
   std::vector<std::string> ignored;
 
@@ -52,6 +55,9 @@ struct Columns {
   std::optional<std::size_t>* headed(const std::string& heading) {
     if (heads_names(heading)) return &name;
     if (plain_heading(heading) == "group") return &group;
+    if (plain_heading(heading) == "make") return &make;
+    if (plain_heading(heading) == "station") return &station;
+    if (plain_heading(heading) == "thinned") return &thinned;
     for (std::size_t field = 0; field < profile.size(); ++field) {
       if (plain_heading(heading) == plain_heading(kProfileFields[field].name)) return &profile[field];
     }
@@ -67,6 +73,13 @@ float number_in(const std::string& cell, std::string_view field, const std::stri
   return value;
 }
 
+bool truth_in(const std::string& cell, std::string_view field, const std::string& origin) {
+  bool value = false;
+  if (!absl::SimpleAtob(cell, &value))
+    throw Error("{}{} is \"{}\", and must be true or false", origin, field, cell);
+  return value;
+}
+
 Application application_in(TableRow row, const Columns& columns, std::string_view source) {
   const std::string origin = fmt::format("{}:{}: ", source, row.line);
   while (row.cells.back().empty()) row.cells.pop_back();
@@ -75,6 +88,11 @@ Application application_in(TableRow row, const Columns& columns, std::string_vie
   row.cells.resize(columns.count);
   Application application{.name = row.cells[*columns.name], .origin = origin};
   if (columns.group) application.group = row.cells[*columns.group];
+  if (columns.make) application.make = row.cells[*columns.make];
+  if (columns.station && !row.cells[*columns.station].empty())
+    application.station = station_in(row.cells[*columns.station], origin);
+  if (columns.thinned && !row.cells[*columns.thinned].empty())
+    application.thinned = truth_in(row.cells[*columns.thinned], "thinned", origin);
   for (std::size_t field = 0; field < kProfileFields.size(); ++field) {
     if (const auto column = columns.profile[field]; column && !row.cells[*column].empty())
       application.profile[field] = number_in(row.cells[*column], kProfileFields[field].name, origin);
@@ -116,20 +134,6 @@ void require_no_repeats(const std::vector<Application>& vehicles) {
   }
 }
 
-// Vehicles of two spellings of one group would count as independent witnesses.
-void spell_groups_alike(std::vector<Application>& vehicles) {
-  std::map<std::string, std::string> first_spellings;
-  for (Application& vehicle : vehicles) {
-    if (!vehicle.group) continue;
-    const std::string group = cluster::composed(*vehicle.group);
-    const std::string& first =
-        first_spellings.emplace(absl::AsciiStrToLower(group), *vehicle.group).first->second;
-    if (cluster::composed(first) != group)
-      throw Error("{}the group \"{}\" is spelt \"{}\" above: use one spelling", vehicle.origin, group, first);
-    vehicle.group = first;
-  }
-}
-
 }  // namespace
 
 FleetList parse_fleet_list(std::string_view text, std::string_view source) {
@@ -147,7 +151,6 @@ FleetList parse_fleet_list(std::string_view text, std::string_view source) {
   }
   if (list.vehicles.empty()) throw Error("{}: it lists no vehicle", source);
   require_no_repeats(list.vehicles);
-  spell_groups_alike(list.vehicles);
   return list;
 }
 

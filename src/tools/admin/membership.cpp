@@ -61,6 +61,7 @@ void add_node(Publication& next, const std::string& name, const std::string& add
     throw Error("this cluster is on several machines: give the new node's address");
   admit(next, address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address));
   draft.place_regions();
+  next.note("node_added", name, draft.nodes.back().host);
 }
 
 void drain_node(Publication& next, const std::string& name) {
@@ -70,11 +71,13 @@ void drain_node(Publication& next, const std::string& name) {
     throw Error("that would leave fewer than {} nodes for the replicas: add one first",
                 cluster::kReplicasPerRegion);
   node.standing = cluster::Standing::kDrained;
+  next.note("node_drained", name);
   next.draft().place_regions();
 }
 
 void restore_node(Publication& next, const std::string& name) {
   node_named(next, name).standing = cluster::Standing::kActive;
+  next.note("node_restored", name);
   next.draft().place_regions();
 }
 
@@ -82,6 +85,7 @@ void revoke_node(Publication& next, const std::string& name, Risk risk) {
   cluster::Node& node = node_named(next, name);
   if (risk == Risk::kRefuse) require_dispensable(next.before(), node);
   node.standing = cluster::Standing::kRevoked;
+  next.note("node_revoked", name);
   next.draft().place_regions();
   next.once_stored([&directory = next.directory(), name = node.name] { archive_folder(directory, name); });
 }
@@ -94,6 +98,7 @@ void replace_node(Publication& next, const std::string& name, const std::string&
   heir.standing = cluster::Standing::kActive;
   node_named(next, name).standing = cluster::Standing::kRevoked;
   admit(next, heir);
+  next.note("node_replaced", name, heir.host);
   for (std::vector<NodeId>& preferred : draft.placement)
     std::ranges::replace(preferred, old.id, draft.nodes.back().id);
   draft.place_regions();
@@ -111,6 +116,7 @@ Survey add_operator(const cluster::Directory& directory, const std::string& name
   std::filesystem::create_directories(home.root());
   const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
   draft.operators.push_back({name, key.secret.public_key()});
+  next.note("operator_added", name);
   Survey survey = next.publish();  // With the old key, since the nodes don't know the new one yet.
   home.write_operator_key(key);
   if (std::filesystem::equivalent(home.root(), directory.root())) return survey;
@@ -128,6 +134,7 @@ void revoke_operator(Publication& next, const std::string& name) {
   if (draft.operator_with(next.directory().operator_key().secret.public_key()) == nullptr)
     throw Error("{} is this directory's own operator: first run `harborline operators add NAME --out {}`",
                 name, next.directory().root().string());
+  next.note("operator_revoked", name);
 }
 
 }  // namespace harborline::admin

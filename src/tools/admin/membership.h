@@ -6,9 +6,6 @@
 
 namespace harborline::admin {
 
-// Whether to go ahead with a change that leaves a region without a working majority.
-enum class Risk : std::uint8_t { kRefuse, kAccept };
-
 // An empty address puts the node on this machine, beside the others.
 void add_node(Publication& next, const std::string& name, const std::string& address);
 void drain_node(Publication& next, const std::string& name);

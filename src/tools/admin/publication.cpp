@@ -26,26 +26,40 @@ bool all_agree(const Survey& survey) {
   });
 }
 
-// Asking is also what passes the newest file round, either way.
+}  // namespace
+
 Survey survey_in_agreement(const cluster::Directory& directory) {
   link::OperatorClient client(directory);
   return survey_until(client, kSpreadTimeout, all_agree);
 }
-
-}  // namespace
 
 Publication::Publication(cluster::Directory directory)
     : directory_(std::move(directory)),
       authority_(directory_.authority()),
       lock_(lock(directory_.root())),
       before_(survey_in_agreement(directory_)),
-      draft_(*before_.cluster) {}
+      draft_(*before_.cluster),
+      registry_(directory_) {
+  registry_.adopt(draft_);
+  const cluster::Operator* own = draft_.operator_with(directory_.operator_key().secret.public_key());
+  operator_name_ = own != nullptr ? own->name : "authority";
+}
+
+void Publication::note(std::string kind, std::string subject, std::string detail) {
+  draft_.history.push_back({draft_.version + 1, read_clocks().wall, operator_name_, std::move(kind),
+                            std::move(subject), std::move(detail)});
+}
 
 Survey Publication::publish() {
   ++draft_.version;
+  draft_.vehicles.merge(registry_.all());
   write_cluster(directory_, draft_, authority_);
   for (const auto& step : steps_) step();
   return survey_in_agreement(directory_);
+}
+
+bool reaches_any_node(const Survey& survey) {
+  return std::ranges::any_of(survey.nodes, [](const NodeView& view) { return view.status.has_value(); });
 }
 
 std::vector<std::string> nodes_behind(const Survey& survey) {

@@ -35,6 +35,16 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
   app.add_option("name", options->one.name, "One vehicle")->excludes(csv);
   app.add_option("--group", options->one.group, "Vehicles of one group are not independent witnesses")
       ->excludes(csv);
+  app.add_option("--make", options->one.make, "The kind of sensor, which has its own sensor model")
+      ->excludes(csv);
+  app.add_option_function<std::string>(
+         "--station",
+         [&one = options->one](const std::string& word) { one.station = admin::station_in(word); },
+         "vehicle, or roadside for a fixed sensor")
+      ->excludes(csv);
+  app.add_flag("--thinned,!--not-thinned", options->one.thinned,
+               "It lists objects only as ETSI's CPM rules demand")
+      ->excludes(csv);
   for (std::size_t index = 0; index < admin::kProfileFields.size(); ++index) {
     const admin::ProfileField& field = admin::kProfileFields[index];
     app.add_option("--" + absl::StrReplaceAll(field.name, {{"_", "-"}}), options->one.profile[index],
@@ -46,9 +56,15 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
   return options;
 }
 
-int print_issued(const std::vector<admin::Issued>& issued, Options& options) {
+int print_issued(const admin::Enrolled& enrolled, Options& options) {
+  const auto& [issued, survey] = enrolled;
+  if (survey) options.outcome.published(*survey);
   for (const auto& [enrolment, file] : issued) {
-    nlohmann::ordered_json entry{{"vehicle", enrolment.name}, {"group", enrolment.group}};
+    nlohmann::ordered_json entry{{"vehicle", enrolment.name},
+                                 {"group", enrolment.group},
+                                 {"make", enrolment.make},
+                                 {"station", admin::name_of(enrolment.station)},
+                                 {"thinned", enrolment.thinned}};
     for (const admin::ProfileField& field : admin::kProfileFields)
       entry[field.name] = std::stod(fmt::format("{}", enrolment.profile.*field.member));
     entry["credentials"] = file;
@@ -69,10 +85,10 @@ Action declare_enrol(CLI::App& app) {
 
 Action declare_rekey(CLI::App& app) {
   return [options = add_options(app)] {
-    const auto [issued, survey] =
+    const admin::Enrolled enrolled =
         admin::rekey(cluster::Directory(options->directory), options->vehicles(), options->folder);
-    options->outcome.published(survey);
-    return print_issued(issued, *options);
+    print_issued(enrolled, *options);
+    return revocation_status(*enrolled.survey);
   };
 }
 

@@ -40,4 +40,13 @@ class Outcome {
   nlohmann::ordered_json json_ = nlohmann::ordered_json::object();
 };
 
+// The nodes may hold a later cluster file than this directory, so a revocation that none has taken is in
+// doubt.
+inline int revocation_status(const admin::Survey& survey) {
+  if (admin::nodes_behind(survey).size() < survey.nodes.size()) return 0;
+  fmt::print(stderr,
+             "No node has taken this, so the old key may still work. Run it again once one answers.\n");
+  return 1;
+}
+
 }  // namespace harborline::cli

@@ -8,18 +8,29 @@ struct Options {
   std::filesystem::path directory;
   std::filesystem::path city;
   std::filesystem::path sensor_model;
+  std::optional<bool> hold_all_flags;
   Outcome outcome;
 };
 
 int run(Options& options) {
   admin::Publication next{cluster::Directory(options.directory)};
   cluster::Cluster& draft = next.draft();
-  if (!options.sensor_model.empty()) draft.sensor_model = trust::read_sensor_model(options.sensor_model);
+  std::vector<std::string> changes;
+  if (!options.sensor_model.empty()) {
+    draft.sensor_model = trust::read_sensor_model(options.sensor_model);
+    changes.push_back("sensor model " + options.sensor_model.filename().string());
+  }
+  if (options.hold_all_flags) {
+    draft.hold_all_flags = *options.hold_all_flags;
+    changes.emplace_back(draft.hold_all_flags ? "every flag is held" : "flags may be worked off");
+  }
   if (!options.city.empty()) {
     const auto city = std::make_shared<const City>(remap(*draft.city, read_city(options.city)));
     if (city->plan() != draft.city->plan()) ++draft.map_generation;
     draft.city = city;
+    changes.push_back("map " + options.city.filename().string());
   }
+  next.note("publish", "", fmt::to_string(fmt::join(changes, ", ")));
   options.outcome.published(next.publish());
   return options.outcome.print();
 }
@@ -29,12 +40,15 @@ Action declare(CLI::App& app) {
   add_directory(app, options->directory);
   app.add_option("--city", options->city, "A new map. Segments keep their regions, by name");
   app.add_option("--sensor-model", options->sensor_model, "A model that `calibrate` fitted");
+  app.add_flag("--hold-all-flags,!--no-hold-all-flags", options->hold_all_flags,
+               "Whether every flag waits for an operator, so that none is worked off");
   options->outcome.add_to(app);
   return [options] { return run(*options); };
 }
 
 const Command kPublish{
-    "publish", "Sign a new cluster file, with a new map or sensor model, and pass it to the nodes", declare};
+    "publish", "Sign a new cluster file, with a new map, sensor model or setting, and pass it to the nodes",
+    declare};
 
 }  // namespace
 }  // namespace harborline::cli

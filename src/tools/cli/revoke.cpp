@@ -17,15 +17,14 @@ struct Options {
 
 int run(Options& options) {
   admin::Publication next{cluster::Directory(options.directory)};
-  std::vector<admin::Application> vehicles;
-  vehicles.reserve(options.vehicles.size());
-  for (const std::string& name : options.vehicles) vehicles.push_back({name});
-  admin::revoke_vehicles(next, vehicles);
+  const admin::Risk risk = options.force ? admin::Risk::kAccept : admin::Risk::kRefuse;
+  for (const std::string& name : options.vehicles) admin::revoke_vehicle(next, name, risk);
   if (!options.operator_name.empty()) admin::revoke_operator(next, options.operator_name);
-  if (!options.node.empty())
-    admin::revoke_node(next, options.node, options.force ? admin::Risk::kAccept : admin::Risk::kRefuse);
-  options.outcome.published(next.publish());
-  return options.outcome.print();
+  if (!options.node.empty()) admin::revoke_node(next, options.node, risk);
+  const admin::Survey survey = next.publish();
+  options.outcome.published(survey);
+  options.outcome.print();
+  return revocation_status(survey);
 }
 
 Action declare(CLI::App& app) {
@@ -36,7 +35,9 @@ Action declare(CLI::App& app) {
                     "Vehicles. Their dossiers are kept, and `rekey` admits them again");
   whose->add_option("--node", options->node, "A node, for good. Its regions move to the others");
   whose->add_option("--operator", options->operator_name, "An operator");
-  app.add_flag("--force", options->force, "Revoke the node even if a region then stops until you vouch");
+  app.add_flag(
+      "--force", options->force,
+      "Even a vehicle that is not on record, or a node without which a region stops until you vouch");
   options->outcome.add_to(app);
   return [options] { return run(*options); };
 }

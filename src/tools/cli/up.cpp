@@ -13,9 +13,13 @@ struct Options {
 };
 
 // The command that founded a cluster also restarts it. Another map or size is a mistake, unless a later
-// cluster file explains the difference.
+// cluster file, of more than enrolments, explains the difference.
 void require_same(const cluster::Cluster& cluster, const FoundingOptions& founding) {
-  if (cluster.version > 1) return;
+  std::set<std::uint64_t> enrolling;
+  for (const cluster::Act& act : cluster.history) {
+    if (act.kind == "enrol") enrolling.insert(act.version);
+  }
+  if (cluster.version > 1 + enrolling.size()) return;
   if (founding.node_count > 0 && founding.node_count != cluster.nodes.size())
     throw Error("this cluster has {}: use `harborline nodes add`, or another --dir",
                 counted(cluster.nodes.size(), "node"));

@@ -7,7 +7,9 @@ Garage::Garage(const cluster::Directory& directory, std::shared_ptr<const cluste
     : cluster_(std::move(cluster)),
       registry_(registry),
       issuer_(directory.authority(), cluster_),
-      fleet_(fleet) {}
+      fleet_(fleet) {
+  registry_.adopt(*cluster_);
+}
 
 VehicleId Garage::enrol(const RecordedReport& report) {
   if (const auto known = vehicles_.find(report.vehicle); known != vehicles_.end()) return known->second;
@@ -17,7 +19,9 @@ VehicleId Garage::enrol(const RecordedReport& report) {
     const RegionId region = city.segment(*segment).region;
     steering = {.region = region, .contacts = cluster_->contacts_of(region)};
   }
-  fleet_.enrol(issuer_.credentials_of(registry_.enrol(report.vehicle, report.group)), std::move(steering));
+  const cluster::Enrolment enrolment =
+      registry_.enrol({report.vehicle, report.group, report.make, report.station, report.thinned});
+  fleet_.enrol(issuer_.credentials_of(enrolment), std::move(steering));
   return vehicles_[report.vehicle] = vehicle_id(report.vehicle);
 }
 

@@ -1,0 +1,139 @@
+#include "cluster/cluster_codec.h"
+
+#include "city/plan_codec.h"
+#include "cluster/cluster.pb.h"
+#include "schema/message.h"
+#include "trust/sensor_model_file.h"
+
+namespace harborline::cluster {
+namespace {
+
+using schema::field_of;
+
+wire::PublicKey key_in(const std::string& text) {
+  wire::PublicKey key{};
+  std::copy_n(text.begin(), std::min(text.size(), key.size()), key.begin());
+  return key;
+}
+
+void write(const Node& node, pb::Node& entry) {
+  entry.set_id(raw(node.id));
+  entry.set_name(node.name);
+  entry.set_host(node.host);
+  entry.set_port(node.endpoint.port);
+  entry.set_metrics_port(node.metrics_port);
+  entry.set_key(field_of(node.key));
+  entry.set_standing(raw(node.standing));
+}
+
+Node read(const pb::Node& entry) {
+  return {.id = static_cast<NodeId>(entry.id()),
+          .name = entry.name(),
+          .endpoint = {.port = static_cast<std::uint16_t>(entry.port())},
+          .key = key_in(entry.key()),
+          .host = entry.host(),
+          .metrics_port = static_cast<std::uint16_t>(entry.metrics_port()),
+          .standing = static_cast<Standing>(entry.standing())};
+}
+
+void write(const Enrolment& enrolment, pb::Enrolment& entry) {
+  entry.set_name(enrolment.name);
+  entry.set_group(enrolment.group);
+  entry.set_make(enrolment.make);
+  entry.set_roadside(enrolment.station == Station::kRoadside);
+  entry.set_thinned(enrolment.thinned);
+  entry.set_min_range_m(enrolment.profile.min_range_m);
+  entry.set_min_fov_deg(enrolment.profile.min_fov_deg);
+  entry.set_min_sigma_m(enrolment.profile.min_sigma_m);
+  entry.set_max_sigma_m(enrolment.profile.max_sigma_m);
+  entry.set_min_confidence(enrolment.profile.min_confidence);
+  entry.set_key_number(enrolment.key_number);
+}
+
+Enrolment read(const pb::Enrolment& entry) {
+  return {.name = entry.name(),
+          .group = entry.group(),
+          .make = entry.make(),
+          .station = entry.roadside() ? Station::kRoadside : Station::kVehicle,
+          .thinned = entry.thinned(),
+          .profile = {entry.min_range_m(), entry.min_fov_deg(), entry.min_sigma_m(), entry.max_sigma_m(),
+                      entry.min_confidence()},
+          .key_number = entry.key_number()};
+}
+
+void write(const Act& act, pb::Act& entry) {
+  entry.set_version(act.version);
+  entry.set_time_us(schema::microseconds_of(act.time));
+  entry.set_operator_name(act.operator_name);
+  entry.set_kind(act.kind);
+  entry.set_subject(act.subject);
+  entry.set_detail(act.detail);
+}
+
+Act read(const pb::Act& entry) {
+  return {entry.version(),       schema::time_of(entry.time_us()),
+          entry.operator_name(), entry.kind(),
+          entry.subject(),       entry.detail()};
+}
+
+void write(VehicleId vehicle, const std::optional<wire::PublicKey>& key, pb::VehicleKey& entry) {
+  entry.set_vehicle(raw(vehicle));
+  if (key) entry.set_key(field_of(*key));
+}
+
+}  // namespace
+
+Bytes encode_content(const Cluster& cluster) {
+  pb::Cluster message;
+  message.set_version(cluster.version);
+  message.set_map_generation(cluster.map_generation);
+  *message.mutable_plan() = to_message(cluster.city->plan());
+  message.set_sensor_model_json(trust::to_json(cluster.sensor_model));
+  for (const Node& node : cluster.nodes) write(node, *message.add_nodes());
+  for (const Operator& each : cluster.operators) {
+    pb::Operator& entry = *message.add_operators();
+    entry.set_name(each.name);
+    entry.set_key(field_of(each.key));
+  }
+  for (const std::vector<NodeId>& preferred : cluster.placement) {
+    pb::PreferredNodes& entry = *message.add_placement();
+    for (const NodeId node : preferred) entry.add_nodes(raw(node));
+  }
+  for (const auto& [id, enrolment] : cluster.vehicles) write(enrolment, *message.add_vehicles());
+  for (const auto& [vehicle, key] : cluster.sole_keys) write(vehicle, key, *message.add_sole_keys());
+  for (const auto& [vehicle, key] : cluster.revoked_keys) write(vehicle, key, *message.add_revoked_keys());
+  message.set_hold_all_flags(cluster.hold_all_flags);
+  for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
+  for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
+  for (const Act& act : cluster.history) write(act, *message.add_history());
+  return schema::serialize(message);
+}
+
+std::optional<Content> decode_content(ByteView bytes) {
+  const auto parsed = schema::parse<pb::Cluster>(bytes);
+  if (!parsed) return std::nullopt;
+  const pb::Cluster& message = *parsed;
+  Cluster cluster{.version = message.version(), .map_generation = message.map_generation()};
+  for (const pb::Node& entry : message.nodes()) cluster.nodes.push_back(read(entry));
+  for (const pb::Operator& entry : message.operators())
+    cluster.operators.push_back({entry.name(), key_in(entry.key())});
+  for (const pb::PreferredNodes& entry : message.placement()) {
+    std::vector<NodeId>& preferred = cluster.placement.emplace_back();
+    for (const std::uint32_t node : entry.nodes()) preferred.push_back(static_cast<NodeId>(node));
+  }
+  for (const pb::Enrolment& entry : message.vehicles())
+    cluster.vehicles[vehicle_id(entry.name())] = read(entry);
+  for (const pb::VehicleKey& entry : message.sole_keys()) {
+    cluster.sole_keys[VehicleId{entry.vehicle()}] =
+        entry.has_key() ? std::optional(key_in(entry.key())) : std::nullopt;
+  }
+  for (const pb::VehicleKey& entry : message.revoked_keys())
+    cluster.revoked_keys.emplace(VehicleId{entry.vehicle()}, key_in(entry.key()));
+  cluster.hold_all_flags = message.hold_all_flags();
+  for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
+  for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;
+  for (const pb::Act& entry : message.history()) cluster.history.push_back(read(entry));
+  return Content{std::move(cluster), from_message(message.plan()), message.sensor_model_json()};
+}
+
+}  // namespace harborline::cluster

@@ -1,0 +1,119 @@
+// Reads the positional content of a cluster file of format 1. These layouts are frozen.
+#include <nlohmann/json.hpp>
+
+#include "base/codec.h"
+#include "cluster/cluster_codec.h"
+
+namespace harborline::cluster {
+namespace {
+
+using Key = std::array<std::uint8_t, 32>;
+using Line = std::vector<std::pair<float, float>>;
+
+struct ReleasedNode {
+  NodeId id{};
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+  std::uint16_t metrics_port = 0;
+  Key key{};
+  std::uint8_t standing = 0;
+
+  void fields(auto& io) { io(id, name, host, port, metrics_port, key, standing); }
+};
+
+struct ReleasedFamily {
+  std::array<float, 4> miss_rate{};
+  std::array<float, 4> miss_limit_s{};
+  float ghost_limit_s = 0;
+
+  void fields(auto& io) { io(miss_rate, miss_limit_s, ghost_limit_s); }
+};
+
+constexpr std::array kFamilyNames{"pedestrian", "two_wheeler", "car", "large"};
+constexpr std::array kFigureNames{"position_sigma_m", "size_sigma", "moved_limit_s", "mislabel_limit_s",
+                                  "ghost_recurrence"};
+
+struct ReleasedModel {
+  std::uint32_t format = 0;
+  std::array<ReleasedFamily, kFamilyNames.size()> families{};
+  std::array<float, kFigureNames.size()> figures{};
+
+  void fields(auto& io) { io(format, families, figures); }
+};
+
+struct ReleasedPlan {
+  double lat = 0;
+  double lon = 0;
+  std::uint16_t region_count = 0;
+  std::vector<std::tuple<std::string, Line, RegionId>> segments;
+  std::vector<std::vector<Line>> buildings;
+
+  void fields(auto& io) { io(lat, lon, region_count, segments, buildings); }
+};
+
+struct ReleasedContent {
+  std::uint64_t version = 0;
+  std::uint32_t map_generation = 0;
+  std::vector<ReleasedNode> nodes;
+  std::vector<std::pair<std::string, Key>> operators;
+  std::vector<std::pair<VehicleId, Key>> revoked;
+  std::vector<std::vector<NodeId>> placement;
+  ReleasedModel model;
+  ReleasedPlan plan;
+
+  void fields(auto& io) { io(version, map_generation, nodes, operators, revoked, placement, model, plan); }
+};
+
+std::string json_of(const ReleasedModel& model) {
+  nlohmann::json json{{"format", model.format}};
+  for (std::size_t index = 0; index < kFigureNames.size(); ++index)
+    json[kFigureNames.at(index)] = model.figures.at(index);
+  for (std::size_t index = 0; index < kFamilyNames.size(); ++index) {
+    const ReleasedFamily& family = model.families.at(index);
+    json[kFamilyNames.at(index)] = {{"miss_rate", family.miss_rate},
+                                    {"miss_limit_s", family.miss_limit_s},
+                                    {"ghost_limit_s", family.ghost_limit_s}};
+  }
+  return json.dump();
+}
+
+std::vector<Vec2> points_of(const Line& line) {
+  std::vector<Vec2> points;
+  for (const auto& [x, y] : line) points.push_back({x, y});
+  return points;
+}
+
+CityPlan plan_of(const ReleasedPlan& released) {
+  CityPlan plan{.origin = {released.lat, released.lon}, .region_count = released.region_count};
+  for (const auto& [name, line, region] : released.segments)
+    plan.segments.push_back({.name = name, .line = points_of(line), .region = region});
+  for (const std::vector<Line>& rings : released.buildings) {
+    Building& building = plan.buildings.emplace_back();
+    for (const Line& ring : rings) building.rings.push_back(points_of(ring));
+  }
+  return plan;
+}
+
+}  // namespace
+
+std::optional<Content> decode_released_content(ByteView bytes) {
+  const auto released = decode<ReleasedContent>(bytes);
+  if (!released) return std::nullopt;
+  Cluster cluster{.version = released->version, .map_generation = released->map_generation};
+  for (const ReleasedNode& node : released->nodes) {
+    cluster.nodes.push_back({.id = node.id,
+                             .name = node.name,
+                             .endpoint = {.port = node.port},
+                             .key = node.key,
+                             .host = node.host,
+                             .metrics_port = node.metrics_port,
+                             .standing = static_cast<Standing>(node.standing)});
+  }
+  for (const auto& [name, key] : released->operators) cluster.operators.push_back({name, key});
+  cluster.revoked_keys.insert(released->revoked.begin(), released->revoked.end());
+  cluster.placement = released->placement;
+  return Content{std::move(cluster), plan_of(released->plan), json_of(released->model)};
+}
+
+}  // namespace harborline::cluster

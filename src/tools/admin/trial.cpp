@@ -1,0 +1,44 @@
+#include "admin/trial.h"
+
+#include "base/error.h"
+
+namespace harborline::admin {
+namespace {
+
+std::string_view word_for(Cohort cohort) { return cohort == Cohort::kMake ? "make" : "group"; }
+
+std::string as_enrolled(Publication& next, Cohort cohort, const std::string& name) {
+  if (name.empty()) throw Error("the {} has no name", word_for(cohort));
+  return cohort == Cohort::kMake ? next.registry().make_as_enrolled(name)
+                                 : next.registry().group_as_enrolled(name);
+}
+
+std::size_t vehicles_in(Publication& next, Cohort cohort, const std::string& name) {
+  return std::ranges::count_if(next.registry().all(), [&](const auto& entry) {
+    return (cohort == Cohort::kMake ? entry.second.make : entry.second.group) == name;
+  });
+}
+
+}  // namespace
+
+std::size_t put_on_trial(Publication& next, Cohort cohort, const std::string& name) {
+  const std::string enrolled = as_enrolled(next, cohort, name);
+  if (cohort == Cohort::kMake) {
+    next.draft().trial_makes[make_id(enrolled)] = enrolled;
+  } else {
+    next.draft().trial_groups[group_id(enrolled, {})] = enrolled;
+  }
+  next.note("trial", enrolled, std::string(word_for(cohort)));
+  return vehicles_in(next, cohort, enrolled);
+}
+
+std::size_t admit_from_trial(Publication& next, Cohort cohort, const std::string& name) {
+  const std::string enrolled = as_enrolled(next, cohort, name);
+  const std::size_t ended = cohort == Cohort::kMake ? next.draft().trial_makes.erase(make_id(enrolled))
+                                                    : next.draft().trial_groups.erase(group_id(enrolled, {}));
+  if (ended == 0) throw Error("no {} named \"{}\" is on trial", word_for(cohort), name);
+  next.note("admit", enrolled, std::string(word_for(cohort)));
+  return vehicles_in(next, cohort, enrolled);
+}
+
+}  // namespace harborline::admin
