@@ -35,7 +35,7 @@ std::uint64_t block_of(FrameNumber frame) { return raw(frame) >> region::kBlockB
 }  // namespace
 
 void Referee::on_reply(int machine, ByteView reply) {
-  const auto decoded = decode<host::OperatorReply>(reply);
+  const auto decoded = host::parse_reply(reply);
   if (!decoded) throw Breach("feed: a reply can't be read");
   if (const auto* record = std::get_if<Record>(&decoded->body)) {
     if (const auto* scene = std::get_if<SceneRecord>(record)) on_scene(machine, *scene);

@@ -19,13 +19,13 @@ std::string cleared_for(const Ledger& ledger, VehicleId vehicle, std::uint32_t s
 }
 
 TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {
-  const Ledger ledger = join({{RegionId{0},
-                               {.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s), flag(kLiar, 3, 4s),
-                                          flag(kLiar, 4, 6s), flag(kOther, 1, 1s)}}},
-                              {RegionId{5},
-                               {.clearances = {{kLiar, 2, WallTime{3s}, "ann", "first"},
-                                               {kLiar, 3, WallTime{5s}, "bo", "second"}}}}},
-                             {});
+  const Ledger ledger = join(
+      {{RegionId{0},
+        {.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s), flag(kLiar, 3, 4s), flag(kLiar, 4, 6s),
+                   flag(kOther, 1, 1s)}}},
+       {RegionId{5},
+        {.events = {{kLiar, 2, WallTime{3s}, "ann", "first"}, {kLiar, 3, WallTime{5s}, "bo", "second"}}}}},
+      {});
   EXPECT_EQ(cleared_for(ledger, kLiar, 1), "first");
   EXPECT_EQ(cleared_for(ledger, kLiar, 2), "first");
   EXPECT_EQ(cleared_for(ledger, kLiar, 3), "second");

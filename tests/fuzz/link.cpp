@@ -34,17 +34,19 @@ void reencode(ByteView input) {
 
 std::vector<Bytes> seeds() {
   return {sealed(Bytes(10)), encode(link::Hello{}),
-          encode(host::OperatorRequest{1, host::ClearFlags{.reason = "mended"}}),
-          encode(host::OperatorReply{.body = SceneRecord{samples::Street(3, 1).scene()}}),
-          encode(host::OperatorReply{.body = host::StatusReply{.replicas = {{}}}})};
+          host::serialize_request({1, host::ClearFlags{.reason = "mended"}}),
+          host::serialize_reply({.body = SceneRecord{samples::Street(3, 1).scene()}}),
+          host::serialize_reply({.body = host::StatusReply{.replicas = {{}}}})};
 }
 
 void run(ByteView input) {
   to_opener(input);
   to_opener(sealed(input));
   reencode<link::Hello>(input);
-  reencode<host::OperatorRequest>(input);
-  reencode<host::OperatorReply>(input);
+  if (const auto request = host::parse_request(input))
+    invariant(host::parse_request(host::serialize_request(*request)).has_value(), "a request encodes again");
+  if (const auto reply = host::parse_reply(input))
+    invariant(host::parse_reply(host::serialize_reply(*reply)).has_value(), "a reply encodes again");
   bool refused = false;
   try {
     cluster::open_cluster({input.begin(), input.end()}, samples::authority().public_key());

@@ -29,9 +29,7 @@ class LoneNode final : Driver {
  private:
   void send_datagrams(const Endpoint&, ByteView) override {}
   void send_message(NodeId, RegionId, ByteView, Delivery) override {}
-  void send_reply(SessionId, ByteView reply, Delivery) override {
-    reply_ = decode<OperatorReply>(reply).value();
-  }
+  void send_reply(SessionId, ByteView reply, Delivery) override { reply_ = parse_reply(reply).value(); }
   void write(replica::DiskWrite write) override { unsynced_ = write.id; }
   std::uint64_t random() override { return ++draws_; }
   void log(std::string_view) override {}

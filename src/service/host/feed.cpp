@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
+
 namespace harborline::host {
 namespace {
 
@@ -15,7 +17,7 @@ SceneRecord without_objects(const SceneRecord& record) {
 }  // namespace
 
 void Feed::reply(const Asker& asker, ReplyBody body) {
-  Bytes bytes = encode(OperatorReply{asker.request, context_.lane.count, std::move(body)});
+  Bytes bytes = serialize_reply({asker.request, context_.lane.count, std::move(body)});
   if (context_.is_here(asker.node, asker.lane))
     return context_.driver.send_reply(asker.session, bytes, Delivery::kOrdered);
   context_.send(asker.node, asker.lane, RelayedReply{asker.session, std::move(bytes)}, Delivery::kOrdered);
@@ -42,12 +44,25 @@ void Feed::publish(RegionId region, const Record& record, std::optional<SessionI
     if (only.value_or(session) != session || !subscription.covers(region)) continue;
     if (scene != nullptr && !subscription.wanted.scenes) continue;
     const bool whole = scene == nullptr || subscription.wanted.objects;
-    encoded_.clear();
-    Writer{encoded_}(
-        OperatorReply{subscription.request, context_.lane.count, whole ? record : without_objects(*scene)});
-    context_.driver.send_reply(session, encoded_,
-                               scene != nullptr ? Delivery::kFleeting : Delivery::kOrdered);
+    send(session, subscription, whole ? record : without_objects(*scene),
+         scene != nullptr ? Delivery::kFleeting : Delivery::kOrdered);
   }
+}
+
+void Feed::tap(RegionId region, const Identity& sender, const Report& report, WallTime arrived) {
+  for (auto& [session, subscription] : subscriptions_) {
+    const Subscribe& wanted = subscription.wanted;
+    if (!wanted.reports || !subscription.covers(region)) continue;
+    if (!wanted.makes.empty() && !contains(wanted.makes, sender.make)) continue;
+    send(session, subscription,
+         ArrivedReport{region, ++subscription.reports_sent[region], arrived, sender, report},
+         Delivery::kFleeting);
+  }
+}
+
+void Feed::send(SessionId session, const Subscription& subscription, ReplyBody body, Delivery delivery) {
+  context_.driver.send_reply(
+      session, serialize_reply({subscription.request, context_.lane.count, std::move(body)}), delivery);
 }
 
 }  // namespace harborline::host

@@ -22,18 +22,22 @@ class Feed {
   bool wants_scenes(RegionId region) const;
   // To all who subscribe to the region, or to one of them.
   void publish(RegionId region, const Record& record, std::optional<SessionId> only = std::nullopt);
+  // To all who record such reports. A recorder that falls behind loses reports, and holds nothing up.
+  void tap(RegionId region, const Identity& sender, const Report& report, WallTime arrived);
 
  private:
   struct Subscription {
     std::uint64_t request = 0;
     Subscribe wanted;
+    std::map<RegionId, std::uint64_t> reports_sent;
 
     bool covers(RegionId region) const;
   };
 
+  void send(SessionId session, const Subscription& subscription, ReplyBody body, Delivery delivery);
+
   Context& context_;
   std::map<SessionId, Subscription> subscriptions_;
-  Bytes encoded_;
 };
 
 }  // namespace harborline::host

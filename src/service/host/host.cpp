@@ -66,6 +66,7 @@ void Host::on_synced(replica::WriteId through, Now now) {
 }
 
 void Host::on_disk_failed(std::string_view cause, Now now) {
+  vitals_.disk_failed(cause);
   registers_.disk_failed(cause, now.mono);
   follow_registers(clock_.correct(now));
 }
@@ -182,6 +183,7 @@ void Host::sweep(Now now) {
   }
   counters.regions_led = leaderships_.size();
   counters.clock_offset = clock_.offset();
+  vitals_.count(counters.regions.reports, counters.regions.degraded_answers, now.mono);
 }
 
 }  // namespace harborline::host

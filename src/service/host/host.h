@@ -7,6 +7,7 @@
 #include "host/fronts.h"
 #include "host/leadership.h"
 #include "host/stand_ins.h"
+#include "host/vitals.h"
 
 namespace harborline::host {
 
@@ -94,6 +95,7 @@ class Host : private replica::Environment {
   Shedder shedder_;  // Of datagrams, before they are opened.
   Backlog backlog_;
   FleetClock clock_;
+  Vitals vitals_;
   Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.

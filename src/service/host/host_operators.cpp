@@ -37,6 +37,13 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                        FlagEvent{order.vehicle, order.through_serial, now.wall, operator_name, order.reason},
                        now);
                  },
+                 [&](const HoldFlag& order) {
+                   inquire(asker, order.vehicle,
+                           FlagEvent{order.vehicle, order.serial, now.wall, operator_name, order.reason,
+                                     order.confirm ? FlagEventKind::kConfirmed : FlagEventKind::kHeld,
+                                     HoldCause::kOperator, order.serial},
+                           now);
+                 },
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
              request.body);
@@ -47,6 +54,7 @@ void Host::on_session_closed(SessionId session) { feed_.unsubscribe(session); }
 
 void Host::report_status(const Asker& asker, Instant now) {
   StatusReply status{context_.cluster->version, registers_.status(now), {}, clock_.offset()};
+  vitals_.describe(status, now);
   for (const auto& [region, leadership] : leaderships_) {
     if (leadership->region().trusted(now)) status.serving.push_back(region);
   }

@@ -194,6 +194,7 @@ void Host::refuse(RegionId region, Refusal cause) {
 void Host::on_message(NodeId from, RegionId region, ByteView message, Now now) {
   now = clock_.correct(now);
   router_.heard_node(from);
+  vitals_.heard_from(from, now.mono);
   auto decoded = decode<PeerMessage>(message);
   const bool for_region = context_.has_region(region);
   if (!decoded) {

@@ -1,10 +1,13 @@
-// What operators and nodes say to each other, over an authenticated link.
+// What operators and nodes say to each other, over an authenticated link. operator_messages.proto has the
+// layout.
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "base/bytes.h"
 #include "model/evidence.h"
+#include "model/report.h"
 #include "replica/status.h"
 
 namespace harborline::host {
@@ -15,8 +18,8 @@ struct Subscribe {
   std::vector<RegionId> regions;  // Empty means all.
   bool scenes = true;
   bool objects = true;  // Without them, scenes carry only their vehicles.
-
-  void fields(auto& io) { io(regions, scenes, objects); }
+  bool reports = false;
+  std::vector<MakeId> makes;  // Whose reports. Empty means all.
 };
 
 struct AskStatus {};
@@ -28,15 +31,11 @@ struct AskEvidence {
   RegionId region{};
   VehicleId vehicle{};
   std::uint32_t serial = 0;
-
-  void fields(auto& io) { io(region, vehicle, serial); }
 };
 
 // Any node finds the holder.
 struct AskDossier {
   VehicleId vehicle{};
-
-  void fields(auto& io) { io(vehicle); }
 };
 
 // Answered with the dossier once the clearance is committed. Flags raised after `through_serial` refuse it,
@@ -45,22 +44,31 @@ struct ClearFlags {
   VehicleId vehicle{};
   std::uint32_t through_serial = 0;
   std::string reason;
+};
 
-  void fields(auto& io) { io(vehicle, through_serial, reason); }
+// Holds one open flag for an operator. Answered with the dossier once that is committed.
+struct HoldFlag {
+  VehicleId vehicle{};
+  std::uint32_t serial = 0;
+  std::string reason;
+  bool confirm = false;  // The operator also finds that the lie was real.
 };
 
 struct Vouch {
   RegionId region{};
   std::string reason;
-
-  void fields(auto& io) { io(region, reason); }
 };
 
 struct OperatorRequest {
   std::uint64_t id = 0;
-  std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, Vouch> body;
+  std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch> body;
+};
 
-  void fields(auto& io) { io(id, body); }
+// A home or a neighbour knew of a later state than a region's own, so its disks lost something.
+struct Rollback {
+  RegionId region{};
+  std::optional<WallTime> seen;
+  std::uint32_t dossiers = 0;  // Those held there that have no weight until an operator clears them.
 };
 
 struct StatusReply {
@@ -68,52 +76,61 @@ struct StatusReply {
   std::vector<replica::ReplicaStatus> replicas;
   std::vector<RegionId> serving;  // Led, with trust.
   Duration clock_offset{};        // The vehicles' time of day, less the node's.
-
-  void fields(auto& io) { io(cluster_version, replicas, serving, clock_offset); }
+  std::string software;
+  std::string disk_failure;  // Empty while the disk works.
+  Duration uptime{};
+  std::map<NodeId, Duration> heard_ago;  // Since each peer's last message.
+  std::uint64_t recent_reports = 0;      // Of about the last minute.
+  std::uint64_t recent_null_trust = 0;   // Those of them that had no weight.
+  std::vector<Rollback> rollbacks;
 };
 
 struct RegionFlags {
   RegionId region{};
   std::vector<FlagRecord> flags;
-  std::vector<FlagEvent> clearances;
+  std::vector<FlagEvent> events;
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
-
-  void fields(auto& io) { io(region, flags, clearances, vouches); }
 };
 
 struct FlagsReply {
   std::vector<RegionFlags> regions;
-
-  void fields(auto& io) { io(regions); }
 };
 
 struct DossierReply {
   RegionId holder{};
   Bytes dossier;  // An encoded trust::Dossier. Empty if the vehicle has never reported.
+};
 
-  void fields(auto& io) { io(holder, dossier); }
+// A vehicle's report as it reached its region.
+struct ArrivedReport {
+  RegionId region{};
+  std::uint64_t number = 0;  // Counts from 1 for each subscription, node and region, so that a loss shows.
+  WallTime arrived;
+  Identity sender;
+  Report report;
 };
 
 struct Done {
   std::string what;
-
-  void fields(auto& io) { io(what); }
 };
 
 struct Failed {
   std::string cause;
-
-  void fields(auto& io) { io(cause); }
 };
 
 // Every lane of a node answers AskStatus and AskFlags, so those are whole after `lanes` replies. The feed is
-// a stream of Records under the Subscribe's id. Other requests get one reply or, if a message is lost, none.
+// a stream of Records and ArrivedReports under the Subscribe's id. Other requests get one reply or, if a
+// message is lost, none.
 struct OperatorReply {
   std::uint64_t id = 0;
   std::uint16_t lanes = 1;
-  std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, Done, Failed> body;
-
-  void fields(auto& io) { io(id, lanes, body); }
+  std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, ArrivedReport, Done, Failed> body;
 };
+
+Bytes serialize_request(const OperatorRequest& request);
+Bytes serialize_reply(const OperatorReply& reply);
+// Nothing for a damaged message, or one of a kind that this version does not know.
+std::optional<OperatorRequest> parse_request(ByteView bytes);
+std::optional<OperatorReply> parse_reply(ByteView bytes);
 
 }  // namespace harborline::host

@@ -59,7 +59,7 @@ void Dial::greet() {
   asio::async_read(socket_, asio::buffer(welcome_),
                    [this, self = shared_from_this()](asio::error_code error, std::size_t) {
                      if (finished_) return;
-                     if (error == asio::error::eof) return fail("it does not accept this key");
+                     if (error == asio::error::eof) return fail(kKeyRefused);
                      if (error) return fail(error.message());
                      prove();
                    });

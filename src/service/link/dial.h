@@ -9,6 +9,8 @@
 
 namespace harborline::link {
 
+inline constexpr const char* kKeyRefused = "it does not accept this key";
+
 // Who is calling.
 struct Caller {
   wire::SecretKey key;

@@ -7,8 +7,8 @@
 #include <set>
 #include <thread>
 
-#include "base/codec.h"
 #include "base/error.h"
+#include "link/dial.h"
 #include "link/mesh.h"
 
 namespace harborline::link {
@@ -21,6 +21,20 @@ constexpr std::uint64_t kSubscriptionId = 0;
 constexpr Duration kTurn = 700ms;
 // Long enough to get past several nodes that are paused.
 constexpr Duration kReachAnyWithin = 5s;
+
+void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
+  whole.cluster_version = std::min(whole.cluster_version, lane.cluster_version);
+  whole.replicas.insert(whole.replicas.end(), lane.replicas.begin(), lane.replicas.end());
+  whole.serving.insert(whole.serving.end(), lane.serving.begin(), lane.serving.end());
+  whole.rollbacks.insert(whole.rollbacks.end(), lane.rollbacks.begin(), lane.rollbacks.end());
+  if (abs(lane.clock_offset) > abs(whole.clock_offset)) whole.clock_offset = lane.clock_offset;
+  whole.recent_reports += lane.recent_reports;
+  whole.recent_null_trust += lane.recent_null_trust;
+  for (const auto& [peer, ago] : lane.heard_ago) {
+    Duration& least = whole.heard_ago.try_emplace(peer, ago).first->second;
+    least = std::min(least, ago);
+  }
+}
 
 }  // namespace
 
@@ -53,10 +67,18 @@ class OperatorClient::Worker final : public Mesh::Events {
     return asio::post(io_, asio::use_future([&] { return failures_[node]; })).get();
   }
 
-  void subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record) {
-    asio::post(io_, [this, subscription = std::move(subscription), on_record = std::move(on_record)] {
-      subscription_ = encode(host::OperatorRequest{kSubscriptionId, subscription});
-      on_record_ = on_record;
+  bool is_shut_out() {
+    const auto refuses = [](const auto& failure) { return failure.second == kKeyRefused; };
+    return asio::post(io_, asio::use_future([&] {
+                        return mesh_.link_count() == 0 && std::ranges::any_of(failures_, refuses);
+                      }))
+        .get();
+  }
+
+  void follow(host::Subscribe subscription, std::function<void(NodeId, Reply&&)> on_feed) {
+    asio::post(io_, [this, subscription = std::move(subscription), on_feed = std::move(on_feed)] {
+      subscription_ = host::serialize_request({kSubscriptionId, subscription});
+      on_feed_ = on_feed;
       subscribed_.clear();
       subscribe_where_missing();
     });
@@ -73,7 +95,7 @@ class OperatorClient::Worker final : public Mesh::Events {
                          std::holds_alternative<host::AskFlags>(question);
       inquiry->timer.expires_after(nodes.empty() ? 0us : timeout);
       inquiry->timer.async_wait([this, id](asio::error_code) { finish(id); });
-      const Bytes request = encode(host::OperatorRequest{id, question});
+      const Bytes request = host::serialize_request({id, question});
       for (const NodeId node : nodes) mesh_.send(node, kNoRegion, request, host::Delivery::kOrdered);
       mesh_.flush();
     });
@@ -113,10 +135,9 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
   void on_message(NodeId from, RegionId, ByteView message) override {
-    auto reply = decode<host::OperatorReply>(message);
+    auto reply = host::parse_reply(message);
     if (!reply) return;
-    if (auto* record = std::get_if<Record>(&reply->body); record != nullptr && on_record_)
-      return on_record_(from, std::move(*record));
+    if (reply->id == kSubscriptionId && on_feed_) return on_feed_(from, std::move(reply->body));
     const auto found = inquiries_.find(reply->id);
     if (found == inquiries_.end() || !found->second->awaited.contains(from)) return;
     Inquiry& inquiry = *found->second;
@@ -159,7 +180,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   std::atomic<std::shared_ptr<const cluster::Cluster>> newest_;
   std::map<NodeId, std::string> failures_;
   Bytes subscription_;
-  std::function<void(NodeId, Record&&)> on_record_;
+  std::function<void(NodeId, Reply&&)> on_feed_;
   std::set<NodeId> subscribed_;
   std::uint64_t last_id_ = kSubscriptionId;
   std::map<std::uint64_t, std::shared_ptr<Inquiry>> inquiries_;
@@ -179,7 +200,15 @@ std::string OperatorClient::last_failure(NodeId node) { return worker_->last_fai
 
 void OperatorClient::subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record,
                                Duration timeout) {
-  worker_->subscribe(std::move(subscription), std::move(on_record));
+  const auto on_feed = [on_record = std::move(on_record)](NodeId node, Reply&& reply) {
+    if (auto* record = std::get_if<Record>(&reply)) on_record(node, std::move(*record));
+  };
+  follow(std::move(subscription), on_feed, timeout);
+}
+
+void OperatorClient::follow(host::Subscribe subscription, std::function<void(NodeId, Reply&&)> on_feed,
+                            Duration timeout) {
+  worker_->follow(std::move(subscription), std::move(on_feed));
   ask_all(host::AskStatus{}, timeout);  // Links are ordered, so a node that answers has the subscription.
 }
 
@@ -201,9 +230,16 @@ std::optional<Reply> OperatorClient::ask_any(const Question& question, Duration 
   return std::nullopt;
 }
 
+bool OperatorClient::is_shut_out() { return worker_->is_shut_out(); }
+
+void OperatorClient::require_accepted() {
+  if (is_shut_out()) throw Error("{}", kShutOut);
+}
+
 void OperatorClient::require_any_node() {
-  if (!ask_any(host::AskStatus{}, kReachAnyWithin))
-    throw Error("{0}: no node answers. `harborline up --dir {0}` starts them", directory_.string());
+  if (ask_any(host::AskStatus{}, kReachAnyWithin)) return;
+  require_accepted();
+  throw Error("{0}: no node answers. `harborline up --dir {0}` starts them", directory_.string());
 }
 
 std::map<NodeId, host::StatusReply> OperatorClient::statuses(Duration timeout) {
@@ -213,12 +249,7 @@ std::map<NodeId, host::StatusReply> OperatorClient::statuses(Duration timeout) {
       const auto* lane = std::get_if<host::StatusReply>(&reply);
       if (lane == nullptr) continue;
       const auto [entry, is_first] = statuses.try_emplace(node, *lane);
-      if (is_first) continue;
-      host::StatusReply& whole = entry->second;
-      whole.cluster_version = std::min(whole.cluster_version, lane->cluster_version);
-      whole.replicas.insert(whole.replicas.end(), lane->replicas.begin(), lane->replicas.end());
-      whole.serving.insert(whole.serving.end(), lane->serving.begin(), lane->serving.end());
-      if (abs(lane->clock_offset) > abs(whole.clock_offset)) whole.clock_offset = lane->clock_offset;
+      if (!is_first) add_lane(*lane, entry->second);
     }
   }
   return statuses;

@@ -11,6 +11,11 @@ namespace harborline::link {
 using Question = decltype(host::OperatorRequest::body);
 using Reply = decltype(host::OperatorReply::body);
 
+inline constexpr std::string_view kShutOut =
+    "the nodes are running, but refuse this operator's key. It has been revoked, or belongs to another "
+    "cluster. "
+    "Ask for a new one, from `harborline operators add`";
+
 // An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns
 // newer cluster files from the nodes and passes on its own. A node that is dead or paused holds up nothing
 // but the questions put to it. Safe across threads.
@@ -31,6 +36,9 @@ class OperatorClient {
   // once.
   void subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record,
                  Duration timeout = 2s);
+  // The same, for all that a subscription brings, reports included.
+  void follow(host::Subscribe subscription, std::function<void(NodeId, Reply&&)> on_feed,
+              Duration timeout = 2s);
 
   // One reply or, to AskStatus and AskFlags, one from each of the node's lanes. Empty if the node refused the
   // link, lost it, or did not answer in time.
@@ -39,6 +47,10 @@ class OperatorClient {
   std::map<NodeId, std::vector<Reply>> ask_all(const Question& question, Duration timeout);
   // Asks one node after another until one replies. The question must be safe to repeat.
   std::optional<Reply> ask_any(const Question& question, Duration timeout);
+  // Whether, at the last try, some node refused this operator's key and none accepted it.
+  bool is_shut_out();
+  // Throws Error if so.
+  void require_accepted();
   // Throws Error unless some node answers within a few seconds.
   void require_any_node();
   // ask_all(AskStatus), with each node's lanes joined.

@@ -25,7 +25,7 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
     if (message.kind != link::MessageKind::kPayload) {
       if (auto file = link::exchange_cluster(file_, connection, message))
         handlers_.on_cluster_file(std::move(*file));
-    } else if (const auto request = decode<host::OperatorRequest>(message.body)) {
+    } else if (const auto request = host::parse_request(message.body)) {
       handlers_.on_request(id, operator_name, *request);
     } else {
       connection.abort("it sent a malformed request");

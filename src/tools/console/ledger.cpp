@@ -25,7 +25,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   std::set<std::pair<RegionId, Bytes>> vouches;
   for (const auto& [region, stored] : regions) {
     for (const FlagRecord& flag : stored.flags) flags[{flag.vehicle, flag.serial}] = {flag, region};
-    for (const FlagEvent& act : stored.clearances) clearances[{act.vehicle, act.serial}] = {region, act};
+    for (const FlagEvent& act : stored.events) clearances[{act.vehicle, act.serial}] = {region, act};
     for (const Bytes& vouch : stored.vouches) vouches.emplace(region, vouch);
   }
 

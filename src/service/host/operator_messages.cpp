@@ -1,0 +1,284 @@
+#include "host/operator_messages.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "host/operator_messages.pb.h"
+#include "schema/records.h"
+
+namespace harborline::host {
+namespace {
+
+using schema::bytes_in;
+using schema::field_of;
+
+void put_ids(const auto& ids, auto* out) {
+  for (const auto id : ids) out->Add(raw(id));
+}
+
+template <class Id>
+std::vector<Id> ids_in(const auto& numbers) {
+  std::vector<Id> ids;
+  for (const auto number : numbers) ids.push_back(static_cast<Id>(number));
+  return ids;
+}
+
+RegionId region_in(const auto& message) { return static_cast<RegionId>(message.region()); }
+
+void put(const Subscribe& wanted, operators::Subscribe* out) {
+  put_ids(wanted.regions, out->mutable_regions());
+  out->set_scenes(wanted.scenes);
+  out->set_objects(wanted.objects);
+  out->set_reports(wanted.reports);
+  put_ids(wanted.makes, out->mutable_makes());
+}
+
+Subscribe subscription_in(const operators::Subscribe& message) {
+  return {ids_in<RegionId>(message.regions()), message.scenes(), message.objects(), message.reports(),
+          ids_in<MakeId>(message.makes())};
+}
+
+struct Subject {
+  RegionId region{};
+  VehicleId vehicle{};
+  std::uint32_t serial = 0;
+  std::string reason;
+};
+
+void put(const Subject& subject, operators::Subject* out) {
+  out->set_region(raw(subject.region));
+  out->set_vehicle(raw(subject.vehicle));
+  out->set_serial(subject.serial);
+  out->set_reason(subject.reason);
+}
+
+template <class Order>
+Order order_in(const operators::Subject& message, auto... rest) {
+  return {VehicleId{message.vehicle()}, message.serial(), message.reason(), rest...};
+}
+
+void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
+  out->set_region(raw(replica.route.region));
+  out->set_epoch(raw(replica.route.epoch));
+  if (replica.route.leader) out->set_leader(raw(*replica.route.leader));
+  put_ids(replica.route.members, out->mutable_members());
+  out->set_role(raw(replica.role));
+  out->set_sequence(replica.sequence);
+  out->set_has_majority(replica.has_majority);
+  out->set_blank(replica.blank);
+  put_ids(replica.waiting_on, out->mutable_waiting_on());
+  out->set_trouble(replica.trouble);
+}
+
+replica::ReplicaStatus replica_in(const operators::Replica& message) {
+  const auto leader =
+      message.has_leader() ? std::optional(static_cast<NodeId>(message.leader())) : std::nullopt;
+  return {.route = {region_in(message), Epoch{message.epoch()}, leader, ids_in<NodeId>(message.members())},
+          .role = schema::enum_of(message.role(), replica::Role::kRecovering),
+          .sequence = message.sequence(),
+          .has_majority = message.has_majority(),
+          .blank = message.blank(),
+          .waiting_on = ids_in<NodeId>(message.waiting_on()),
+          .trouble = message.trouble()};
+}
+
+void put(const StatusReply& status, operators::Status* out) {
+  out->set_cluster_version(status.cluster_version);
+  for (const replica::ReplicaStatus& replica : status.replicas) put(replica, out->add_replicas());
+  put_ids(status.serving, out->mutable_serving());
+  out->set_clock_offset_us(status.clock_offset.count());
+  out->set_software(status.software);
+  out->set_disk_failure(status.disk_failure);
+  out->set_uptime_us(status.uptime.count());
+  for (const auto& [node, ago] : status.heard_ago) {
+    operators::Heard* heard = out->add_heard();
+    heard->set_node(raw(node));
+    heard->set_ago_us(ago.count());
+  }
+  out->set_recent_reports(status.recent_reports);
+  out->set_recent_null_trust(status.recent_null_trust);
+  for (const Rollback& rollback : status.rollbacks) {
+    operators::Rollback* entry = out->add_rollbacks();
+    entry->set_region(raw(rollback.region));
+    if (rollback.seen) entry->set_seen_us(schema::microseconds_of(*rollback.seen));
+    entry->set_dossiers(rollback.dossiers);
+  }
+}
+
+StatusReply status_in(const operators::Status& message) {
+  StatusReply status{.cluster_version = message.cluster_version(),
+                     .serving = ids_in<RegionId>(message.serving()),
+                     .clock_offset = schema::duration_of(message.clock_offset_us()),
+                     .software = message.software(),
+                     .disk_failure = message.disk_failure(),
+                     .uptime = schema::duration_of(message.uptime_us()),
+                     .recent_reports = message.recent_reports(),
+                     .recent_null_trust = message.recent_null_trust()};
+  for (const operators::Replica& replica : message.replicas()) status.replicas.push_back(replica_in(replica));
+  for (const operators::Heard& heard : message.heard())
+    status.heard_ago[static_cast<NodeId>(heard.node())] = schema::duration_of(heard.ago_us());
+  for (const operators::Rollback& entry : message.rollbacks()) {
+    const auto seen = entry.has_seen_us() ? std::optional(schema::time_of(entry.seen_us())) : std::nullopt;
+    status.rollbacks.push_back({region_in(entry), seen, entry.dossiers()});
+  }
+  return status;
+}
+
+void put(const FlagsReply& reply, operators::Flags* out) {
+  for (const RegionFlags& stored : reply.regions) {
+    operators::RegionFlags* region = out->add_regions();
+    region->set_region(raw(stored.region));
+    for (const FlagRecord& flag : stored.flags) *region->add_flags() = schema::to_message(flag);
+    for (const FlagEvent& event : stored.events) *region->add_events() = schema::to_message(event);
+    for (const Bytes& vouch : stored.vouches) region->add_vouches(field_of(vouch));
+  }
+}
+
+FlagsReply flags_in(const operators::Flags& message) {
+  FlagsReply reply;
+  for (const operators::RegionFlags& region : message.regions()) {
+    RegionFlags& stored = reply.regions.emplace_back(RegionFlags{region_in(region)});
+    for (const auto& flag : region.flags()) stored.flags.push_back(schema::from_message(flag));
+    for (const auto& event : region.events()) stored.events.push_back(schema::from_message(event));
+    for (const std::string& vouch : region.vouches()) stored.vouches.emplace_back(vouch.begin(), vouch.end());
+  }
+  return reply;
+}
+
+void put(const DossierReply& reply, operators::Dossier* out) {
+  out->set_holder(raw(reply.holder));
+  out->set_dossier(field_of(reply.dossier));
+}
+
+DossierReply dossier_in(const operators::Dossier& message) {
+  return {static_cast<RegionId>(message.holder()), Bytes(message.dossier().begin(), message.dossier().end())};
+}
+
+void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
+  out->set_region(raw(arrival.region));
+  out->set_number(arrival.number);
+  out->set_arrived_us(schema::microseconds_of(arrival.arrived));
+  out->set_sender(field_of(encode(arrival.sender)));
+  out->set_report(field_of(encode(arrival.report)));
+}
+
+std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message) {
+  const auto sender = decode<Identity>(bytes_in(message.sender()));
+  auto report = decode<Report>(bytes_in(message.report()));
+  if (!sender || !report) return std::nullopt;
+  return ArrivedReport{region_in(message), message.number(), schema::time_of(message.arrived_us()), *sender,
+                       std::move(*report)};
+}
+
+std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request& message) {
+  switch (message.body_case()) {
+    case operators::Request::kSubscribe:
+      return subscription_in(message.subscribe());
+    case operators::Request::kAskStatus:
+      return AskStatus{};
+    case operators::Request::kAskFlags:
+      return AskFlags{};
+    case operators::Request::kAskEvidence:
+      return AskEvidence{region_in(message.ask_evidence()), VehicleId{message.ask_evidence().vehicle()},
+                         message.ask_evidence().serial()};
+    case operators::Request::kAskDossier:
+      return AskDossier{VehicleId{message.ask_dossier().vehicle()}};
+    case operators::Request::kClearFlags:
+      return order_in<ClearFlags>(message.clear_flags());
+    case operators::Request::kHoldFlag:
+      return order_in<HoldFlag>(message.hold_flag(), false);
+    case operators::Request::kConfirmFlag:
+      return order_in<HoldFlag>(message.confirm_flag(), true);
+    case operators::Request::kVouch:
+      return Vouch{region_in(message.vouch()), message.vouch().reason()};
+    case operators::Request::BODY_NOT_SET:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::optional<decltype(OperatorReply::body)> body_of(const operators::Reply& message) {
+  switch (message.body_case()) {
+    case operators::Reply::kRecord:
+      return schema::from_message(message.record());
+    case operators::Reply::kStatus:
+      return status_in(message.status());
+    case operators::Reply::kFlags:
+      return flags_in(message.flags());
+    case operators::Reply::kEvidence:
+      return schema::from_message(message.evidence());
+    case operators::Reply::kDossier:
+      return dossier_in(message.dossier());
+    case operators::Reply::kReport:
+      return arrival_in(message.report());
+    case operators::Reply::kDone:
+      return Done{message.done()};
+    case operators::Reply::kFailed:
+      return Failed{message.failed()};
+    case operators::Reply::BODY_NOT_SET:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Bytes serialize_request(const OperatorRequest& request) {
+  operators::Request out;
+  out.set_id(request.id);
+  std::visit(Overloaded{
+                 [&](const Subscribe& wanted) { put(wanted, out.mutable_subscribe()); },
+                 [&](const AskStatus&) { out.mutable_ask_status(); },
+                 [&](const AskFlags&) { out.mutable_ask_flags(); },
+                 [&](const AskEvidence& ask) {
+                   put({ask.region, ask.vehicle, ask.serial}, out.mutable_ask_evidence());
+                 },
+                 [&](const AskDossier& ask) { put({.vehicle = ask.vehicle}, out.mutable_ask_dossier()); },
+                 [&](const ClearFlags& order) {
+                   put({{}, order.vehicle, order.through_serial, order.reason}, out.mutable_clear_flags());
+                 },
+                 [&](const HoldFlag& order) {
+                   put({{}, order.vehicle, order.serial, order.reason},
+                       order.confirm ? out.mutable_confirm_flag() : out.mutable_hold_flag());
+                 },
+                 [&](const Vouch& order) {
+                   put({.region = order.region, .reason = order.reason}, out.mutable_vouch());
+                 },
+             },
+             request.body);
+  return schema::serialize(out);
+}
+
+Bytes serialize_reply(const OperatorReply& reply) {
+  operators::Reply out;
+  out.set_id(reply.id);
+  out.set_lanes(reply.lanes);
+  std::visit(
+      Overloaded{
+          [&](const Record& record) { *out.mutable_record() = schema::to_feed_message(record); },
+          [&](const StatusReply& status) { put(status, out.mutable_status()); },
+          [&](const FlagsReply& flags) { put(flags, out.mutable_flags()); },
+          [&](const FlagEvidence& evidence) { *out.mutable_evidence() = schema::to_message(evidence); },
+          [&](const DossierReply& dossier) { put(dossier, out.mutable_dossier()); },
+          [&](const ArrivedReport& arrival) { put(arrival, out.mutable_report()); },
+          [&](const Done& done) { out.set_done(done.what); },
+          [&](const Failed& failed) { out.set_failed(failed.cause); },
+      },
+      reply.body);
+  return schema::serialize(out);
+}
+
+std::optional<OperatorRequest> parse_request(ByteView bytes) {
+  const auto message = schema::parse<operators::Request>(bytes);
+  auto body = message ? body_of(*message) : std::nullopt;
+  if (!body) return std::nullopt;
+  return OperatorRequest{message->id(), std::move(*body)};
+}
+
+std::optional<OperatorReply> parse_reply(ByteView bytes) {
+  const auto message = schema::parse<operators::Reply>(bytes);
+  auto body = message ? body_of(*message) : std::nullopt;
+  if (!body) return std::nullopt;
+  return OperatorReply{message->id(), static_cast<std::uint16_t>(message->lanes()), std::move(*body)};
+}
+
+}  // namespace harborline::host

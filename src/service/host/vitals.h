@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+
+#include "host/operator_messages.h"
+
+namespace harborline::host {
+
+// The release that this program was built from, such as "0.4.0".
+std::string_view software_version();
+
+// What a lane remembers only so that it can tell an operator.
+class Vitals {
+ public:
+  void heard_from(NodeId peer, Instant now) {
+    if (raw(peer) >= last_heard_.size()) last_heard_.resize(raw(peer) + 1);
+    last_heard_[raw(peer)] = now;
+  }
+  void disk_failed(std::string_view cause) { disk_failure_ = cause; }
+  // Takes the lane's running totals. Call it from the start, about once a second.
+  void count(std::uint64_t reports, std::uint64_t null_trust, Instant now);
+
+  void describe(StatusReply& status, Instant now) const;
+
+ private:
+  struct Totals {
+    Instant time;
+    std::uint64_t reports = 0;
+    std::uint64_t null_trust = 0;
+  };
+
+  std::optional<Instant> started_;
+  std::deque<Totals> totals_;                       // The last minute's, oldest first.
+  std::vector<std::optional<Instant>> last_heard_;  // By node.
+  std::string disk_failure_;
+};
+
+}  // namespace harborline::host
