@@ -1,12 +1,9 @@
 #pragma once
 
-#include <thread>
+#include <optional>
 
+#include "http/server.h"
 #include "node/metrics.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace harborline::node {
 
@@ -15,11 +12,9 @@ class Monitor {
  public:
   // If the port is taken it logs that and serves nothing, since scenes matter more than metrics.
   Monitor(const std::string& address, std::uint16_t port, std::function<NodeSnapshot()> snapshot);
-  ~Monitor();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  std::optional<http::Server> server_;
 };
 
 }  // namespace harborline::node

@@ -1,0 +1,1 @@
+harborline_test(http hl_http)
