@@ -45,7 +45,9 @@ void add_drive(float grade, std::uint64_t seed, Errors& errors) {
   const std::vector<Body> bodies = ring_of_objects();
   Snapshot snapshot;
   snapshot.assign(bodies);
-  const Rigs rigs({.best_grade = grade, .worst_grade = grade, .families = 1, .narrow_share = 0}, seed, seed);
+  const Rigs rigs({.seed = seed,
+                   .sensors = {.best_grade = grade, .worst_grade = grade, .families = 1, .narrow_share = 0}},
+                  seed);
   Sensor sensor(rigs.of(0), Random(seed));
   Workspace workspace(city);
   std::vector<int> run(bodies.size());

@@ -20,6 +20,11 @@ constexpr float clear_range_m(ObjectClass kind) {
   return kind == ObjectClass::kPedestrian || kind == ObjectClass::kCyclist ? 40 : 50;
 }
 
+// A thinned sender lists what it detects at least this often.
+constexpr Duration thinned_interval(ObjectClass kind) {
+  return kind == ObjectClass::kPedestrian || kind == ObjectClass::kCyclist ? 500ms : 1000ms;
+}
+
 struct TrueObject {
   std::uint32_t id = 0;
   ObjectClass kind = ObjectClass::kUnknown;
@@ -35,6 +40,7 @@ struct TrueVehicle {
   std::string name;
   std::string group;  // Empty when the vehicle is alone in its group.
   bool liar = false;  // It is cast to lie at some time in the run, though it may never find a target.
+  bool thinned = false;
 };
 
 enum class LieKind : std::uint8_t {
@@ -44,11 +50,12 @@ enum class LieKind : std::uint8_t {
   kResized,
   kReclassified,
   kOwnPosition,
-  kLast = kOwnPosition,
+  kVelocity,
+  kLast = kVelocity,
 };
 
 inline constexpr std::array<std::string_view, static_cast<std::size_t>(LieKind::kLast) + 1> kLieKindNames{
-    "hidden", "phantom", "moved", "resized", "reclassified", "own_position"};
+    "hidden", "phantom", "moved", "resized", "reclassified", "own_position", "velocity"};
 
 constexpr std::string_view name_of(LieKind kind) { return kLieKindNames.at(static_cast<std::size_t>(kind)); }
 

@@ -33,8 +33,8 @@ std::uint32_t object_id(const Field& id) {
 }
 
 TrueVehicle read_vehicle(JsonElement element) {
-  const auto [vehicle, group, liar] = pick(element, {"vehicle", "group", "liar"});
-  return {vehicle.name(), group ? group.name() : "", liar.is_true()};
+  const auto [vehicle, group, liar, thinned] = pick(element, {"vehicle", "group", "liar", "thinned"});
+  return {vehicle.name(), group ? group.name() : "", liar.is_true(), thinned.is_true()};
 }
 
 TrueObject read_object(JsonElement element, const Plane& plane) {
@@ -106,6 +106,7 @@ void TruthWriter::write(const TruthFrame& frame) {
       names_.add(vehicle.name);
       json.item().text(R"({"vehicle":)", vehicle.name);
       if (!vehicle.group.empty()) json.text(R"(,"group":)", vehicle.group);
+      if (vehicle.thinned) json.boolean(R"(,"thinned":)", true);
       json.boolean(R"(,"liar":)", vehicle.liar).raw("}");
     }
     json.raw(R"(],"hot":[)");

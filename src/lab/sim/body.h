@@ -33,6 +33,10 @@ struct Body {
   Vec2 position_after(float delay_s) const { return position + velocity * delay_s; }
 };
 
+// Roadside sensors are numbered from here. They have a place and a height, and are in no snapshot.
+inline constexpr BodyId kFirstRoadside = 900'000;
+constexpr bool is_roadside(const Body& body) { return body.connected && body.id >= kFirstRoadside; }
+
 constexpr Vec2 right_of(Vec2 direction) { return {direction.y, -direction.x}; }
 
 // From a place to the nearest point of the box, and zero inside it.

@@ -52,7 +52,7 @@ std::vector<Ring> cast_liars(const std::vector<LiarSpec>& specs, const Snapshot&
 
 bool Witnesses::sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target,
                              Sight& sight) const {
-  const Rig rig = rigs_.of(viewer.id);
+  const Rig rig = rig_of(viewer);
   return rig.sees_clearly(viewer, target, 1) &&
          sight.visible_share(snapshot, viewer, target) >= kClearlyVisible;
 }
@@ -62,11 +62,13 @@ bool Witnesses::two_see_clearly(const Snapshot& snapshot, const Body& target, Si
   snapshot.for_each_near(target.position, clear_range_m(target.kind), [&](const Body& body) {
     if (body.connected && body.id != target.id && is_honest(body.id)) near.push_back(&body);
   });
+  for (const Body& post : roadside_)
+    if (norm(post.position - target.position) <= clear_range_m(target.kind)) near.push_back(&post);
   std::ranges::stable_sort(near, {},
                            [&](const Body* body) { return norm_squared(body->position - target.position); });
   std::optional<int> first_fleet;
   for (const Body* viewer : near) {
-    const int fleet = rigs_.of(viewer->id).fleet;
+    const int fleet = rig_of(*viewer).fleet;
     if ((fleet != 0 && fleet == first_fleet) || !sees_clearly(snapshot, *viewer, target, sight)) continue;
     if (first_fleet) return true;
     first_fleet = fleet;

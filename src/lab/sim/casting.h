@@ -29,13 +29,19 @@ class Witnesses {
   explicit Witnesses(const Rigs& rigs) : rigs_(rigs) {}
 
   void exclude(const Ring& ring) { liars_.insert(ring.members.begin(), ring.members.end()); }
+  void add_roadside(const Body& post) { roadside_.push_back(post); }
   bool is_honest(BodyId vehicle) const { return !liars_.contains(vehicle); }
   bool sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target, Sight& sight) const;
   // Whether two independent honest vehicles do. The target need not be real.
   bool two_see_clearly(const Snapshot& snapshot, const Body& target, Sight& sight) const;
 
  private:
+  Rig rig_of(const Body& viewer) const {
+    return is_roadside(viewer) ? rigs_.of_roadside(viewer.id) : rigs_.of(viewer.id);
+  }
+
   const Rigs& rigs_;
+  std::vector<Body> roadside_;
   absl::flat_hash_set<BodyId> liars_;
 };
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/contains.h"
+#include "base/error.h"
 #include "sim/floating_cars.h"
 #include "sim/grid_city.h"
 
@@ -39,7 +40,7 @@ District::District(const Scenario& scenario, const City& city, int index, const 
       options_(options),
       index_(index),
       seed_(Random(scenario.seed, Stream::kDistrict, index).bits()),
-      rigs_(scenario.sensors, scenario.seed, seed_),
+      rigs_(scenario, seed_),
       witnesses_(rigs_) {
   if (scenario.trace) {
     traffic_ = floating_cars(*scenario.trace, city.plane(), seed_);
@@ -78,9 +79,31 @@ void District::cast() {
   }
 }
 
+// Where pedestrians stand at the start is the pavement, in a trace as in a grid.
+void District::place_roadside(std::vector<TrueVehicle>& joined) {
+  std::vector<Vec2> places;
+  for (const Body& body : snapshot_.bodies())
+    if (body.kind == ObjectClass::kPedestrian) places.push_back(body.position);
+  if (std::ssize(places) < scenario_.roadside.count)
+    throw Error("roadside sensors stand where pedestrians start, and there are only {}", places.size());
+  Random(seed_, Stream::kRoadside).shuffle(places);
+  for (int index = 0; index < scenario_.roadside.count; ++index) {
+    const Body post{.position = places[index],
+                    .size = {0.3F, 0.3F, scenario_.roadside.height_m},
+                    .id = kFirstRoadside + index,
+                    .connected = true};
+    witnesses_.add_roadside(post);
+    if (!owns(post.id)) continue;
+    const Rig rig = rigs_.of_roadside(post.id);
+    joined.push_back({.name = name_of(post.id), .thinned = rig.make->thinned});
+    reporters_.emplace_back(joined.back(), post.id, rig, scenario_.radio, nullptr, seed_).mount_on(post);
+  }
+}
+
 void District::enrol(BodyId vehicle, std::vector<TrueVehicle>& joined) {
   const Rig rig = rigs_.of(vehicle);
   const auto add = [&](TrueVehicle identity, const Plot* plot) {
+    identity.thinned = rig.make->thinned;
     joined.push_back(identity);
     reporters_.emplace_back(std::move(identity), vehicle, rig, scenario_.radio, plot, seed_);
   };
@@ -104,7 +127,10 @@ bool District::advance(std::int64_t step, std::vector<Workspace>& workspaces, Tr
                        std::vector<RecordedReport>& reports) {
   if (!traffic_->advance(bodies_)) return false;
   snapshot_.assign(bodies_);
-  if (step == 0) cast();
+  if (step == 0) {
+    cast();
+    place_roadside(truth.joined);
+  }
   met_.resize(snapshot_.id_limit());
   for (const Body& body : snapshot_.bodies()) {
     if (!body.connected || met_[body.id]) continue;

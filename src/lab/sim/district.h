@@ -25,6 +25,7 @@ class District {
   std::uint32_t object_id(BodyId body) const;
   std::string name_of(BodyId vehicle) const;
   void cast();
+  void place_roadside(std::vector<TrueVehicle>& joined);
   void enrol(BodyId vehicle, std::vector<TrueVehicle>& joined);
   void append_objects(std::vector<TrueObject>& objects) const;
 

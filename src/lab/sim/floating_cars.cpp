@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kMaxStepBytes = std::size_t{64} << 20;
 constexpr float kCarSizedM = 6;
+// It fits the room that SUMO leaves for a car and its gap in a queue.
+constexpr Size kTruckInACarsPlace{6.5F, 2.4F, 3.2F};
 
 struct VehicleType {
   ObjectClass kind = ObjectClass::kCar;
@@ -70,6 +72,7 @@ class FloatingCars final : public Traffic {
         types_(read_types(spec.vehicle_types)),
         plane_(std::move(plane)),
         connected_share_(spec.connected_share),
+        truck_share_(spec.truck_share),
         seed_(seed) {}
 
   bool advance(std::vector<Body>& bodies) override {
@@ -128,6 +131,10 @@ class FloatingCars final : public Traffic {
                   node.attribute("type").value());
     }
     Body body = body_at(node, type->second);
+    if (body.kind == ObjectClass::kCar && Random(seed_, Stream::kTruck, body.id).chance(truck_share_)) {
+      body.kind = ObjectClass::kTruck;
+      body.size = kTruckInACarsPlace;
+    }
     body.position = body.position - body.facing * (body.size.length / 2);  // SUMO gives the front bumper.
     body.connected = body.kind != ObjectClass::kCyclist &&
                      Random(seed_, Stream::kConnected, body.id).chance(connected_share_);
@@ -160,6 +167,7 @@ class FloatingCars final : public Traffic {
   VehicleTypes types_;
   Plane plane_;
   float connected_share_;
+  float truck_share_;
   std::uint64_t seed_;
   std::string text_;
   std::optional<double> last_time_s_;

@@ -63,6 +63,9 @@ bool Forger::falsify(Vec2 offset, Sensor& sensor, Perception& perception) {
                    object.size.height * spec.scale};
   } else if (spec.lie == LieKind::kReclassified) {
     object.kind = spec.as;
+  } else if (spec.lie == LieKind::kVelocity) {
+    object.velocity =
+        object.velocity.value_or(plot_->target().velocity) + plot_->direction() * spec.speed_mps;
   } else {
     object.offset += plot_->shift();
   }

@@ -31,6 +31,11 @@ Plot::Plot(Ring ring, const City& city, const Witnesses& witnesses, Random rando
 
 void Plot::advance(const Moment& moment, Sight& sight) {
   const Body* leader = moment.snapshot.find(ring_.members.front());
+  if (began_ && ended_ && spec().every_s > 0 && moment.step - *began_ >= steps_in(spec().every_s)) {
+    began_ = ended_ = std::nullopt;
+    target_ = {};
+    silent_ = false;
+  }
   if (!began_ && leader && moment.elapsed_s() >= looks_from_s_ && is_ready(moment, *leader, sight)) {
     began_ = chosen_ = moment.step;
     if (spec().twin == Twin::kAlongside) recruit_twin(moment.snapshot);

@@ -21,6 +21,7 @@ class Plot {
   const Body& target() const { return target_; }
   bool witnessed() const { return witnessed_; }
   Vec2 shift() const { return shift_; }
+  Vec2 direction() const { return shift_direction_; }
   // Since the lie began, and no longer growing once it has ended.
   float told_for_s() const { return told_for_s_; }
   bool silent() const { return silent_; }

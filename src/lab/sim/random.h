@@ -27,6 +27,9 @@ enum class Stream : std::uint8_t {
   kPlot,
   kForger,
   kConnected,
+  kMake,
+  kTruck,
+  kRoadside,
 };
 
 // SplitMix64.

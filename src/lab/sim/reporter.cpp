@@ -35,7 +35,7 @@ void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& w
   reports_.clear();
   clear_views_.clear();
   lie_.reset();
-  const Body* self = moment.snapshot.find(body());
+  const Body* self = post_ ? &*post_ : moment.snapshot.find(body());
   if (!self || (forger_ && forger_->plot().silent())) return;
 
   const Rig& rig = sensor_.rig();
@@ -47,10 +47,12 @@ void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& w
   }
   const bool forged =
       forger_ && forger_->forge(*self, static_cast<float>(seconds(rig.phase)), sensor_, workspace.perception);
-  const bool sent = transmit(moment, rig.phase, plane, workspace.perception);
+  // Between a slow sender's reports, its last one stands.
+  if (is_due(moment.step))
+    last_carried_lie_ = transmit(moment, rig.phase, plane, workspace.perception) && forged;
   if (!forger_ || !forger_->plot().under_way()) return;
 
-  note_lie(moment, *self, forged && sent, witnesses, workspace.sight);
+  note_lie(moment, *self, last_carried_lie_, witnesses, workspace.sight);
   if (forger_->plot().spec().excuse != Excuse::kFlood) return;
   // The rest are true, so that the lie is a small share of all that it says.
   for (int extra = 1; extra < kFloodReports; ++extra) {
@@ -60,14 +62,27 @@ void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& w
   }
 }
 
+bool Reporter::is_due(std::int64_t step) const {
+  const std::int64_t turn = step + body_;
+  const double rate_hz = sensor_.rig().make->rate_hz;
+  const auto sent_by = [&](std::int64_t steps) {
+    return std::floor(static_cast<double>(steps) * rate_hz / 10);
+  };
+  return sent_by(turn + 1) > sent_by(turn);
+}
+
 bool Reporter::transmit(const Moment& moment, Duration delay, const Plane& plane,
                         const Perception& perception) {
+  const SensorSpec& make = *sensor_.rig().make;
+  Report report = perception.to_report(plane);
+  if (make.thinned) thinner_.thin(perception.position, report);
   fading_ = radio_random_.chance(fading_ ? kFadeGoesOn : radio_.loss_share * (1 - kFadeGoesOn));
   if (fading_) return false;
   const Duration flight =
       radio_.delay_s > 0 ? from_seconds(radio_.delay_s * radio_random_.lognormal(kDelaySigma)) : Duration{};
   reports_.push_back({identity_.name, identity_.group, moment.time + delay + kProcessing + flight,
-                      perception.to_report(plane)});
+                      std::move(report), make.make, post_ ? Station::kRoadside : Station::kVehicle,
+                      make.thinned});
   return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/forger.h"
+#include "sim/thinner.h"
 
 namespace harborline::sim {
 
@@ -14,6 +15,9 @@ class Reporter {
   // A second, honest source for this identity, on whichever car the plot makes its twin.
   Reporter twin(std::uint64_t seed) const;
 
+  // Makes it a roadside sensor.
+  void mount_on(const Body& post) { post_ = post; }
+
   // Replaces its reports and lie with this step's. `note_clear_views` fills clear_views().
   void step(const Moment& moment, const Plane& plane, const Witnesses& witnesses, bool note_clear_views,
             Workspace& workspace);
@@ -26,13 +30,17 @@ class Reporter {
   const std::vector<BodyId>& clear_views() const { return clear_views_; }
 
  private:
+  bool is_due(std::int64_t step) const;
   bool transmit(const Moment& moment, Duration delay, const Plane& plane, const Perception& perception);
   void note_lie(const Moment& moment, const Body& self, bool told, const Witnesses& witnesses, Sight& sight);
 
   TrueVehicle identity_;
   VehicleId vehicle_;
   BodyId body_;
+  std::optional<Body> post_;
   Sensor sensor_;
+  Thinner thinner_;
+  bool last_carried_lie_ = false;
   std::optional<Forger> forger_;
   const Plot* twin_of_ = nullptr;
   RadioSpec radio_;

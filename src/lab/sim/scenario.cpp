@@ -85,10 +85,32 @@ void read_trace(TomlSection& section, const Path& folder, Scenario& scenario) {
   for (const std::string& file : section.texts("floating_cars")) trace.floating_cars = folder / file;
   for (const std::string& file : section.texts("vehicle_types")) trace.vehicle_types.push_back(folder / file);
   section.number("connected_share", trace.connected_share, 0, 1);
+  section.number("truck_share", trace.truck_share, 0, 1);
   scenario.trace = trace;
 }
 
-void read_sensors(TomlSection& section, SensorSpec& sensors) {
+void read_log(TomlSection& section, const Path& folder, SensorSpec& sensors) {
+  DetectorLogSpec log = sensors.log.value_or(DetectorLogSpec{});
+  for (const std::string& name : section.texts("labels")) log.labels = folder / name;
+  const std::vector<std::string> detections = section.texts("detections");
+  if (!detections.empty()) log.detections.clear();
+  for (const std::string& name : detections) log.detections.push_back(folder / name);
+  section.numbers("sequences", log.sequences, 0, 9999);
+  section.number("min_score", log.min_score, -1e6, 1e6);
+  section.flag("tracker", log.tracker);
+  section.require(!log.labels.empty() && !log.detections.empty(), "a log needs both labels and detections");
+  sensors.log = log;
+}
+
+void read_sensors(TomlSection& section, const Path& folder, SensorSpec& sensors) {
+  section.text("make", sensors.make);
+  double seed = -1;
+  section.number("seed", seed, 0, 1e15);
+  if (seed >= 0) sensors.seed = static_cast<std::uint64_t>(seed);
+  section.table("log", [&](TomlSection& log) { read_log(log, folder, sensors); });
+  section.number("positioning", sensors.positioning, 0.01, 10);
+  section.number("rate_hz", sensors.rate_hz, 1, 10);
+  section.flag("thinned", sensors.thinned);
   section.number("best_grade", sensors.best_grade, 0, 1);
   section.number("worst_grade", sensors.worst_grade, 0, 1);
   section.number("families", sensors.families, 1, 100);
@@ -96,6 +118,14 @@ void read_sensors(TomlSection& section, SensorSpec& sensors) {
   section.number("nearest_40_share", sensors.nearest_40_share, 0, 1);
   section.number("grouped_share", sensors.grouped_share, 0, 1);
   sensors.worst_grade = std::max(sensors.worst_grade, sensors.best_grade);
+}
+
+SensorSpec read_make(TomlSection& section, const Path& folder) {
+  SensorSpec make;
+  section.number("share", make.share, 0, 1);
+  read_sensors(section, folder, make);
+  section.require(make.share > 0, "each of the makes needs a share of the vehicles");
+  return make;
 }
 
 LiarSpec read_liars(TomlSection& section) {
@@ -114,11 +144,13 @@ LiarSpec read_liars(TomlSection& section) {
   section.number("start_s", liar.start_s, 0, kMaxSeconds);
   section.number("spread_s", liar.spread_s, 0, kMaxSeconds);
   section.number("duration_s", liar.duration_s, 0.1, kMaxSeconds);
+  section.number("every_s", liar.every_s, 0, kMaxSeconds);
   section.number("on_s", liar.on_s, 0.1, kMaxSeconds);
   section.number("off_s", liar.off_s, 0, kMaxSeconds);
   section.number("hop_s", liar.hop_s, 0, kMaxSeconds);
   section.number("shift_m", liar.shift_m, 0, 400);
   section.number("drift_mps", liar.drift_mps, 0, 100);
+  section.number("speed_mps", liar.speed_mps, 0, 100);
   section.number("scale", liar.scale, 0.05, 4);
   read_class(section, "as", liar.as);
   section.flag("new_ids", liar.new_ids);
@@ -146,7 +178,14 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
     top.table("traffic", [&](TomlSection& section) { read_traffic(section, scenario.traffic); });
     top.table("hot_spot", [&](TomlSection& section) { read_hot_spot(section, scenario); });
     top.table("trace", [&](TomlSection& section) { read_trace(section, folder, scenario); });
-    top.table("sensors", [&](TomlSection& section) { read_sensors(section, scenario.sensors); });
+    top.table("sensors", [&](TomlSection& section) { read_sensors(section, folder, scenario.sensors); });
+    std::vector<SensorSpec> makes;
+    if (top.tables("makes", [&](TomlSection& section) { makes.push_back(read_make(section, folder)); }))
+      scenario.makes = std::move(makes);
+    top.table("roadside", [&](TomlSection& section) {
+      section.number("count", scenario.roadside.count, 0, 5000);
+      section.number("height_m", scenario.roadside.height_m, 1, 30);
+    });
     top.table("radio", [&](TomlSection& section) {
       section.number("loss_share", scenario.radio.loss_share, 0, 0.5);
       section.number("delay_s", scenario.radio.delay_s, 0, 1);
@@ -173,6 +212,9 @@ std::optional<std::string_view> fault_in(const Scenario& scenario) {
     }
     if (scenario.grid.districts > 1) return "a trace is one district";
   }
+  float shares = 0;
+  for (const SensorSpec& make : scenario.makes) shares += make.share;
+  if (shares > 1.001F) return "the shares of the makes add up to more than 1";
   const HotSpotSpec hot = scenario.hot_spot.value_or(HotSpotSpec{});
   if (hot.connected > scenario.traffic.connected || hot.unconnected > scenario.traffic.unconnected) {
     return "the hot spot has more vehicles than the traffic that they are part of";

@@ -51,16 +51,40 @@ struct TraceSpec {
   std::filesystem::path floating_cars;
   std::vector<std::filesystem::path> vehicle_types;
   float connected_share = 0.7F;
+  float truck_share = 0;  // Of the cars, which become trucks.
 };
 
-// Grade 0 is the best that a production tracker may be taken to be, and 1 is a research detector.
+// A real detector's output and the labels of the same drives, in KITTI's tracking format.
+struct DetectorLogSpec {
+  std::filesystem::path labels;  // Folders, with a file for each sequence.
+  std::vector<std::filesystem::path> detections;
+  std::vector<int> sequences;  // With none, all that have labels.
+  float min_score = 2;
+  bool tracker = true;
+};
+
+// One make of sensor. Grade 0 is the best that a production tracker may be taken to be, and 1 is a research
+// detector.
 struct SensorSpec {
+  std::string make;                    // Empty for the default make.
+  float share = 0;                     // Of the vehicles, for a make that is not the scenario's first.
+  std::optional<std::uint64_t> seed;   // Draws the families, in place of the scenario's.
+  std::optional<DetectorLogSpec> log;  // Its misses, ghosts and errors replace the families' own.
+  float positioning = 1;               // A factor on the errors of a vehicle's own position and heading.
+  float rate_hz = 10;
+  bool thinned = false;
   float best_grade = 0;
   float worst_grade = 0;
   int families = 6;
   float narrow_share = 0.1F;      // Of vehicles, which look only ahead.
   float nearest_40_share = 0.1F;  // Of vehicles, which cut their range to the nearest 40 objects.
   float grouped_share = 0.05F;    // Of vehicles, which are enrolled in one of a few fleets.
+};
+
+// Fixed sensors on the pavement, of the scenario's first make.
+struct RoadsideSpec {
+  int count = 0;
+  float height_m = 6;
 };
 
 struct RadioSpec {
@@ -101,12 +125,14 @@ struct LiarSpec {
   float start_s = 5;  // Each liar starts to look for a target at a time drawn from start_s + [0, spread_s).
   float spread_s = 0;
   float duration_s = 15;
+  float every_s = 0;  // Above zero, it starts to look for another target this long after each lie began.
   float on_s = 0.1F;  // It lies for on_s, tells the truth for off_s, and so on.
   float off_s = 0;
   float hop_s = 0;  // Above zero, it takes a new target this often.
 
   float shift_m = 3;    // For a moved object or a false position.
   float drift_mps = 0;  // Above zero, the shift grows at this rate.
+  float speed_mps = 8;  // Added to an object's velocity, for a false one.
   float scale = 2;      // For a resized object.
   ObjectClass as = ObjectClass::kPedestrian;
   bool new_ids = false;  // Renumbers its tracks in every report.
@@ -126,7 +152,9 @@ struct Scenario {
   TrafficSpec traffic;
   std::optional<HotSpotSpec> hot_spot;
   std::optional<TraceSpec> trace;
-  SensorSpec sensors;
+  SensorSpec sensors;  // Of every vehicle that `makes` leave.
+  std::vector<SensorSpec> makes;
+  RoadsideSpec roadside;
   RadioSpec radio;
   std::vector<LiarSpec> liars;
 

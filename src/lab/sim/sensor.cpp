@@ -53,7 +53,9 @@ Sensor::Sensor(const Rig& rig, Random random)
       random_(random),
       position_drift_(random_.uniform(10, 60)),
       position_error_(random_.noise_2d()),
-      heading_error_(random_.noise()) {}
+      heading_error_(random_.noise()) {
+  if (rig.family->log) logged_.emplace(rig, Random(random_.bits()));
+}
 
 std::span<const Glimpse> Sensor::perceive(const Moment& moment, const Body& self, Duration delay,
                                           Workspace& workspace) {
@@ -61,13 +63,24 @@ std::span<const Glimpse> Sensor::perceive(const Moment& moment, const Body& self
   Perception& perception = workspace.perception;
   perception.report.measured = moment.time + delay + rig_.clock_offset;
   locate(self, delay_s, perception);
+  const std::span<const Glimpse> glimpses =
+      workspace.sight.survey(moment.snapshot, self, rig_.family->range_m);
+  if (logged_) {
+    logged_->perceive(moment.step, self, delay_s, glimpses, workspace.sight, perception);
+  } else {
+    detect_all(moment, self, delay_s, glimpses, workspace);
+  }
+  perception.keep_nearest(rig_.nearest_40 ? kShortList : kMaxDetections - 2);
+  return glimpses;
+}
 
+void Sensor::detect_all(const Moment& moment, const Body& self, float delay_s,
+                        std::span<const Glimpse> glimpses, Workspace& workspace) {
+  Perception& perception = workspace.perception;
   std::vector<std::uint16_t>& slot_of = workspace.slot_of;
   slot_of.resize(std::max(slot_of.size(), moment.snapshot.id_limit()));
   for (std::size_t index = 0; index < tracks_.size(); ++index) slot_of[tracks_[index].body] = index + 1;
 
-  const std::span<const Glimpse> glimpses =
-      workspace.sight.survey(moment.snapshot, self, rig_.family->range_m);
   for (const Glimpse& glimpse : glimpses) {
     const Body& body = *glimpse.body;
     const bool faced = rig_.faces(self, body.position - self.position, glimpse.distance_m);
@@ -87,8 +100,6 @@ std::span<const Glimpse> Sensor::perceive(const Moment& moment, const Body& self
 
   raise_ghosts(moment, self);
   report_ghosts(self, delay_s, workspace);
-  perception.keep_nearest(rig_.nearest_40 ? kShortList : kMaxDetections - 2);
-  return glimpses;
 }
 
 void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
@@ -104,11 +115,17 @@ void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
   perception.heading_error_deg = rig_.mounting_error_deg + heading_error_ * family.heading_sigma_deg;
   perception.sources.clear();
 
+  if (is_roadside(self)) {  // It was surveyed.
+    perception.position = self.position;
+    perception.heading_error_deg = 0;
+  }
+
   // At a standstill the heading that a vehicle states wanders, though its objects stay put.
   Report& report = perception.report;
   const float speed_mps = norm(self.velocity);
   report.heading_deg = self.heading_deg + (speed_mps < 0.5F ? 2 * random_.noise() : 0);
   report.speed_mps = std::max(0.0F, speed_mps + 0.05F * random_.noise());
+  if (is_roadside(self)) report.heading_deg = report.speed_mps = 0;
   report.sigma_m = family.position_sigma_m;
   report.size = self.size;
   report.range_m = family.range_m;

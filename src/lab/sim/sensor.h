@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/logged_detector.h"
 #include "sim/perception.h"
 #include "sim/sensor_family.h"
 #include "sim/sight.h"
@@ -60,6 +61,8 @@ class Sensor {
   };
 
   void locate(const Body& self, float delay_s, Perception& perception);
+  void detect_all(const Moment& moment, const Body& self, float delay_s, std::span<const Glimpse> glimpses,
+                  Workspace& workspace);
   Track start_track(const Moment& moment, const Glimpse& glimpse);
   float miss_odds(const Track& track, const Glimpse& glimpse) const;
   bool misses(Track& track, const Glimpse& glimpse);
@@ -78,6 +81,7 @@ class Sensor {
   float heading_error_;
   Vec2 jump_;  // Of its position, as when satellites' signals bounce.
   int jump_frames_ = 0;
+  std::optional<LoggedDetector> logged_;
 };
 
 }  // namespace harborline::sim

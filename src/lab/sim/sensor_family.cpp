@@ -23,6 +23,7 @@ constexpr std::array<std::array<Ends, kKnotsM.size()>, 3> kMissShares{{
 
 // Within a grade, a family is worse than the ends say by up to this factor, and never better.
 constexpr float kFamilySpread = 1.3F;
+constexpr float kLoggedRangeM = 70;  // As far as detectors trained on KITTI look.
 
 float odds_at(const std::array<Ends, kKnotsM.size()>& shares, float distance_m, float grade) {
   const auto odds = [&](std::size_t knot) {
@@ -89,28 +90,55 @@ bool Rig::sees_clearly(const Body& self, const Body& other, float visible) const
          faces(self, offset, distance_m);
 }
 
-Rigs::Rigs(const SensorSpec& spec, std::uint64_t run_seed, std::uint64_t district_seed)
-    : spec_(spec), seed_(district_seed) {
+Rigs::Rigs(const Scenario& scenario, std::uint64_t district_seed) : seed_(district_seed) {
+  add(scenario.sensors, scenario.seed);
+  for (const SensorSpec& make : scenario.makes)
+    add(make, Random(scenario.seed, Stream::kMake, makes_.size()).bits());
+}
+
+void Rigs::add(const SensorSpec& spec, std::uint64_t run_seed) {
+  Make& make = makes_.emplace_back(Make{spec});
+  const auto log = spec.log ? std::make_shared<const DetectorLog>(*spec.log) : nullptr;
   for (int index = 0; index < spec.families; ++index) {
-    Random random(run_seed, Stream::kFamily, index);
+    Random random(spec.seed.value_or(run_seed), Stream::kFamily, index);
     const float grade = random.uniform(spec.best_grade, spec.worst_grade);
-    families_.emplace_back(grade, random);
+    SensorFamily& family = make.families.emplace_back(grade, random);
+    family.position_sigma_m *= spec.positioning;
+    family.heading_sigma_deg *= spec.positioning;
+    if (!spec.log) continue;
+    family.log = log;
+    family.tracked = spec.log->tracker;
+    family.range_m = kLoggedRangeM;
   }
 }
 
 Rig Rigs::of(BodyId vehicle) const {
+  float left = Random(seed_, Stream::kMake, vehicle).uniform();
+  for (const Make& make : std::span(makes_).subspan(1)) {
+    left -= make.spec.share;
+    if (left < 0) return draw(make, vehicle);
+  }
+  return draw(makes_.front(), vehicle);
+}
+
+Rig Rigs::of_roadside(BodyId post) const {
+  const Rig drawn = draw(makes_.front(), post);
+  return {.make = drawn.make, .family = drawn.family, .wear = drawn.wear, .phase = drawn.phase};
+}
+
+Rig Rigs::draw(const Make& make, BodyId vehicle) const {
   Random random(seed_, Stream::kRig, vehicle);
-  Rig rig{.family = &families_[random.below(families_.size())]};
-  if (random.chance(spec_.narrow_share)) {
+  Rig rig{.make = &make.spec, .family = &make.families[random.below(make.families.size())]};
+  if (random.chance(make.spec.narrow_share)) {
     rig.fov_deg = std::array{100.0F, 120.0F, 180.0F}[random.below(3)];
     rig.fov_cosine = direction_of(rig.fov_deg / 2).y;
   }
-  rig.nearest_40 = random.chance(spec_.nearest_40_share);
+  rig.nearest_40 = random.chance(make.spec.nearest_40_share);
   rig.wear = random.lognormal(0.3F);
   rig.mounting_error_deg = random.noise() * rig.family->heading_sigma_deg / 2;
   rig.clock_offset = from_seconds(random.noise() * rig.family->clock_sigma_s);
   rig.phase = Duration{random.below(kTruthStep.count())};
-  if (random.chance(spec_.grouped_share)) rig.fleet = 1 + static_cast<int>(random.below(kFleets));
+  if (random.chance(make.spec.grouped_share)) rig.fleet = 1 + static_cast<int>(random.below(kFleets));
   return rig;
 }
 

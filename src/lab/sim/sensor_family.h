@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <memory>
 
 #include "sim/body.h"
+#include "sim/detector_log.h"
 #include "sim/random.h"
 #include "sim/scenario.h"
 
@@ -57,10 +59,14 @@ struct SensorFamily {
   float id_switches_per_frame = 0;  // For each track.
   float confusions_per_frame = 0;
   float position_jumps_per_frame = 0;
+
+  std::shared_ptr<const DetectorLog> log;  // If set, it replaces all of the above that concerns objects.
+  bool tracked = true;                     // The log's detections go through a tracker.
 };
 
 // One vehicle's sensors and enrolment.
 struct Rig {
+  const SensorSpec* make = nullptr;
   const SensorFamily* family = nullptr;
   float fov_deg = 360;
   float fov_cosine = -1;  // Of half the field of view.
@@ -83,14 +89,23 @@ inline constexpr int kFleets = 4;
 class Rigs {
  public:
   // Families are drawn from the run's seed, and vehicles from their district's.
-  Rigs(const SensorSpec& spec, std::uint64_t run_seed, std::uint64_t district_seed);
+  Rigs(const Scenario& scenario, std::uint64_t district_seed);
 
   Rig of(BodyId vehicle) const;
+  // Of the first make. It looks all round, and is alone in its group.
+  Rig of_roadside(BodyId post) const;
 
  private:
-  SensorSpec spec_;
+  struct Make {
+    SensorSpec spec;
+    std::vector<SensorFamily> families;
+  };
+
+  void add(const SensorSpec& spec, std::uint64_t run_seed);
+  Rig draw(const Make& make, BodyId vehicle) const;
+
   std::uint64_t seed_;
-  std::vector<SensorFamily> families_;
+  std::vector<Make> makes_;
 };
 
 }  // namespace harborline::sim

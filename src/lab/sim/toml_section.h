@@ -24,14 +24,13 @@ class TomlSection {
 
   template <class Number>
   void number(std::string_view key, Number& value, double low, double high) {
-    const toml::node* node = find(key);
-    if (!node) return;
-    const double given = node->value<double>().value_or(NAN);
-    if (!(given >= low && given <= high) || (std::is_integral_v<Number> && given != std::floor(given))) {
-      refuse(*node, fmt::format("{} must be a {}number from {} to {}", key,
-                                std::is_integral_v<Number> ? "whole " : "", low, high));
-    }
-    value = static_cast<Number>(given);
+    if (const toml::node* node = find(key)) value = as_number<Number>(*node, key, low, high);
+  }
+  template <class Number>
+  void numbers(std::string_view key, std::vector<Number>& values, double low, double high) {
+    const toml::node* list = find(key);
+    if (list) values.clear();
+    for (const toml::node* node : items_of(list)) values.push_back(as_number<Number>(*node, key, low, high));
   }
 
   // The names are in the order of the enum's values.
@@ -60,6 +59,16 @@ class TomlSection {
 
  private:
   explicit TomlSection(const toml::table& table) : table_(table) {}
+
+  template <class Number>
+  static Number as_number(const toml::node& node, std::string_view key, double low, double high) {
+    const double given = node.value<double>().value_or(NAN);
+    if (!(given >= low && given <= high) || (std::is_integral_v<Number> && given != std::floor(given))) {
+      refuse(node, fmt::format("{} must be a {}number from {} to {}", key,
+                               std::is_integral_v<Number> ? "whole " : "", low, high));
+    }
+    return static_cast<Number>(given);
+  }
 
   const toml::node* find(std::string_view key);
   static std::vector<const toml::node*> items_of(const toml::node* node);
