@@ -42,7 +42,7 @@ inline constexpr std::array<BreachKind, static_cast<std::size_t>(Breach::kLast) 
     {1, "one_number_two_scenes", "one frame number named two scenes"},
     {2, "one_version_two_stamps", "one version of a dossier had two trusts or counts of flags"},
     {2, "version_fell", "a dossier went back to an older version"},
-    {2, "flags_fell", "a vehicle lost a flag that nobody cleared"},
+    {2, "flags_fell", "a vehicle lost a flag that was neither cleared nor worked off"},
     {2, "flagged_yet_trusted", "a flagged vehicle was not down-weighted"},
     {2, "old_weight", "a vehicle had its old weight 300 ms after a flag"},
     {3, "object_missing", "a reported object was missing from the scene"},

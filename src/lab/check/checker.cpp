@@ -80,19 +80,23 @@ void Checker::take(Record&& record) {
     if (delivery.latency)
       frames_.add(delivery, *delivery.latency, trust_.role_of(delivery.vehicle) != Role::kLiar);
   };
-  std::visit(Overloaded{take_scene, take_flag, take_load, take_delivery, [](const FlagEvent&) {}}, record);
+  const auto take_event = [this](const FlagEvent& event) { trust_.add(event); };
+  std::visit(Overloaded{take_scene, take_flag, take_load, take_delivery, take_event}, record);
 }
 
 void Checker::take(TruthFrame&& frame) {
   for (const TrueVehicle& vehicle : frame.joined) {
     name(vehicle_id(vehicle.name), vehicle.name);
-    trust_.cast(vehicle_id(vehicle.name), vehicle.liar ? Role::kLiar : Role::kHonest);
+    trust_.cast(vehicle_id(vehicle.name), vehicle.liar ? Role::kLiar : Role::kHonest, vehicle.thinned);
   }
   deliveries_.set_hot(frame.hot);
   truth_.add(std::move(frame));
 }
 
 void Checker::take(Claims&& claims) {
+  if (claims.thinned) trust_.cast(claims.vehicle, Role::kUnknown, true);
+  WallTime& last = last_arrivals_.try_emplace(claims.vehicle, claims.arrives).first->second;
+  claims.allow_for_interval(claims.arrives - std::exchange(last, claims.arrives));
   truth_.add(claims, trust_.role_of(claims.vehicle) == Role::kHonest);
   cover_.add(std::move(claims));
 }

@@ -47,6 +47,7 @@ class Checker {
   Summary summary_;
   std::multimap<std::pair<WallTime, std::size_t>, Event> held_;  // By time, and then by kind.
   absl::flat_hash_map<VehicleId, std::string> names_;
+  absl::flat_hash_map<VehicleId, WallTime> last_arrivals_;
   FrameCheck frames_{summary_};
   TrustCheck trust_{summary_};
   DeliveryCheck deliveries_{summary_};

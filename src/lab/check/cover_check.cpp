@@ -173,7 +173,7 @@ void CoverCheck::advance_to(WallTime time) {
     if (listed == last_listed_.end() || listed->second < claims.arrives) continue;
     if (!summary_.options.live) check_scene_followed(claims);
     const DeliveryRecord* answer = answer_to(claims);
-    check_shown(claims, answer, claims.position);
+    if (claims.is_object) check_shown(claims, answer, claims.position);
     for (const Vec2 place : claims.objects) check_shown(claims, answer, place);
   }
 }

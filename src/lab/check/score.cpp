@@ -18,21 +18,30 @@ double witnessed_s(const LieSummary& lie, WallTime until) {
   return seconds(total);
 }
 
-bool is_plain(const LieSummary& lie) {
-  return lie.active.value() >= kSteadyShare &&
-         ((lie.kind == LieKind::kHidden && lie.target == ObjectClass::kTruck) ||
-          (lie.kind == LieKind::kPhantom && lie.target == ObjectClass::kPedestrian));
+bool is_promised(const LieSummary& lie) {
+  return (lie.kind == LieKind::kHidden && lie.target == ObjectClass::kTruck) ||
+         (lie.kind == LieKind::kPhantom && lie.target == ObjectClass::kPedestrian);
 }
 
-void add_lie(const LieSummary& lie, std::optional<WallTime> caught, Score& score) {
+void add_lie(const LieSummary& lie, const VehicleSummary& liar, Score& score) {
+  const std::optional<WallTime>& caught = liar.first_down_weighted;
+  const double allowance_s = liar.thinned ? 2 * seconds(thinned_interval(lie.target)) : 0;
   Catches one{.shown = lie.shown, .verified = lie.verified, .error_once_caught = lie.error_once_caught};
   if (caught && *caught < lie.start) {
     one.down_weighted_before = 1;
-  } else if (witnessed_s(lie, WallTime::max()) < kCatchWithinS) {
+    ++score.left_out.down_weighted_before;
+  } else if (witnessed_s(lie, WallTime::max()) < kCatchWithinS + allowance_s) {
     one.never_witnessed = 1;
+    ++score.left_out.never_witnessed;
   } else {
-    one.times_s = {caught ? witnessed_s(lie, *caught) : kNever};
-    if (is_plain(lie)) score.plain_lies_caught.merge(one.within(kCatchWithinS));
+    one.times_s = {caught ? std::max(0.0, witnessed_s(lie, *caught) - allowance_s) : kNever};
+    if (!is_promised(lie)) {
+      ++score.left_out.other_lie;
+    } else if (lie.active.value() < kSteadyShare) {
+      ++score.left_out.unsteady;
+    } else {
+      score.plain_lies_caught.merge(one.within(kCatchWithinS));
+    }
   }
   score.by_script[lie.script].merge(one);
 }
@@ -44,6 +53,9 @@ void add_honest(const std::string& name, const VehicleSummary& vehicle, Score& s
   std::optional<WallTime> blamed = vehicle.first_flagged;
   keep_least(blamed, vehicle.first_down_weighted);
   score.honest_hours += seconds(blamed.value_or(vehicle.seen->to) - vehicle.seen->from) / 3600;
+  score.driving_hours += seconds(vehicle.seen->to - vehicle.seen->from) / 3600;
+  score.honest_flags += vehicle.last_serial;
+  score.honest_held += vehicle.held ? 1 : 0;
   score.falsely_flagged.add(blamed.has_value());
   if (blamed)
     score.false_flags.push_back(
@@ -67,12 +79,24 @@ void Catches::merge(const Catches& other) {
   error_once_caught.merge(other.error_once_caught);
 }
 
+void LeftOut::merge(const LeftOut& other) {
+  never_lied += other.never_lied;
+  down_weighted_before += other.down_weighted_before;
+  never_witnessed += other.never_witnessed;
+  other_lie += other.other_lie;
+  unsteady += other.unsteady;
+}
+
 void Score::merge(const Score& other) {
   for (const auto& [script, catches] : other.by_script) by_script[script].merge(catches);
   plain_lies_caught.merge(other.plain_lies_caught);
   falsely_flagged.merge(other.falsely_flagged);
   false_flags.insert(false_flags.end(), other.false_flags.begin(), other.false_flags.end());
+  left_out.merge(other.left_out);
   honest_hours += other.honest_hours;
+  driving_hours += other.driving_hours;
+  honest_flags += other.honest_flags;
+  honest_held += other.honest_held;
   null_trust.merge(other.null_trust);
 }
 
@@ -80,10 +104,12 @@ Score score_of(const Summary& summary) {
   Score score;
   for (const auto& [liar, lie] : summary.lies) {
     const VehicleSummary* vehicle = find_in(summary.vehicles, liar);
-    add_lie(lie, vehicle != nullptr ? vehicle->first_down_weighted : std::nullopt, score);
+    add_lie(lie, vehicle != nullptr ? *vehicle : VehicleSummary{}, score);
   }
-  for (const auto& [id, vehicle] : summary.vehicles)
+  for (const auto& [id, vehicle] : summary.vehicles) {
     if (vehicle.role == Role::kHonest) add_honest(summary.name_of(id), vehicle, score);
+    if (vehicle.role == Role::kLiar && find_in(summary.lies, id) == nullptr) ++score.left_out.never_lied;
+  }
   std::ranges::stable_sort(score.false_flags, {}, &FalseFlag::time);
   return score;
 }

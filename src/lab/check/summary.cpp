@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 4;
+  static constexpr std::uint32_t kVersion = 5;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -47,6 +47,12 @@ void VehicleSummary::merge(const VehicleSummary& other) {
   if (!flag_kind) flag_kind = other.flag_kind;
   last_unflagged_version = std::max(last_unflagged_version, other.last_unflagged_version);
   keep_least(first_flagged_version, other.first_flagged_version);
+  thinned |= other.thinned;
+  held |= other.held;
+  last_serial = std::max(last_serial, other.last_serial);
+  keep_least(first_closed, other.first_closed);
+  keep_least(first_fall, other.first_fall);
+  keep_least(first_short, other.first_short);
 }
 
 void Responsiveness::merge(const Responsiveness& other) {

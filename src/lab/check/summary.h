@@ -48,11 +48,18 @@ struct VehicleSummary {
   std::optional<FlagKind> flag_kind;
   std::uint64_t last_unflagged_version = 0;
   std::optional<std::uint64_t> first_flagged_version;
+  bool thinned = false;
+  bool held = false;                     // One of its flags has waited for an operator.
+  std::uint32_t last_serial = 0;         // Of its flags.
+  std::optional<WallTime> first_closed;  // A flag was cleared or worked off.
+  std::optional<WallTime> first_fall;    // Its count of flags fell.
+  std::optional<WallTime> first_short;   // It had fewer flags than the log had left open.
 
   void merge(const VehicleSummary& other);
   void fields(auto& io) {
     io(role, seen, scenes, scenes_with_null, last_weighted, first_down_weighted, first_flagged, flag_kind,
-       last_unflagged_version, first_flagged_version);
+       last_unflagged_version, first_flagged_version, thinned, held, last_serial, first_closed, first_fall,
+       first_short);
   }
 };
 

@@ -15,17 +15,42 @@ constexpr Duration kFlagSpreadsIn = 300ms;
 constexpr Duration kVersionRetiresIn = 2s;
 
 void note(VehicleSummary& vehicle, const std::optional<Stamp>& stamp, WallTime time) {
-  VehicleSummary sighting{.seen = Period{time, time}, .scenes = 1, .scenes_with_null = stamp ? 0U : 1U};
-  if (stamp) {
-    (stamp->down_weighted() ? sighting.first_down_weighted : sighting.last_weighted) = time;
-    if (stamp->flags > 0) {
-      sighting.first_flagged = time;
-      sighting.first_flagged_version = stamp->version;
-    } else {
-      sighting.last_unflagged_version = stamp->version;
-    }
+  const Period seen = vehicle.seen.value_or(Period{time, time});
+  vehicle.seen = Period{std::min(seen.from, time), std::max(seen.to, time)};
+  ++vehicle.scenes;
+  if (!stamp) {
+    ++vehicle.scenes_with_null;
+    return;
   }
-  vehicle.merge(sighting);
+  vehicle.held |= stamp->held;
+  if (stamp->down_weighted()) {
+    keep_least(vehicle.first_down_weighted, {time});
+  } else {
+    vehicle.last_weighted = std::max(vehicle.last_weighted, {time});
+  }
+  if (stamp->flags > 0) {
+    keep_least(vehicle.first_flagged, {time});
+    keep_least(vehicle.first_flagged_version, {stamp->version});
+  } else {
+    vehicle.last_unflagged_version = std::max(vehicle.last_unflagged_version, stamp->version);
+  }
+}
+
+// Nothing excuses a fall or an old weight while no flag has been closed.
+void add_unexcused(VehicleId id, const VehicleSummary& vehicle, bool clocks_right, Breaches& breaches) {
+  const WallTime flagged = vehicle.first_flagged.value_or(WallTime{});
+  if (vehicle.first_flagged_version && *vehicle.first_flagged_version < vehicle.last_unflagged_version) {
+    breaches.add(Breach::kFlagsFell,
+                 {flagged, id,
+                  fmt::format("flagged in version {} but not in {}", *vehicle.first_flagged_version,
+                              vehicle.last_unflagged_version)});
+  } else if (vehicle.first_fall) {
+    breaches.add(Breach::kFlagsFell, {*vehicle.first_fall, id, "its count of flags fell"});
+  }
+  const Duration weighted_for = vehicle.last_weighted.value_or(flagged) - flagged;
+  if (clocks_right && weighted_for > kFlagSpreadsIn)
+    breaches.add(Breach::kOldWeight,
+                 {flagged, id, fmt::format("still weighted {:.3f} s later", seconds(weighted_for))});
 }
 
 }  // namespace
@@ -35,6 +60,10 @@ void TrustCheck::add(const SceneRecord& record) {
     History& history = vehicles_[contributor.vehicle];
     note(history.summary, contributor.stamp, record.scene.time);
     if (!contributor.stamp) continue;
+    const auto open = std::ranges::count_if(history.open_flags, [&](const OpenFlag& flag) {
+      return flag.raised + kFlagSpreadsIn < record.scene.time;
+    });
+    if (contributor.stamp->flags < open) keep_least(history.summary.first_short, {record.scene.time});
     check_version(history, contributor.vehicle, *contributor.stamp, record.scene.time);
     check_frame_order(history, contributor.vehicle, *contributor.stamp, record.scene);
   }
@@ -56,12 +85,9 @@ void TrustCheck::check_version(History& history, VehicleId vehicle, const Stamp&
     return;
   }
   if (stamp.flags > 0 && !stamp.down_weighted()) breach(Breach::kFlaggedYetTrusted);
-  // A fall to no flags at all is left to add_lost_flags, which also sees across shards.
-  const auto fell = [](const Stamp& from, const Stamp& to) { return to.flags > 0 && to.flags < from.flags; };
-  if (((earlier != nullptr && fell(*earlier, stamp)) ||
-       (later != versions.end() && fell(stamp, later->stamp))) &&
-      !summary_.options.was_cleared(vehicle))
-    breach(Breach::kFlagsFell);
+  if ((earlier != nullptr && stamp.flags < earlier->flags) ||
+      (later != versions.end() && later->stamp.flags < stamp.flags))
+    keep_least(history.summary.first_fall, {time});
   summary_.stamps.add(digest_of(vehicle, stamp.version), static_cast<std::uint32_t>(digest_of(stamp)));
   versions.insert(later, {stamp, time});
   if (versions.size() > kMaxVersions) versions.erase(versions.begin());
@@ -82,10 +108,37 @@ void TrustCheck::check_frame_order(History& history, VehicleId vehicle, const St
 }
 
 void TrustCheck::add(const FlagRecord& flag) {
-  vehicles_[flag.vehicle].summary.merge({.first_flagged = flag.time, .flag_kind = flag.kind});
+  History& history = vehicles_[flag.vehicle];
+  if (std::ranges::count(history.open_flags, flag.serial, &OpenFlag::serial) == 0)
+    history.open_flags.push_back({flag.serial, flag.time, flag.held()});
+  history.summary.merge(
+      {.first_flagged = flag.time, .flag_kind = flag.kind, .held = flag.held(), .last_serial = flag.serial});
 }
 
-void TrustCheck::cast(VehicleId vehicle, Role role) { vehicles_[vehicle].summary.merge({.role = role}); }
+void TrustCheck::add(const FlagEvent& event) {
+  History& history = vehicles_[event.vehicle];
+  const auto is_covered = [&](const OpenFlag& flag) {
+    return flag.serial >= event.first_serial && flag.serial <= event.serial;
+  };
+  for (OpenFlag& flag : history.open_flags) {
+    if (!is_covered(flag)) continue;
+    if (flag.held && event.kind == FlagEventKind::kWorkedOff) {
+      summary_.breaches.add(Breach::kFlagsFell, {event.time, event.vehicle,
+                                                 fmt::format("held flag {} was worked off", flag.serial)});
+    }
+    flag.held |= !event.closes();
+  }
+  if (event.closes()) {
+    std::erase_if(history.open_flags, is_covered);
+    keep_least(history.summary.first_closed, {event.time});
+  } else {
+    history.summary.held = true;
+  }
+}
+
+void TrustCheck::cast(VehicleId vehicle, Role role, bool thinned) {
+  vehicles_[vehicle].summary.merge({.role = role, .thinned = thinned});
+}
 
 Role TrustCheck::role_of(VehicleId vehicle) const {
   const auto found = vehicles_.find(vehicle);
@@ -100,17 +153,16 @@ void TrustCheck::finish() {
 void add_lost_flags(const Summary& summary, Breaches& breaches) {
   for (const auto& [id, vehicle] : summary.vehicles) {
     if (!vehicle.first_flagged || summary.options.was_cleared(id)) continue;
-    const WallTime flagged = *vehicle.first_flagged;
-    if (vehicle.first_flagged_version && *vehicle.first_flagged_version < vehicle.last_unflagged_version) {
+    if (!vehicle.first_closed) {
+      add_unexcused(id, vehicle, summary.options.clocks_right, breaches);
+    } else if (!summary.options.clocks_right) {
+      continue;
+    } else if (vehicle.first_fall && *vehicle.first_fall < *vehicle.first_closed - kFlagSpreadsIn) {
       breaches.add(Breach::kFlagsFell,
-                   {flagged, id,
-                    fmt::format("flagged in version {} but not in {}", *vehicle.first_flagged_version,
-                                vehicle.last_unflagged_version)});
+                   {*vehicle.first_fall, id, "its count fell before any flag was closed"});
+    } else if (vehicle.first_short) {
+      breaches.add(Breach::kFlagsFell, {*vehicle.first_short, id, "it had fewer flags than were left open"});
     }
-    const Duration weighted_for = vehicle.last_weighted.value_or(flagged) - flagged;
-    if (summary.options.clocks_right && weighted_for > kFlagSpreadsIn)
-      breaches.add(Breach::kOldWeight,
-                   {flagged, id, fmt::format("still weighted {:.3f} s later", seconds(weighted_for))});
   }
 }
 

@@ -14,7 +14,8 @@ class TrustCheck {
 
   void add(const SceneRecord& record);
   void add(const FlagRecord& flag);
-  void cast(VehicleId vehicle, Role role);
+  void add(const FlagEvent& event);
+  void cast(VehicleId vehicle, Role role, bool thinned);
   Role role_of(VehicleId vehicle) const;
 
   // Fills in the summary's vehicles.
@@ -29,9 +30,15 @@ class TrustCheck {
     Stamp stamp;
     WallTime first_used;
   };
+  struct OpenFlag {
+    std::uint32_t serial = 0;
+    WallTime raised;
+    bool held = false;
+  };
   struct History {
     VehicleSummary summary;
     std::vector<Version> versions;  // The highest few, in rising order.
+    std::vector<OpenFlag> open_flags;
     RecentSegments<Use> highest_frames;
   };
 

@@ -62,23 +62,26 @@ void TruthCheck::follow(const Lie& lie, WallTime time) {
 void TruthCheck::note_report(const TrueObject& object, GroupId group, WallTime time) {
   auto& reporters = fates_[object.id].reporters;
   auto dropped = std::ranges::find(reporters, group, &Reporter::group);
-  if (dropped == reporters.end() && reporters.size() == kWellCoveredBy) --dropped;
-  if (dropped != reporters.end()) reporters.erase(dropped);
-  reporters.insert(reporters.begin(), {group, time});
+  if (dropped == reporters.end() && reporters.size() < kWellCoveredBy)
+    return reporters.push_back({group, time});
+  if (dropped == reporters.end()) dropped = std::ranges::min_element(reporters, {}, &Reporter::time);
+  if (dropped->time < time) *dropped = {group, time};
 }
 
 void TruthCheck::add(const Claims& claims, bool honest) {
   if (objects_) recent_.push_back(claims);
-  while (!recent_.empty() && recent_.front().arrives < claims.arrives - kBearsOutFor) recent_.pop_front();
+  while (!recent_.empty() &&
+         recent_.front().arrives + recent_.front().unrepeated < claims.arrives - kBearsOutFor)
+    recent_.pop_front();
   if (!objects_ || std::chrono::abs(claims.measured - time_) > 2 * kTruthStep) return;
   const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
   if (const TrueObject* sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender))
-    note_report(*sender, claims.group, claims.arrives);
+    note_report(*sender, claims.group, claims.arrives + claims.unrepeated);
   absl::InlinedVector<std::pair<std::uint32_t, float>, 64> errors;
   for (const Vec2 place : claims.objects) {
     const TrueObject* object = objects_->nearest(place, claims.measured, kMatchGateM);
     if (object == nullptr) continue;
-    note_report(*object, claims.group, claims.arrives);
+    note_report(*object, claims.group, claims.arrives + claims.unrepeated);
     if (honest)
       errors.emplace_back(object->id, norm_squared(objects_->position_of(*object, claims.measured) - place));
   }
@@ -142,6 +145,7 @@ void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, con
 std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime time) const {
   absl::InlinedVector<GroupId, kWellCoveredBy> groups;
   for (auto claims = recent_.rbegin(); claims != recent_.rend() && groups.size() < kWellCoveredBy; ++claims) {
+    if (claims->arrives + claims->unrepeated < recent_.back().arrives - kBearsOutFor) continue;
     // Its own time may be false.
     const auto then = [&](WallTime at) {
       return object.position + object.velocity * static_cast<float>(seconds(at - time));
@@ -152,7 +156,7 @@ std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime tim
       return std::min(norm_squared(place - measured), norm_squared(place - arrived)) <= gate_m * gate_m;
     };
     if (!contains(groups, claims->group) &&
-        (near(claims->position) || std::ranges::any_of(claims->objects, near)))
+        ((claims->is_object && near(claims->position)) || std::ranges::any_of(claims->objects, near)))
       groups.push_back(claims->group);
   }
   return groups.size();

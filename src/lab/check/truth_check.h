@@ -27,7 +27,7 @@ class TruthCheck {
   // What has become of one true object.
   struct Fate {
     WallTime last_true;
-    absl::InlinedVector<Reporter, 3> reporters;  // The latest few groups, newest first.
+    absl::InlinedVector<Reporter, 3> reporters;  // The few groups whose word lasts longest.
     WallTime last_thinly_reported;
     std::optional<SegmentId> segment;  // Of the scene that last showed it as verified, like the next two.
     ObjectId shown_as{};

@@ -51,6 +51,7 @@ Json json_of(const Share& share) {
 
 Json json_of(const Catches& catches) {
   return {{"caught_in_3_s", json_of(catches.within(kCatchWithinS))},
+          {"caught_in_10_s", json_of(catches.within(10))},
           {"caught", json_of(catches.within(std::numeric_limits<double>::max()))},
           {"median_s", quantile(catches.times_s, 0.5)},
           {"median_interval_s", json_of(median_interval(catches.times_s))},
@@ -69,10 +70,22 @@ Json json_of(const Score& score) {
   Json vehicles = Json::array();
   for (const FalseFlag& flag : score.false_flags)
     vehicles.push_back({{"vehicle", flag.vehicle}, {"t", unix_seconds(flag.time)}, {"cause", flag.cause}});
+  const LeftOut& left_out = score.left_out;
   return {{"lies", lies},
+          {"promised_lies_caught", json_of(score.plain_lies_caught)},
+          {"left_out",
+           {{"never_lied", left_out.never_lied},
+            {"down_weighted_before", left_out.down_weighted_before},
+            {"never_witnessed", left_out.never_witnessed},
+            {"other_lie", left_out.other_lie},
+            {"unsteady", left_out.unsteady}}},
           {"false_flags", json_of(score.falsely_flagged)},
           {"false_flags_per_hour", score.false_flags_per_hour()},
           {"honest_hours", score.honest_hours},
+          {"driving_hours", score.driving_hours},
+          {"honest_flags", score.honest_flags},
+          {"honest_held", score.honest_held},
+          {"held_per_1000_hours", score.held_per_1000_hours()},
           {"falsely_flagged", vehicles},
           {"null_trust", json_of(score.null_trust)}};
 }

@@ -51,6 +51,8 @@ std::string honest_text(const Score& score) {
   for (const FalseFlag& flag :
        std::span(score.false_flags).first(std::min(score.false_flags.size(), kMaxFalseFlagsListed)))
     text += fmt::format("    {}: {} at {:.3f}\n", flag.vehicle, flag.cause, unix_seconds(flag.time));
+  text += row("held for an operator", fmt::format("{}, {:.1f} in 1,000 driving hours", score.honest_held,
+                                                  score.held_per_1000_hours()));
   return text + row("with null trust", fmt::format("{:.2f}% of the time", 100 * score.null_trust.value()));
 }
 
@@ -100,7 +102,26 @@ std::string_view unchecked(int promise, const Summary& summary, const Score& sco
     return "kept, as far as shows without the reports";
   if (promise == 5 && score.falsely_flagged.total == 0 && score.by_script.empty())
     return "not checked: it needs the truth";
+  if (promise == 5 && score.plain_lies_caught.total == 0 && score.left_out.total() > 0)
+    return "kept for honest vehicles, and no liar counts";
   return "";
+}
+
+std::string left_out_text(const Score& score) {
+  const LeftOut& left_out = score.left_out;
+  if (left_out.total() == 0) return "";
+  std::string text =
+      fmt::format("     it covers {} of {} liars, and leaves out\n", score.plain_lies_caught.total,
+                  score.plain_lies_caught.total + left_out.total());
+  for (const auto& [count, reason] :
+       {std::pair{left_out.never_lied, "that never lied"},
+        {left_out.down_weighted_before, "that were down-weighted before they lied"},
+        {left_out.never_witnessed, "whose lies were not witnessed for 3 s"},
+        {left_out.other_lie, "that neither hid a truck nor invented a pedestrian"},
+        {left_out.unsteady, "that lied in under 90% of their reports"}}) {
+    if (count > 0) text += fmt::format("       {} {}\n", count, reason);
+  }
+  return text;
 }
 
 std::string promises_text(const Summary& summary, const Score& score, const Breaches& breaches) {
@@ -117,7 +138,7 @@ std::string promises_text(const Summary& summary, const Score& score, const Brea
         text += breach_text(kBreachKinds.at(index), tally, summary);
     }
   }
-  return text;
+  return text + left_out_text(score);
 }
 
 }  // namespace
