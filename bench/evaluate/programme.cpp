@@ -1,103 +1,106 @@
 #include "evaluate/programme.h"
 
+#include <fmt/format.h>
+
+#include <regex>
+
 namespace harborline::evaluate {
 namespace {
 
-using holdout::Grade;
-using Scripts = std::vector<std::string>;
-
-constexpr std::uint64_t kSeedsPerStudy = 10'000;
-constexpr double kDriveS = 600;
-constexpr double kShortDriveS = 120;
+constexpr std::uint64_t kFirstLieSeed = 10'000;
+constexpr std::uint64_t kFirstFitSeed = 20'000;
 constexpr double kLiesRunS = 30;
 // Their lies are staggered, and only those yet to lie count as witnesses.
 constexpr float kLiarShare = 0.25F;
+constexpr float kFitLiarShare = 0.02F;
+// Finding liars needs no true objects. So only this many runs of lies pay for checking the scenes.
+constexpr std::size_t kRunsWithScenes = 4;
 
-// The scripts that the targets name, in each source's own words.
-struct Cast {
-  Source source;
+// A kind of traffic and sensor, as it is tested and as it is fitted.
+struct Row {
   std::string name;
-  Scripts first;   // The hidden truck, the phantom pedestrian and the moved object.
-  Scripts second;  // The others that have a target.
-  Scripts handoffs;
+  Order tested;
+  Order fitted = tested;
 };
 
-std::array<Cast, 4> casts() {
-  const Scripts first{"hidden_truck", "phantom_pedestrian", "moved_car"};
-  const Scripts second{"flashed_phantom",  "hidden_near_car",        "hidden_near_pedestrian", "resized_car",
-                       "reclassified_car", "half_time_hidden_truck", "half_time_phantom"};
-  return {{{Source::kSimulator,
-            "simulator",
-            {"hidden-truck", "phantom-pedestrian", "moved-car"},
-            {"phantom-once-a-second", "hidden-car", "hidden-pedestrian", "resized-car", "reclassified-car",
-             "on-off", "phantom-half"},
-            {"across-boundary", "phantom-across-boundary"}},
-           {Source::kHeldOut, "held-out", first, second, {"hidden_truck_at_handoff", "phantom_at_handoff"}},
-           {Source::kFlatland, "flatland", first, second, {}},
-           {Source::kRaycast, "raycast", first, second, {}}}};
+// KITTI's own position is surveyed, and a vehicle with such a lidar locates itself to a decimetre.
+Order with_real_errors(const Sizes& sizes, const std::vector<int>& sequences, bool tracker) {
+  const std::string detections = sizes.kitti / "data/KITTI/detection/pointrcnn";
+  return {.settings = {fmt::format("sensors.positioning = 0.2\n"
+                                   "[sensors.log]\n"
+                                   "labels = '{0}/scripts/KITTI/label'\n"
+                                   "detections = ['{1}_Car_val', '{1}_Pedestrian_val', '{1}_Cyclist_val']\n"
+                                   "sequences = [{2}]\n"
+                                   "tracker = {3}",
+                                   sizes.kitti.string(), detections, fmt::join(sequences, ","), tracker)}};
 }
 
-class Planner {
- public:
-  Planner(std::uint64_t first_seed, double scale) : seed_(first_seed), scale_(scale) {}
-
-  void plan(const Cast& cast) {
-    add(cast, "production/drives", kDriveS).vehicles = scaled(1500);
-    Study& lies = add(cast, "production/lies", kLiesRunS);
-    want(lies, scripts_of(cast.source), 40);
-    want(lies, cast.handoffs, 100);
-    want(lies, cast.second, 300);
-    want(lies, cast.first, 300);
-
-    add(cast, "research-defaults/drives", kDriveS, Grade::kResearch).vehicles = scaled(200);
-    Study& research_drives = add(cast, "research/drives", kDriveS, Grade::kResearch);
-    research_drives.calibrated = true;
-    research_drives.vehicles = scaled(750);
-    Study& research_lies = add(cast, "research/lies", kLiesRunS, Grade::kResearch);
-    research_lies.calibrated = true;
-    want(research_lies, cast.second, 30);
-    want(research_lies, cast.first, 60);
-
-    if (cast.source == Source::kFlatland || cast.source == Source::kRaycast) return;
-    Study& ablation_drives = add(cast, "ablation/drives", kShortDriveS);
-    ablation_drives.contenders = variants::all_contenders();
-    ablation_drives.vehicles = scaled(600);
-    Study& ablation_lies = add(cast, "ablation/lies", kLiesRunS);
-    ablation_lies.contenders = variants::all_contenders();
-    want(ablation_lies, cast.first, 80);
-
-    if (cast.source != Source::kSimulator) return;
-    Study& intersection = add(cast, "intersection/drives", kDriveS);
-    intersection.first.intersection = true;
-    intersection.vehicles = scaled(1800);
+std::vector<Row> rows(const Sizes& sizes) {
+  std::vector<Row> rows;
+  for (const auto& [name, source] : {std::pair{"simulator", Source::kSimulator},
+                                     {"flatland", Source::kFlatland},
+                                     {"raycast", Source::kRaycast},
+                                     {"validation", Source::kValidation}}) {
+    rows.push_back({fmt::format("{}/production", name), {source, false}});
+    rows.push_back({fmt::format("{}/research", name), {source, true}});
   }
-
-  std::vector<Study> studies;
-
- private:
-  std::size_t scaled(int count) const { return static_cast<std::size_t>(std::ceil(scale_ * count)); }
-
-  Study& add(const Cast& cast, const std::string& name, double duration_s, Grade grade = Grade::kProduction) {
-    studies.push_back(
-        {cast.name + "/" + name, {cast.source, grade, seed_, seed_, duration_s, {}, kLiarShare}});
-    seed_ += kSeedsPerStudy;
-    return studies.back();
+  rows.push_back({"junction/production", {.scenario = "intersection"}, {}});
+  rows.push_back({"town/mixed",
+                  {.settings = {"sensors.make = 'production'\n"
+                                "makes = [{make = 'research', share = 0.25, best_grade = 1}]"}}});
+  if (sizes.kitti.empty()) return rows;
+  for (const bool tracker : {true, false}) {
+    rows.push_back({tracker ? "real/tracked" : "real/untracked",
+                    with_real_errors(sizes, sizes.test_sequences, tracker),
+                    with_real_errors(sizes, sizes.fit_sequences, tracker)});
   }
+  return rows;
+}
 
-  void want(Study& study, const Scripts& scripts, int count) const {
-    for (const std::string& script : scripts) study.lies[script] = scaled(count);
+Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
+  const std::vector<std::string> all_scripts = scripts_of(row.tested.source);
+  const auto sized = [&](Order order, std::uint64_t first_seed, std::size_t index, double duration_s) {
+    order.seed = sizes.seed + first_seed + index;
+    order.make_seed = sizes.seed + index % sizes.makes;
+    order.duration_s = duration_s;
+    if (order.source == Source::kSimulator)
+      order.settings.insert(order.settings.end(), sizes.settings.begin(), sizes.settings.end());
+    order.thinned_share = sizes.thinned_share;
+    order.slow_share = sizes.slow_share;
+    order.true_objects = false;
+    return order;
+  };
+  const auto run = [&](std::uint64_t first_seed, std::size_t index, double duration_s) {
+    Order fitted = sized(row.fitted, kFirstFitSeed, index % sizes.makes, sizes.fit_s);
+    fitted.scripts = all_scripts;
+    fitted.liar_share = kFitLiarShare;
+    return Run{sized(row.tested, first_seed, index, duration_s),
+               calibrated ? std::optional(fitted) : std::nullopt};
+  };
+
+  Cell cell{row.name + (calibrated ? "/calibrated" : "/default"), row.tested.source};
+  for (std::size_t index = 0; index < sizes.drives; ++index)
+    cell.drives.push_back(run(0, index, sizes.drive_s));
+  std::vector<std::string> scripts = all_scripts;
+  std::erase_if(scripts, [wanted = std::regex(sizes.lies)](const std::string& script) {
+    return !std::regex_search(script, wanted);
+  });
+  for (std::size_t index = 0; index < sizes.lie_runs && !scripts.empty(); ++index) {
+    Order& order = cell.lies.emplace_back(run(kFirstLieSeed, index, kLiesRunS)).order;
+    order.scripts = scripts;
+    order.liar_share = kLiarShare;
+    order.true_objects = index < kRunsWithScenes;
   }
-
-  std::uint64_t seed_;
-  double scale_;
-};
+  return cell;
+}
 
 }  // namespace
 
-std::vector<Study> programme(std::uint64_t first_seed, double scale) {
-  Planner planner(first_seed, scale);
-  for (const Cast& cast : casts()) planner.plan(cast);
-  return planner.studies;
+std::vector<Cell> programme(const Sizes& sizes) {
+  std::vector<Cell> cells;
+  for (const Row& row : rows(sizes))
+    for (const bool calibrated : {false, true}) cells.push_back(cell_of(row, calibrated, sizes));
+  return cells;
 }
 
 }  // namespace harborline::evaluate

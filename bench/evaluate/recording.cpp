@@ -1,14 +1,16 @@
 #include "evaluate/recording.h"
 
-#include <utility>
+#include <fmt/format.h>
 
 #include "base/error.h"
 #include "city/city_file.h"
+#include "evaluate/senders.h"
 #include "flatland/world.h"
 #include "holdout/world.h"
 #include "raycast/world.h"
 #include "records/report_writer.h"
 #include "records/truth_file.h"
+#include "sim/random.h"
 #include "sim/world.h"
 
 namespace harborline::evaluate {
@@ -19,15 +21,6 @@ constexpr float kLieSpreadShare = 0.3F;
 constexpr float kLongestLieS = 20;
 
 std::filesystem::path scenarios() { return std::filesystem::path(HARBORLINE_SOURCE_DIR) / "scenarios"; }
-
-// One junction's worth of streets.toml. More, smaller runs meet more families of sensor.
-sim::Scenario quarter_of_streets() {
-  sim::Scenario scenario = sim::load_scenario(scenarios() / "streets.toml");
-  const int junctions = std::exchange(scenario.grid.columns, 1) * std::exchange(scenario.grid.rows, 1);
-  scenario.traffic.connected /= junctions;
-  scenario.traffic.unconnected /= junctions;
-  return scenario;
-}
 
 sim::LiarSpec liar_called(const std::string& script) {
   return sim::load_scenario(scenarios() / "liars" / (script + ".toml")).liars.at(0);
@@ -41,7 +34,7 @@ void cast_liars(const Order& order, sim::Scenario& scenario) {
     sim::LiarSpec liar = liar_called(script);
     liar.name = script;
     liar.count = 1;
-    liar.spread_s = std::min(liar.spread_s, kLieSpreadShare * static_cast<float>(order.duration_s));
+    liar.spread_s = kLieSpreadShare * static_cast<float>(order.duration_s);
     liar.duration_s = std::min(liar.duration_s, kLongestLieS);
 
     left -= 1 + liar.accomplices;
@@ -50,33 +43,38 @@ void cast_liars(const Order& order, sim::Scenario& scenario) {
 }
 
 sim::Scenario scenario_for(const Order& order) {
-  sim::Scenario scenario =
-      order.intersection ? sim::load_scenario(scenarios() / "intersection.toml") : quarter_of_streets();
+  sim::Scenario scenario = sim::load_scenario(scenarios() / (order.scenario + ".toml"), order.settings);
   scenario.seed = order.seed;
   scenario.duration_s = order.duration_s;
-  if (order.grade == holdout::Grade::kResearch)
-    scenario.sensors.best_grade = scenario.sensors.worst_grade = 1;
+  scenario.sensors.seed = order.make_seed;
+  for (std::size_t index = 0; index < scenario.makes.size(); ++index)
+    scenario.makes[index].seed = sim::Random(order.make_seed, sim::Stream::kMake, index).bits();
+  if (order.research) scenario.sensors.best_grade = scenario.sensors.worst_grade = 1;
+  scenario.liars.clear();
   cast_liars(order, scenario);
   return scenario;
 }
 
 holdout::Plan plan_for(const Order& order) {
-  holdout::Plan plan{order.seed, order.make_seed, order.grade, order.duration_s};
+  holdout::Plan plan{order.seed, order.make_seed,
+                     order.research ? holdout::Grade::kResearch : holdout::Grade::kProduction,
+                     order.duration_s};
   if (order.scripts.empty()) return plan;
   plan.liar_share = order.liar_share;
   std::erase_if(plan.scripts, [&](const holdout::Script& script) {
     return std::ranges::count(order.scripts, script.name) == 0;
   });
-  if (plan.scripts.empty()) throw Error("the held-out model has no lie called {}", order.scripts.front());
+  if (plan.scripts.empty()) throw Error("the validation set has no lie called {}", order.scripts.front());
   return plan;
 }
 
-class Simulated final : public Recording {
+class Simulated {
  public:
-  explicit Simulated(const Order& order) : world_(scenario_for(order)) {}
+  explicit Simulated(const Order& order)
+      : world_(scenario_for(order), {.true_objects = order.true_objects}) {}
 
-  const City& city() const override { return world_.city(); }
-  bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) override {
+  const City& city() const { return world_.city(); }
+  bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) {
     sim::Step step;
     if (!world_.advance(step)) return false;
     truth = std::move(step.truth);
@@ -88,49 +86,60 @@ class Simulated final : public Recording {
   sim::World world_;
 };
 
-class HeldOut final : public Recording {
- public:
-  explicit HeldOut(const Order& order) : world_(plan_for(order)) {}
-
-  const City& city() const override { return world_.city(); }
-  bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) override {
-    return world_.advance(truth, reports);
-  }
-
- private:
-  holdout::World world_;
-};
+template <class Plan>
+Plan plain_plan_for(const Order& order) {
+  return {order.seed,       order.make_seed, order.research,
+          order.duration_s, order.scripts,   order.scripts.empty() ? 0 : order.liar_share};
+}
 
 template <class World>
-class Explained final : public Recording {
+class Generated final : public Recording {
  public:
-  explicit Explained(const Order& order)
-      : world_({order.seed, order.make_seed, order.grade == holdout::Grade::kResearch, order.duration_s,
-                order.scripts, order.scripts.empty() ? 0 : order.liar_share}) {}
+  Generated(const Order& order, const auto& plan) : world_(plan), senders_(order) {}
 
   const City& city() const override { return world_.city(); }
   bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) override {
-    return world_.advance(truth, reports);
+    if (!world_.advance(truth, reports)) return false;
+    senders_.apply(city().plane(), truth, reports);
+    return true;
   }
-  std::string describe() const override { return world_.describe(); }
-  std::string explain(VehicleId vehicle, Vec2 place) const override { return world_.explain(vehicle, place); }
+  std::string describe() const override {
+    if constexpr (kExplains) return world_.describe();
+    return {};
+  }
+  std::string explain(VehicleId vehicle, Vec2 place) const override {
+    if constexpr (kExplains) return world_.explain(vehicle, place);
+    return {};
+  }
 
  private:
+  static constexpr bool kExplains = requires(World world) { world.describe(); };
+
   World world_;
+  Senders senders_;
 };
 
 }  // namespace
 
+std::string Order::key() const {
+  const std::string all = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", raw(source), research, seed,
+                                      make_seed, duration_s, fmt::join(scripts, ","), liar_share, scenario,
+                                      fmt::join(settings, "\n"), thinned_share, slow_share, true_objects);
+  return fmt::format("{}-{:016x}", seed, std::hash<std::string>{}(all));
+}
+
 std::unique_ptr<Recording> make_recording(const Order& order) {
-  if (order.source == Source::kSimulator) return std::make_unique<Simulated>(order);
-  if (order.source == Source::kFlatland) return std::make_unique<Explained<flatland::World>>(order);
-  if (order.source == Source::kRaycast) return std::make_unique<Explained<raycast::World>>(order);
-  return std::make_unique<HeldOut>(order);
+  if (order.source == Source::kSimulator) return std::make_unique<Generated<Simulated>>(order, order);
+  if (order.source == Source::kFlatland)
+    return std::make_unique<Generated<flatland::World>>(order, plain_plan_for<flatland::Plan>(order));
+  if (order.source == Source::kRaycast)
+    return std::make_unique<Generated<raycast::World>>(order, plain_plan_for<raycast::Plan>(order));
+  return std::make_unique<Generated<holdout::World>>(order, plan_for(order));
 }
 
 std::vector<std::string> scripts_of(Source source) {
   std::vector<std::string> names;
-  if (source == Source::kHeldOut) {
+  if (source == Source::kValidation) {
     for (const holdout::Script& script : holdout::kScripts) names.emplace_back(script.name);
   } else if (source == Source::kFlatland) {
     names.assign(flatland::kScriptNames.begin(), flatland::kScriptNames.end());
@@ -139,22 +148,24 @@ std::vector<std::string> scripts_of(Source source) {
   } else {
     for (const auto& file : std::filesystem::directory_iterator(scenarios() / "liars"))
       names.push_back(file.path().stem());
-    // One junction's streets have no boundary in mid-street to weave across.
-    std::erase_if(names,
-                  [](const std::string& name) { return liar_called(name).cast != sim::Cast::kAnyone; });
+    // One junction's streets have no boundary in mid-street to weave across, and a run is too short to repeat
+    // a lie.
+    std::erase_if(names, [](const std::string& name) {
+      const sim::LiarSpec liar = liar_called(name);
+      return liar.cast != sim::Cast::kAnyone || liar.every_s > 0;
+    });
   }
   std::ranges::sort(names);
   return names;
 }
 
-void write_recording(const Order& order, const std::filesystem::path& folder) {
-  const std::unique_ptr<Recording> recording = make_recording(order);
+void write_recording(Recording& recording, const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
-  write_city(recording->city(), folder / "city.geojson");
+  write_city(recording.city(), folder / "city.geojson");
   records::ReportWriter report_file(folder / "reports.jsonl");
-  records::TruthWriter truth_file(folder / "truth.jsonl", recording->city().plane());
+  records::TruthWriter truth_file(folder / "truth.jsonl", recording.city().plane());
   TruthFrame truth;
-  for (std::vector<RecordedReport> reports; recording->advance(truth, reports);) {
+  for (std::vector<RecordedReport> reports; recording.advance(truth, reports);) {
     truth_file.write(truth);
     for (const RecordedReport& report : reports) report_file.write(report);
   }

@@ -4,22 +4,32 @@
 #include <filesystem>
 #include <memory>
 
-#include "holdout/make.h"
+#include "city/city.h"
 #include "model/report.h"
+#include "model/truth.h"
 
 namespace harborline::evaluate {
 
-enum class Source : std::uint8_t { kSimulator, kFlatland, kRaycast, kHeldOut };
+// Nothing may be fitted to the validation set, and none of its cases studied.
+enum class Source : std::uint8_t { kSimulator, kFlatland, kRaycast, kValidation };
 
+// All that decides a recording.
 struct Order {
   Source source{};
-  holdout::Grade grade{};
+  bool research = false;  // The grade of its sensors.
   std::uint64_t seed = 0;
   std::uint64_t make_seed = 0;  // Recordings with one of these have the same make of sensor.
   double duration_s = 0;
   std::vector<std::string> scripts;  // With none, every vehicle is honest.
   float liar_share = 0;
-  bool intersection = false;  // The simulator's 300-vehicle intersection, with its own liars.
+  std::string scenario = "crossroads";  // The simulator's, and lines of TOML to read after it.
+  std::vector<std::string> settings;
+  float thinned_share = 0;   // Of the senders, like the next.
+  float slow_share = 0;      // They send at 1 to 5 Hz.
+  bool true_objects = true;  // False lets a generator leave them out of the truth.
+
+  // A file name that no other order has.
+  std::string key() const;
 };
 
 class Recording {
@@ -34,12 +44,13 @@ class Recording {
   virtual std::string explain(VehicleId /*vehicle*/, Vec2 /*place*/) const { return {}; }
 };
 
+// Every report names its make.
 std::unique_ptr<Recording> make_recording(const Order& order);
 
 // Every lie that the source can tell.
 std::vector<std::string> scripts_of(Source source);
 
 // Writes city.geojson, reports.jsonl and truth.jsonl.
-void write_recording(const Order& order, const std::filesystem::path& folder);
+void write_recording(Recording& recording, const std::filesystem::path& folder);
 
 }  // namespace harborline::evaluate

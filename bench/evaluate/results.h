@@ -1,3 +1,4 @@
+// A result, as people and programs read it. Neither form names a case of the validation set.
 #pragma once
 
 #include "check/verdict.h"
@@ -5,7 +6,8 @@
 
 namespace harborline::evaluate {
 
-// Only the simulator's results name a vehicle, place or time, so that nobody studies a held-out case.
-check::Json results_of(const Study& study, const std::vector<Outcome>& outcomes);
+check::Json json_of(const Result& result);
+// It lists up to `most_listed` of the honest vehicles that were accused.
+std::string text_of(const Result& result, std::size_t most_listed);
 
 }  // namespace harborline::evaluate

@@ -1,27 +1,31 @@
-// Enough trials of one kind to reach a sample size.
+// Runs cells of the evaluation.
 #pragma once
 
-#include <semaphore>
+#include <functional>
 
+#include "evaluate/programme.h"
 #include "evaluate/trial.h"
 
 namespace harborline::evaluate {
 
-// One permit for each trial that may run at once.
-using Cores = std::counting_semaphore<>;
-
-// Its seeds count up from the first order's, so its results don't depend on the number of cores.
-struct Study {
-  std::string name;
-  Order first;
+struct Method {
+  Cache cache;
+  int cores = 1;
+  bool refit = false;
+  trust::SensorModel default_model;
   std::vector<variants::Contender> contenders{{}};
-  bool calibrated = false;  // The sensor model is fitted on another recording of the same sensors.
-  // It is over when it has this many witnessed lies of each script, or this many vehicles.
-  std::map<std::string, std::size_t> lies;
-  std::size_t vehicles = 0;
 };
 
-// An outcome for each contender.
-std::vector<Outcome> run_study(const Study& study, Cores& cores);
+// One cell under one judge.
+struct Result {
+  const Cell* cell = nullptr;
+  variants::Contender contender;
+  Outcome drives;
+  Outcome lies;
+};
+
+// Hands over each result as it is finished, one at a time. Only CPU times depend on the number of cores.
+void run_cells(std::span<const Cell> cells, const Method& method,
+               const std::function<void(const Result&)>& finished);
 
 }  // namespace harborline::evaluate

@@ -3,9 +3,8 @@
 #include <fmt/format.h>
 
 #include <ctime>
-#include <list>
+#include <set>
 
-#include "base/codec.h"
 #include "check/checker.h"
 #include "check/trust_check.h"
 #include "replay/replay.h"
@@ -13,91 +12,91 @@
 namespace harborline::evaluate {
 namespace {
 
-// Measuring costs more than judging, so only one report in this many is measured.
-constexpr std::uint64_t kMeasureEvery = 31;
-// The thread's own clock is too slow to time one judgement. One that takes longer than this was preempted.
-constexpr double kPreemptedS = 100e-6;
-
 double thread_cpu_s() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
-struct Meter {
-  std::uint64_t reports = 0;
-  double samples = 0;
-  double judging_s = 0;
-  double dossier_bytes = 0;
-  std::size_t largest_dossier_bytes = 0;
-};
-
-class Metered final : public trust::Examiner {
+class Trial {
  public:
-  Metered(std::unique_ptr<trust::Examiner> inner, Meter& meter) : inner_(std::move(inner)), meter_(meter) {}
-
-  void examine(const trust::Examination& examination, trust::Dossier& dossier,
-               std::vector<trust::Conviction>& convictions) override {
-    if (++meter_.reports % kMeasureEvery != 0) return inner_->examine(examination, dossier, convictions);
-    const auto began = std::chrono::steady_clock::now();
-    inner_->examine(examination, dossier, convictions);
-    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
-    meter_.judging_s += std::min(took.count(), kPreemptedS);
-    const std::size_t bytes = encode(dossier).size();
-    meter_.samples += 1;
-    meter_.dossier_bytes += static_cast<double>(bytes);
-    meter_.largest_dossier_bytes = std::max(meter_.largest_dossier_bytes, bytes);
-  }
-
- private:
-  std::unique_ptr<trust::Examiner> inner_;
-  Meter& meter_;
-};
-
-class Entrant {
- public:
-  Entrant(const City& city, const trust::SensorModel& model, const variants::Contender& contender)
-      : model_(contender.adjust(model)),
-        replay_(city, model_,
-                [this, contender] { return std::make_unique<Metered>(contender.examiner(), meter_); }),
+  Trial(const Order& order, const City& city, const trust::SensorModel& model,
+        const variants::Contender& contender)
+      : order_(order),
+        city_(city),
+        model_(contender.adjust(model)),
+        replay_(city, model_, [contender] { return contender.examiner(); }),
         checker_(city) {}
 
-  void play(const TruthFrame& truth, std::vector<RecordedReport> reports) {
-    checker_.add(truth);
-    for (const RecordedReport& report : reports) checker_.add(report);
-    reports_ += reports.size();
+  void play(TruthFrame truth, std::vector<RecordedReport>& reports) {
+    if (!start_) start_ = truth.time;
+    checker_.add(std::move(truth));
+    for (const RecordedReport& report : reports) {
+      makes_.try_emplace(report.vehicle, report.make);
+      if (order_.true_objects) checker_.add(report);
+    }
+    outcome_.reports += reports.size();
     const double began_s = thread_cpu_s();
     for (RecordedReport& report : reports) replay_.feed(std::move(report));
-    cpu_s_ += thread_cpu_s() - began_s;
+    outcome_.cpu_s += thread_cpu_s() - began_s;
     pass_on_records();
   }
 
-  Outcome finish(std::uint64_t seed) {
+  Outcome finish() {
     replay_.finish();
     pass_on_records();
     check::Summary summary = checker_.finish();
-    for (auto& [vehicle, name] : summary.names) name = fmt::format("{} of seed {}", name, seed);
-    const RunFigures figures{1e6 * cpu_s_ / static_cast<double>(reports_),
-                             1e6 * meter_.judging_s / meter_.samples, meter_.dossier_bytes / meter_.samples,
-                             summary.accuracy.fused.root_mean_square(),
-                             summary.accuracy.single.root_mean_square()};
-    Outcome outcome{check::score_of(summary),     summary.accuracy, summary.load, summary.breaches, reports_,
-                    meter_.largest_dossier_bytes, {figures}};
-    check::add_lost_flags(summary, outcome.breaches);
-    return outcome;
+    tell_makes_apart(summary);
+    outcome_.score = check::score_of(summary);
+    outcome_.accuracy = summary.accuracy;
+    outcome_.load = summary.load;
+    outcome_.breaches = summary.breaches;
+    outcome_.runs = 1;
+    check::add_lost_flags(summary, outcome_.breaches);
+    for (const check::FalseFlag& flag : outcome_.score.false_flags)
+      outcome_.accusations.push_back(accusation(flag));
+    return outcome_;
   }
 
  private:
   void pass_on_records() {
-    for (Record& record : replay_.take_records()) checker_.add(std::move(record));
+    for (Record& record : replay_.take_records()) {
+      if (const auto* flag = std::get_if<FlagRecord>(&record)) first_flags_.try_emplace(flag->vehicle, *flag);
+      if (auto* scene = std::get_if<SceneRecord>(&record); scene != nullptr && !order_.true_objects)
+        scene->scene.objects = {};
+      checker_.add(std::move(record));
+    }
   }
 
+  void tell_makes_apart(check::Summary& summary) {
+    std::set<std::string> makes;
+    for (const auto& [vehicle, make] : makes_) makes.insert(make);
+    if (makes.size() < 2) return;
+    for (auto& [liar, lie] : summary.lies) lie.script += " by " + makes_[summary.name_of(liar)];
+  }
+
+  Accusation accusation(const check::FalseFlag& blame) {
+    Accusation result{order_.seed, blame.vehicle, makes_[blame.vehicle],
+                      seconds(blame.time - start_.value_or(WallTime{})), blame.cause};
+    const auto flag = first_flags_.find(vehicle_id(blame.vehicle));
+    if (flag == first_flags_.end() || flag->second.time > blame.time + 1s) {
+      result.cause = "down-weighted";
+      return result;
+    }
+    result.cause = fmt::format("{} {}", name_of(flag->second.kind), name_of(flag->second.object));
+    result.place = city_.plane().to_lat_lon(flag->second.position);
+    return result;
+  }
+
+  const Order& order_;
+  const City& city_;
   trust::SensorModel model_;
-  Meter meter_;
   replay::Replay replay_;
   check::Checker checker_;
-  std::uint64_t reports_ = 0;
-  double cpu_s_ = 0;
+  std::optional<WallTime> start_;
+  absl::flat_hash_map<std::string, std::string> makes_;  // By vehicle.
+  absl::flat_hash_map<VehicleId, FlagRecord> first_flags_;
+  Outcome outcome_;
 };
 
 }  // namespace
@@ -107,23 +106,20 @@ void Outcome::merge(const Outcome& other) {
   accuracy.merge(other.accuracy);
   load.merge(other.load);
   breaches.merge(other.breaches);
+  accusations.insert(accusations.end(), other.accusations.begin(), other.accusations.end());
+  runs += other.runs;
   reports += other.reports;
-  largest_dossier_bytes = std::max(largest_dossier_bytes, other.largest_dossier_bytes);
-  runs.insert(runs.end(), other.runs.begin(), other.runs.end());
+  cpu_s += other.cpu_s;
 }
 
-std::vector<Outcome> run_trial(const Order& order, const trust::SensorModel& model,
-                               std::span<const variants::Contender> contenders) {
-  const std::unique_ptr<Recording> recording = make_recording(order);
-  std::list<Entrant> entrants;
-  for (const variants::Contender& contender : contenders)
-    entrants.emplace_back(recording->city(), model, contender);
+Outcome run_trial(const Order& order, const Cache& cache, const trust::SensorModel& model,
+                  const variants::Contender& contender) {
+  const std::unique_ptr<Recording> recording = cache.open(order);
+  Trial trial(order, recording->city(), model, contender);
   TruthFrame truth;
   for (std::vector<RecordedReport> reports; recording->advance(truth, reports);)
-    for (Entrant& entrant : entrants) entrant.play(truth, reports);
-  std::vector<Outcome> outcomes;
-  for (Entrant& entrant : entrants) outcomes.push_back(entrant.finish(order.seed));
-  return outcomes;
+    trial.play(std::move(truth), reports);
+  return trial.finish();
 }
 
 }  // namespace harborline::evaluate

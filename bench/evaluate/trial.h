@@ -1,19 +1,20 @@
-// One recording, played through each contender and scored.
+// One recording, played through the service and scored.
 #pragma once
 
 #include "check/score.h"
-#include "evaluate/recording.h"
+#include "evaluate/cache.h"
 #include "variants/contender.h"
 
 namespace harborline::evaluate {
 
-// The figures of one run that have no interval of their own.
-struct RunFigures {
-  double cpu_us = 0;      // For each report: all of replay, without files.
-  double judging_us = 0;  // The part of that in the examiner.
-  double dossier_bytes = 0;
-  double fused_error_m = 0;
-  double single_error_m = 0;
+// An honest vehicle's first flag or fall below 0.5, with all that `explain` needs.
+struct Accusation {
+  std::uint64_t seed = 0;
+  std::string vehicle;
+  std::string make;
+  double at_s = 0;    // From the start of the recording.
+  std::string cause;  // The flag's kind and class, or "down-weighted".
+  std::optional<LatLon> place;
 };
 
 struct Outcome {
@@ -21,15 +22,17 @@ struct Outcome {
   check::Accuracy accuracy;
   check::LoadSummary load;
   check::Breaches breaches;  // Of the first four promises.
+  std::vector<Accusation> accusations;
+  std::uint64_t runs = 0;
   std::uint64_t reports = 0;
-  std::size_t largest_dossier_bytes = 0;
-  std::vector<RunFigures> runs;
+  double cpu_s = 0;  // In fusion, trust and the regions around them.
 
   void merge(const Outcome& other);
 };
 
-// An outcome for each contender. It runs on the calling thread alone, whose CPU time it measures.
-std::vector<Outcome> run_trial(const Order& order, const trust::SensorModel& model,
-                               std::span<const variants::Contender> contenders);
+// It runs on the calling thread alone, whose CPU time it measures. The objects in scenes are checked only if
+// the order has true objects, since that costs as much as the service.
+Outcome run_trial(const Order& order, const Cache& cache, const trust::SensorModel& model,
+                  const variants::Contender& contender);
 
 }  // namespace harborline::evaluate

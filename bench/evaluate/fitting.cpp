@@ -1,0 +1,67 @@
+#include "evaluate/fitting.h"
+
+#include "base/file.h"
+#include "calibrate/calibrate.h"
+#include "evaluate/parallel.h"
+#include "sim/random.h"
+#include "trust/sensor_model_file.h"
+
+namespace harborline::evaluate {
+namespace {
+
+trust::SensorModel fit(const Traffic& traffic) {
+  calibrate::Calibration calibration(traffic.city);
+  traffic.for_each_report([&](RecordedReport report) { calibration.feed(std::move(report)); });
+  return calibration.finish();
+}
+
+}  // namespace
+
+std::vector<Order> training_orders(std::uint64_t first_seed, std::size_t count, double duration_s,
+                                   float research_share) {
+  constexpr std::array kSources{Source::kSimulator, Source::kFlatland, Source::kRaycast};
+  std::vector<Order> orders;
+  for (std::uint64_t seed = first_seed; orders.size() < count; ++seed) {
+    orders.push_back({.source = kSources[orders.size() % kSources.size()],
+                      .research = sim::Random(seed).chance(research_share),
+                      .seed = seed,
+                      .make_seed = seed,
+                      .duration_s = duration_s,
+                      .true_objects = false});
+  }
+  return orders;
+}
+
+void for_each_traffic(std::span<const Order> orders, const Cache& cache, int cores,
+                      const std::function<void(std::size_t, const Traffic&)>& visit) {
+  in_parallel(orders.size(), cores, [&](std::size_t index) {
+    const std::unique_ptr<Recording> recording = cache.open(orders[index]);
+    const auto for_each_report = [&](const std::function<void(RecordedReport)>& take) {
+      TruthFrame truth;
+      for (std::vector<RecordedReport> reports; recording->advance(truth, reports);)
+        for (RecordedReport& report : reports) take(std::move(report));
+    };
+    visit(index, {recording->city(), for_each_report});
+  });
+}
+
+std::vector<trust::SensorModel> fitted_models(std::span<const Order> orders, const Cache& cache, int cores,
+                                              bool refit) {
+  std::vector<trust::SensorModel> models(orders.size());
+  in_parallel(orders.size(), cores, [&](std::size_t index) {
+    const std::filesystem::path path = cache.folder / (orders[index].key() + ".json");
+    if (!cache.folder.empty() && !refit && std::filesystem::exists(path)) {
+      models[index] = trust::read_sensor_model(path);
+      return;
+    }
+    for_each_traffic(orders.subspan(index, 1), cache, 1,
+                     [&](std::size_t /*only*/, const Traffic& traffic) { models[index] = fit(traffic); });
+    if (cache.folder.empty()) return;
+    OutputFile file(path);
+    file.write(trust::to_json(models[index]));
+    file.flush();
+  });
+  return models;
+}
+
+}  // namespace harborline::evaluate
