@@ -59,7 +59,7 @@ struct DetectorLogSpec {
   std::filesystem::path labels;  // Folders, with a file for each sequence.
   std::vector<std::filesystem::path> detections;
   std::vector<int> sequences;  // With none, all that have labels.
-  float min_score = 2;
+  float min_score = 3;  // About where PointRCNN is run: AB3DMOT takes 2.7 to 3.6, by class.
   bool tracker = true;
 };
 
