@@ -17,14 +17,15 @@ class Rig final : Driver {
     Duration delay = 5ms;
     bool degraded = false;
     bool stale = false;
+    std::optional<bool> held;
     std::optional<Refusal> refusal;
     std::optional<FrameNumber> stuck_at;  // Answers with this frame number, as a deposed leader would.
     std::vector<wire::Request> requests;
   };
 
   // Nodes 0, 1 and 2 serve the region, in that order, and node 3 is the vehicle's seed.
-  explicit Rig(std::size_t objects = 20)
-      : street_(objects, 1), core(samples::credentials("v1", {samples::contact(3)}), *this) {
+  explicit Rig(std::size_t objects = 20, CoreOptions options = {})
+      : street_(objects, 1), core(samples::credentials("v1", {samples::contact(3)}), *this, options) {
     for (std::size_t node = 0; node < nodes.size(); ++node) restart(node);
     route_to({0, 1, 2});
   }
@@ -77,6 +78,8 @@ class Rig final : Driver {
   }
   std::uint64_t random() override { return random_(); }
   void deliver(const Delivered& scene) override { scenes.push_back(scene); }
+  void told_held(bool told) override { held = told; }
+  std::optional<FrameNumber> earlier_frame(std::string_view) override { return frame_before_restart; }
   void settle(const DeliveryRecord& record) override { records.push_back(record); }
 
   void fly(ByteView datagram, const std::function<void(ByteView)>& land) {
@@ -98,6 +101,7 @@ class Rig final : Driver {
 
   void answer(Node& node, const wire::Request& request) {
     wire::Answer answer{request.sequence, node.stale, node.refusal};
+    answer.held = node.held;
     if (request.route_digest != steering_.digest) answer.steering = steering_;
     Scene scene = street_.advance(now - std::exchange(last_frame_, now));
     scene.degraded = node.degraded;
@@ -133,6 +137,8 @@ class Rig final : Driver {
   std::vector<Delivered> scenes;
   std::vector<DeliveryRecord> records;
   Bytes last_answer;
+  std::optional<bool> held;
+  std::optional<FrameNumber> frame_before_restart;
 };
 
 }  // namespace harborline::client

@@ -18,6 +18,23 @@ TEST_F(RegistryTest, KeepsAVehiclesFirstGroup) {
   EXPECT_EQ(Registry(directory).enrol({"bus-1", "taxis"}).group, "transit");
 }
 
+TEST_F(RegistryTest, GivesAGroupOneSpellingWhateverItsLetterCase) {
+  Registry(directory).enrol({"bus-1", "S\u00FCd", "Acme"});
+  EXPECT_EQ(Registry(directory).enrol({"bus-2", "SU\u0308D", "ACME"}),
+            (Enrolment{"bus-2", "S\u00FCd", "Acme"}));
+}
+
+TEST_F(RegistryTest, BelievesTheClusterFileBeforeItsOwn) {
+  Registry registry(directory);
+  registry.enrol({"bus-1", "old"});
+  registry.enrol({"bus-2", "NEW"});
+  Cluster cluster;
+  cluster.vehicles[vehicle_id("bus-1")] = {.name = "bus-1", .group = "new", .key_number = 9};
+  registry.adopt(cluster);
+  EXPECT_EQ(registry.find(vehicle_id("bus-1")), cluster.vehicles.at(vehicle_id("bus-1")));
+  EXPECT_EQ(registry.find(vehicle_id("bus-2")), (Enrolment{"bus-2", "new"}));
+}
+
 TEST_F(RegistryTest, SeesWhatAnotherEnrolsLater) {
   Registry reader(directory);
   EXPECT_EQ(reader.name_of(VehicleId{0xAB}), "00000000000000ab");

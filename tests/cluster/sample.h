@@ -3,27 +3,12 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-#include <filesystem>
-
 #include "cluster/cluster_file.h"
+#include "tests/base/scratch_folder.h"
 
 namespace harborline::cluster {
 
-// A new folder, removed with all that it holds at the end of its scope.
-class ScratchFolder {
- public:
-  ScratchFolder() {
-    std::string name = testing::TempDir() + "harborline-XXXXXX";
-    path_ = mkdtemp(name.data());
-  }
-  ~ScratchFolder() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
+using harborline::ScratchFolder;
 
 inline wire::SecretKey sample_key(std::size_t index) { return {{1, static_cast<std::uint8_t>(index)}}; }
 inline wire::SigningKey sample_authority() { return wire::SigningKey({7}); }

@@ -58,6 +58,25 @@ def test_a_name_is_one_vehicle_in_either_unicode_form(trio, tmp_path):
     assert "is revoked" in trio.run("enrol", "bu\u0308s", "--out", tmp_path, check=False).stderr
 
 
+def test_a_group_is_one_group_in_any_letter_case(trio, tmp_path):
+    def groups(*arguments):
+        result = trio.run("enrol", *arguments, "--out", tmp_path, "--json")
+        return [vehicle["group"] for vehicle in json.loads(result.stdout)["vehicles"]]
+
+    assert groups("bus-1", "--group", "Transit") == groups("bus-2", "--group", "transit") == ["Transit"]
+    (trio.dir / "vehicles.jsonl").unlink()
+    sheet = tmp_path / "fleet.csv"
+    sheet.write_text("name,group\nbus-3,TRANSIT\ncab-1,S\u00fcd\ncab-2,SU\u0308D\n", encoding="utf-8")
+    assert groups("--csv", sheet) == ["Transit", "S\u00fcd", "S\u00fcd"]
+
+
+def test_a_revocation_that_no_node_has_taken_is_not_called_done(trio, tmp_path):
+    trio.run("enrol", "bus-1", "--out", tmp_path)
+    trio.run("down")
+    result = trio.run("revoke", "--vehicle", "bus-1", check=False)
+    assert result.returncode == 1 and "may still work" in result.stderr
+
+
 def test_a_revoked_liar_is_shut_out_and_rekeying_keeps_its_flag(trio, tmp_path):
     convoy.catch_liars(trio)
     trio.run("revoke", "--vehicle", "hider")

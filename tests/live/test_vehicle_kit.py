@@ -3,6 +3,7 @@
 import importlib
 import os
 import random
+import shutil
 import socket
 import subprocess
 import sys
@@ -10,7 +11,7 @@ import time
 
 import convoy
 import pytest
-from rig import BASE_PORT, ROOT, Cluster
+from rig import BASE_PORT, ROOT, Cluster, eventually
 
 PLACE = convoy.lat_lon(1250, 0)
 
@@ -127,6 +128,49 @@ def test_a_restarted_client_is_served_and_a_revoked_one_is_not(kit, cluster, cre
         cluster.run("revoke", "--vehicle", credentials.stem)
         time.sleep(0.5)
         assert scene_for(kit, client) is None
+
+
+def test_a_vehicle_that_knows_neither_its_heading_nor_its_speed_is_served(kit, credentials):
+    def report():
+        client.submit(kit.Report(time.time(), *convoy.lat_lon(2250, 0), objects=[cyclist]))
+        return client.read(timeout=0.15)
+
+    cyclist = kit.Detection(12, 3, kit.Kind.CYCLIST, v_east=0, v_north=-4, heading=3601)
+    with kit.Client(credentials) as client:
+        objects = {item.kind: item for item in eventually(report).objects}
+    assert objects[kit.Kind.CYCLIST].heading == pytest.approx(180, abs=5)
+    assert abs(objects[kit.Kind.CAR].v_east) + abs(objects[kit.Kind.CAR].v_north) < 1
+
+
+@pytest.mark.parametrize("restore", ["a backup", "nothing"])
+def test_revoking_shuts_out_every_key_whatever_the_directory_remembers(kit, cluster, tmp_path, restore):
+    def issue(command):
+        folder = tmp_path / f"keys-{len(keys)}"
+        cluster.run(command, name, "--out", folder)
+        keys.append(folder / f"{name}.key")
+
+    def forget():
+        shutil.copytree(tmp_path / "backup", cluster.dir, dirs_exist_ok=True)
+        if restore == "nothing":
+            (cluster.dir / "vehicles.jsonl").unlink()
+
+    def served(key):
+        with kit.Client(key) as client:
+            return scene_for(kit, client) is not None
+
+    name, keys = restore.replace(" ", "-"), []
+    issue("enrol")
+    shutil.copytree(cluster.dir, tmp_path / "backup", ignore=shutil.ignore_patterns("nodes"))
+    issue("rekey")
+    forget()
+    issue("enrol")
+    assert keys[2].read_text() == keys[1].read_text() and served(keys[1])
+    forget()
+    cluster.run("revoke", "--vehicle", name)
+    assert not served(keys[1])
+    forget()
+    issue("rekey")
+    assert [served(keys[index]) for index in (0, 1, 3)] == [False, False, True]
 
 
 def test_unauthenticated_datagrams_draw_no_answer_and_stop_nobody(kit, cluster, credentials):

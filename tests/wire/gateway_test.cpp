@@ -252,6 +252,53 @@ TEST_F(GatewayTest, ForgeriesFromManyAddressesCostBoundedChecksAndKnownVehiclesG
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "accepted");
 }
 
+TEST_F(GatewayTest, ForgeriesFromManyPortsOfOneAddressKeepNoNewcomerOut) {
+  const Bytes forged = forgery();
+  int newcomers = 0;
+  const auto flood = [&](Duration span, std::uint16_t ports, const Endpoint& honest) {
+    for (int count = 0; count < span / 200us; ++count, now_ += 200us) {
+      outcome(forged, 1000 + count % ports);
+      if (honest.port == 0 || count % 250 != 0) continue;
+      client::Sealer newcomer = start_vehicle(samples::credentials(std::to_string(++newcomers)));
+      EXPECT_TRUE(
+          std::holds_alternative<const Request*>(gateway_.open(request(newcomer).at(0), honest, now_)));
+    }
+  };
+  const Endpoint elsewhere{{0xFD, 1}, 1};
+  flood(4s, 500, elsewhere);
+  flood(1s, 500, {.port = 1});  // Behind the forger's own NAT.
+  flood(1s, 60'000, elsewhere);
+  EXPECT_LT(gateway_.certificates_checked() - newcomers, 6 * 500);
+}
+
+TEST_F(GatewayTest, ForgeriesFromEverNewAddressesCostBoundedChecks) {
+  const Bytes forged = forgery();
+  for (std::uint16_t count = 0; count < 10'000; ++count, now_ += 100us)
+    gateway_.open(forged,
+                  {{0xFD, static_cast<std::uint8_t>(count), static_cast<std::uint8_t>(count >> 8)}, 1}, now_);
+  EXPECT_LE(gateway_.certificates_checked(), 1050);
+}
+
+TEST_F(GatewayTest, TheSensorsFieldsAreCertified) {
+  const Identity identity{vehicle_id("pole"), GroupId{1}, {}, make_id("acme"), Station::kRoadside, true};
+  const Credentials issued = make_credentials(samples::authority(), identity, samples::key(50), {});
+  for (const auto& alter :
+       std::initializer_list<void (*)(Identity&)>{[](Identity& each) { each.make = kDefaultMake; },
+                                                  [](Identity& each) { each.station = Station::kVehicle; },
+                                                  [](Identity& each) { each.thinned = false; },
+                                                  [](Identity& each) {
+                                                    each = {each.vehicle, each.group};
+                                                  }}) {
+    Credentials altered = issued;
+    alter(altered.certificate.identity);
+    client::Sealer liar = start_vehicle(altered);
+    EXPECT_EQ(outcome(request(liar).at(0)), "unauthenticated");
+  }
+  client::Sealer pole = start_vehicle(decode<Credentials>(encode(issued)).value_or(Credentials{}));
+  EXPECT_EQ(outcome(request(pole).at(0)), "accepted");
+  EXPECT_EQ(encode(last_.sender), encode(identity));
+}
+
 TEST_F(GatewayTest, AnIntroductionAsksForNoAnswerAndPaysForTheCheckAhead) {
   Bytes introduction;
   vehicle_.seal(node_, kRegion, {}, introduction);

@@ -80,5 +80,22 @@ TEST(ReportCodec, RefusesAReportBeyondTheLimits) {
   EXPECT_FALSE(read_report(bytes_of(report), report));
 }
 
+TEST(ReportCodec, AHeadingOutsideTheCircleStaysUnknownAndSoDoesAnUnknownSpeed) {
+  for (const float heading : {kUnknownHeadingDeg, 360.1F, -400.0F, 1e30F}) {
+    Report sent = samples::report(1);
+    sent.heading_deg = heading;
+    sent.objects[0].heading_deg = heading;
+    if (heading < 0) sent.speed_mps = kUnknownSpeedMps;
+    ASSERT_EQ(fault_in(sent), std::nullopt);
+    Bytes bytes;
+    write_report(sent, bytes);
+    Report got;
+    ASSERT_TRUE(read_report(bytes, got));
+    EXPECT_EQ(got.heading(), std::nullopt);
+    EXPECT_EQ(got.objects.at(0).heading_deg, std::nullopt);
+    EXPECT_EQ(got.speed().has_value(), heading > 0);
+  }
+}
+
 }  // namespace
 }  // namespace harborline::wire

@@ -13,6 +13,7 @@ namespace harborline::client {
 namespace {
 
 static_assert(HL_PEDESTRIAN == raw(ObjectClass::kLast) && HL_REFUTED == raw(Status::kLast));
+static_assert(HL_UNKNOWN_HEADING == kUnknownHeadingDeg && HL_UNKNOWN_SPEED == kUnknownSpeedMps);
 
 // Both keep a conversion to microseconds from overflowing.
 constexpr double kLatestTimeS = 1e11;
@@ -99,6 +100,13 @@ hl_client* hl_open(const char* credentials) {
   return guarded([&] { return new hl_client(credentials); });
 }
 
+hl_client* hl_open_with(const char* credentials, const hl_options* options) {
+  return guarded([&] {
+    return new hl_client(credentials,
+                         {options->uncertainty, options->frame_file != nullptr ? options->frame_file : ""});
+  });
+}
+
 void hl_close(hl_client* client) { delete client; }
 
 bool hl_submit(hl_client* client, const hl_report* report) {
@@ -119,6 +127,8 @@ const char* hl_refusal(const hl_client* client) {
   const std::optional<Refusal> cause = client->refusal();
   return cause ? name_of(*cause).data() : nullptr;
 }
+
+bool hl_held(const hl_client* client) { return client->held(); }
 
 double hl_age(const hl_scene* scene) { return seconds(owner_of(scene)->placed.age()); }
 bool hl_stale(const hl_scene* scene) { return owner_of(scene)->placed.stale(); }

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -7,6 +8,7 @@
 
 #include "base/error.h"
 #include "client/core.h"
+#include "client/frame_file.h"
 #include "client/udp_socket.h"
 
 namespace harborline::client {
@@ -14,6 +16,8 @@ namespace {
 
 // Shorter than any wait for an answer, so the thread learns of a new report's deadline before it is due.
 constexpr Duration kLongestSleep = 25ms;
+// After this, a leader that was deposed before the client started marks all its scenes degraded.
+constexpr Duration kLongestLease = 300ms;
 
 // Unlike the steady clock, this one runs on while the machine is suspended.
 Instant read_boot_clock() {
@@ -57,8 +61,12 @@ bool PlacedScene::stale() const { return freshness.stale(read_boot_clock()); }
 
 class Client::Connection final : Driver {
  public:
-  explicit Connection(const wire::Credentials& credentials)
-      : core_(credentials, *this),
+  Connection(const wire::Credentials& credentials, std::unique_ptr<FrameFile> frames, const Options& options)
+      : frames_(std::move(frames)),
+        core_(credentials, *this,
+              {.wants_held = true,
+               .wants_uncertainty = options.uncertainty,
+               .earlier_frames_unknown = !frames_}),
         socket_(credentials.seeds.front().endpoint),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -85,11 +93,18 @@ class Client::Connection final : Driver {
     return refusal_;
   }
 
+  bool held() const { return held_; }
+
  private:
   void send(const Endpoint& to, ByteView datagram) override { socket_.send(to, datagram); }
   std::uint64_t random() override { return wire::random_number(); }
   void refused(Refusal cause) override { refusal_ = cause; }
+  void told_held(bool held) override { held_ = held; }
+  std::optional<FrameNumber> earlier_frame(std::string_view segment) override {
+    return frames_ ? frames_->last(segment) : std::nullopt;
+  }
   void deliver(const Delivered& scene) override {
+    if (frames_) frames_->keep(scene.held->setting.segment_name, scene.held->frame.head.number);
     unread_ = scene;
     refusal_.reset();
     arrival_.notify_one();
@@ -108,21 +123,32 @@ class Client::Connection final : Driver {
 
   mutable std::mutex mutex_;
   std::condition_variable arrival_;
+  std::unique_ptr<FrameFile> frames_;
   Core core_;
   UdpSocket socket_;
   Delivered unread_;
   Plane plane_{LatLon{}};
   std::optional<Refusal> refusal_;
+  std::atomic<bool> held_ = false;
   std::jthread thread_;
 };
 
-Client::Client(const std::filesystem::path& credentials)
-    : connection_(std::make_unique<Connection>(wire::read_credentials(credentials))) {}
+Client::Client(const std::filesystem::path& credentials) : Client(credentials, {}) {}
+
+Client::Client(const std::filesystem::path& credentials, const Options& options) {
+  const wire::Credentials read = wire::read_credentials(credentials);
+  auto frames = options.frame_file.empty()
+                    ? default_frame_file(credentials, read.certificate.key)
+                    : std::make_unique<FrameFile>(options.frame_file, read.certificate.key);
+  if (!frames) std::this_thread::sleep_for(kLongestLease);
+  connection_ = std::make_unique<Connection>(read, std::move(frames), options);
+}
 
 Client::~Client() = default;
 
 void Client::submit(const Report& report) { connection_->submit(report); }
 std::optional<PlacedScene> Client::read(Duration timeout) { return connection_->read(timeout); }
 std::optional<Refusal> Client::refusal() const { return connection_->refusal(); }
+bool Client::held() const { return connection_->held(); }
 
 }  // namespace harborline::client

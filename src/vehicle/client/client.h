@@ -25,7 +25,8 @@ struct PlacedObject {
   float age_s = 0;  // From when a vehicle last saw it to the scene's time.
 };
 
-struct PlacedScene {
+// The tag keeps a program that was built against an earlier layout from loading.
+struct [[gnu::abi_tag("v2")]] PlacedScene {
   std::string segment;
   FrameNumber frame{};
   WallTime time;           // The instant that the positions describe.
@@ -39,11 +40,19 @@ struct PlacedScene {
   bool stale() const;
 };
 
+struct Options {
+  bool uncertainty = false;  // Ask for each object's, which makes scenes a little larger.
+  // Where the last frame of each segment is kept, so that frames go on rising after a restart. By default it
+  // is beside the credentials or, if that can't be written, under ~/.local/state/harborline.
+  std::filesystem::path frame_file;
+};
+
 // A thread of its own receives and resends. Safe across threads.
 class Client {
  public:
   // The file that enrolment wrote for this vehicle. Throws Error.
   explicit Client(const std::filesystem::path& credentials);
+  Client(const std::filesystem::path& credentials, const Options& options);
   ~Client();
 
   // Sends at once. Throws Error, naming the fault, for a report that no node would accept.
@@ -52,6 +61,9 @@ class Client {
   std::optional<PlacedScene> read(Duration timeout);
   // Why a node refused a report, if one has since the last scene.
   std::optional<Refusal> refusal() const;
+  // Whether this vehicle has a flag that waits for an operator, as a node last said. It has no weight
+  // meanwhile.
+  bool held() const;
 
  private:
   class Connection;

@@ -37,8 +37,9 @@ constexpr Duration kIntroduceEvery = 30s;
 
 }  // namespace
 
-Core::Core(const wire::Credentials& credentials, Driver& driver)
+Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions options)
     : driver_(driver),
+      options_(options),
       sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
       itinerary_(credentials.seeds, driver.random()),
       next_sequence_(static_cast<std::uint32_t>(driver.random())) {}
@@ -141,7 +142,9 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   wire::Request head{.sequence = pending.sequence,
                      .route_digest = steering.digest,
                      .resent = !pending.attempts.empty(),
-                     .sent = clocks_.wall + (now - clocks_.mono)};
+                     .sent = clocks_.wall + (now - clocks_.mono),
+                     .wants_held = options_.wants_held,
+                     .wants_uncertainty = options_.wants_uncertainty};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
@@ -232,8 +235,8 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
     return resend(pending, now);
   }
   const wire::FrameHead head = decoded->frame.head;
-  const auto [last, first_of_segment] = last_frames_.try_emplace(decoded->setting.segment_name, head.number);
-  const bool deposed = head.number < last->second;
+  std::optional<FrameNumber>& last = last_frame_of(decoded->setting.segment_name);
+  const bool deposed = last ? head.number < *last : head.degraded && options_.earlier_frames_unknown;
   if (deposed || head.degraded) {
     if (opened.node == itinerary_.first().node) itinerary_.doubt_first();
   } else {
@@ -247,8 +250,9 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   hearing_until_ = now + kContactsOutrankSeeds;
 
   const Freshness freshness{pending.due, opened.answer.stale};
-  if (first_of_segment || head.number > last->second) {
-    last->second = head.number;
+  if (opened.answer.held) driver_.told_held(*opened.answer.held);
+  if (head.number > last) {
+    last = head.number;
     base_ = std::make_shared<const wire::HeldFrame>(std::move(*decoded));
     driver_.deliver({base_, freshness});
   }
@@ -262,6 +266,12 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   if (head.degraded && pending.attempts.size() == 1) resend(pending, now);
   // No answer to an older report could be newer than this one, so those are settled as they stand.
   settle_oldest(&pending - pending_.data() + (head.degraded ? 0 : 1));
+}
+
+std::optional<FrameNumber>& Core::last_frame_of(const std::string& segment) {
+  const auto [entry, is_new] = last_frames_.try_emplace(segment);
+  if (is_new) entry->second = driver_.earlier_frame(segment);
+  return entry->second;
 }
 
 void Core::served_by(NodeId node) {

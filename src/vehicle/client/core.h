@@ -32,6 +32,17 @@ class Driver {
   virtual void settle(const DeliveryRecord& /*record*/) {}
   virtual void refused(Refusal /*cause*/) {}
   virtual void resent() {}
+  virtual void told_held(bool /*held*/) {}
+  // The last frame of the segment that an earlier run delivered, if any.
+  virtual std::optional<FrameNumber> earlier_frame(std::string_view /*segment*/) { return std::nullopt; }
+};
+
+struct CoreOptions {
+  bool wants_held = false;
+  bool wants_uncertainty = false;
+  // An earlier run may have delivered frames of which nothing is known. Only a leader that has its majority
+  // is sure to be past those, so each segment starts with a scene that is not degraded.
+  bool earlier_frames_unknown = false;
 };
 
 // All that a vehicle's client decides, with no I/O and no clock.
@@ -40,7 +51,7 @@ class Core {
   // A report that has had no scene for this long is settled as unanswered.
   static constexpr Duration kGiveUpAfter = 1s;
 
-  Core(const wire::Credentials& credentials, Driver& driver);
+  Core(const wire::Credentials& credentials, Driver& driver, CoreOptions options = {});
 
   // Optional: introduces the vehicle ahead of its first report, to the nodes of its region if it knows them.
   void prepare(std::optional<wire::Steering> steering, Instant now);
@@ -85,10 +96,12 @@ class Core {
   void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
   void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
+  std::optional<FrameNumber>& last_frame_of(const std::string& segment);
   void served_by(NodeId node);
   void settle_oldest(std::size_t count);
 
   Driver& driver_;
+  CoreOptions options_;
   Sealer sealer_;
   Itinerary itinerary_;
   RoundTrip round_trip_;
@@ -98,7 +111,7 @@ class Core {
   std::vector<Pending> pending_;  // Oldest first.
   std::shared_ptr<const wire::HeldFrame> base_;
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
-  absl::flat_hash_map<std::string, FrameNumber> last_frames_;
+  absl::flat_hash_map<std::string, std::optional<FrameNumber>> last_frames_;
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
   Instant ask_seed_at_ = Instant::max();

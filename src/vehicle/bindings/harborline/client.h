@@ -14,6 +14,16 @@ extern "C" {
 enum hl_class { HL_UNKNOWN, HL_CAR, HL_TRUCK, HL_BUS, HL_MOTORCYCLE, HL_CYCLIST, HL_PEDESTRIAN };
 enum hl_status { HL_UNVERIFIED, HL_VERIFIED, HL_REFUTED };
 
+/* For a vehicle that doesn't know its own. Any heading outside -360 to 360 means the same. */
+#define HL_UNKNOWN_HEADING 3601.0F
+#define HL_UNKNOWN_SPEED 16383.0F
+
+/* All zeros are the defaults. */
+struct hl_options {
+  bool uncertainty;       /* Ask for each object's, for hl_uncertainty_of. */
+  const char* frame_file; /* Keeps frames rising across restarts. NULL puts it beside the credentials. */
+};
+
 /* Start from hl_default_detection(). */
 struct hl_detection {
   bool has_id, has_velocity, has_heading;
@@ -69,6 +79,7 @@ struct hl_report hl_default_report(void);
 
 /* Takes the path of the credentials that enrolment wrote. NULL on failure. */
 struct hl_client* hl_open(const char* credentials);
+struct hl_client* hl_open_with(const char* credentials, const struct hl_options* options);
 /* No other call on the client may be running. Its scenes stay valid. */
 void hl_close(struct hl_client* client);
 
@@ -78,6 +89,8 @@ bool hl_submit(struct hl_client* client, const struct hl_report* report);
 const struct hl_scene* hl_read(struct hl_client* client, double timeout);
 /* Why a node refused a report, if one has since the last scene, or else NULL. */
 const char* hl_refusal(const struct hl_client* client);
+/* Whether this vehicle has a flag that waits for an operator, as a node last said. */
+bool hl_held(const struct hl_client* client);
 
 /* Both are judged at the call, so ask just before acting on the scene. */
 double hl_age(const struct hl_scene* scene); /* Since the report that it answers was submitted. */

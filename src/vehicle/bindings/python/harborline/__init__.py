@@ -60,13 +60,16 @@ class Detection:
 
 @dataclass(frozen=True)
 class Report:
-    """All that the vehicle detects at `time`, in Unix seconds. None takes the default."""
+    """All that the vehicle detects at `time`, in Unix seconds.
+
+    None takes the default or, for `heading` and `speed`, says that the vehicle doesn't know its own.
+    """
 
     time: float
     lat: float
     lon: float
-    heading: float
-    speed: float
+    heading: float | None = None
+    speed: float | None = None
     objects: Sequence[Detection] = ()
     sigma: float | None = None
     length: float | None = None
@@ -120,16 +123,24 @@ class Scene:
 
 
 class Client:
-    """One vehicle's connection. Threads may share it, but none may be using it when it closes."""
+    """One vehicle's connection. Threads may share it, but none may be using it when it closes.
 
-    def __init__(self, credentials: str | os.PathLike[str]) -> None:
-        self._pointer = _checked(library.hl_open(os.fsencode(credentials)))
+    With `uncertainty`, scenes give each object's. `frame_file` keeps frames rising across restarts, and is
+    beside the credentials by default.
+    """
+
+    def __init__(self, credentials: str | os.PathLike[str], *, uncertainty: bool = False,
+                 frame_file: str | os.PathLike[str] | None = None) -> None:
+        options = _c.Options(uncertainty, os.fsencode(frame_file or ""))
+        self._pointer = _checked(library.hl_open_with(os.fsencode(credentials), options))
         self._close = weakref.finalize(self, library.hl_close, self._pointer)
         self._close.atexit = False  # A daemon thread may still be reading.
 
     def submit(self, report: Report) -> None:
         """Sends at once. Raises Error for a report that no node would accept."""
-        struct = _filled(library.hl_default_report(), report)
+        struct = library.hl_default_report()
+        struct.heading, struct.speed = _c.UNKNOWN_HEADING, _c.UNKNOWN_SPEED
+        _filled(struct, report)
         struct.objects = (_c.Detection * len(report.objects))(*map(_struct_of, report.objects))
         struct.object_count = len(report.objects)
         _checked(library.hl_submit(self._handle(), struct))
@@ -144,6 +155,11 @@ class Client:
         """Why a node refused a report, if one has since the last scene."""
         cause: bytes | None = library.hl_refusal(self._handle())
         return cause.decode() if cause else None
+
+    @property
+    def held(self) -> bool:
+        """Whether this vehicle has a flag that waits for an operator, as a node last said."""
+        return bool(library.hl_held(self._handle()))
 
     def close(self) -> None:
         self._close()

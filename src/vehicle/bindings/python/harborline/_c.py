@@ -10,6 +10,14 @@ def _each(kind: Any, names: str) -> list[tuple[str, Any]]:
     return [(name, kind) for name in names.split()]
 
 
+UNKNOWN_HEADING = 3601
+UNKNOWN_SPEED = 16383
+
+
+class Options(ctypes.Structure):
+    _fields_ = [("uncertainty", c_bool), ("frame_file", c_char_p)]
+
+
 class Detection(ctypes.Structure):
     _fields_ = (_each(c_bool, "has_id has_velocity has_heading") + _each(c_uint32, "id kind")
                 + _each(c_float, "east north v_east v_north heading length width height sigma confidence"))
@@ -36,11 +44,12 @@ library = ctypes.CDLL(str(Path(__file__).with_name("library.so")))
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "hl_default_detection": (Detection, []),
     "hl_default_report": (Report, []),
-    "hl_open": (c_void_p, [c_char_p]),
+    "hl_open_with": (c_void_p, [c_char_p, POINTER(Options)]),
     "hl_close": (None, [c_void_p]),
     "hl_submit": (c_bool, [c_void_p, POINTER(Report)]),
     "hl_read": (POINTER(Scene), [c_void_p, c_double]),
     "hl_refusal": (c_char_p, [c_void_p]),
+    "hl_held": (c_bool, [c_void_p]),
     "hl_age": (c_double, [POINTER(Scene)]),
     "hl_stale": (c_bool, [POINTER(Scene)]),
     "hl_free": (None, [POINTER(Scene)]),
