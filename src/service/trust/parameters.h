@@ -1,6 +1,7 @@
 // Every parameter of the judge. docs/trust-method.md has the equations.
 #pragma once
 
+#include "model/report.h"
 #include "trust/kinds.h"
 #include "trust/rates.h"
 
