@@ -104,10 +104,10 @@ sight::Forest read_forest(const Json& json) {
   return forest;
 }
 
-std::string text_of(const Tree& tree, std::size_t node) {
+std::string subtree_text(const Tree& tree, std::size_t node) {
   if (node >= Tree::kSplits) return fmt::format("{}", tree.leaves[node - Tree::kSplits]);
-  std::string below = text_of(tree, 2 * node + 1);
-  const std::string above = text_of(tree, 2 * node + 2);
+  std::string below = subtree_text(tree, 2 * node + 1);
+  const std::string above = subtree_text(tree, 2 * node + 2);
   if (below == above) return below;
   return fmt::format(R"(["{}",{},{},{}])", sight::kFeatures[tree.features[node]].name, tree.thresholds[node],
                      below, above);
@@ -252,7 +252,7 @@ sight::Forest parse_forest(std::string_view text) { return read_forest(Json::par
 std::string to_json(const sight::Forest& forest) {
   std::vector<std::string> trees;
   trees.reserve(forest.size());
-  for (const Tree& tree : forest) trees.push_back(text_of(tree, 0));
+  for (const Tree& tree : forest) trees.push_back(subtree_text(tree, 0));
   return fmt::format("[\n{}\n]\n", fmt::join(trees, ",\n"));
 }
 
