@@ -2,6 +2,7 @@
 
 #include "host/peer_messages.h"
 #include "region/round_keys.h"
+#include "schema/message.h"
 
 namespace harborline::faults {
 namespace {
@@ -151,21 +152,23 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
 }
 
 void Ledger::check_message(ByteView message) const {
-  const auto decoded = readable(decode<host::PeerMessage>(message));
-  const auto* mail = std::get_if<host::Mail>(&decoded);
-  const auto* batch = mail != nullptr ? std::get_if<region::ViewBatch>(&mail->message) : nullptr;
+  const auto decoded = readable(schema::parse<peer::Message>(message));
+  if (!decoded.has_mail()) return;
+  const peer::Mail* mail = &decoded.mail();
+  const auto body = readable(decode<region::Message>(schema::bytes_in(mail->body())));
+  const auto* batch = std::get_if<region::ViewBatch>(&body);
   // A deposed leader's views, and those that a follower passes on, may be from an earlier visit.
-  if (batch == nullptr || mail->forwarded) return;
-  const auto& leaders = regions_.at(raw(mail->from)).confirmed;
-  if (leaders.upper_bound(mail->epoch) != leaders.end()) return;
+  if (batch == nullptr || mail->forwarded()) return;
+  const auto& leaders = regions_.at(mail->from()).confirmed;
+  if (leaders.upper_bound(Epoch{mail->epoch()}) != leaders.end()) return;
   for (Reader reader(batch->views); reader.rest().size() > region::Postscript::kBytes;
        reader.take(reader.varint())) {
     region::ViewHeader header;
     reader(header);
     const Record* record = find(header.vehicle);
-    if (!header.stamp || record == nullptr || record->place != mail->from) continue;
+    if (!header.stamp || record == nullptr || record->place != static_cast<RegionId>(mail->from())) continue;
     require(header.stamp->version >= record->version_on_arrival,
-            "versions rise: r{} stamps v{} with version {}, though its dossier came with {}", raw(mail->from),
+            "versions rise: r{} stamps v{} with version {}, though its dossier came with {}", mail->from(),
             raw(header.vehicle), header.stamp->version, record->version_on_arrival);
   }
 }

@@ -63,12 +63,6 @@ TEST_F(CrowdedRegion, FewerVehiclesSendToTheLeader) {
   EXPECT_EQ(next_second().datagrams[kLeader], 390);
 }
 
-TEST_F(CrowdedRegion, SparesOfAnOlderReleaseAreLeftAlone) {
-  for (const std::size_t spare : {kReserve, kFront, kOtherFront}) node(spare).dialect = host::Dialect::kFirst;
-  gather();
-  EXPECT_EQ(next_second().datagrams[kLeader], 10 * kCars);
-}
-
 TEST_F(CrowdedRegion, ASpareThatLeadsACrowdOfItsOwnLeavesItsHalfToTheReserve) {
   gather();
   // Each node leads the region of its own number.

@@ -30,7 +30,6 @@ class LongRoad {
     bool cut_off = false;       // From the other nodes.
     bool out_of_range = false;  // Of the cars.
     bool mute = false;          // To the cars.
-    host::Dialect dialect = host::Dialect::kLatest;
     int datagrams_received = 0;
     int datagrams_sent = 0;
     std::map<int, Duration> links;  // When each is ready.
@@ -86,9 +85,6 @@ class LongRoad {
     bool has_link(NodeId node) const override {
       const auto link = links.find(raw(node));
       return raw(node) == number_ || (link != links.end() && link->second <= road_.world.now());
-    }
-    host::Dialect dialect_of(NodeId node) const override {
-      return links.contains(raw(node)) ? road_.nodes.at(raw(node)).dialect : host::Dialect::kFirst;
     }
     std::size_t crowd_limit() const override { return road_.world.crowd_limit; }
 

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "schema/message.h"
 #include "tests/fuzz/target.h"
 #include "tests/fuzz/town.h"
 
@@ -43,7 +44,7 @@ void run(ByteView input) {
   RegionId region{};
   reader(region);
   // Starting a town is slow, and a host goes no further with such a message either.
-  if (!decode<host::PeerMessage>(reader.rest())) return;
+  if (!schema::parse<peer::Message>(reader.rest())) return;
   Town town(kNodes, disks(), kRestartAt);
   town.drive(170ms);
   town.inject(region, reader.rest());

@@ -101,19 +101,6 @@ TEST_F(MeshTest, AnswersOverTheCallersConnection) {
   EXPECT_EQ(a->mesh->link_count(), 1);
 }
 
-TEST_F(MeshTest, KnowsAPeersDialectOnlyWhileItHasALink) {
-  EXPECT_EQ(a->mesh->dialect_of(NodeId{1}), host::Dialect::kFirst);
-  link_up();
-  ASSERT_TRUE(run_until([&] { return a->mesh->dialect_of(NodeId{1}) == host::Dialect::kLatest; }));
-  b.reset();
-  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
-  EXPECT_EQ(a->mesh->dialect_of(NodeId{1}), host::Dialect::kFirst);
-}
-
-TEST(Dialect, TheFirstReleasesAnnounceNone) {
-  EXPECT_EQ(announced_dialect({MessageKind::kHaveCluster}), host::Dialect::kFirst);
-}
-
 TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {
   link_up();
   b.reset();
@@ -179,7 +166,8 @@ TEST_F(MeshTest, CutsOffARevokedNodeAndRefusesItsCalls) {
   ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
   a->send(1, {1});
   ASSERT_TRUE(run_until([&] { return a->losses.size() == 2; }));
-  EXPECT_EQ(a->losses.back(), "it does not accept this key");
+  EXPECT_EQ(a->losses.back(),
+            "it does not accept this key, or it runs a release that can't link with this one");
   EXPECT_TRUE(b->heard.empty());
 }
 

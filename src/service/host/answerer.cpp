@@ -1,5 +1,7 @@
 #include "host/answerer.h"
 
+#include "schema/message.h"
+
 namespace harborline::host {
 namespace {
 
@@ -21,7 +23,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.route_digest,
                         accepted != nullptr ? accepted->next : id_,
                         request.acknowledged};
-  if (caller.packed) crowd_.heard(caller.path.node, now.mono);
+  if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     crowd_.count(pending.vehicle);
     pending_[ticket] = pending;
@@ -45,25 +47,25 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
   for (const region::Waiter& waiter : waiters) {
     const Pending pending = pending_.extract(waiter.ticket).mapped();
     const Caller& caller = pending.caller;
-    const bool stale = now.mono - waiter.arrived > kDeadline;
-    auto steering = steering_for(pending, now.mono);
+    wire::Answer answer{.sequence = pending.sequence,
+                        .stale = now.mono - waiter.arrived > kDeadline,
+                        .steering = steering_for(pending, now.mono)};
     // A node that only relays now and then would lack the frames that its vehicles hold.
-    if (caller.packed && crowd_.is_front(caller.path.node)) {
-      bundle_of(caller, scene.segment)
-          .recipients.push_back({pending.vehicle, caller.path.endpoint, pending.sequence, stale,
-                                 std::move(steering), pending.acknowledged});
+    if (caller.from_front && crowd_.is_front(caller.path.node)) {
+      peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();
+      auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
+      if (pending.acknowledged) recipient.set_acknowledged(schema::field_of(encode(*pending.acknowledged)));
     } else {
-      services_.door.answer(
-          pending.vehicle, caller.path,
-          {pending.sequence, stale, std::nullopt, std::move(steering), encoder.encode(pending.acknowledged)});
+      answer.scene = encoder.encode(pending.acknowledged);
+      services_.door.answer(pending.vehicle, caller.path, answer);
     }
   }
   for (Bundle& bundle : std::exchange(bundles_, {})) {
-    const ByteView bytes = encoder.encode(bundle.held);
-    services_.context.send(
-        bundle.path.node, bundle.path.lane,
-        SharedFrame{id_, scene.segment, Bytes(bytes.begin(), bytes.end()), std::move(bundle.recipients)},
-        Delivery::kFleeting);
+    peer::Answers& answers = *bundle.message.mutable_answers();
+    answers.mutable_shared()->set_region(raw(id_));
+    answers.mutable_shared()->set_segment(raw(scene.segment));
+    answers.set_scene(schema::field_of(encoder.encode(bundle.held)));
+    services_.context.send(bundle.path.node, bundle.path.lane, bundle.message, Delivery::kFleeting);
   }
 }
 

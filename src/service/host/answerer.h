@@ -32,7 +32,7 @@ class Answerer {
   // Decides where vehicles are steered, and tells the spares if they are needed. Each answer does so too.
   void arrange(const region::Region& region, Instant now);
   bool has_crowd() const { return crowd_.gathered(); }
-  void on_enlisted(NodeId spare, Enlisted answer, Instant now) { crowd_.on_enlisted(spare, answer, now); }
+  void on_enlisted(NodeId spare, bool has_room, Instant now) { crowd_.on_enlisted(spare, has_room, now); }
   // A member has restarted, and forgotten the vehicles' keys. Checking them all would slow its takeover.
   void reintroduce_vehicles(Instant now);
 
@@ -50,7 +50,7 @@ class Answerer {
   struct Bundle {
     ReturnPath path;
     std::optional<wire::Acknowledged> held;
-    std::vector<SharedFrame::Recipient> recipients;
+    peer::Message message;
   };
 
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;

@@ -9,9 +9,9 @@ namespace harborline::host {
 
 // What every part of a Host shares.
 struct Context {
-  void send(NodeId to, RegionId region, const PeerMessage& message, Delivery delivery) {
-    scratch.clear();
-    Writer{scratch}(message);
+  void send(NodeId to, RegionId region, const peer::Message& message, Delivery delivery) {
+    scratch.resize(message.ByteSizeLong());
+    message.SerializeWithCachedSizesToArray(scratch.data());
     driver.send_message(to, region, scratch, delivery);
   }
 

@@ -35,7 +35,7 @@ void Crowd::arrange(Route own, std::size_t dossiers, bool trusted, Instant now) 
   // A new leader finds the last one's fronts linked to it, and moves no vehicle while it waits for their
   // word.
   for (const NodeId spare : spares)
-    asked_.try_emplace(spare, Spare{context_.driver.dialect_of(spare) >= Dialect::kPacked ? now : Instant{}});
+    asked_.try_emplace(spare, Spare{context_.driver.has_link(spare) ? now : Instant{}});
   const auto before = fronts_;
   choose_fronts(spares, now);
   for (std::size_t half = 0; half < kHalves; ++half) routes_[half] = route_of_half(half, trusted);
@@ -46,8 +46,8 @@ void Crowd::heard(NodeId node, Instant now) {
   if (const auto spare = asked_.find(node); spare != asked_.end()) spare->second.heard = now;
 }
 
-void Crowd::on_enlisted(NodeId node, Enlisted answer, Instant now) {
-  if (const auto spare = asked_.find(node); spare != asked_.end()) spare->second = {now, answer.has_room};
+void Crowd::on_enlisted(NodeId node, bool has_room, Instant now) {
+  if (const auto spare = asked_.find(node); spare != asked_.end()) spare->second = {now, has_room};
 }
 
 // The last spares, since the first is the next member. Every leader chooses alike.
@@ -79,13 +79,12 @@ Route Crowd::route_of_half(std::size_t half, bool trusted) const {
 
 void Crowd::recruit(const std::vector<NodeId>& spares, Instant now) {
   next_recruit_ = region::next_beat(now, region::kRound);
-  for (const NodeId spare : spares) {
-    // Any release reads a route, and the link that it opens says what else the spare reads.
-    context_.send(
-        spare, own_.region,
-        context_.driver.dialect_of(spare) < Dialect::kPacked ? PeerMessage{own_} : Recruit{own_, fronts_},
-        Delivery::kFleeting);
+  peer::Message message;
+  *message.mutable_recruit()->mutable_route() = route_message(own_).route();
+  for (const auto& front : fronts_) {
+    if (front) message.mutable_recruit()->add_fronts(raw(*front));
   }
+  for (const NodeId spare : spares) context_.send(spare, own_.region, message, Delivery::kFleeting);
 }
 
 const Route& Crowd::route_of(VehicleId vehicle) const {

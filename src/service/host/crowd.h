@@ -22,7 +22,7 @@ class Crowd {
   // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its
   // leader.
   void arrange(Route own, std::size_t dossiers, bool trusted, Instant now);
-  void on_enlisted(NodeId node, Enlisted answer, Instant now);
+  void on_enlisted(NodeId node, bool has_room, Instant now);
   void heard(NodeId node, Instant now);
   // Vehicles that appear together are a crowd before their dossiers have come.
   void count(VehicleId vehicle) { in_this_round_.insert(vehicle); }

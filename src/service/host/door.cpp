@@ -1,5 +1,7 @@
 #include "host/door.h"
 
+#include "schema/message.h"
+
 namespace harborline::host {
 namespace {
 
@@ -34,25 +36,26 @@ std::optional<wire::Steering> Door::steering(const Route& route, std::uint32_t c
 
 void Door::answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer& answer) {
   if (context_.is_here(path.node, path.lane)) return seal_and_send(vehicle, path.endpoint, answer);
-  context_.send(path.node, path.lane,
-                RelayedAnswer{vehicle, path.endpoint, answer.sequence, answer.stale, answer.refusal,
-                              answer.steering, Bytes(answer.scene.begin(), answer.scene.end())},
-                Delivery::kFleeting);
+  peer::Message message;
+  add_recipient(*message.mutable_answers(), vehicle, path.endpoint, answer);
+  message.mutable_answers()->set_scene(answer.scene.data(), answer.scene.size());
+  context_.send(path.node, path.lane, message, Delivery::kFleeting);
 }
 
 void Door::nod(const Endpoint& to) { context_.driver.send_datagrams(to, std::array<std::uint8_t, 1>{}); }
 
-void Door::pass_on(const RelayedAnswer& relayed) {
-  seal_and_send(relayed.vehicle, relayed.endpoint,
-                {relayed.sequence, relayed.stale, relayed.refusal, relayed.steering, relayed.scene});
-}
-
-bool Door::pass_on(const SharedFrame& shared, Instant now) {
-  wire::SceneEncoder& frames = encoder(shared.segment, now);
-  if (!frames.push_encoded(shared.scene)) return false;
-  for (const SharedFrame::Recipient& to : shared.recipients) {
-    seal_and_send(to.vehicle, to.endpoint,
-                  {to.sequence, to.stale, std::nullopt, to.steering, frames.encode(to.acknowledged)});
+bool Door::pass_on(const peer::Answers& answers, Instant now) {
+  const ByteView scene = schema::bytes_in(answers.scene());
+  wire::SceneEncoder* frames =
+      answers.has_shared() ? &encoder(SegmentId{answers.shared().segment()}, now) : nullptr;
+  if (frames != nullptr && !frames->push_encoded(scene)) return false;
+  for (const peer::Answers::Recipient& to : answers.recipients()) {
+    wire::Answer answer = answer_in(to);
+    answer.scene = frames != nullptr
+                       ? frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())))
+                       : scene;
+    if (const auto endpoint = decode<Endpoint>(schema::bytes_in(to.endpoint())))
+      seal_and_send(VehicleId{to.vehicle()}, *endpoint, answer);
   }
   return true;
 }
@@ -63,14 +66,9 @@ wire::SceneEncoder& Door::encoder(SegmentId segment, Instant now) {
   return recent.encoder;
 }
 
-PeerMessage Door::relayed_form(const wire::Request& request, const Caller& caller, std::optional<NodeId> to,
-                               Instant now) const {
-  if (caller.hops > 0 || !to || context_.driver.dialect_of(*to) < Dialect::kPacked)
-    return RelayedRequest{caller.path, static_cast<std::uint8_t>(caller.hops + 1), now - caller.arrived,
-                          request};
-  const auto recent = request.acknowledged ? frames_.find(request.acknowledged->segment) : frames_.end();
-  return PackedRequest{caller.path, now - caller.arrived,
-                       recent == frames_.end() ? std::nullopt : recent->second.encoder.latest(), request};
+std::optional<wire::Acknowledged> Door::latest_frame(SegmentId segment) const {
+  const auto recent = frames_.find(segment);
+  return recent == frames_.end() ? std::nullopt : recent->second.encoder.latest();
 }
 
 void Door::sweep(Instant now) {

@@ -6,15 +6,6 @@
 
 namespace harborline::host {
 
-// Who asked, and by what way.
-struct Caller {
-  ReturnPath path;
-  Instant arrived;  // At the first node.
-  std::uint8_t hops = 0;
-  bool packed = false;  // It came as a PackedRequest, which says what the first node holds.
-  std::optional<wire::Acknowledged> held;
-};
-
 // A lane's dealings with vehicles: what it lets in, and how answers get back.
 class Door {
  public:
@@ -28,15 +19,12 @@ class Door {
   // One byte, which no client reads. A network may hold up the first packet to an address, and that should
   // not be the first answer after a takeover.
   void nod(const Endpoint& to);
-  void pass_on(const RelayedAnswer& relayed);
-  // False if the frame can't be read.
-  bool pass_on(const SharedFrame& shared, Instant now);
+  // Seals the answers that another node made. False if their frame can't be read.
+  bool pass_on(const peer::Answers& answers, Instant now);
 
   // The segment's recent frames, whoever cut them, so that they outlast a change of leader.
   wire::SceneEncoder& encoder(SegmentId segment, Instant now);
-  // The report as a message, in the shortest form that `to` is known to read.
-  PeerMessage relayed_form(const wire::Request& request, const Caller& caller, std::optional<NodeId> to,
-                           Instant now) const;
+  std::optional<wire::Acknowledged> latest_frame(SegmentId segment) const;
   void sweep(Instant now);
 
  private:

@@ -26,13 +26,6 @@ enum class Delivery : std::uint8_t {
   kFleeting,  // Worthless once late. Drop it rather than queue it.
 };
 
-// Which of the peer messages a node can read. Each has all that the one before it has.
-enum class Dialect : std::uint8_t {
-  kFirst,
-  kPacked,  // PackedRequest, and the messages of fronts.
-  kLatest = kPacked,
-};
-
 // A Host's way to the world. No call may re-enter the Host.
 class Driver {
  public:
@@ -49,8 +42,6 @@ class Driver {
   virtual void log(std::string_view event) = 0;
   // Whether a message to the node would leave without a dial.
   virtual bool has_link(NodeId /*node*/) const { return true; }
-  // The first, while it is not known.
-  virtual Dialect dialect_of(NodeId /*node*/) const { return Dialect::kLatest; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.
   virtual std::size_t crowd_limit() const { return SIZE_MAX; }
 };

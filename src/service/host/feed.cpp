@@ -20,7 +20,7 @@ void Feed::reply(const Asker& asker, ReplyBody body) {
   Bytes bytes = serialize_reply({asker.request, context_.lane.count, std::move(body)});
   if (context_.is_here(asker.node, asker.lane))
     return context_.driver.send_reply(asker.session, bytes, Delivery::kOrdered);
-  context_.send(asker.node, asker.lane, RelayedReply{asker.session, std::move(bytes)}, Delivery::kOrdered);
+  context_.send(asker.node, asker.lane, reply_message(asker.session, bytes), Delivery::kOrdered);
 }
 
 bool Feed::Subscription::covers(RegionId region) const {

@@ -30,11 +30,13 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       door_(context_, key),
       feed_(context_),
       stand_ins_(services()),
-      fronts_(context_, router_, door_, relays_),
+      relay_(context_, registers_, router_, door_),
       round_phase_(round_phase_of(self)) {}
 
 void Host::send(NodeId to, RegionId region, Bytes message) {
-  context_.send(to, region, RegisterMessage{std::move(message)}, Delivery::kOrdered);
+  peer::Message wrapped;
+  wrapped.set_replica(message.data(), message.size());
+  context_.send(to, region, wrapped, Delivery::kOrdered);
 }
 
 void Host::write(replica::DiskWrite write) { context_.driver.write(std::move(write)); }
@@ -96,13 +98,14 @@ Instant Host::work(Now now) {
   if (now.mono >= registers_.next_deadline()) registers_.tick(now.mono);
   follow_registers(now);
   if (now.mono >= next_sweep_) sweep(now);
-  serve_slice_of_backlog(now);
+  serve_queue(now);
 
-  Instant next = std::min(stand_ins_.work(now), backlog_.empty() ? next_sweep_ : now.mono);
+  Instant next = std::min(stand_ins_.work(now), next_sweep_);
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
   follow_registers(now);
+  if (!queue_.empty()) next = now.mono;
   return std::min({next, router_.probe(now.mono), registers_.next_deadline()});
 }
 
@@ -139,7 +142,7 @@ void Host::follow_register(RegionId region, Now now) {
     router_.announce(region, now.mono);
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(clock_.attested(now));
-    release_kept(region, context_.self, now);
+    release_kept(region, context_.self, now.mono);
   } else if (const auto route = registers_.route(region); route && route->leader) {
     stand_ins_.borrow(*route->leader, region, {route->epoch});
   }
@@ -149,11 +152,12 @@ void Host::follow_register(RegionId region, Now now) {
 void Host::announce_serving(RegionId region, Epoch epoch) {
   std::vector<NodeId> told = router_.route(region).members;
   for (const NodeId spare : context_.cluster->preferred_nodes(region)) {
-    if (!contains(told, spare) && context_.driver.dialect_of(spare) >= Dialect::kPacked)
-      told.push_back(spare);
+    if (!contains(told, spare) && context_.driver.has_link(spare)) told.push_back(spare);
   }
+  peer::Message serving;
+  serving.mutable_serving()->set_epoch(raw(epoch));
   for (const NodeId node : told) {
-    if (node != context_.self) context_.send(node, region, Serving{epoch}, Delivery::kOrdered);
+    if (node != context_.self) context_.send(node, region, serving, Delivery::kOrdered);
   }
 }
 
@@ -161,8 +165,8 @@ void Host::sweep(Now now) {
   next_sweep_ = region::next_beat(now.mono, 1s);
   ++sweeps_;
   door_.sweep(now.mono);
-  relays_.drop_old(now.mono);
-  backlog_.sweep(now.mono);
+  relay_.drop_old(now.mono);
+  queue_.sweep(now.mono);
 
   Counters& counters = context_.counters;
   counters.replicas_recovering = counters.regions_degraded = counters.dossiers_held =

@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "host/backlog.h"
 #include "host/fleet_clock.h"
-#include "host/fronts.h"
 #include "host/leadership.h"
+#include "host/relay.h"
+#include "host/report_queue.h"
 #include "host/stand_ins.h"
 #include "host/vitals.h"
 
@@ -20,7 +20,7 @@ class Host : private replica::Environment {
 
   // `waited` is how long the datagram lay in the kernel's queue.
   void on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now);
-  void on_message(NodeId from, RegionId region, ByteView message, Now now);
+  void on_message(NodeId from, RegionId region, ByteView bytes, Now now);
   // Every lane hears of a link that broke or was refused.
   void on_link_lost(NodeId peer, Now now);
   // And of a dial that the peer's machine turned away, which shows that its process has stopped.
@@ -34,8 +34,8 @@ class Host : private replica::Environment {
   // A newer, verified cluster file.
   void on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now);
 
-  // Cuts the frames and makes the commits that are due. Call it after each batch of input, and by the instant
-  // that it returns.
+  // Serves reports, and cuts the frames and makes the commits that are due. Call it after each batch of
+  // input, and by the instant that it returns.
   Instant work(Now now);
 
   // The process is about to stop: hands over every leadership.
@@ -60,22 +60,26 @@ class Host : private replica::Environment {
   Leadership* leadership_of(RegionId region);
 
   // host_traffic.cpp
-  bool should_shed(ByteView datagram, Duration waited, Instant now);
+  bool is_too_late_to_open(ByteView datagram, Duration waited, Instant now);
+  void observe_time(const PendingReport& report, Now now);
   bool has_replica(RegionId region) const;
   // For a report that names none of this lane's regions. Only a member or a spare of the region that its
   // vehicle is in relays it. Any other node tells the vehicle where to send.
-  void direct(const wire::Request& request, const Caller& caller, Now now);
-  void dispatch(const wire::Request& request, RegionId region, const Caller& caller, Now now);
-  void serve_or_relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
-  void relay(const wire::Request& request, RegionId region, const Caller& caller, Now now);
-  bool fronts_for(RegionId region, Instant now) const;
-  bool leads_a_crowd() const;
-  void take_packed(const PackedRequest& packed, RegionId region, Now now);
-  void serve_slice_of_backlog(Now now);
-  void release_kept(RegionId region, NodeId leader, Now now);
-  void release_to_known_leader(RegionId region, Now now);
-  void take_mail(NodeId from, RegionId region, Mail mail, Now now);
+  void direct(PendingReport report);
+  void enqueue(PendingReport report);
+  void serve_queue(Now now);
+  void serve_or_relay(PendingReport report, Now now);
+  void release_kept(RegionId region, NodeId leader, Instant now);
+  void release_to_known_leader(RegionId region, Instant now);
   void refuse(RegionId region, Refusal cause);
+  void refuse_unopened(ByteView datagram, Refusal cause);
+  RegionId region_to_charge(RegionId named) const;
+  void on_region_message(NodeId from, RegionId region, peer::Message& message, Now now);
+  void take_report(const peer::Report& message, RegionId region, Now now);
+  void take_mail(NodeId from, RegionId region, peer::Message& message, Now now);
+  void on_serving(NodeId leader, RegionId region, Epoch epoch, Instant now);
+  void on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bulletin, Now now);
+  void on_recruit(NodeId leader, RegionId region, const peer::Recruit& recruit, Instant now);
 
   // host_operators.cpp
   void report_status(const Asker& asker, Instant now);
@@ -90,10 +94,8 @@ class Host : private replica::Environment {
   Door door_;
   Feed feed_;
   StandIns stand_ins_;
-  Relays relays_;
-  Fronts fronts_;
-  Shedder shedder_;  // Of datagrams, before they are opened.
-  Backlog backlog_;
+  Relay relay_;
+  ReportQueue queue_;
   FleetClock clock_;
   Vitals vitals_;
   Duration round_phase_;

@@ -108,7 +108,7 @@ void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEven
     return feed_.reply(asker, Failed{*fault});
   }
   region::Errand errand{.vehicle = vehicle, .purpose = region::Inquiry{encode(asker), std::move(clearance)}};
-  router_.send(home, Mail{.message = std::move(errand)}, Delivery::kOrdered, now.mono);
+  router_.send(home, mail_message(kNoRegion, {}, std::move(errand)), Delivery::kOrdered, now.mono);
 }
 
 void Host::vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now) {

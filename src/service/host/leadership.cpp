@@ -36,8 +36,7 @@ void Leadership::send(RegionId to, region::Message message, Now now) {
   if (is_repeated(message) && !services_.router.may_send_unhurried(to, now.mono)) return;
   const Delivery delivery =
       std::holds_alternative<region::CustodyLetter>(message) ? Delivery::kOrdered : Delivery::kFleeting;
-  services_.router.send(to, Mail{.from = id_, .epoch = epoch(), .message = std::move(message)}, delivery,
-                        now.mono);
+  services_.router.send(to, mail_message(id_, epoch(), message), delivery, now.mono);
 }
 
 void Leadership::settle(region::Finding finding) {
@@ -93,18 +92,29 @@ void Leadership::publish_stored_flags(std::optional<SessionId> only) {
 }
 
 void Leadership::send_bulletin(std::optional<WallTime> fleet_time) {
+  peer::Message message;
+  peer::Bulletin& bulletin = *message.mutable_bulletin();
+  bulletin.set_epoch(raw(block_.epoch));
+  bulletin.set_block(block_.index);
+  if (fleet_time) bulletin.set_fleet_time(fleet_time->time_since_epoch().count());
   for (const replica::Peer& follower : services_.registers.peers(id_))
-    services_.context.send(follower.node, id_, Bulletin{block_, fleet_time}, Delivery::kFleeting);
+    services_.context.send(follower.node, id_, message, Delivery::kFleeting);
 }
 
-void Leadership::on_borrow(NodeId from, const Borrow& borrow, Instant now) {
+void Leadership::on_borrow(NodeId from, const peer::Borrow& borrow, Instant now) {
   const auto followers = services_.registers.peers(id_);
   const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
   if (follower == followers.end()) return;
-  if (borrow.first_since_start && std::exchange(last_newcomer_, borrow.nonce) != borrow.nonce)
+  if (borrow.first_since_start() && std::exchange(last_newcomer_, borrow.nonce()) != borrow.nonce())
     answerer_.reintroduce_vehicles(now);
-  if (const auto lent = lender_.lend(*follower, borrow.nonce, now))
-    services_.context.send(from, id_, Loan{borrow.nonce, {epoch(), *lent}}, Delivery::kFleeting);
+  if (const auto lent = lender_.lend(*follower, borrow.nonce(), now)) {
+    peer::Message message;
+    peer::Loan& loan = *message.mutable_loan();
+    loan.set_nonce(borrow.nonce());
+    loan.set_epoch(raw(epoch()));
+    loan.set_block(*lent);
+    services_.context.send(from, id_, message, Delivery::kFleeting);
+  }
   follow_lender();
 }
 

@@ -23,8 +23,8 @@ class Leadership : private region::Outlet {
 
   void send_bulletin(std::optional<WallTime> fleet_time);
   bool has_crowd() const { return answerer_.has_crowd(); }
-  void on_enlisted(NodeId spare, Enlisted answer, Instant now) { answerer_.on_enlisted(spare, answer, now); }
-  void on_borrow(NodeId from, const Borrow& borrow, Instant now);
+  void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
+  void on_borrow(NodeId from, const peer::Borrow& borrow, Instant now);
 
   Epoch epoch() const { return block_.epoch; }
   region::Region& region() { return region_; }

@@ -39,7 +39,7 @@ Route Router::route(RegionId region) {
   return remembered;
 }
 
-void Router::send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now) {
+void Router::send(RegionId region, const peer::Message& message, Delivery delivery, Instant now) {
   const auto to = likeliest_leader(route(region));
   if (!to) return;
   context_.send(*to, region, message, delivery);
@@ -54,7 +54,7 @@ bool Router::may_send_unhurried(RegionId region, Instant now) {
   return to && dials_.admit(*to, now);
 }
 
-void Router::relay(RegionId region, const PeerMessage& report, Instant now) {
+void Router::relay(RegionId region, const peer::Message& report, Instant now) {
   send(region, report, Delivery::kFleeting, now);
   const Known& entry = known(region);
   if (entry.unanswered_probes <= kProbesOfTheMembers) return;
@@ -100,7 +100,7 @@ void Router::link_lost(NodeId peer) {
 
 void Router::announce(RegionId region, Instant now) {
   dials_.make_way(now);
-  const Route news = route(region);
+  const peer::Message news = route_message(route(region));
   for (const RegionId neighbour : region::regions_around(*context_.cluster->city, region, kNeighbourhoodM)) {
     for (const NodeId member : route(neighbour).members)
       context_.send(member, neighbour, news, Delivery::kOrdered);
@@ -110,7 +110,7 @@ void Router::announce(RegionId region, Instant now) {
 void Router::greet_other_followers(const Route& route) {
   for (const NodeId member : route.members) {
     if (member != context_.self && member != route.leader)
-      context_.send(member, route.region, Locate{context_.lane.address()}, Delivery::kFleeting);
+      context_.send(member, route.region, locate_message(context_.lane), Delivery::kFleeting);
   }
 }
 
@@ -142,7 +142,7 @@ void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant 
   if (unanswered_probes >= kProbesOfTheMembers)
     widen(context_.cluster->preferred_nodes(best.region), SearchWindow::Rank::kSpare);
   for (const NodeId node : asked)
-    context_.send(node, best.region, Locate{context_.lane.address()}, Delivery::kFleeting);
+    context_.send(node, best.region, locate_message(context_.lane), Delivery::kFleeting);
 }
 
 }  // namespace harborline::host

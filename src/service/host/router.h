@@ -19,11 +19,11 @@ class Router {
 
   Route route(RegionId region);
   // To the region's leader, as best known.
-  void send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now);
+  void send(RegionId region, const peer::Message& message, Delivery delivery, Instant now);
   // Whether mail that its sender repeats anyway may go now, or must wait its turn for a link.
   bool may_send_unhurried(RegionId region, Instant now);
   // A report, likewise. While the leader stays silent it goes to each other member too, as one may stand in.
-  void relay(RegionId region, const PeerMessage& report, Instant now);
+  void relay(RegionId region, const peer::Message& report, Instant now);
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);

@@ -54,15 +54,18 @@ void StandIns::borrow(NodeId leader, RegionId region, Block leaders) {
   Borrowing& borrowing = borrowings_[region];
   if (borrowing.loan > leaders && !serving_.contains(region)) return;
   if (!borrowing.nonce) borrowing.nonce = services_.context.driver.random();
-  services_.context.send(leader, region, Borrow{*borrowing.nonce, borrowing.first_since_start},
-                         Delivery::kFleeting);
+  peer::Message message;
+  message.mutable_borrow()->set_nonce(*borrowing.nonce);
+  message.mutable_borrow()->set_first_since_start(borrowing.first_since_start);
+  services_.context.send(leader, region, message, Delivery::kFleeting);
 }
 
-void StandIns::on_loan(RegionId region, const Loan& loan) {
+void StandIns::on_loan(RegionId region, const peer::Loan& loan) {
   const auto borrowing = borrowings_.find(region);
-  if (borrowing == borrowings_.end() || borrowing->second.nonce != loan.nonce) return;
-  if (loan.block.index >= region::kBlockCount || raw(loan.block.epoch) >> region::kEpochBits != 0) return;
-  borrowing->second = {.loan = loan.block, .first_since_start = false};
+  if (borrowing == borrowings_.end() || borrowing->second.nonce != loan.nonce()) return;
+  if (loan.block() >= region::kBlockCount || loan.epoch() >> region::kEpochBits != 0) return;
+  borrowing->second = {.loan = Block{Epoch{loan.epoch()}, static_cast<std::uint8_t>(loan.block())},
+                       .first_since_start = false};
   serving_.erase(region);
 }
 

@@ -14,7 +14,7 @@ class StandIns {
 
   // Asks the leader for a loan, unless the one in hand is unused and above the leader's block.
   void borrow(NodeId leader, RegionId region, Block leaders);
-  void on_loan(RegionId region, const Loan& loan);
+  void on_loan(RegionId region, const peer::Loan& loan);
   // The region is led here.
   void give_up_loan(RegionId region);
 

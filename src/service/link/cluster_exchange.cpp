@@ -5,14 +5,8 @@
 namespace harborline::link {
 
 void announce_cluster(const cluster::ClusterFile& own, Connection& connection) {
-  connection.send(
-      {MessageKind::kHaveCluster, RegionId{raw(host::Dialect::kLatest)}, encode(own.cluster->version)});
+  connection.send({.kind = MessageKind::kHaveCluster, .body = encode(own.cluster->version)});
   connection.flush();
-}
-
-host::Dialect announced_dialect(const Message& announcement) {
-  if (announcement.region == kNoRegion) return host::Dialect::kFirst;
-  return static_cast<host::Dialect>(std::min<int>(raw(announcement.region), raw(host::Dialect::kLatest)));
 }
 
 std::optional<Bytes> exchange_cluster(const cluster::ClusterFile& own, Connection& connection,

@@ -8,9 +8,6 @@
 namespace harborline::link {
 
 void announce_cluster(const cluster::ClusterFile& own, Connection& connection);
-// An announcement has the sender's dialect in place of a region, where the first releases have none and read
-// none.
-host::Dialect announced_dialect(const Message& announcement);
 
 // Handles any message but a payload. Returns the file that it carried, if any, which is not yet verified.
 std::optional<Bytes> exchange_cluster(const cluster::ClusterFile& own, Connection& connection,

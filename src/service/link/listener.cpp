@@ -60,8 +60,10 @@ void Listener::receive(Socket socket) {
 void Listener::welcome(const std::shared_ptr<Visitor>& visitor) {
   const Hello hello = *decode<Hello>(visitor->hello);
   const wire::SecretKey ephemeral{wire::random_seed()};
-  const bool listed = hello.protocol == Hello::kProtocol && handlers_.is_listed(hello.caller);
-  const auto agreement = listed ? agree_as_node(key_, ephemeral, hello) : std::nullopt;
+  const bool listed = handlers_.is_listed(hello.caller);
+  const bool same_release = hello.protocol == Hello::kProtocol;
+  if (listed && !same_release) handlers_.on_other_release(hello);
+  const auto agreement = listed && same_release ? agree_as_node(key_, ephemeral, hello) : std::nullopt;
   if (!agreement) {
     handlers_.on_refused();
     return dismiss(visitor);

@@ -22,6 +22,8 @@ class Listener {
     std::function<bool(const wire::PublicKey&)> is_listed;
     std::function<void(Admitted)> on_admitted;
     std::function<void()> on_refused;
+    // Before on_refused, for a caller that names a listed key and speaks another version of the protocol.
+    std::function<void(const Hello&)> on_other_release = [](const Hello&) {};
   };
 
   // Throws asio::system_error if the port is taken.

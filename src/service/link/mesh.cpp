@@ -85,7 +85,6 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
                     const Agreement& agreement) {
   const auto on_message = [this, id](Connection& connection, const Message& message) {
     if (message.kind == MessageKind::kPayload) return events_.on_message(id, message.region, message.body);
-    if (message.kind == MessageKind::kHaveCluster) peers_.at(id).dialect = announced_dialect(message);
     if (auto file = exchange_cluster(file_, connection, message)) events_.on_cluster_file(std::move(*file));
   };
   const auto on_end = [this, id](Connection& connection, const std::string& cause) {
@@ -95,7 +94,6 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
                                                        Connection::Handlers{on_message, on_end});
   Peer& peer = peers_[id];
   peer.links.push_back({connection, callers_lane});
-  peer.dialect = host::Dialect::kFirst;
   if (const auto dial = std::exchange(peer.dial, nullptr)) dial->cancel();
   connection->start();
   if (!may_link(id)) connection->abort("it is revoked");
@@ -142,10 +140,6 @@ void Mesh::close_idle(std::size_t turn, std::size_t turns) {
 bool Mesh::has_link(NodeId id) const {
   const auto peer = peers_.find(id);
   return peer != peers_.end() && peer->second.sender() != nullptr;
-}
-
-host::Dialect Mesh::dialect_of(NodeId id) const {
-  return has_link(id) ? peers_.at(id).dialect : host::Dialect::kFirst;
 }
 
 std::size_t Mesh::link_count() const {

@@ -45,7 +45,6 @@ class Mesh {
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;
   bool has_link(NodeId id) const;
-  host::Dialect dialect_of(NodeId id) const;
 
  private:
   struct Link {
@@ -59,7 +58,6 @@ class Mesh {
     std::size_t waiting_bytes = 0;
     std::optional<Instant> failed_at;  // Empty if nothing has failed since a link was last made.
     bool needs_flush = false;
-    host::Dialect dialect{};  // As announced since the newest link opened.
 
     Connection* sender() const;
   };

@@ -74,7 +74,6 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   std::uint64_t random() override;
   void log(std::string_view event) override;
   bool has_link(NodeId node) const override { return node == shared_.self || mesh_.has_link(node); }
-  host::Dialect dialect_of(NodeId node) const override { return mesh_.dialect_of(node); }
   std::size_t crowd_limit() const override { return shared_.crowd_limit; }
 
   void on_message(NodeId from, RegionId region, ByteView message) override;

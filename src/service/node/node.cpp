@@ -33,6 +33,7 @@ constexpr Duration kResolveInterval = 5s;
 constexpr Duration kHandoverTimeout = 2s;
 // It then relays for this long, so that every vehicle is answered and steered to the new leader.
 constexpr Duration kRelayAfterHandover = 300ms;
+constexpr Duration kComplaintInterval = 60s;  // About one caller of another release.
 constexpr Duration kSnapshotTimeout = 1s;
 // Lines that wait for a slow log. Past this the oldest are dropped, so that logging never stalls a lane.
 constexpr std::size_t kMaxLogBacklog = 1024;
@@ -131,7 +132,20 @@ class Node {
         sessions_.admit(person->name, std::move(caller));
       }
     };
-    return {is_listed, on_admitted, [this] { ++links_refused_; }};
+    return {is_listed, on_admitted, [this] { ++links_refused_; },
+            [this](const link::Hello& hello) { complain_of_release(hello); }};
+  }
+
+  void complain_of_release(const link::Hello& hello) {
+    const Instant now = read_clocks().mono;
+    if (now < next_complaint_[hello.caller]) return;
+    next_complaint_[hello.caller] = now + kComplaintInterval;
+    const cluster::Node* node = file_.cluster->node_with(hello.caller);
+    spdlog::error(
+        "refused {}: it runs another release, whose links are of version {} and not {}. Stop every node, and "
+        "start them all with one release",
+        node != nullptr ? node->name : "an operator's command", hello.protocol.back(),
+        link::Hello::kProtocol.back());
   }
 
   Sessions::Handlers session_handlers() {
@@ -258,6 +272,7 @@ class Node {
   std::optional<link::Listener> listener_;
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::optional<Monitor> monitor_;
+  std::map<wire::PublicKey, Instant> next_complaint_;
   bool retiring_ = false;
   Ending ending_ = Ending::kStopped;
 };

@@ -1,0 +1,151 @@
+#include "host/relay.h"
+
+#include "base/contains.h"
+#include "replica/timing.h"
+
+namespace harborline::host {
+namespace {
+
+// Two reports from each vehicle of a crowded district, at about 3 KB each.
+constexpr std::size_t kMostKept = 2048;
+// Fewer spare a slow leader more, and fail a crowd whose datagrams don't reach it.
+constexpr std::ptrdiff_t kMostCopiesUnanswered = 48;
+// Copies of copies would multiply among nodes whose routes are out of date.
+constexpr std::uint8_t kMostHopsToFanOut = 1;
+// A report that has waited this long at a front shows a leader that is behind, or gone if it has sent nothing
+// either. Less finds a dead one sooner, and deposes more that only stalled.
+constexpr Duration kOverdue = 30ms;
+// Keeps a front's link to each follower open, and the network's path warm, for the takeover.
+constexpr Duration kGreetEvery = 1s;
+
+}  // namespace
+
+void Relay::pass_on(PendingReport report, Instant now) {
+  ++context_.counters.relayed;
+  drop_old(now);
+  const RegionId region = report.region;
+  if (fronts_for(region, now)) return pass_on_as_front(std::move(report), now);
+  if (const auto seat = context_.lane.has(region) ? registers_.route(region) : std::nullopt)
+    return pass_on_as_member(std::move(report), *seat, now);
+  const peer::Message message = report_message(report, false, std::nullopt, now);
+  if (report.caller.hops > kMostHopsToFanOut) return router_.send(region, message, Delivery::kFleeting, now);
+  router_.relay(region, message, now);
+}
+
+void Relay::pass_on_as_member(PendingReport report, const Route& seat, Instant now) {
+  const RegionId region = report.region;
+  // A replica with no leader of its own, one that is recovering say, may still have heard of one.
+  std::optional<NodeId> leader = seat.leader ? seat.leader : router_.route(region).leader;
+  if (leader == context_.self) leader.reset();
+  if (leader && report.caller.from_front)
+    return context_.send(report.caller.path.node, region, route_message(router_.route(region)),
+                         Delivery::kFleeting);
+  const bool sends = leader && !(report.request.resent && copies_pile_up(region));
+  if (sends)
+    context_.send(*leader, region, report_message(report, false, std::nullopt, now), Delivery::kFleeting);
+  if (report.request.region == region) registers_.suspect_leader(region, now);
+  keep({std::move(report), leader, sends});
+}
+
+void Relay::pass_on_as_front(PendingReport report, Instant now) {
+  const RegionId region = report.region;
+  Front& front = fronts_.at(region);
+  const Route route = router_.route(region);
+  const bool behind = longest_wait(region, now) > kOverdue;
+  if (behind && now - front.heard > kOverdue && now >= front.next_alarm) {
+    front.next_alarm = now + replica::kProbeInterval;
+    peer::Message alarm;
+    alarm.mutable_unanswered();
+    tell_followers(route, alarm);
+  }
+  // The vehicle's own front has the original, and waits for the same leader. A reserve has no originals to
+  // tell that by.
+  if (report.request.resent && front.both_manned && (front.in_reserve ? copies_pile_up(region) : behind))
+    return;
+  const auto& acknowledged = report.request.acknowledged;
+  const auto held = acknowledged ? door_.latest_frame(acknowledged->segment) : std::nullopt;
+  router_.send(region, report_message(report, report.caller.hops == 0, held, now), Delivery::kFleeting, now);
+  keep({std::move(report), route.leader, true});
+}
+
+void Relay::on_answers(const peer::Answers& answers, Instant now) {
+  if (!door_.pass_on(answers, now)) return;
+  for (const peer::Answers::Recipient& to : answers.recipients()) {
+    const auto answered = std::ranges::find_if(kept_, [&](const Kept& kept) {
+      const wire::Request& request = kept.report.request;
+      return raw(request.sender.vehicle) == to.vehicle() && request.sequence == to.sequence();
+    });
+    if (answered != kept_.end()) kept_.erase(answered);
+  }
+  if (!answers.has_shared()) return;
+  if (const auto front = fronts_.find(static_cast<RegionId>(answers.shared().region()));
+      front != fronts_.end())
+    front->second.heard = now;
+}
+
+void Relay::keep(Kept kept) {
+  if (kept_.size() == kMostKept) kept_.pop_front();
+  kept_.push_back(std::move(kept));
+}
+
+std::vector<PendingReport> Relay::take_unsent(RegionId region, NodeId leader, Instant now) {
+  drop_old(now);
+  const auto first = std::stable_partition(kept_.begin(), kept_.end(), [&](const Kept& kept) {
+    return kept.report.region != region || kept.leader == leader;
+  });
+  std::vector<PendingReport> unsent;
+  for (Kept& kept : std::ranges::subrange(first, kept_.end())) unsent.push_back(std::move(kept.report));
+  kept_.erase(first, kept_.end());
+  return unsent;
+}
+
+void Relay::drop_old(Instant now) {
+  while (!kept_.empty() && now - kept_.front().report.caller.arrived > kDeadline) kept_.pop_front();
+}
+
+bool Relay::copies_pile_up(RegionId region) const {
+  return std::ranges::count_if(kept_, [&](const Kept& kept) {
+           return kept.report.region == region && kept.report.request.resent && kept.sent;
+         }) >= kMostCopiesUnanswered;
+}
+
+Duration Relay::longest_wait(RegionId region, Instant now) const {
+  const auto oldest = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    const PendingReport& report = kept.report;
+    return report.region == region && !report.request.resent && now - report.caller.arrived <= kDeadline;
+  });
+  return oldest == kept_.end() ? Duration{} : now - oldest->report.caller.arrived;
+}
+
+void Relay::on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now) {
+  const Route route = route_in(recruit.route());
+  router_.learn(leader, route);
+  if (router_.route(route.region).leader != leader) return;
+  Front& front = fronts_[route.region];
+  front.heard = now;
+  front.both_manned = recruit.fronts_size() == 2;
+  front.in_reserve = !contains(recruit.fronts(), raw(context_.self));
+  if (now < front.next_greeting) return;
+  front.next_greeting = now + kGreetEvery;
+  tell_followers(route, locate_message(context_.lane));
+}
+
+// Once its leader has been silent for long it relays as any spare does, to every member, since one may be
+// standing in. One that has just been given a seat is a follower like any other.
+bool Relay::fronts_for(RegionId region, Instant now) const {
+  const auto front = fronts_.find(region);
+  return front != fronts_.end() && now - front->second.heard < replica::kStranded && !is_member(region);
+}
+
+bool Relay::is_member(RegionId region) const {
+  const auto seat = registers_.route(region);
+  return seat && contains(seat->members, context_.self);
+}
+
+void Relay::tell_followers(const Route& route, const peer::Message& message) {
+  for (const NodeId member : route.members) {
+    if (member != route.leader) context_.send(member, route.region, message, Delivery::kFleeting);
+  }
+}
+
+}  // namespace harborline::host

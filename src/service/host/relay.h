@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "host/door.h"
+
+namespace harborline::host {
+
+// Passes reports on to a leader that may be dead, and keeps them while an answer could still be fresh, so
+// that the next leader answers them without waiting for their vehicles to ask again.
+//
+// A follower or a spare does so now and then. A front is a spare that does so for half of a crowd. It gets
+// each frame once and keeps it, so a change of leader needs nothing from the vehicles.
+class Relay {
+ public:
+  Relay(Context& context, replica::Registers& registers, Router& router, Door& door)
+      : context_(context), registers_(registers), router_(router), door_(door) {}
+
+  void pass_on(PendingReport report, Instant now);
+  void on_answers(const peer::Answers& answers, Instant now);
+  // Removes and returns the region's reports that `leader` has not been sent.
+  std::vector<PendingReport> take_unsent(RegionId region, NodeId leader, Instant now);
+  void drop_old(Instant now);
+
+  void on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now);
+  bool fronts_for(RegionId region, Instant now) const;
+  bool is_member(RegionId region) const;
+
+ private:
+  struct Kept {
+    PendingReport report;
+    std::optional<NodeId> leader;  // At the time.
+    bool sent = false;
+  };
+  struct Front {
+    Instant heard;             // From its leader.
+    bool both_manned = false;  // Each half has a front.
+    bool in_reserve = false;
+    Instant next_greeting;
+    Instant next_alarm;
+  };
+
+  void pass_on_as_member(PendingReport report, const Route& seat, Instant now);
+  void pass_on_as_front(PendingReport report, Instant now);
+  void keep(Kept kept);
+  // Whether so many copies have gone unanswered that the leader must be behind, or gone. It has their
+  // originals, and more would only slow it.
+  bool copies_pile_up(RegionId region) const;
+  // Of the region's reports that are kept, and are no copies.
+  Duration longest_wait(RegionId region, Instant now) const;
+  void tell_followers(const Route& route, const peer::Message& message);
+
+  Context& context_;
+  replica::Registers& registers_;
+  Router& router_;
+  Door& door_;
+  std::deque<Kept> kept_;
+  std::map<RegionId, Front> fronts_;
+};
+
+}  // namespace harborline::host

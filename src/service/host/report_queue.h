@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "host/peer_messages.h"
+#include "region/rhythm.h"
+
+namespace harborline::host {
+
+// Every report of a lane waits here, however it came. They leave in order of deadline. A lane that is behind,
+// as after a takeover, serves each once however many copies its vehicle sent, and drops what is late.
+class ReportQueue {
+ public:
+  struct Turn {
+    PendingReport report;
+    std::optional<Refusal> dropped;  // Why it is not worth an answer.
+  };
+
+  // A report that has waited this long shows that the lane is behind, and not only busy.
+  static constexpr Duration kBehindAfter = 2 * region::kFrameGap;
+
+  // False if there is no room.
+  bool add(PendingReport report);
+  bool empty() const { return waiting_.empty(); }
+  // Removes the most urgent. There must be one.
+  Turn take(Instant now);
+
+  // After a stall, a report may wait for as long as it can still be answered in time. In lasting overload a
+  // standing queue would make every answer that late, so the limit drops. It then rises with the time for
+  // which the vehicle has gone unserved, so that vehicles take turns.
+  Duration longest_wait(std::optional<VehicleId> vehicle, Instant now) const;
+  bool has_served(VehicleId vehicle) const { return served_.contains(vehicle); }
+  // How long a report, or a datagram that was dropped unopened, had waited.
+  void note_wait(Duration waited, Instant now);
+  // The report will be answered by the next frame.
+  void note_served(const wire::Request& request, Instant now);
+  void sweep(Instant now);
+
+ private:
+  struct Served {
+    WallTime measured;
+    Instant at;
+    bool resent = false;
+  };
+
+  using Queue = std::multimap<Instant, PendingReport>;
+
+  bool crossed_its_answer(const PendingReport& report) const;
+  bool better_left_to_next(const PendingReport& report, Instant now) const;
+  void put_original_first();
+  void bring_forward_next_report(const wire::Request& missed, Instant place);
+
+  Queue waiting_;  // By when the vehicle's deadline began.
+  absl::flat_hash_map<VehicleId, Queue::iterator> newest_;
+  absl::flat_hash_map<std::pair<VehicleId, std::uint32_t>, Queue::iterator> originals_;  // By sequence.
+  absl::flat_hash_map<VehicleId, Served> served_;
+  Instant standing_since_;  // Every wait has been long since then.
+  Instant last_wait_noted_;
+};
+
+}  // namespace harborline::host
