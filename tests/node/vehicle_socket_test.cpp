@@ -71,6 +71,26 @@ TEST_F(VehicleSocketTest, HandsEachDatagramToTheLaneOfItsRegion) {
   }
 }
 
+TEST_F(VehicleSocketTest, AnswersFromTheAddressThatWasSentTo) {
+  for (const char* any : {"0.0.0.0", "::"}) {
+    VehicleSocket node(io, {asio::ip::make_address(any), 0}, {});
+    const Endpoint second_address =
+        endpoint_of(*asio::ip::udp::endpoint(asio::ip::make_address("127.0.0.2"), node.port()).data());
+    sender->send(second_address, Bytes{1});
+    sender->flush();
+    ASSERT_EQ(take(node, 1).size(), 1);
+    node.send(address_of(*sender), Bytes(wire::kMaxDatagramBytes + 1));
+    node.flush();
+
+    std::vector<Endpoint> sources;
+    Now now = read_clocks();
+    for (const Instant deadline = now.mono + 10s; sources.size() < 2 && now.mono < deadline;) {
+      for (const auto& datagram : sender->receive(now)) sources.push_back(datagram.from);
+    }
+    EXPECT_EQ(sources, std::vector(2, second_address)) << any;
+  }
+}
+
 TEST_F(VehicleSocketTest, SaysHowLongADatagramLayUnread) {
   const auto receiver = bind();
   std::this_thread::sleep_for(100ms);  // The kernel takes a moment to begin stamping.

@@ -97,6 +97,7 @@ peer::Answers::Recipient& add_recipient(peer::Answers& answers, VehicleId vehicl
   recipient.set_stale(answer.stale);
   if (answer.refusal) recipient.set_refusal(raw(*answer.refusal));
   if (answer.steering) recipient.set_steering(field_of(encode(*answer.steering)));
+  if (answer.held) recipient.set_held(*answer.held);
   return recipient;
 }
 
@@ -105,6 +106,7 @@ wire::Answer answer_in(const peer::Answers::Recipient& recipient) {
                       .stale = recipient.stale(),
                       .steering = decode<wire::Steering>(bytes_in(recipient.steering()))};
   if (recipient.has_refusal()) answer.refusal = schema::enum_of(recipient.refusal(), Refusal::kUnserved);
+  if (recipient.has_held()) answer.held = recipient.held();
   return answer;
 }
 

@@ -139,7 +139,7 @@ bool Relay::fronts_for(RegionId region, Instant now) const {
 
 bool Relay::is_member(RegionId region) const {
   const auto seat = registers_.route(region);
-  return seat && contains(seat->members, context_.self);
+  return seat && contains(without_standbys(*seat).members, context_.self);
 }
 
 void Relay::tell_followers(const Route& route, const peer::Message& message) {

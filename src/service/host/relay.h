@@ -25,7 +25,6 @@ class Relay {
 
   void on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now);
   bool fronts_for(RegionId region, Instant now) const;
-  bool is_member(RegionId region) const;
 
  private:
   struct Kept {
@@ -43,6 +42,7 @@ class Relay {
 
   void pass_on_as_member(PendingReport report, const Route& seat, Instant now);
   void pass_on_as_front(PendingReport report, Instant now);
+  bool is_member(RegionId region) const;
   void keep(Kept kept);
   // Whether so many copies have gone unanswered that the leader must be behind, or gone. It has their
   // originals, and more would only slow it.

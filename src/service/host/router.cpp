@@ -26,16 +26,24 @@ std::optional<NodeId> likeliest_leader(const Route& route) {
 
 }  // namespace
 
+Route without_standbys(Route route) {
+  while (route.members.size() > cluster::kReplicasPerRegion)
+    route.members.erase(route.members.end() - (route.members.back() == route.leader ? 2 : 1));
+  return route;
+}
+
 Router::Known& Router::known(RegionId region) {
   const auto [entry, added] = known_.try_emplace(region);
-  if (added) entry->second.route = {.region = region, .members = context_.cluster->members_of(region)};
+  if (added)
+    entry->second.route =
+        without_standbys({.region = region, .members = context_.cluster->members_of(region)});
   return entry->second;
 }
 
 Route Router::route(RegionId region) {
   const Route& remembered = known(region).route;
   auto own = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
-  if (own && own->leader && own->epoch >= remembered.epoch) return std::move(*own);
+  if (own && own->leader && own->epoch >= remembered.epoch) return without_standbys(std::move(*own));
   return remembered;
 }
 
@@ -85,7 +93,7 @@ void Router::learn(NodeId from, const Route& route) {
   if (!context_.has_region(route.region) || !route.leader) return;
   Known& entry = known(route.region);
   if (route.epoch < entry.route.epoch) return;
-  entry.route = route;
+  entry.route = without_standbys(route);
   if (route.leader == from) answered(entry);
 }
 

@@ -10,6 +10,9 @@
 
 namespace harborline::host {
 
+// Leaves the leader and its two best placed followers.
+Route without_standbys(Route route);
+
 // Finds other regions' leaders. It learns from the mail that passes, and asks only when mail goes unanswered,
 // so its work does not grow with the city. A wrong guess costs a hop or a message, and never safety.
 class Router {
@@ -17,6 +20,7 @@ class Router {
   Router(Context& context, const replica::Registers& registers)
       : context_(context), registers_(registers), dials_(context.driver) {}
 
+  // With the members that take part in every round: no standby.
   Route route(RegionId region);
   // To the region's leader, as best known.
   void send(RegionId region, const peer::Message& message, Delivery delivery, Instant now);

@@ -28,7 +28,8 @@ constexpr std::size_t kCrowdOnOneCore = 160;
 constexpr Duration kIdleLinkInterval = 60s;
 // Links take turns at it, or nodes that started together would close all of a city's in the same second.
 constexpr int kIdleLinkTurns = 60;
-constexpr Duration kResolveInterval = 5s;
+constexpr Duration kResolveInterval = 5s;  // While a host name has no address.
+constexpr Duration kLookUpPoll = 20ms;
 // The longest that a stopping node waits for others to take its regions.
 constexpr Duration kHandoverTimeout = 2s;
 // It then relays for this long, so that every vehicle is answered and steered to the new leader.
@@ -88,7 +89,12 @@ class Node {
       for (const auto& lane : lanes_) lane->close_idle_links(turn, kIdleLinkTurns);
       ++turn;
     });
-    every(kResolveInterval, [this] { resolve_again(); });
+    every(kResolveInterval, [this] {
+      const auto lacks_address = [](const cluster::Node& node) {
+        return !node.is_revoked() && !node.is_resolved();
+      };
+      if (std::ranges::any_of(file_.cluster->nodes, lacks_address)) look_up_hosts();
+    });
     io_.run();
     return ending_;
   }
@@ -189,6 +195,7 @@ class Node {
     spdlog::info("now on version {} of the cluster file", file.cluster->version);
     store(file);
     use(std::move(file));
+    look_up_hosts();
   } catch (const Error& error) {
     spdlog::error("refused a cluster file that is {}", error.what());
   }
@@ -209,14 +216,24 @@ class Node {
     io_.stop();
   }
 
-  void resolve_again() {
-    const auto unresolved = [](const cluster::Cluster& cluster) {
-      return std::ranges::count_if(cluster.nodes,
-                                   [](auto& node) { return !node.is_revoked() && !node.is_resolved(); });
-    };
-    if (unresolved(*file_.cluster) == 0) return;
-    auto again = cluster::resolve_hosts(file_);
-    if (unresolved(*again.cluster) < unresolved(*file_.cluster)) use(std::move(again));
+  // A look-up may block for many seconds and can't be cancelled, so it has a thread that nothing waits for.
+  void look_up_hosts() {
+    if (std::exchange(looking_up_, true)) return;
+    std::packaged_task look_up([file = file_] { return cluster::resolve_hosts(file); });
+    await_hosts(look_up.get_future());
+    std::thread(std::move(look_up)).detach();
+  }
+
+  void await_hosts(const std::shared_future<cluster::ClusterFile>& found) {
+    after(kLookUpPoll, [this, found] {
+      if (found.wait_for(0s) != std::future_status::ready) return await_hosts(found);
+      looking_up_ = false;
+      const cluster::Cluster& resolved = *found.get().cluster;
+      if (resolved.version != file_.cluster->version) return look_up_hosts();
+      if (!std::ranges::equal(resolved.nodes, file_.cluster->nodes, {}, &cluster::Node::endpoint,
+                              &cluster::Node::endpoint))
+        use(found.get());
+    });
   }
 
   void retire() {
@@ -232,9 +249,13 @@ class Node {
     });
   }
 
+  void after(Duration delay, std::function<void()> action) {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, delay);
+    timer->async_wait([timer, action = std::move(action)](asio::error_code) { action(); });
+  }
+
   void every(Duration interval, std::function<void()> action) {
-    const auto timer = std::make_shared<asio::steady_timer>(io_, interval);
-    timer->async_wait([this, timer, interval, action = std::move(action)](asio::error_code) mutable {
+    after(interval, [this, interval, action = std::move(action)]() mutable {
       action();
       every(interval, std::move(action));
     });
@@ -273,6 +294,7 @@ class Node {
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::optional<Monitor> monitor_;
   std::map<wire::PublicKey, Instant> next_complaint_;
+  bool looking_up_ = false;
   bool retiring_ = false;
   Ending ending_ = Ending::kStopped;
 };

@@ -12,27 +12,66 @@ namespace {
 constexpr int kBufferBytes = 4 << 20;
 // What the kernel takes in one send.
 constexpr std::size_t kMaxRunBytes = 48 * wire::kMaxDatagramBytes;
+// Each address is kept for at least this long, or through this many other senders. An answer takes far less.
+constexpr Duration kKeepLocalAddressFor = 5s;
+constexpr std::size_t kMostLocalAddresses = 1 << 16;
 
 template <class Value>
-int set_option(asio::ip::udp::socket& socket, int option, const Value& value) {
-  return setsockopt(socket.native_handle(), SOL_SOCKET, option, &value, sizeof value);
+int set_option(asio::ip::udp::socket& socket, int option, const Value& value, int level = SOL_SOCKET) {
+  return setsockopt(socket.native_handle(), level, option, &value, sizeof value);
 }
 
 template <class Value>
-void require_option(asio::ip::udp::socket& socket, int option, const Value& value) {
-  if (set_option(socket, option, value) != 0) throw std::system_error(errno, std::system_category());
+void require_option(asio::ip::udp::socket& socket, int option, const Value& value, int level = SOL_SOCKET) {
+  if (set_option(socket, option, value, level) != 0) throw std::system_error(errno, std::system_category());
 }
 
 std::size_t datagrams_in(std::size_t bytes) {
   return (bytes + wire::kMaxDatagramBytes - 1) / wire::kMaxDatagramBytes;
 }
 
+template <class Value>
+std::optional<Value> control_value(msghdr& header, int level, int type) {
+  for (cmsghdr* each = CMSG_FIRSTHDR(&header); each != nullptr; each = CMSG_NXTHDR(&header, each)) {
+    if (each->cmsg_level != level || each->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(each), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+template <class Value>
+void add_control(msghdr& header, int level, int type, const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
 std::optional<WallTime> arrival_of(msghdr& header) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr) return std::nullopt;
-  timespec time{};
-  std::memcpy(&time, CMSG_DATA(control), sizeof time);
-  return WallTime{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
+  const auto time = control_value<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!time) return std::nullopt;
+  return WallTime{std::chrono::seconds{time->tv_sec} + Duration{time->tv_nsec / 1000}};
+}
+
+std::optional<Endpoint> destination_of(msghdr& header) {
+  SocketAddress address{};
+  if (const auto v4 = control_value<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
+    address.v4 = {.sin_family = AF_INET, .sin_addr = v4->ipi_spec_dst};
+  } else if (const auto v6 = control_value<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)) {
+    address.v6 = {.sin6_family = AF_INET6, .sin6_addr = v6->ipi6_addr};
+  } else {
+    return std::nullopt;
+  }
+  return endpoint_of(address.any);
+}
+
+void add_source(msghdr& header, const Endpoint& source) {
+  const SocketAddress address = socket_address_of(source);
+  if (is_ipv4(source))
+    return add_control(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = address.v4.sin_addr});
+  add_control(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = address.v6.sin6_addr});
 }
 
 }  // namespace
@@ -45,6 +84,10 @@ VehicleSocket::VehicleSocket(asio::io_context& io, const asio::ip::udp::endpoint
     : socket_(io, local.protocol()) {
   if (lane.count > 1) require_option(socket_, SO_REUSEPORT, 1);
   require_option(socket_, SO_TIMESTAMPNS, 1);
+  if (local.address().is_unspecified()) {
+    const bool v4 = local.address().is_v4();
+    require_option(socket_, v4 ? IP_PKTINFO : IPV6_RECVPKTINFO, 1, v4 ? IPPROTO_IP : IPPROTO_IPV6);
+  }
   enlarge_buffers();
   socket_.bind(local);
   if (lane.count > 1) steer_by_region(lane);
@@ -97,11 +140,30 @@ std::span<const VehicleSocket::Datagram> VehicleSocket::receive(Now& now) {
                                        now.mono - last_found_empty_);
     received_[index] = {
         endpoint_of(in_slots_[index].address.any), {in_bytes_[index].data(), header.msg_len}, waited};
+    if (const auto local = destination_of(header.msg_hdr))
+      note_local_address(received_[index].from, local->address, now.mono);
     counters_.bytes_received += header.msg_len;
     expect_datagram(index);
   }
   if (count < kBatch) last_found_empty_ = asked;
   return std::span(received_).first(count);
+}
+
+void VehicleSocket::note_local_address(const Endpoint& vehicle, const Address& local, Instant now) {
+  auto& [lately, before] = local_addresses_;
+  if (now >= local_addresses_turn_ || lately.size() == kMostLocalAddresses) {
+    local_addresses_turn_ = now + kKeepLocalAddressFor;
+    lately.swap(before);
+    lately.clear();
+  }
+  lately[vehicle] = local;
+}
+
+const VehicleSocket::Address* VehicleSocket::local_address_for(const Endpoint& vehicle) const {
+  for (const auto& addresses : local_addresses_) {
+    if (const auto found = addresses.find(vehicle); found != addresses.end()) return &found->second;
+  }
+  return nullptr;
 }
 
 void VehicleSocket::wake_on_datagram() {
@@ -123,14 +185,10 @@ void VehicleSocket::send(const Endpoint& to, ByteView datagrams) {
 msghdr VehicleSocket::describe(const Outgoing& outgoing, Slot& slot) {
   slot.address = socket_address_of(outgoing.to);
   slot.span = {&out_bytes_[outgoing.offset], outgoing.size};
-  if (outgoing.size <= wire::kMaxDatagramBytes) return slot.header(slot.address.size(), 0);
-  constexpr std::uint16_t kSegmentBytes = wire::kMaxDatagramBytes;
-  msghdr header = slot.header(slot.address.size(), CMSG_SPACE(sizeof kSegmentBytes));
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  control->cmsg_len = CMSG_LEN(sizeof kSegmentBytes);
-  control->cmsg_level = SOL_UDP;
-  control->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(control), &kSegmentBytes, sizeof kSegmentBytes);
+  msghdr header = slot.header(slot.address.size(), 0);
+  if (const Address* local = local_address_for(outgoing.to)) add_source(header, {*local});
+  if (outgoing.size > wire::kMaxDatagramBytes)
+    add_control(header, SOL_UDP, UDP_SEGMENT, std::uint16_t{wire::kMaxDatagramBytes});
   return header;
 }
 

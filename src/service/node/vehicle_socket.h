@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/socket.h>
 
 #include <asio/io_context.hpp>
@@ -48,10 +49,18 @@ class VehicleSocket {
   std::uint16_t port() const { return socket_.local_endpoint().port(); }
 
  private:
+  using Address = decltype(Endpoint::address);
+
+  struct EndpointHash {
+    std::size_t operator()(const Endpoint& endpoint) const {
+      return absl::HashOf(endpoint.address, endpoint.port);
+    }
+  };
   struct Slot {
     SocketAddress address;
     iovec span;
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr)
+        std::array<std::uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
 
     msghdr header(socklen_t address_bytes, std::size_t control_bytes);
   };
@@ -62,6 +71,8 @@ class VehicleSocket {
   };
 
   void steer_by_region(host::Lane lane);
+  void note_local_address(const Endpoint& vehicle, const Address& local, Instant now);
+  const Address* local_address_for(const Endpoint& vehicle) const;
   void enlarge_buffers();
   void expect_datagram(std::size_t index);
   msghdr describe(const Outgoing& outgoing, Slot& slot);
@@ -73,6 +84,10 @@ class VehicleSocket {
   bool segmenting_ = true;
   Instant last_found_empty_ = read_clocks().mono;
   SocketCounters counters_;
+  // On a machine with several addresses, the one that each vehicle sent to lately, and before that. A NAT or
+  // a firewall drops an answer that comes from another.
+  std::array<absl::flat_hash_map<Endpoint, Address, EndpointHash>, 2> local_addresses_;
+  Instant local_addresses_turn_;
 
   // One byte over, so that a datagram that is too long still looks it.
   std::array<std::array<std::uint8_t, wire::kMaxDatagramBytes + 1>, kBatch> in_bytes_{};
