@@ -166,8 +166,7 @@ TEST_F(MeshTest, CutsOffARevokedNodeAndRefusesItsCalls) {
   ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
   a->send(1, {1});
   ASSERT_TRUE(run_until([&] { return a->losses.size() == 2; }));
-  EXPECT_EQ(a->losses.back(),
-            "it does not accept this key, or it runs a release that can't link with this one");
+  EXPECT_EQ(a->losses.back(), kKeyRefused);
   EXPECT_TRUE(b->heard.empty());
 }
 

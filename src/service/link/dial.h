@@ -9,7 +9,7 @@
 
 namespace harborline::link {
 
-inline constexpr const char* kKeyRefused = "it does not accept this key";
+inline constexpr const char* kKeyRefused = "it does not accept this key, or it runs another release";
 
 // Who is calling.
 struct Caller {
