@@ -26,20 +26,28 @@ std::optional<NodeId> likeliest_leader(const Route& route) {
 
 }  // namespace
 
+Route without_standbys(Route route) {
+  while (route.members.size() > cluster::kReplicasPerRegion)
+    route.members.erase(route.members.end() - (route.members.back() == route.leader ? 2 : 1));
+  return route;
+}
+
 Router::Known& Router::known(RegionId region) {
   const auto [entry, added] = known_.try_emplace(region);
-  if (added) entry->second.route = {.region = region, .members = context_.cluster->members_of(region)};
+  if (added)
+    entry->second.route =
+        without_standbys({.region = region, .members = context_.cluster->members_of(region)});
   return entry->second;
 }
 
 Route Router::route(RegionId region) {
   const Route& remembered = known(region).route;
   auto own = context_.lane.has(region) ? registers_.route(region) : std::nullopt;
-  if (own && own->leader && own->epoch >= remembered.epoch) return std::move(*own);
+  if (own && own->leader && own->epoch >= remembered.epoch) return without_standbys(std::move(*own));
   return remembered;
 }
 
-void Router::send(RegionId region, const PeerMessage& message, Delivery delivery, Instant now) {
+void Router::send(RegionId region, const peer::Message& message, Delivery delivery, Instant now) {
   const auto to = likeliest_leader(route(region));
   if (!to) return;
   context_.send(*to, region, message, delivery);
@@ -54,7 +62,7 @@ bool Router::may_send_unhurried(RegionId region, Instant now) {
   return to && dials_.admit(*to, now);
 }
 
-void Router::relay(RegionId region, const PeerMessage& report, Instant now) {
+void Router::relay(RegionId region, const peer::Message& report, Instant now) {
   send(region, report, Delivery::kFleeting, now);
   const Known& entry = known(region);
   if (entry.unanswered_probes <= kProbesOfTheMembers) return;
@@ -85,7 +93,7 @@ void Router::learn(NodeId from, const Route& route) {
   if (!context_.has_region(route.region) || !route.leader) return;
   Known& entry = known(route.region);
   if (route.epoch < entry.route.epoch) return;
-  entry.route = route;
+  entry.route = without_standbys(route);
   if (route.leader == from) answered(entry);
 }
 
@@ -100,7 +108,7 @@ void Router::link_lost(NodeId peer) {
 
 void Router::announce(RegionId region, Instant now) {
   dials_.make_way(now);
-  const Route news = route(region);
+  const peer::Message news = route_message(route(region));
   for (const RegionId neighbour : region::regions_around(*context_.cluster->city, region, kNeighbourhoodM)) {
     for (const NodeId member : route(neighbour).members)
       context_.send(member, neighbour, news, Delivery::kOrdered);
@@ -110,7 +118,7 @@ void Router::announce(RegionId region, Instant now) {
 void Router::greet_other_followers(const Route& route) {
   for (const NodeId member : route.members) {
     if (member != context_.self && member != route.leader)
-      context_.send(member, route.region, Locate{context_.lane.address()}, Delivery::kFleeting);
+      context_.send(member, route.region, locate_message(context_.lane), Delivery::kFleeting);
   }
 }
 
@@ -142,7 +150,7 @@ void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant 
   if (unanswered_probes >= kProbesOfTheMembers)
     widen(context_.cluster->preferred_nodes(best.region), SearchWindow::Rank::kSpare);
   for (const NodeId node : asked)
-    context_.send(node, best.region, Locate{context_.lane.address()}, Delivery::kFleeting);
+    context_.send(node, best.region, locate_message(context_.lane), Delivery::kFleeting);
 }
 
 }  // namespace harborline::host
