@@ -10,9 +10,7 @@ namespace harborline::evaluate {
 namespace {
 
 trust::SensorModel fit(const Traffic& traffic) {
-  calibrate::Calibration calibration(traffic.city);
-  traffic.for_each_report([&](RecordedReport report) { calibration.feed(std::move(report)); });
-  return calibration.finish();
+  return calibrate::calibrate(traffic.city, traffic.for_each_report).model;
 }
 
 }  // namespace
@@ -36,9 +34,12 @@ void for_each_traffic(std::span<const Order> orders, const Cache& cache, int cor
                       const std::function<void(std::size_t, const Traffic&)>& visit) {
   in_parallel(orders.size(), cores, [&](std::size_t index) {
     const std::unique_ptr<Recording> recording = cache.open(orders[index]);
+    bool played = false;
     const auto for_each_report = [&](const std::function<void(RecordedReport)>& take) {
+      const std::unique_ptr<Recording> again =
+          std::exchange(played, true) ? cache.open(orders[index]) : nullptr;
       TruthFrame truth;
-      for (std::vector<RecordedReport> reports; recording->advance(truth, reports);)
+      for (std::vector<RecordedReport> reports; (again ? again : recording)->advance(truth, reports);)
         for (RecordedReport& report : reports) take(std::move(report));
     };
     visit(index, {recording->city(), for_each_report});

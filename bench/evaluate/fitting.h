@@ -11,7 +11,7 @@ namespace harborline::evaluate {
 // A recording with no truth in it. It lasts as long as the call that it is passed to.
 struct Traffic {
   const City& city;
-  // Hands over every report, in order of arrival. Call it once.
+  // Hands over every report, in order of arrival.
   std::function<void(const std::function<void(RecordedReport)>&)> for_each_report;
 };
 

@@ -22,11 +22,7 @@ class Trial {
  public:
   Trial(const Order& order, const City& city, const trust::SensorModel& model,
         const variants::Contender& contender)
-      : order_(order),
-        city_(city),
-        model_(contender.adjust(model)),
-        replay_(city, model_, [contender] { return contender.examiner(); }),
-        checker_(city) {}
+      : order_(order), city_(city), model_(contender.adjust(model)), replay_(city, model_), checker_(city) {}
 
   void play(TruthFrame truth, std::vector<RecordedReport>& reports) {
     if (!start_) start_ = truth.time;

@@ -1,137 +1,150 @@
 #include "calibrate/calibrate.h"
 
+#include <unistd.h>
+
+#include <set>
+
 #include "base/error.h"
+#include "base/file.h"
 #include "base/progress.h"
+#include "calibrate/boosting.h"
+#include "calibrate/limits.h"
 #include "replay/intake.h"
+#include "replay/replay.h"
 
 namespace harborline::calibrate {
 namespace {
 
-// The false flags allowed to each limit, for each ten-minute drive. Less gives longer limits.
-constexpr double kFlagsPerDrive = 0.0003;
-constexpr double kDriveS = 600;
-constexpr double kLongestLimitS = 600;
-// With less than this, a fit would be mostly noise.
-constexpr double kLeastJudgedS = 600;
-constexpr float kLeastLooks = 200;
-// The powers of cars' stretch that other limits take at the least. More is safer, and catches later.
-constexpr float kLargePower = 0.85F;
-constexpr float kMislabelPower = 0.5F;
-constexpr float kMovedPower = 0.25F;
-constexpr float kHighestMissRate = 0.99F;
+using trust::MakeModel;
 
-void add(const Census& part, Census& whole) {
-  for (const auto& [vehicle, judged_s] : part.vehicles) whole.vehicles[vehicle] += judged_s;
-  for (Limit limit = 0; limit < kLimitCount; ++limit) {
-    for (const auto& [vehicle, runs] : part.runs[limit]) {
-      for (const auto& [length, count] : runs) whole.runs[limit][vehicle][length] += count;
+constexpr std::size_t kMostSamples = 1'000'000;
+constexpr Boosting kBoosting{.trees = 24, .rate = 0.3F, .least_blind = 12};
+// The share of vehicles, the most often blind in clear views, that is left out in case they are liars.
+constexpr double kSuspectShare = 0.03;
+// This share of the views that have nothing near the line of sight must be strong enough to convict.
+constexpr double kOpenViewsClear = 0.9;
+constexpr float kLeastClearNats = 2.5F;
+// A make's limits grow only once its long runs are this much commoner than in its recording.
+constexpr float kLongRunsLeeway = 1.5F;
+
+void drop_suspects(std::vector<Sample>& samples, const MakeModel& model) {
+  std::map<VehicleId, std::pair<double, double>> vehicles;
+  for (const Sample& sample : samples) {
+    if (sight::odds_of_seeing_nats(model.forest, sample.view) < trust::kCoveredNats) continue;
+    vehicles[sample.vehicle].first += sample.blind ? sample.weight : 0;
+    vehicles[sample.vehicle].second += sample.weight;
+  }
+  std::vector<std::pair<double, VehicleId>> ranked;
+  ranked.reserve(vehicles.size());
+  for (const auto& [vehicle, looks] : vehicles)
+    ranked.emplace_back(-looks.first / (looks.second + 100), vehicle);
+  std::ranges::sort(ranked);
+  std::set<VehicleId> suspects;
+  for (std::size_t rank = 0;
+       static_cast<double>(rank) + 0.5 < kSuspectShare * static_cast<double>(ranked.size()); ++rank)
+    suspects.insert(ranked[rank].second);
+  std::erase_if(samples, [&](const Sample& sample) { return suspects.contains(sample.vehicle); });
+}
+
+// Sensors that lose objects even in the open never have a view as sure as the built-in model asks for.
+void fit_clear_nats(std::span<const Sample> samples, MakeModel& model) {
+  trust::ByFamily<std::vector<std::pair<float, float>>> open;
+  trust::ByFamily<double> weights{};
+  for (const Sample& sample : samples) {
+    const sight::View& view = sample.view;
+    const auto family = static_cast<std::size_t>(view[sight::kFamily]);
+    const float near_m = is_small(static_cast<trust::Family>(family)) ? 20 : 45;
+    if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kRangeM] > near_m ||
+        view[sight::kInsideListM] < 2)
+      continue;
+    open[family].emplace_back(sight::odds_of_seeing_nats(model.forest, view), sample.weight);
+    weights[family] += sample.weight;
+  }
+  for (std::size_t family = 0; family < trust::kFamilyCount; ++family) {
+    std::ranges::sort(open[family]);
+    double below = 0;
+    for (const auto& [nats, weight] : open[family]) {
+      if ((below += weight) < (1 - kOpenViewsClear) * weights[family]) continue;
+      model.clear_nats[family] =
+          std::clamp(std::floor(nats * 10) / 10, kLeastClearNats, model.clear_nats[family]);
+      break;
     }
   }
-  for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
-    for (std::size_t band = 0; band < fusion::kBandCount; ++band)
-      whole.open_misses[family][band] += part.open_misses[family][band];
+}
+
+MakeModel fit_views(MakeRecord& record, int threads) {
+  MakeModel model = trust::built_in_model();
+  model.name = record.name;
+  for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
+    const float leeway = rate == trust::kLongGhosts || rate == trust::kLongErrors ? kLongRunsLeeway : 1;
+    const auto usual =
+        static_cast<float>(std::round(record.rate_seconds[rate] / record.driven_s * 1e4) / 1e4);
+    if (usual > model.least[rate]) model.least[rate] = usual * leeway;
+    model.usual[rate] = model.least[rate];
   }
-  whole.position_sigma_m += part.position_sigma_m;
-  whole.size_sigma += part.size_sigma;
-  whole.ghost_returns += part.ghost_returns;
+  drop_suspects(record.samples, model);
+  thin_out(record.samples, kMostSamples);
+  Boosting boosting = kBoosting;
+  boosting.threads = threads;
+  model.forest = boost(std::move(model.forest), record.samples, boosting);
+  fit_clear_nats(record.samples, model);
+  return model;
 }
 
-void fit_limits(Census& census, double judged_s, trust::SensorModel& model) {
-  for (Limit limit = 0; limit < kLimitCount; ++limit) {
-    std::vector<RunCounts> fleet;
-    fleet.reserve(census.vehicles.size());
-    for (const auto& entry : census.vehicles) fleet.push_back(std::move(census.runs[limit][entry.first]));
-    if (const auto reports = rare_length(std::move(fleet), kFlagsPerDrive * judged_s / kDriveS)) {
-      const std::span<float> limits_s = limits_in(model, limit);
-      const double stretch = std::max(*reports * double{kReportS} / limits_s.front(), 1.0);
-      for (float& limit_s : limits_s)
-        limit_s = static_cast<float>(std::min(limit_s * stretch, kLongestLimitS));
-    }
-  }
-}
-
-// Trucks, and errors of place or size, give too few long runs to show their tails. They share their causes
-// with the misses and ghosts of cars, so they take some of that stretch.
-void share_stretch(trust::SensorModel& model) {
-  const trust::SensorModel defaults;
-  const trust::FamilyModel& car = model.of(fusion::Family::kCar);
-  const float misses = car.miss_limit_s[0] / defaults.of(fusion::Family::kCar).miss_limit_s[0];
-  const float ghosts = car.ghost_limit_s / defaults.of(fusion::Family::kCar).ghost_limit_s;
-  const auto at_least = [](float& limit_s, float default_s, float stretch, float power) {
-    limit_s = std::max(limit_s, default_s * std::pow(stretch, power));
-  };
-  trust::FamilyModel& large = model.families[raw(fusion::Family::kLarge)];
-  const trust::FamilyModel& usual = defaults.of(fusion::Family::kLarge);
-  for (std::size_t band = 0; band < fusion::kBandCount; ++band)
-    at_least(large.miss_limit_s[band], usual.miss_limit_s[band], misses, kLargePower);
-  at_least(large.ghost_limit_s, usual.ghost_limit_s, std::max(misses, ghosts), kLargePower);
-  at_least(model.mislabel_limit_s, defaults.mislabel_limit_s, std::max(misses, ghosts), kMislabelPower);
-  at_least(model.moved_limit_s, defaults.moved_limit_s, misses, kMovedPower);
-}
-
-void raise_to(const trust::Rate& measured, float prior_samples, float& value) {
-  value = std::max(value, measured.mean(value, prior_samples));
-}
-
-void fit_rates(const Census& census, trust::SensorModel& model) {
-  for (std::size_t family = 0; family < fusion::kFamilyCount; ++family) {
-    for (std::size_t band = 0; band < fusion::kBandCount; ++band) {
-      float& rate = model.families[family].miss_rate[band];
-      raise_to(census.open_misses[family][band], kLeastLooks, rate);
-      rate = std::min(rate, kHighestMissRate);
-    }
-  }
-  raise_to(census.position_sigma_m, 1, model.position_sigma_m);
-  raise_to(census.size_sigma, 1, model.size_sigma);
-  raise_to(census.ghost_returns, kLeastLooks, model.ghost_recurrence);
+// A copy of what can be read only once. It has no name in any folder, and ends with the process.
+std::filesystem::path spool(const std::filesystem::path& path) {
+  std::FILE* copy = std::tmpfile();
+  if (copy == nullptr) throw Error("can't make a temporary copy of {}", path.string());
+  const std::filesystem::path name = fmt::format("/proc/self/fd/{}", fileno(copy));
+  InputFile in(path);
+  OutputFile out(name);
+  std::vector<char> buffer(1 << 20);
+  for (std::size_t size = 0; (size = in.read_some(buffer)) > 0;) out.write({buffer.data(), size});
+  out.flush();
+  return name;
 }
 
 }  // namespace
 
-Calibration::Calibration(const City& city, replay::Crew* crew) {
-  const auto make_taker = [this] { return std::make_unique<CensusTaker>(censuses_.emplace_back()); };
-  replay_ = std::make_unique<replay::Replay>(city, defaults_, make_taker, crew);
-}
-
-void Calibration::feed(RecordedReport report) {
-  invariant(replay_ != nullptr, "a calibration is fed before it is finished");
-  replay_->feed(std::move(report));
-  replay_->take_records();
-}
-
-trust::SensorModel Calibration::finish() {
-  invariant(replay_ != nullptr, "a calibration is finished once");
-  replay_->finish();
-  replay_.reset();  // Closes the runs that are still open.
-  Census whole;
-  for (const Census& part : censuses_) add(part, whole);
-  double judged_s = 0;
-  for (const auto& entry : whole.vehicles) judged_s += entry.second;
-  if (judged_s < kLeastJudgedS) {
-    throw Error("the recording has {:.0f} s of driving on this city's roads, and a fit needs {:.0f} s",
-                judged_s, kLeastJudgedS);
+Calibration calibrate(const City& city, const Source& source, replay::Crew* crew) {
+  Calibration calibration;
+  double longest_s = 0;
+  for (auto& [make, record] : record_makes(city, {}, source, crew)) {
+    calibration.driven_s[record.name] = record.driven_s;
+    longest_s = std::max(longest_s, record.driven_s);
+    if (record.driven_s >= kLeastDrivenS)
+      calibration.model.put(
+          fit_views(record, crew != nullptr ? static_cast<int>(replay::threads_for(city)) : 1));
   }
-  trust::SensorModel model;
-  fit_rates(whole, model);
-  fit_limits(whole, judged_s, model);
-  share_stretch(model);
-  return model;
+  if (calibration.model.makes.empty())
+    throw Error("no make has over {:.0f} s of driving on this city's roads, and a fit needs {:.0f} s",
+                longest_s, kLeastDrivenS);
+  const auto records = record_makes(city, calibration.model, source, crew);
+  for (auto& [make, model] : calibration.model.makes) fit_limits(records.at(make), model);
+  return calibration;
 }
 
-trust::SensorModel calibrate_file(const City& city, const std::filesystem::path& reports) {
+Calibration calibrate_file(const City& city, const std::filesystem::path& reports) {
+  const bool once_only = reports == "-" || std::filesystem::is_fifo(reports);
+  const std::filesystem::path path = once_only ? spool(reports) : reports;
   records::VehicleNames names;
-  replay::Intake intake(reports, names);
-  replay::Crew crew(replay::threads_for(city), [&] { return intake.parse_some(); });
-  Calibration calibration(city, &crew);
+  std::array intakes{replay::Intake(path, names), replay::Intake(path, names)};
+  std::atomic<std::size_t> pass = 0;
+  replay::Crew crew(replay::threads_for(city),
+                    [&] { return intakes[std::min<std::size_t>(pass, 1)].parse_some(); });
   Progress progress;
-  const auto feed = [&](RecordedReport& report) {
-    calibration.feed(std::move(report));
-    progress.show("read {} reports", intake.reports());
+  const Source source = [&](const std::function<void(RecordedReport)>& take) {
+    replay::Intake& intake = intakes[pass];
+    const auto feed = [&](RecordedReport& report) {
+      take(std::move(report));
+      progress.show("pass {} of 2: read {} reports", pass + 1, intake.reports());
+    };
+    intake.drain(crew, feed, [] {});
+    if (pass++ == 0)
+      fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", intake.reports(),
+                 intake.broken_lines());
   };
-  intake.drain(crew, feed, [] {});
-  fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", intake.reports(),
-             intake.broken_lines());
-  return calibration.finish();
+  return calibrate(city, source, &crew);
 }
 
 }  // namespace harborline::calibrate

@@ -1,32 +1,25 @@
-// Fits a sensor model to a recording, with no ground truth: the vehicles are each other's reference.
+// Fits a sensor model for each make in a recording.
 #pragma once
 
-#include <deque>
 #include <filesystem>
 
-#include "calibrate/census.h"
-#include "replay/replay.h"
+#include "calibrate/record.h"
 
 namespace harborline::calibrate {
 
-// The model is never less cautious than the default, so liars in the recording can at worst slow a catch.
-class Calibration {
- public:
-  // The city must outlive it.
-  explicit Calibration(const City& city, replay::Crew* crew = nullptr);
+// With less driving than this, a make's fit would be mostly noise.
+inline constexpr double kLeastDrivenS = 600;
 
-  // In order of arrival.
-  void feed(RecordedReport report);
-  // Call it once, last. Throws Error if the recording has too little driving on the city's roads.
-  trust::SensorModel finish();
-
- private:
-  const trust::SensorModel defaults_;
-  std::deque<Census> censuses_;
-  std::unique_ptr<replay::Replay> replay_;
+struct Calibration {
+  trust::SensorModel model;
+  std::map<std::string, double> driven_s;  // By make, those with too little for a model included.
 };
 
+// It reads the source twice: to fit the trees, and to measure the runs that they leave. The crew may be null.
+// Throws Error if no make has enough driving on the city's roads.
+Calibration calibrate(const City& city, const Source& source, replay::Crew* crew = nullptr);
+
 // The same for a file, naming its broken lines and showing progress on standard error.
-trust::SensorModel calibrate_file(const City& city, const std::filesystem::path& reports);
+Calibration calibrate_file(const City& city, const std::filesystem::path& reports);
 
 }  // namespace harborline::calibrate

@@ -1,6 +1,6 @@
-#include "calibrate/calibrate.h"
-
+#include "base/error.h"
 #include "base/file.h"
+#include "calibrate/summary.h"
 #include "city/city_file.h"
 #include "cli/command.h"
 #include "trust/sensor_model_file.h"
@@ -8,24 +8,45 @@
 namespace harborline::cli {
 namespace {
 
+struct Arguments {
+  std::string city;
+  std::string reports;
+  std::string out;
+  std::string keep;
+  bool force = false;
+};
+
 Action declare(CLI::App& app) {
-  auto paths = std::make_shared<std::array<std::string, 3>>();
-  auto& [city, reports, out] = *paths;
-  app.add_option("--city", city, "The city, as GeoJSON")->required();
-  app.add_option("--reports", reports, "A recording of the fleet in ordinary traffic, as JSON Lines")
+  auto arguments = std::make_shared<Arguments>();
+  app.add_option("--city", arguments->city, "The city, as GeoJSON")->required();
+  app.add_option("--reports", arguments->reports,
+                 "A recording of the fleet in ordinary traffic, as JSON Lines")
       ->required();
-  app.add_option("--out", out, "Where to write the sensor model, as JSON")->required();
-  return [paths] {
-    const auto& [city_path, reports_path, out_path] = *paths;
-    const trust::SensorModel model = calibrate::calibrate_file(read_city(city_path), reports_path);
-    OutputFile file(out_path);
+  app.add_option("--out", arguments->out, "Where to write the sensor model, as JSON")->required();
+  app.add_option("--keep", arguments->keep, "A sensor model, whose other makes are kept in the new one");
+  app.add_flag("--force", arguments->force, "Write the model even if it can catch nothing for some make");
+  return [arguments] {
+    trust::SensorModel model =
+        arguments->keep.empty() ? trust::SensorModel{} : trust::read_sensor_model(arguments->keep);
+    const calibrate::Calibration calibration =
+        calibrate::calibrate_file(read_city(arguments->city), arguments->reports);
+    fmt::print(stderr, "{}", calibrate::summary_of(calibration));
+    if (const auto makes = calibrate::toothless_makes(calibration.model);
+        !makes.empty() && !arguments->force) {
+      throw Error(
+          "no model was written: it would catch no hidden truck, phantom pedestrian or moved car for {}. Run "
+          "`harborline diagnose` on the recording, or give --force",
+          fmt::join(makes, ", "));
+    }
+    for (const auto& [id, make] : calibration.model.makes) model.put(make);
+    OutputFile file(arguments->out);
     file.write(trust::to_json(model));
     file.flush();
     return 0;
   };
 }
 
-const Command kCalibrate{"calibrate", "Fit the model of how honest sensors err to a recording", declare};
+const Command kCalibrate{"calibrate", "Fit each make's model of honest errors to a recording", declare};
 
 }  // namespace
 }  // namespace harborline::cli

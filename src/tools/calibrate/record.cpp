@@ -1,0 +1,147 @@
+#include "calibrate/record.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "replay/replay.h"
+
+namespace harborline::calibrate {
+namespace {
+
+using trust::Listing;
+using trust::Look;
+
+constexpr float kBlindS = 1;
+// A sighting this near an object is of that object, whichever track it went to.
+constexpr float kSameObjectM = 2 * trust::kCrowdM;
+// One in this many is kept of the samples that the model gives these odds.
+constexpr std::uint32_t kThinning = 8;
+constexpr float kUnsurprisingNats = 2;
+constexpr std::size_t kMostSamples = 400'000;  // For a make in one region. Each is 128 bytes.
+constexpr float kConvincingStrength = 0.9F;
+constexpr Duration kDrive = 600s;
+
+class Recorder : public trust::Observer {
+ public:
+  Recorder(const trust::SensorModel& model, std::map<MakeId, MakeRecord>& makes)
+      : model_(model), makes_(makes) {}
+
+  void sample(const trust::Examination& examination, const Look& look, const sight::View& view) override {
+    const Sample sample{view, examination.sender.vehicle};
+    if (look.listing == Listing::kNone) {
+      waiting_[sample.vehicle].push_back({sample, look.object, -examination.elapsed_s});
+    } else {
+      keep(examination.sender.make, sample);
+    }
+  }
+
+  void judged(const trust::Examination& examination, const trust::Dossier& dossier,
+              const trust::Rates& rates) override {
+    const Identity& sender = examination.sender;
+    std::erase_if(waiting_[sender.vehicle], [&](Waiting& waiting) { return settle(examination, waiting); });
+    MakeRecord& make = makes_[sender.make];
+    const float step_s = std::min(examination.elapsed_s, trust::kThinnedStepS);
+    make.driven_s += step_s;
+    for (std::size_t rate = 0; rate < rates.size(); ++rate) make.rate_seconds[rate] += rates[rate] * step_s;
+    const WallTime began = began_.try_emplace(sender.vehicle, examination.report.measured).first->second;
+    LongestRuns& longest =
+        make.drives[{sender.vehicle, std::abs((examination.report.measured - began) / kDrive)}];
+    for (const trust::Pair& pair : dossier.pairs) {
+      const float filled = std::min(pair.length_s / (trust::kHorizon * pair.limit_s), 1.0F);
+      float& longest_s = longest[raw(pair.lie)][raw(pair.family)];
+      if (pair.window.mean() >= kConvincingStrength * filled) longest_s = std::max(longest_s, pair.length_s);
+    }
+  }
+
+ private:
+  struct Waiting {
+    Sample sample;
+    ObjectId object{};
+    float waited_s = 0;
+  };
+
+  // Whether the sample needs no more waiting.
+  bool settle(const trust::Examination& examination, Waiting& waiting) {
+    const auto look = std::ranges::find(examination.looks, waiting.object, &Look::object);
+    if (look == examination.looks.end() || look->others.seen == 0 || examination.elapsed_s > 2 * kBlindS)
+      return true;
+    const auto lists_it = [&](const Look& other) {
+      return other.listing == Listing::kListed && other.others.seen < 2 &&
+             norm(other.claim.position - look->reference.position) < kSameObjectM;
+    };
+    waiting.waited_s += examination.elapsed_s;
+    waiting.sample.blind =
+        look->listing == Listing::kNone && std::ranges::none_of(examination.looks, lists_it);
+    if (waiting.sample.blind && waiting.waited_s < kBlindS - 0.01F) return false;
+    keep(examination.sender.make, waiting.sample);
+    return true;
+  }
+
+  void keep(MakeId make, Sample sample) {
+    const float nats = sight::odds_of_seeing_nats(model_.of(make).forest, sample.view);
+    if (sample.blind ? nats < 0 : nats > kUnsurprisingNats) {
+      if (++unsurprising_ % kThinning != 0) return;
+      sample.weight = kThinning;
+    }
+    std::vector<Sample>& samples = makes_[make].samples;
+    samples.push_back(sample);
+    if (samples.size() >= kMostSamples) thin_out(samples, kMostSamples / 2);
+  }
+
+  const trust::SensorModel& model_;
+  std::map<MakeId, MakeRecord>& makes_;
+  absl::flat_hash_map<VehicleId, std::vector<Waiting>> waiting_;
+  absl::flat_hash_map<VehicleId, WallTime> began_;
+  std::uint32_t unsurprising_ = 0;
+};
+
+void add(MakeRecord&& part, MakeRecord& whole) {
+  whole.driven_s += part.driven_s;
+  whole.samples.insert(whole.samples.end(), part.samples.begin(), part.samples.end());
+  part.samples = {};
+  for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
+    whole.rate_seconds[rate] += part.rate_seconds[rate];
+  for (const auto& [drive, runs] : part.drives) {
+    LongestRuns& longest = whole.drives[drive];
+    for (std::size_t lie = 0; lie < trust::kLieCount; ++lie)
+      std::ranges::transform(longest[lie], runs[lie], longest[lie].begin(),
+                             [](float a, float b) { return std::max(a, b); });
+  }
+}
+
+}  // namespace
+
+void thin_out(std::vector<Sample>& samples, std::size_t most) {
+  // Each pass lets one sample stand for two of the lightest.
+  for (float lightest = 1; samples.size() > most; lightest *= 2) {
+    bool dropped = false;
+    std::erase_if(samples, [&](Sample& sample) {
+      if (sample.weight > lightest * (sample.blind ? 0.25F : 1)) return false;
+      sample.weight *= 2;
+      return dropped = !dropped;
+    });
+  }
+}
+
+std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
+                                          const Source& source, replay::Crew* crew) {
+  std::deque<std::map<MakeId, MakeRecord>> regions;
+  std::map<MakeId, MakeRecord> makes;
+  replay::Replay replay(
+      city, model, [&] { return std::make_unique<Recorder>(model, regions.emplace_back()); }, crew);
+  absl::flat_hash_map<std::string, bool> named;
+  source([&](RecordedReport report) {
+    if (named.try_emplace(report.make).second)
+      makes.try_emplace(identity_of(report).make, MakeRecord{report.make});
+    replay.feed(std::move(report));
+    replay.take_records();
+  });
+  replay.finish();
+  for (auto& region : regions) {
+    for (auto& [make, part] : region) add(std::move(part), makes[make]);
+  }
+  return makes;
+}
+
+}  // namespace harborline::calibrate

@@ -1,0 +1,43 @@
+// What a replay shows of each make's errors, with no ground truth: the vehicles are each other's reference.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "replay/crew.h"
+#include "trust/observer.h"
+#include "trust/sensor_model.h"
+
+namespace harborline::calibrate {
+
+// Hands over every report of a recording, in order of arrival.
+using Source = std::function<void(const std::function<void(RecordedReport)>&)>;
+
+// One vehicle's view of an object that two others saw.
+struct Sample {
+  sight::View view;
+  VehicleId vehicle{};
+  bool blind = false;  // It listed the object neither then nor in the next second.
+  float weight = 1;    // The samples that it stands for. Unsurprising ones are thinned out.
+};
+
+// For each kind of lie and family, the longest run that was strong enough to convict.
+using LongestRuns = std::array<trust::ByFamily<float>, trust::kLieCount>;
+
+struct MakeRecord {
+  std::string name;
+  double driven_s = 0;
+  std::vector<Sample> samples;
+  std::array<double, trust::kRateCount> rate_seconds{};  // Each live rate, summed over the time driven.
+  // By vehicle and ten minutes of the recording.
+  std::map<std::pair<VehicleId, std::int64_t>, LongestRuns> drives;
+};
+
+// Replays the recording with nobody blamed. The crew may be null.
+std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
+                                          const Source& source, replay::Crew* crew);
+
+// Keeps at most about this many, and weights them to stand for the rest.
+void thin_out(std::vector<Sample>& samples, std::size_t most);
+
+}  // namespace harborline::calibrate

@@ -1,2 +1,0 @@
-harborline_test(variants hl_variants)
-target_sources(variants_test PRIVATE ../trust/junction.cpp)
