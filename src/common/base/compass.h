@@ -7,7 +7,7 @@
 
 #include "base/geometry.h"
 
-namespace harborline::fusion {
+namespace harborline {
 
 // A heading in 256ths of a turn, clockwise from the plane's north. It wraps as angles do.
 using Heading = std::uint8_t;
@@ -68,4 +68,4 @@ constexpr Vec2 turned(Vec2 vector, Vec2 by) {
 
 constexpr float square(float value) { return value * value; }
 
-}  // namespace harborline::fusion
+}  // namespace harborline

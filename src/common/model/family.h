@@ -1,4 +1,4 @@
-// The coarse kinds of object and of range by which sensors' errors are told apart.
+// The coarse kinds of object by which sensors' errors are told apart.
 #pragma once
 
 #include <array>
@@ -6,7 +6,7 @@
 #include "base/ids.h"
 #include "model/object_class.h"
 
-namespace harborline::fusion {
+namespace harborline {
 
 // Classes that honest detectors mix up freely share a family.
 enum class Family : std::uint8_t { kPedestrian, kTwoWheeler, kCar, kLarge, kLast = kLarge };
@@ -44,12 +44,4 @@ inline constexpr auto kConfusable = [] {
 
 constexpr bool confusable(ObjectClass a, ObjectClass b) { return (kConfusable[raw(a)] >> raw(b) & 1) != 0; }
 
-// The far edges of the range bands. Nobody answers for what lies beyond the last.
-inline constexpr std::array<float, 4> kBandEdgesM{15, 27, 42, 50.5F};
-inline constexpr std::size_t kBandCount = kBandEdgesM.size();
-
-constexpr std::uint8_t band_of(float range_m) {
-  return (range_m > kBandEdgesM[0]) + (range_m > kBandEdgesM[1]) + (range_m > kBandEdgesM[2]);
-}
-
-}  // namespace harborline::fusion
+}  // namespace harborline
