@@ -1,9 +1,9 @@
-#include "fusion/slots.h"
+#include "tracker/marks.h"
 
 #include <array>
 #include <cstring>
 
-namespace harborline::fusion {
+namespace harborline::tracker {
 namespace {
 
 // For each byte, the places of its set bits.
@@ -48,4 +48,4 @@ void list_marked(const Marks& marks, std::vector<Slot>& out) {
   out.resize(end - out.data());
 }
 
-}  // namespace harborline::fusion
+}  // namespace harborline::tracker

@@ -6,7 +6,7 @@
 
 #include "base/geometry.h"
 
-namespace harborline::fusion {
+namespace harborline::tracker {
 
 // Farther than any place on Earth, and small enough to square.
 inline constexpr float kMaxCoordinateM = 1e8F;
@@ -33,10 +33,10 @@ struct PackedVec2 {
   void fields(auto& io) { io(x, y); }
 };
 
-// Up to 32 m long, and 8 m wide and high.
+// Up to 51 m long, and 12 m wide and high.
 struct PackedSize {
-  static constexpr float kLengthStepsPerM = 8;
-  static constexpr float kGirthStepsPerM = 32;
+  static constexpr float kLengthStepsPerM = 5;
+  static constexpr float kGirthStepsPerM = 20;
   std::uint8_t length = 0;
   std::uint8_t width = 0;
   std::uint8_t height = 0;
@@ -47,10 +47,11 @@ struct PackedSize {
             quantise<std::uint8_t>(size.height, kGirthStepsPerM)};
   }
   Size value() const {
-    return {static_cast<float>(length) / kLengthStepsPerM, static_cast<float>(width) / kGirthStepsPerM,
-            static_cast<float>(height) / kGirthStepsPerM};
+    return {static_cast<float>(length) * (1 / kLengthStepsPerM),
+            static_cast<float>(width) * (1 / kGirthStepsPerM),
+            static_cast<float>(height) * (1 / kGirthStepsPerM)};
   }
   void fields(auto& io) { io(length, width, height); }
 };
 
-}  // namespace harborline::fusion
+}  // namespace harborline::tracker

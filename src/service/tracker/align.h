@@ -1,0 +1,43 @@
+// Estimates a vehicle's errors of position, heading and clock against the other vehicles.
+#pragma once
+
+#include "tracker/associate.h"
+
+namespace harborline::tracker {
+
+// How a whole report fits the objects that two witnesses see.
+struct Fit {
+  int close = 0;
+  int astray = 0;  // Sightings on no other vehicle's track, near an object that the report lacks.
+};
+
+class Aligner {
+ public:
+  Aligner(Tracks& tracks, Associator& associator) : tracks_(tracks), associator_(associator) {}
+
+  // Matches the view and refines its alignment. With `searching`, that may be far out.
+  Fit align(View& view, bool searching, Instant now);
+
+ private:
+  // The witnesses that see a track close to each of a view's claims.
+  struct Support {
+    int total = 0;
+    int greatest = 0;  // For any one claim.
+  };
+
+  Support support_with(const Alignment& alignment, View& view);
+  void choose_clock(View& view, Instant now);
+  void search(View& view);
+  void refit(View& view, float tolerance_m) const;
+  Fit fit_of(const View& view);
+
+  Tracks& tracks_;
+  Associator& associator_;
+  std::vector<Vec2> lone_;
+  std::vector<Slot> near_;
+};
+
+// From 1 down. A vehicle that needs much alignment has little say in places, so it can't drag the others.
+float weight_with(const Alignment& alignment);
+
+}  // namespace harborline::tracker

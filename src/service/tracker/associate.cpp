@@ -1,0 +1,340 @@
+#include "tracker/associate.h"
+
+#include <bit>
+
+namespace harborline::tracker {
+namespace {
+
+// Finds, on one axis, which of up to 64 intervals overlap another, in constant time.
+class Strips {
+ public:
+  Strips(float low, float high) : low_(low), per_m_(kStrips / std::max(high - low, 1.0F)) {}
+
+  void add(std::size_t index, float centre, float reach) {
+    begun_[strip_of(centre - reach)] |= std::uint64_t{1} << index;
+    unended_[strip_of(centre + reach)] |= std::uint64_t{1} << index;
+  }
+  void finish() {
+    std::uint64_t begun = 0;
+    std::uint64_t unended = 0;
+    for (int strip = 0; strip < kStrips; ++strip) {
+      begun_[strip] = begun |= begun_[strip];
+      unended_[kStrips - 1 - strip] = unended |= unended_[kStrips - 1 - strip];
+    }
+  }
+  std::uint64_t overlapping(float centre, float reach) const {
+    return begun_[strip_of(centre + reach)] & unended_[strip_of(centre - reach)];
+  }
+
+ private:
+  static constexpr int kStrips = 96;
+  int strip_of(float at) const {
+    return static_cast<int>(std::min(std::max((at - low_) * per_m_, 0.0F), kStrips - 1.0F));
+  }
+
+  float low_;
+  float per_m_;
+  std::array<std::uint64_t, kStrips> begun_{};
+  std::array<std::uint64_t, kStrips> unended_{};
+};
+
+float length_of(const Claim& claim) { return size_or_typical(claim.size, claim.kind).length; }
+
+// What a claim adds to a track's reach.
+float reach_m(const Claim& claim) {
+  const float length_m = length_of(claim);
+  // A gate is at least a metre, so this bounds what the claim's variance adds to it.
+  const float reach = std::min(kGateVariances * claim.variance / 2, 1.5F);
+  return claim.own_body || length_m >= kLongestCarM ? length_m / 2 + reach : reach;
+}
+
+// A report doesn't name its sender's class, so any that could carry a sensor will do.
+bool alike(const Claim& claim, const Track& track) {
+  if (claim.own_body) return track.kind != ObjectClass::kPedestrian;
+  return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
+}
+
+// The square of how far an offset goes beyond `slack_m` each way along the axis.
+float squared_overhang(Vec2 offset, Vec2 axis, float slack_m) {
+  return square(std::max(std::abs(dot(offset, axis)) - slack_m, 0.0F)) + square(cross(offset, axis));
+}
+
+// How far the shorter of two vehicles' boxes sticks out of the longer, squared. A sender may measure itself
+// from either end, and a box that was not measured may be of any part.
+std::optional<float> squared_overhang(const Claim& claim, const Track& track, Vec2 offset) {
+  const float length_m = length_of(claim);
+  const float longer_m = std::max(length_m, track.size.length);
+  const bool claim_is_small = is_small(family_of(apparent_class(claim.kind, length_m)));
+  if ((longer_m < kLongestCarM && !claim.own_body) || is_small(track.family) || claim_is_small) return {};
+  const bool claim_leads = claim.has_heading && (!track.has_heading || (length_m == longer_m && !claim.own_body));
+  if (!claim_leads && !track.has_heading) return {};
+  float slack_m = std::abs(length_m - track.size.length) / 2;
+  if (claim.size.length == 0) slack_m = std::max(slack_m, longer_m * (1 - kPartShare));
+  if (claim.own_body) slack_m = longer_m / 2;
+  return squared_overhang(offset, claim_leads ? kDirections[claim.heading] : track.axis(), slack_m);
+}
+
+bool move_alike(Vec2 one, Vec2 other, float variance) {
+  return norm_squared(one - other) < square(kLoneSpeedErrorMps) + kScaleVariances * variance;
+}
+
+// Whether a report may list the track more than once, with this claim as one of the parts.
+bool is_part(const Claim& claim, const Track& track, Vec2 velocity) {
+  const Ballot& ballot = track.tally.ballot;
+  const bool mostly_whole = ballot.seen > 2 * ballot.in_parts || (ballot.seen == 0 && track.tally.reporters > 0);
+  return track.is_long() && mostly_whole && claim.size.length < kPartShare * track.size.length &&
+         !is_small(family_of(apparent_class(claim.kind, length_of(claim)))) &&
+         (!claim.has_velocity || move_alike(claim.velocity, velocity, track.covariance.velocity));
+}
+
+// Makes `whole` the box, along this axis, that holds both.
+void join(Claim& whole, const Claim& part, Vec2 axis) {
+  const float along_m = dot(part.position - whole.position, axis);
+  const float low = std::min(-length_of(whole) / 2, along_m - length_of(part) / 2);
+  const float high = std::max(length_of(whole) / 2, along_m + length_of(part) / 2);
+  whole.position += axis * ((low + high) / 2);
+  if (whole.size.length > 0) {
+    whole.size = {high - low, std::max(whole.size.width, part.size.width),
+                  std::max(whole.size.height, part.size.height)};
+  }
+  if (family_of(part.kind) > family_of(whole.kind)) whole.kind = part.kind;
+  whole.own_body |= part.own_body;
+  whole.sure |= part.sure;
+  whole.confidence = std::max(whole.confidence, part.confidence);
+  whole.in_parts = true;
+}
+
+}  // namespace
+
+void Associator::Options::offer(const Option& option) {
+  if (option.cost >= best.back().cost) return;
+  std::size_t place = std::min(count, kMostOptions - 1);
+  count = place + 1;
+  for (; place > 0 && best[place - 1].cost > option.cost; --place) best[place] = best[place - 1];
+  best[place] = option;
+}
+
+void Associator::begin(const Voter& voter, Instant now) {
+  voter_ = &voter;
+  now_ = now;
+  holds_a_spot_ = false;
+  lone_movers_.clear();
+  last_vote_on_.resize(tracks_.slots());
+  const float since_s = in_seconds(now - voter.instant);
+  for (std::size_t index = 0; index < voter.votes.size(); ++index) {
+    const Vote& vote = voter.votes[index];
+    if (!vote.seen) break;
+    if (!tracks_.holds(vote.claim.slot, vote.generation)) continue;
+    last_vote_on_[vote.claim.slot] = static_cast<std::uint16_t>(index);
+    const Track& track = tracks_[vote.claim.slot];
+    holds_a_spot_ |= vote.claim.own_body && track.occupant == voter.sender.vehicle;
+    if (track.tally.reporters == 0 && norm_squared(vote.claim.velocity * since_s) > square(kBeliedAfterM))
+      lone_movers_.push_back(&vote);
+  }
+}
+
+const Vote* Associator::last_vote(Slot slot) const {
+  if (slot >= last_vote_on_.size() || last_vote_on_[slot] >= voter_->votes.size()) return nullptr;
+  const Vote& vote = voter_->votes[last_vote_on_[slot]];
+  return vote.seen && vote.claim.slot == slot && tracks_.holds(slot, vote.generation) ? &vote : nullptr;
+}
+
+// Class, velocity and support only choose between tracks. None of them shuts a gate, so a false one still
+// lands on its track, where it is judged.
+float Associator::preference(const Claim& claim, Slot slot) const {
+  const Track& track = tracks_[slot];
+  const bool small = is_small(track.family);
+  const int others = track.tally.ballot.seen + track.tally.on_trial.seen;
+  float cost = kThinSupportCost[!small][std::min(others, 3)];
+  if (family_of(claim.kind) != family_of(track.kind))
+    cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;
+  if (claim.has_velocity) {
+    const float surprise = norm_squared(claim.velocity - tracks_.velocity(slot)) - track.covariance.velocity;
+    cost += std::min(std::max(surprise, 0.0F) * kCostPerSquaredMps, kMostVelocityCost);
+  }
+  if (!small) return cost;
+  const Vote* last = last_vote(slot);
+  if (last == nullptr) return cost + kContinuityCost;
+  const Vec2 expected = last->claim.position + tracks_.velocity(slot) * in_seconds(instant_ - voter_->instant);
+  return cost + std::min(norm_squared(claim.position - expected), kContinuityCost);
+}
+
+Associator::Option Associator::price(const View& view, std::int16_t index, Slot slot, Vec2 position) const {
+  const Claim& claim = view.claims[index];
+  const Track& track = tracks_[slot];
+  const Vec2 offset = claim.position - position;
+  const float squared_m = norm_squared(offset);
+  Option option{.slot = slot, .claim = index};
+  if (claim.own_body && track.is_occupied_by_another(view.sender.vehicle, now_)) {
+    // A newcomer on a held spot takes that track, though it lists more vehicles there to make room.
+    if (squared_m < square(kSameSpotM)) option.cost = holds_a_spot_ ? kUnlikeCost + kExtentCost : 0;
+    return option;
+  }
+  const bool is_alike = alike(claim, track);
+  const bool same_box = std::abs(claim.size.length - track.size.length) < kSameBoxShare * track.size.length;
+  float gate = is_alike || same_box
+                   ? squared_gate(track, tracks_.velocity(slot), instant_) + kGateVariances * claim.variance
+                   : square(kUnlikeGateM);
+  if (slack_m_ > 0) gate = square(std::sqrt(gate) + slack_m_);
+  float cost = squared_m < gate ? squared_m : kNoFit;
+  option.excuses = squared_m < (is_small(track.family) ? square(kExcuseM) : gate) && is_alike;
+  if (squared_m > kExtentCost) {
+    const std::optional<float> overhang = squared_overhang(claim, track, offset);
+    option.by_extent = overhang && *overhang < square(kExtentGateM) && *overhang + kExtentCost < cost;
+    if (option.by_extent) cost = *overhang + kExtentCost;
+  }
+  if (cost < kNoFit) option.cost = cost + preference(claim, slot);
+  return option;
+}
+
+void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
+  Bounds bounds;
+  std::array<float, 64> reaches_m;
+  for (std::size_t bit = 0; bit < batch.size(); ++bit) {
+    reaches_m[bit] = reach_m(view.claims[batch[bit]]) + slack_m_;
+    bounds.add(Bounds::around(view.claims[batch[bit]].position, reaches_m[bit]));
+  }
+  Strips columns(bounds.low.x, bounds.high.x);
+  Strips rows(bounds.low.y, bounds.high.y);
+  for (std::size_t bit = 0; bit < batch.size(); ++bit) {
+    columns.add(bit, view.claims[batch[bit]].position.x, reaches_m[bit]);
+    rows.add(bit, view.claims[batch[bit]].position.y, reaches_m[bit]);
+  }
+  columns.finish();
+  rows.finish();
+  const auto offer = [&](Slot slot, Vec2 position, float extra_cost) {
+    const float reach = tracks_.reach_m(slot);
+    std::uint64_t claims = columns.overlapping(position.x, reach) & rows.overlapping(position.y, reach);
+    for (; claims != 0; claims &= claims - 1) {
+      const int bit = std::countr_zero(claims);
+      if (norm_squared(view.claims[batch[bit]].position - position) > square(reach + reaches_m[bit])) continue;
+      Option option = price(view, batch[bit], slot, position);
+      option.cost += extra_cost;
+      options_[batch[bit]].offer(option);
+    }
+  };
+  tracks_.near(bounds, instant_, near_);
+  for (const Slot slot : near_) offer(slot, tracks_.position(slot, instant_), 0);
+  // Only this vehicle says that they move, so they may still be where they were.
+  for (const Vote* vote : lone_movers_) offer(vote->claim.slot, vote->claim.position, kExtentCost);
+}
+
+void Associator::take(View& view, const Option& option) {
+  Claim& claim = view.claims[option.claim];
+  claim.slot = option.slot;
+  claim.by_extent = option.by_extent;
+  if (claim_on_[option.slot] < 0) claim_on_[option.slot] = option.claim;
+}
+
+// Most options are the cheapest for both their claim and their track, and need no sorting.
+void Associator::assign_cheapest_first(View& view) {
+  least_cost_.resize(tracks_.slots());
+  for (const std::int16_t index : unmatched_) {
+    for (const Option& option : options_[index].all()) least_cost_[option.slot] = kNoFit;
+  }
+  for (const std::int16_t index : unmatched_) {
+    for (const Option& option : options_[index].all())
+      least_cost_[option.slot] = std::min(least_cost_[option.slot], option.cost);
+  }
+  contested_.clear();
+  for (const std::int16_t index : unmatched_) {
+    const std::span<const Option> options = options_[index].all();
+    if (options.empty()) continue;
+    if (options[0].cost == least_cost_[options[0].slot] && claim_on_[options[0].slot] < 0) {
+      take(view, options[0]);
+    } else {
+      contested_.insert(contested_.end(), options.begin(), options.end());
+    }
+  }
+  std::ranges::sort(contested_, [](const Option& a, const Option& b) {
+    return std::tie(a.cost, a.claim, a.slot) < std::tie(b.cost, b.claim, b.slot);
+  });
+  for (const Option& option : contested_) {
+    const Claim& claim = view.claims[option.claim];
+    if (claim.slot != kNoSlot) continue;
+    if (const int first = claim_on_[option.slot]; first >= 0) {
+      const Track& track = tracks_[option.slot];
+      const Vec2 velocity = tracks_.velocity(option.slot);
+      const auto fits = [&](const Claim& part) {
+        const Vec2 offset = part.position - tracks_.position(option.slot, instant_);
+        return is_part(part, track, velocity) &&
+               squared_overhang(part, track, offset).value_or(kNoFit) < square(kExtentGateM);
+      };
+      if (!fits(claim) && !(fits(view.claims[first]) && family_of(claim.kind) == Family::kLarge)) continue;
+      has_parts_ = true;
+    }
+    take(view, option);
+  }
+}
+
+void Associator::match(View& view, float slack_m) {
+  instant_ = view.instant();
+  slack_m_ = slack_m;
+  has_parts_ = false;
+  claim_on_.assign(tracks_.slots(), kUnclaimed);
+  options_.assign(view.claims.size(), {});
+  unmatched_.clear();
+  for (std::int16_t index = 0; index < std::ssize(view.claims); ++index) {
+    Claim& claim = view.claims[index];
+    claim.slot = kNoSlot;
+    const Slot known = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
+    if (known != kNoSlot && claim_on_[known] < 0) {
+      const Option option = price(view, index, known, tracks_.position(known, instant_));
+      if (option.cost < kNoFit) take(view, option);
+    }
+    if (claim.slot == kNoSlot) unmatched_.push_back(index);
+  }
+  for (std::size_t first = 0; first < unmatched_.size(); first += 64)
+    gather(view, std::span(unmatched_).subspan(first, std::min<std::size_t>(64, unmatched_.size() - first)));
+  assign_cheapest_first(view);
+  for (const std::int16_t index : unmatched_) {
+    for (const Option& option : options_[index].all()) {
+      if (option.excuses && claim_on_[option.slot] < 0) claim_on_[option.slot] = kExcused;
+    }
+  }
+}
+
+void Associator::join_parts(View& view) {
+  if (!has_parts_) return;
+  for (std::size_t index = view.claims.size(); index-- > 0;) {
+    const Slot slot = view.claims[index].slot;
+    if (slot == kNoSlot || claim_on_[slot] == static_cast<int>(index)) continue;
+    join(view.claims[claim_on_[slot]], view.claims[index], tracks_[slot].axis());
+    view.claims[index] = view.claims.back();
+    options_[index] = options_.back();
+    view.claims.pop_back();
+    options_.pop_back();
+    if (index < view.claims.size()) assign(view, index);
+  }
+}
+
+void Associator::assign(const View& view, std::size_t index) {
+  claim_on_.resize(tracks_.slots(), kUnclaimed);
+  if (view.claims[index].slot != kNoSlot) claim_on_[view.claims[index].slot] = static_cast<std::int16_t>(index);
+}
+
+void Associator::rivals(const View& view, std::vector<Rivals>& out) const {
+  out.clear();
+  for (std::size_t index = 0; index < options_.size(); ++index) {
+    const Slot taken = view.claims[index].slot;
+    for (const Option& option : options_[index].all()) {
+      if (option.slot != taken && taken != kNoSlot) out.push_back({taken, option.slot});
+    }
+  }
+}
+
+bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time) {
+  if (tracks[one].size.length < tracks[other].size.length) std::swap(one, other);
+  const Track& longer = tracks[one];
+  const Track& shorter = tracks[other];
+  const Vec2 offset = tracks.position(other, time) - tracks.position(one, time);
+  const bool on_one_spot = norm_squared(offset) < square(shorter.parameters().merge_m);
+  const bool inside = longer.is_long() && longer.has_heading &&
+                      squared_overhang(offset, longer.axis(), (longer.size.length - shorter.size.length) / 2) <
+                          square(kExtentGateM);
+  return (on_one_spot || inside) && is_small(longer.family) == is_small(shorter.family) &&
+         move_alike(tracks.velocity(one), tracks.velocity(other),
+                    longer.covariance.velocity + shorter.covariance.velocity);
+}
+
+}  // namespace harborline::tracker

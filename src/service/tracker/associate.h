@@ -1,0 +1,87 @@
+// Decides which track each claim of a view is of.
+#pragma once
+
+#include "tracker/voters.h"
+
+namespace harborline::tracker {
+
+// Two tracks that one sighting might be of.
+struct Rivals {
+  Slot taken = kNoSlot;
+  Slot other = kNoSlot;
+};
+
+class Associator {
+ public:
+  explicit Associator(Tracks& tracks) : tracks_(tracks) {}
+
+  // Comes before the matches of each view. The voter's votes are those of its last report, and are out.
+  void begin(const Voter& voter, Instant now);
+  // Gives each claim its slot, or none. A claim keeps the track of its id, if that is in its gate. Several
+  // parts may share one long track. `slack_m` widens every gate.
+  void match(View& view, float slack_m = 0);
+  // Replaces the claims that share a track by the box that holds them all.
+  void join_parts(View& view);
+  // Notes a claim that was given its slot after the match.
+  void assign(const View& view, std::size_t index);
+
+  // The index of the claim on a track, or a negative number.
+  int claim_on(Slot slot) const { return slot < claim_on_.size() ? claim_on_[slot] : kUnclaimed; }
+  // Whether a sighting that went to another track might as well be of this one.
+  bool is_excused(Slot slot) const { return claim_on(slot) == kExcused; }
+  void excuse(Slot slot) { claim_on_[slot] = kExcused; }
+  // The sighting of this track in the voter's last report, or null.
+  const Vote* last_vote(Slot slot) const;
+  // The tracks that the claim might have been of, besides its own.
+  void rivals(const View& view, std::vector<Rivals>& out) const;
+
+ private:
+  static constexpr std::int16_t kUnclaimed = -1;
+  static constexpr std::int16_t kExcused = -2;
+  // More helps only in a denser crowd than any street has, and lets a heap of sightings cost more.
+  static constexpr std::size_t kMostOptions = 4;
+  static constexpr float kNoFit = 1e9F;
+
+  struct Option {
+    float cost = kNoFit;
+    Slot slot = kNoSlot;
+    std::int16_t claim = 0;
+    bool by_extent = false;
+    bool excuses = false;
+  };
+  // Cheapest first.
+  struct Options {
+    std::array<Option, kMostOptions> best;
+    std::size_t count = 0;
+
+    std::span<const Option> all() const { return std::span(best).first(count); }
+    void offer(const Option& option);
+  };
+
+  void gather(const View& view, std::span<const std::int16_t> batch);
+  Option price(const View& view, std::int16_t index, Slot slot, Vec2 position) const;
+  float preference(const Claim& claim, Slot slot) const;
+  void take(View& view, const Option& option);
+  void assign_cheapest_first(View& view);
+
+  Tracks& tracks_;
+  const Voter* voter_ = nullptr;
+  Instant now_;
+  Instant instant_;
+  float slack_m_ = 0;
+  bool holds_a_spot_ = false;
+  bool has_parts_ = false;
+  std::vector<std::uint16_t> last_vote_on_;  // By slot. Entries from earlier views remain.
+  std::vector<const Vote*> lone_movers_;     // Last sightings of fast objects that nobody else lists.
+  std::vector<std::int16_t> claim_on_;
+  std::vector<float> least_cost_;  // By slot.
+  std::vector<std::int16_t> unmatched_;
+  std::vector<Slot> near_;
+  std::vector<Options> options_;
+  std::vector<Option> contested_;
+};
+
+// Whether two tracks are of one object, by their places, boxes and motion.
+bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time);
+
+}  // namespace harborline::tracker

@@ -1,0 +1,176 @@
+// Every number that tunes the tracker. docs/fusion.md says how they fit together.
+#pragma once
+
+#include "base/compass.h"
+#include "base/time.h"
+#include "model/family.h"
+
+namespace harborline::tracker {
+
+struct FamilyParameters {
+  // A sighting's gate, before the uncertainties widen it. Wider makes fewer duplicates, and more mix-ups.
+  float gate_m;
+  // Tracks this close are one object, unless a report lists both. More merges people whom few tell apart.
+  float merge_m;
+  // The spread of speeds of a new object that came with no velocity, and of accelerations after that.
+  float speed_mps;
+  float acceleration_mps2;
+};
+
+inline constexpr std::array<FamilyParameters, kFamilyCount> kByFamily{{
+    {1.1F, 0.6F, 1, 0.8F},   // Pedestrian
+    {1.2F, 0.8F, 5, 1.5F},   // Two-wheeler
+    {1.8F, 1.7F, 10, 2.0F},  // Car
+    {2.2F, 2.3F, 10, 2.0F},  // Truck or bus
+}};
+
+// ---- Measurements
+
+// No detector places an object better than this, whatever sigma it claims. It grows with range.
+inline constexpr float kSigmaFloorM = 0.25F;
+inline constexpr float kSigmaFloorPerM = 0.004F;
+inline constexpr float kVelocitySigmaMps = 0.5F;
+// The share of a sighting's variance that differs between two reports. More smooths derived velocities.
+inline constexpr float kJitterShare = 0.15F;
+// A velocity is not believed if its object should have moved this far between reports, and moved under half.
+inline constexpr float kBeliedAfterM = 1.2F;
+
+// ---- Association. Costs are in square metres, and add to the squared distance.
+
+// gate^2 = gate_m^2 + kGateVariances * (the track's variance + the sighting's).
+inline constexpr float kGateVariances = 3;
+// The most that coasting adds to a track's variance in its gate, and the same for a restored track, which
+// may have turned a corner. More finds an object again after longer, and gives more ids to the wrong one.
+inline constexpr float kMostCoastingM2 = 2;
+inline constexpr float kMostRestoredM2 = 50;
+// The gate between classes that no detector confuses, unless their lengths are within the share.
+inline constexpr float kUnlikeGateM = 1.1F;
+inline constexpr float kSameBoxShare = 0.3F;
+// A box fits in a longer one if it sticks out by less than this. It is a part if shorter than the share.
+inline constexpr float kExtentGateM = 1.2F;
+inline constexpr float kPartShare = 0.75F;
+// Two vehicles that claim spots this close claim the same one.
+inline constexpr float kSameSpotM = 1.2F;
+inline constexpr float kExtentCost = 2;
+inline constexpr float kOtherFamilyCost = 0.6F;
+inline constexpr float kUnlikeCost = 5;
+inline constexpr float kCostPerSquaredMps = 0.2F;
+// Above the cost of no support, so that objects that cross on two levels keep their own tracks.
+inline constexpr float kMostVelocityCost = 5;
+// By the count of other witnesses of a small object, and of a vehicle. Preferring the well-supported track
+// lets duplicates die, and in a crowd robs a person whom few see.
+inline constexpr std::array<std::array<float, 4>, 2> kThinSupportCost{
+    {{2, 0.4F, 0.1F, 0}, {4, 0.8F, 0.2F, 0}}};
+// A sensor's error lasts, so in a crowd a sighting keeps to the track of its sender's last one there. More
+// keeps ids, and keeps mix-ups too.
+inline constexpr float kContinuityCost = 0.5F;
+// A sighting excuses the miss of a small object this near. More shelters a phantom in a crowd.
+inline constexpr float kExcuseM = 1;
+// A pedestrian's box between these lengths is a group's. A longer one excuses no miss beyond the second.
+inline constexpr float kShortestGroupM = 1.4F;
+inline constexpr float kLongestGroupM = 8;
+
+// ---- Update. A sighting's weight is its precision over 1 + (residual / scale)^2.
+
+// scale^2 = kScaleVariances * (its variance + the others'). Less bounds a liar's pull more tightly, and
+// wastes more of the honest sightings.
+inline constexpr float kScaleVariances = 4;
+inline constexpr float kSizeScale = 0.3F;     // As a share of each dimension.
+inline constexpr float kHeadingScale = 0.4F;  // As twice the sine of the angle: about 12 degrees.
+// Beside two witnesses or more, no sighting has more than this share of their precision.
+inline constexpr float kMostPrecisionShare = 0.6F;
+// Above this speed an object faces the way that it moves. One sensor's velocity may be off by the second.
+inline constexpr float kHeadingFromSpeedMps = 2;
+inline constexpr float kLoneSpeedErrorMps = 3;
+
+// ---- Alignment
+
+// A vehicle that needs more than these has lost its position. Wider bounds keep more vehicles in use.
+inline constexpr float kMostShiftM = 2.2F;
+inline constexpr float kMostTurnRad = 2.5F * kRadiansPerDegree;
+inline constexpr float kMostLeadS = 0.3F;
+inline constexpr float kMostLagS = 0.55F;  // It covers the oldest report that a region accepts.
+// A turn and a lead are weighed by how far they move an object at this range and speed.
+inline constexpr float kLeverM = 35;
+inline constexpr float kLeverMps = 8;
+// In matches. More holds the estimate steady when matches are few, and follows a jump more slowly.
+inline constexpr float kInertia = 3;
+// The pull towards no correction, as a share of the matches: of shift east and north, turn and lead. More
+// lets a bias drift the fleet less, and leaves more of each vehicle's own error in place.
+inline constexpr std::array<float, 4> kAnchorShares{0.1F, 0.1F, 0.1F, 0.3F};
+// The pull stops growing at the first, and a vehicle that needs the second has half the weight.
+inline constexpr float kAnchorReachM = 0.7F;
+inline constexpr float kStrainedM = 1.3F;
+// How far off a match may be and still steer the fit: when following a vehicle, and when finding it.
+inline constexpr float kFollowToleranceM = 1.2F;
+inline constexpr std::array<float, 3> kSearchTolerancesM{4, 2.5F, 1.5F};
+inline constexpr float kSearchSlackM = 2;
+// A report this old is also tried as a fresh one from a slow clock, and one with this lead as having none.
+inline constexpr float kMaybeSlowClockS = 0.2F;
+inline constexpr float kDoubtfulLeadS = 0.1F;
+// A lone sighting is astray if the report lacks a witnessed object this near.
+inline constexpr float kAstrayWithinM = 10;
+
+// ---- Lifetimes
+
+// A vote stands for its sender's interval and this much more, which rides out a lost report at 10 Hz.
+inline constexpr Duration kVoteGrace = 160ms;
+inline constexpr Duration kShortestInterval = 100ms;
+inline constexpr Duration kLongestInterval = 1100ms;
+// ETSI's CPM rules demand an object again after these, to which a report's interval and some error are added.
+inline constexpr float kThinnedVehicleS = 1.15F;
+inline constexpr float kThinnedPersonS = 0.65F;
+inline constexpr float kThinnedTravelM = 5.5F;
+// A track outlives its last sighting by this much. More keeps ids through gaps, and costs time on ghosts.
+inline constexpr Duration kTrackLifetime = 1300ms;
+// The same during an outage, and for the second time after it.
+inline constexpr Duration kOutageLifetime = 2550ms;
+inline constexpr Duration kTimeToReturn = 500ms;
+// Restored tracks may have been carried on for this much too long or too short a time.
+inline constexpr float kMostMisdatedS = 4;
+// A vehicle keeps its spot this long after its votes lapse.
+inline constexpr Duration kSpotGrace = 240ms;
+// Tracks that one report listed both of don't merge for so many rounds. More lets a ghost split an object.
+inline constexpr std::uint8_t kRoundsApart = 10;
+
+// ---- Bounds
+
+inline constexpr std::size_t kMaxTracks = 8192;
+// About how many tracks a sender may take up, that nobody else lists, in one track's lifetime. The rest are
+// shown, and end as soon as it stops listing them.
+inline constexpr float kShareOfTracks = 512;
+// A sighting with so many of its report's this near is a repeat, and starts no track.
+inline constexpr int kMostOnOneSpot = 3;
+inline constexpr float kOneSpotM = 0.7F;
+
+// ---- Scenes
+
+// A scene has an object this near each reported one: at first, and after the track has moved on. Less shows
+// more objects twice.
+inline constexpr float kShownWithinM = 2.9F;
+inline constexpr float kStaysWithinM = 3.6F;
+// Two ends of rounds have a whole round between them, and so a scene on the feed.
+inline constexpr std::uint8_t kRoundsToShow = 2;
+// How long an object stays after its last sighting, if it was believed and if it wasn't. More bridges
+// occlusions, and keeps what has gone.
+inline constexpr Duration kBelievedLinger = 600ms;
+inline constexpr Duration kDoubtedLinger = 300ms;
+// The existence Beta's prior, and its memory, in rounds of one witness. More memory rides out a lapse, and is
+// slower to change its mind.
+inline constexpr float kExistencePrior = 0.25F;
+inline constexpr float kExistenceMemory = 10;
+// After so many rounds with no witness, a belief keeps this share each round. Fewer may not span a takeover.
+inline constexpr std::uint8_t kRoundsUnwitnessed = 30;
+inline constexpr float kUnwitnessedKept = 0.8F;
+inline constexpr float kVerifiedAbove = 0.65F;
+inline constexpr float kRefutedBelow = 0.4F;
+// How surprising it must be that all who miss a real object do so. More refutes fewer real people.
+inline constexpr float kRefutingNats = 4.5F;
+// By this many rounds from its birth, each vehicle in view has had a report in which to deny a track. What
+// some vehicle misses is verified only once three sightings have stood for as many.
+inline constexpr std::uint8_t kRoundsToBeHeard = 2;
+// What three saw stays verified for the first while one misses it, and is not refuted for the second.
+inline constexpr Duration kThirdMayLapse = 300ms;
+inline constexpr Duration kCorroboration = 4s;
+
+}  // namespace harborline::tracker

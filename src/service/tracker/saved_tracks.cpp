@@ -1,0 +1,193 @@
+#include "tracker/saved_tracks.h"
+
+#include "base/codec.h"
+#include "schema/message.h"
+#include "tracker/saved_tracks.pb.h"
+
+namespace harborline::tracker {
+namespace {
+
+constexpr float kStepsPerM = 20;
+constexpr float kStepsPerMps = 10;
+constexpr Duration kAgeStep = 10ms;
+// A restored track's, since its votes are gone.
+constexpr float kRestoredVariance = 0.1F;
+// How far a restored object may be from its path, at once and for each second squared, and off its velocity.
+constexpr float kOffPathM = 2.5F;
+constexpr float kManoeuvreMps2 = 5;
+constexpr float kLongestManoeuvreS = 2;
+constexpr std::size_t kMostEstimates = 192;
+
+// Id and place are given from the row before.
+struct Row {
+  std::uint32_t id = 0;
+  std::int64_t x = 0;
+  std::int64_t y = 0;
+  std::int16_t vx = 0;
+  std::int16_t vy = 0;
+  PackedSize size;
+  Heading heading = 0;
+  std::uint8_t traits = 0;  // From the low bit: class (3), has heading, measured, named, corroborated, apart.
+  Existence::Packed existence{};
+  std::uint8_t age = 0;
+
+  void fields(auto& io) {
+    io(Varint{id}, Varint{x}, Varint{y}, Varint{vx}, Varint{vy}, size, heading, traits, existence, age);
+  }
+};
+
+void restore(const Row& row, Vec2 position, Duration age, Instant now, Tracks& tracks) {
+  const auto trait = [&](int bit) { return (row.traits >> bit & 1) != 0; };
+  const bool plausible = age.count() >= 0 && age <= kOutageLifetime;
+  const Instant saved = plausible ? now - age : now;
+  const Slot slot = tracks.spawn({.position = position,
+                                  .velocity = Vec2{static_cast<float>(row.vx), static_cast<float>(row.vy)} *
+                                              (1 / kStepsPerMps),
+                                  .size = trait(4) ? row.size.value() : Size{},
+                                  .variance = kRestoredVariance,
+                                  .object = ObjectId{row.id},
+                                  .kind = schema::enum_of<ObjectClass>(row.traits & 7),
+                                  .heading = row.heading,
+                                  .has_velocity = true,
+                                  .has_heading = trait(3),
+                                  .own_body = !trait(5)},
+                                 row.heading, saved);
+  Track& track = tracks[slot];
+  // What may be long out of date is not shown until it is seen again.
+  track.seen = saved - row.age * kAgeStep - (plausible ? 0s : kBelievedLinger);
+  track.restored = track.shared = true;
+  track.rounds = kRoundsToBeHeard;
+  track.rounds_apart = trait(7) ? kRoundsApart : 0;
+  if (trait(6)) {
+    track.rounds_corroborated = kRoundsToBeHeard;
+    track.seen_by_two = track.seen_by_three = now - kThirdMayLapse;
+  }
+  const Existence existence = Existence::of(row.existence);
+  track.belief = {existence, existence.mean(), existence.mean(), true, true};
+  tracks.update_shape(slot, now);
+}
+
+// One claim's word on how much longer the tracks should have been carried.
+struct Estimate {
+  float more_s = 0;
+  float speed_mps = 0;
+  float likeness = 0;
+  std::size_t claim = 0;
+};
+
+std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot, const Tracks& tracks) {
+  const Vec2 velocity = tracks.velocity(slot);
+  const Vec2 offset = claim.position - tracks.position(slot, instant);
+  const float more_s = dot(offset, velocity) / norm_squared(velocity);
+  if (std::abs(more_s) > kMostMisdatedS || !confusable(claim.kind, tracks[slot].kind)) return {};
+  const float unseen_s = std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
+  const float off_path_m = norm(offset - velocity * more_s);
+  const float off_course_mps = claim.has_velocity ? norm(claim.velocity - velocity) : 0;
+  if (off_path_m > kOffPathM + kManoeuvreMps2 * square(unseen_s) / 2 ||
+      off_course_mps > kLoneSpeedErrorMps + kManoeuvreMps2 * unseen_s)
+    return {};
+  const float misfit = square(off_path_m / kOffPathM) + square(off_course_mps / kLoneSpeedErrorMps) +
+                       static_cast<float>(family_of(claim.kind) != tracks[slot].family);
+  return Estimate{more_s, norm(velocity), 1 / (1 + misfit)};
+}
+
+// Each claim counts once, and the estimates are in order of claim.
+float support_for(float more_s, std::span<const Estimate> estimates) {
+  float total = 0;
+  float best = 0;
+  for (std::size_t index = 0; index < estimates.size(); ++index) {
+    const Estimate& one = estimates[index];
+    best = std::max(best, one.likeness * (1 - square((more_s - one.more_s) * one.speed_mps / kOffPathM)));
+    if (index + 1 == estimates.size() || estimates[index + 1].claim != one.claim) total += std::exchange(best, 0);
+  }
+  // Of two times that fit as well, the nearer to the guess is the likelier.
+  return total / (1 + 0.05F * std::abs(more_s));
+}
+
+}  // namespace
+
+Bytes save_tracks(const Tracks& tracks, Instant now) {
+  Bytes rows;
+  Writer writer(rows);
+  Row last;
+  for (const Slot slot : tracks.in_id_order()) {
+    const Track& track = tracks[slot];
+    const Existence::Packed existence = track.belief.working.packed();
+    // A track with no evidence starts again as it is, and one that has left the scenes is of little use.
+    const bool gone = track.belief.proposed <= kVerifiedAbove && track.tally.reporters == 0 && !track.restored &&
+                      now - track.seen > kDoubtedLinger;
+    if (existence == Existence::Packed{} || track.surplus || gone) continue;
+    const Vec2 position = tracks.position(slot, now) * kStepsPerM;
+    const Row row{raw(track.id), std::llround(position.x), std::llround(position.y)};
+    writer(Row{row.id - last.id, row.x - last.x, row.y - last.y,
+               quantise<std::int16_t>(tracks.velocity(slot).x, kStepsPerMps),
+               quantise<std::int16_t>(tracks.velocity(slot).y, kStepsPerMps), PackedSize::of(track.size),
+               track.heading,
+               static_cast<std::uint8_t>(raw(track.kind) | track.has_heading << 3 | track.measured << 4 |
+                                         track.named << 5 | (track.rounds_corroborated > 0) << 6 |
+                                         (track.rounds_apart > 0) << 7),
+               existence,
+               static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - track.seen) / kAgeStep, 0, 255))});
+    last = row;
+  }
+  pb::SavedTracks saved;
+  saved.set_last_id(raw(tracks.ids().last()));
+  saved.set_tracks(rows.data(), rows.size());
+  return schema::serialize(saved);
+}
+
+bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
+  const auto message = schema::parse<pb::SavedTracks>(saved);
+  if (!message) return false;
+  tracks.ids().resume_after(ObjectId{message->last_id()});
+  tracks.prune_none_before(now + kOutageLifetime);
+  Reader reader(schema::bytes_in(message->tracks()));
+  constexpr auto kFarthest = static_cast<std::int64_t>(kMaxCoordinateM * kStepsPerM);
+  const auto is_near = [](const Row& row) {
+    return std::max(row.x, row.y) < kFarthest && std::min(row.x, row.y) > -kFarthest;
+  };
+  for (Row last; !reader.rest().empty();) {
+    Row row;
+    reader(row);
+    if (!reader.ok() || !is_near(row) || tracks.slots() == kMaxTracks) return false;
+    row.id += last.id;
+    row.x += last.x;
+    row.y += last.y;
+    if (!is_near(row)) return false;
+    restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM), age, now, tracks);
+    last = row;
+  }
+  return true;
+}
+
+float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
+  const Instant instant = view.instant();
+  std::vector<Slot> moving;
+  for (const Slot slot : tracks.in_id_order()) {
+    if (tracks[slot].restored && norm_squared(tracks.velocity(slot)) > square(kVelocitySigmaMps))
+      moving.push_back(slot);
+  }
+  std::vector<Estimate> estimates;
+  for (std::size_t index = 0; index < view.claims.size() && estimates.size() < kMostEstimates; ++index) {
+    for (const Slot slot : moving) {
+      if (const auto found = estimate(view.claims[index], instant, slot, tracks))
+        estimates.emplace_back(*found).claim = index;
+    }
+  }
+  float best_s = 0;
+  float most = support_for(0, estimates);
+  for (const Estimate& one : estimates) {
+    if (const float support = support_for(one.more_s, estimates); support > 1.2F * most)
+      std::tie(best_s, most) = std::pair(one.more_s, support);
+  }
+  if (best_s == 0) return most;
+  for (const Slot slot : moving) {
+    Track& track = tracks[slot];
+    tracks.place(slot, tracks.position(slot, now + from_seconds(best_s)), tracks.velocity(slot), now);
+    track.seen -= from_seconds(std::max(best_s, 0.0F));
+    tracks.update_shape(slot, now);
+  }
+  return most;
+}
+
+}  // namespace harborline::tracker

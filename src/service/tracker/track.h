@@ -1,0 +1,106 @@
+// One object that a region knows of.
+#pragma once
+
+#include "base/prefetch.h"
+#include "tracker/packing.h"
+#include "tracker/tally.h"
+
+namespace harborline::tracker {
+
+// Of position and of velocity, the same on each axis, as of the last sighting.
+struct Covariance {
+  float position = 0;
+  float velocity = 0;
+
+  // What coasting adds to the position's: (sigma_v t)^2 + (sigma_a t^2 / 2)^2.
+  float growth(float after_s, float acceleration_mps2) const {
+    return square(after_s) * (velocity + square(acceleration_mps2 * after_s / 2));
+  }
+};
+
+// The existence Beta, in rounds of one full witness. The prior is kept apart, so that it never fades.
+struct Existence {
+  static constexpr float kSteps = 255 / kExistenceMemory;
+  using Packed = std::array<std::uint8_t, 2>;
+
+  float affirmed = 0;
+  float denied = 0;
+
+  float evidence() const { return affirmed + denied; }
+  float mean() const { return (kExistencePrior + affirmed) / (2 * kExistencePrior + evidence()); }
+  Packed packed() const {
+    return {quantise<std::uint8_t>(affirmed, kSteps), quantise<std::uint8_t>(denied, kSteps)};
+  }
+  static Existence of(Packed packed) {
+    return {static_cast<float>(packed[0]) / kSteps, static_cast<float>(packed[1]) / kSteps};
+  }
+};
+
+// Scenes use only what a commit holds.
+struct Belief {
+  Existence working;
+  float proposed = 0.5F;
+  float committed = 0.5F;
+  bool is_proposed = false;
+  bool is_committed = false;
+};
+
+inline constexpr Instant kLongAgo{-24h};
+
+// Its place and velocity are in the table's columns.
+struct alignas(kCacheLineBytes) Track {
+  Instant seen;
+  Instant seen_by_two = kLongAgo;  // Witnesses, at the end of a round.
+  Instant seen_by_three = kLongAgo;
+  ObjectId id{};                 // Zero in a free slot.
+  std::uint16_t generation = 0;  // Of the slot. A vote of another is on a track that has ended.
+  ObjectClass kind{};
+  Family family{};  // By its box, if it has no class.
+  Size size;
+  Covariance covariance;
+  Belief belief;
+  Heading heading = 0;
+  bool has_heading = false;
+  bool measured = false;  // Its size comes from boxes, and not from its class.
+  bool named = false;     // Its class is a detector's.
+  bool restored = false;  // From the last leader, and not seen since.
+  bool shared = false;    // Two vehicles have listed it at once.
+  bool surplus = false;   // It is beyond its one sender's share.
+
+  std::uint8_t rounds = 0;  // Since birth. This and the next two saturate.
+  std::uint8_t rounds_corroborated = 0;
+  std::uint8_t rounds_unwitnessed = 0;
+  std::uint8_t rounds_to_show = 0;  // Counts down from a sighting's arrival, however late.
+  std::uint8_t rounds_apart = 0;    // Counts down from a report that listed it and another on its spot.
+
+  VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
+  Instant occupied_until = kLongAgo;
+  Tally tally;
+
+  const FamilyParameters& parameters() const { return kByFamily[raw(family)]; }
+  Vec2 axis() const { return kDirections[heading]; }
+  bool is_long() const { return size.length >= kLongestCarM; }
+  bool is_occupied_by_another(VehicleId vehicle, Instant now) const {
+    return now < occupied_until && occupant != vehicle;
+  }
+  float growth_by(Instant time) const {
+    return covariance.growth(in_seconds(time - seen), parameters().acceleration_mps2);
+  }
+  float variance_at(Instant time) const { return covariance.position + growth_by(time); }
+
+  void set_class(ObjectClass to) {
+    kind = to;
+    if (!measured) size = typical_size(kind);
+    // With neither class nor box, it may well be a car.
+    family = kind == ObjectClass::kUnknown && !measured ? Family::kCar
+                                                        : family_of(apparent_class(kind, size.length));
+  }
+};
+
+// Whether a place at this offset from a box's centre is within `margin_m` of it.
+inline bool box_holds(Size size, Vec2 axis, Vec2 offset, float margin_m) {
+  return std::abs(dot(offset, axis)) < size.length / 2 + margin_m &&
+         std::abs(cross(offset, axis)) < size.width / 2 + margin_m;
+}
+
+}  // namespace harborline::tracker

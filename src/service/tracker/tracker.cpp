@@ -1,0 +1,285 @@
+#include "tracker/tracker.h"
+
+#include "tracker/saved_tracks.h"
+#include "tracker/scene.h"
+#include "tracker/update.h"
+
+namespace harborline::tracker {
+namespace {
+
+// A scene says that it is incomplete for this long after a sighting found no room.
+constexpr Duration kOverflowNotice = 300ms;
+// Restored tracks are dated by every view, until so many have each had about as many claims in support.
+constexpr int kViewsToDate = 3;
+// A miss from a neighbour whose id is not known here is of a track this near.
+constexpr float kMissGateM = 1;
+// A sighting this near a track that three witnesses hold in place is not watched.
+constexpr float kSafelyShownM = 2.2F;
+
+bool is_repeat(const Claim& claim, std::span<const Claim> claims) {
+  int tracked = 0;
+  for (const Claim& other : claims)
+    tracked += (other.slot != kNoSlot) & (norm_squared(other.position - claim.position) < square(kOneSpotM));
+  return tracked >= kMostOnOneSpot;
+}
+
+}  // namespace
+
+Tracker::Tracker(RegionId region, std::size_t regions)
+    : region_(region), regions_(regions), tracks_(region, regions) {}
+
+void Tracker::begin(const View& view, Instant now) {
+  voters_.expire(now);
+  voter_ = &voters_.enter(view.sender, now);
+  if (views_to_date_ > 0 && now < dating_until_)
+    views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
+}
+
+Fit Tracker::locate(View& view, bool searching, Instant now) {
+  begin(view, now);
+  Voter& voter = *voter_;
+  voters_.withdraw(voter);
+  // The lesser of two gaps, so that one lost report lengthens no vote.
+  const Duration gap = view.measured - voter.measured;
+  view.interval = std::clamp(std::min(gap, voter.last_gap), kShortestInterval, kLongestInterval);
+
+  associator_.begin(voter, now);
+  const Fit fit = aligner_.align(view, searching, now);
+  associator_.join_parts(view);
+  spawn_unmatched(view, now);
+  note_rivals(view);
+  if (view.sender.thinned) add_standing_sightings(view);
+  return fit;
+}
+
+void Tracker::locate_aligned(View& view, Instant now) {
+  begin(view, now);
+  voters_.withdraw(*voter_);
+  for (const Claim& claim : view.claims) tracks_.ids().hear(claim.object);
+  associator_.begin(*voter_, now);
+  associator_.match(view);
+  associator_.join_parts(view);
+  spawn_unmatched(view, now);
+  note_rivals(view);
+  for (const Claim& claim : view.claims) {
+    if (claim.slot == kNoSlot) continue;
+    tracks_.adopt(claim.slot, claim.object);
+    if (claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
+  }
+  locate_misses(view);
+}
+
+void Tracker::locate_misses(View& view) {
+  const Instant instant = view.instant();
+  for (Miss& miss : view.misses) {
+    miss.slot = tracks_.find(miss.object);
+    if (miss.slot != kNoSlot) continue;
+    tracks_.near(Bounds::around(miss.position, 0), instant, near_);
+    for (const Slot slot : near_) {
+      if (norm_squared(tracks_.position(slot, instant) - miss.position) < square(kMissGateM)) miss.slot = slot;
+    }
+  }
+  // A vehicle has one vote on a track.
+  std::erase_if(view.misses, [&](const Miss& miss) {
+    if (miss.slot == kNoSlot || associator_.claim_on(miss.slot) >= 0 || associator_.is_excused(miss.slot))
+      return true;
+    associator_.excuse(miss.slot);
+    return false;
+  });
+}
+
+// What a thinned list left out still stands, until its rules would demand it again.
+void Tracker::add_standing_sightings(View& view) {
+  const float step_s = in_seconds(view.instant() - voter_->instant);
+  for (const Vote& vote : voter_->votes) {
+    const Slot slot = vote.claim.slot;
+    if (view.claims.size() == kMaxClaims || step_s < 0) return;
+    if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body) continue;
+    const float age_s = vote.claim.age_s + step_s;
+    const bool person = vote.claim.kind == ObjectClass::kPedestrian;
+    if (age_s > (person ? kThinnedPersonS : kThinnedVehicleS) ||
+        norm_squared(vote.claim.velocity * (age_s - step_s)) > square(kThinnedTravelM))
+      continue;
+    Claim& claim = view.claims.emplace_back(vote.claim);
+    claim.position += claim.velocity * step_s;
+    claim.age_s = std::max(age_s, 0.01F);
+    associator_.assign(view, view.claims.size() - 1);
+  }
+}
+
+// Half of the table is kept for senders within their share.
+Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now) {
+  const bool surplus = sender != nullptr && ++sender->lone_tracks > kShareOfTracks;
+  const bool room = !surplus || tracks_.in_id_order().size() < kMaxTracks / 2;
+  const Slot slot = room ? tracks_.spawn(claim, ahead, time) : kNoSlot;
+  if (slot == kNoSlot) {
+    overflow_until_ = now + kOverflowNotice;
+  } else {
+    tracks_[slot].surplus = surplus;
+  }
+  return slot;
+}
+
+void Tracker::spawn_unmatched(View& view, Instant now) {
+  for (std::size_t index = 0; index < view.claims.size(); ++index) {
+    Claim& claim = view.claims[index];
+    if (claim.slot != kNoSlot) {
+      Track& track = tracks_[claim.slot];
+      track.shared |= track.tally.reporters > 0;
+      // Keeping tracks alive by turns takes as much of a share as starting them.
+      const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
+      track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
+    } else if (!is_repeat(claim, view.claims)) {
+      claim.slot = spawn(claim, view.ahead, view.instant(), voter_, now);
+      associator_.assign(view, index);
+    }
+  }
+}
+
+// Distance can't tell two objects from two tracks of one, but a report that lists both can.
+void Tracker::note_rivals(const View& view) {
+  associator_.rivals(view, rivals_);
+  for (const auto [taken, other] : rivals_) {
+    if (!are_duplicates(tracks_, taken, other, view.instant())) continue;
+    if (associator_.claim_on(other) >= 0) {
+      tracks_[taken].rounds_apart = tracks_[other].rounds_apart = kRoundsApart;
+    } else if (tracks_[taken].rounds_apart == 0 || tracks_[other].rounds_apart == 0) {
+      duplicates_.push_back({{taken, other}, {tracks_[taken].id, tracks_[other].id}});
+    }
+  }
+}
+
+// The established vehicle keeps a spot that two claim.
+void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant now) {
+  const auto own = std::ranges::find_if(view.claims, &Claim::own_body);
+  if (own == view.claims.end() || own->slot == kNoSlot) return;
+  Track& spot = tracks_[own->slot];
+  view.displaced |= spot.is_occupied_by_another(view.sender.vehicle, now);
+  if (view.displaced || !stamp || stamp->down_weighted() || view.sender.on_trial) return;
+  spot.occupant = view.sender.vehicle;
+  spot.occupied_until = voter_->expires + kSpotGrace;
+}
+
+void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {
+  Voter& voter = *voter_;
+  const Instant instant = view.instant();
+  voter.expires = now + view.interval + kVoteGrace;
+  take_spot(view, stamp, now);
+  const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
+  const Casting casting{instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
+                        weight_with(view.alignment), weighs && !view.sender.on_trial};
+  votes_.clear();
+  for (Claim& claim : view.claims) {
+    if (claim.slot == kNoSlot) continue;
+    weigh(claim, associator_.last_vote(claim.slot), casting, tracks_, votes_.emplace_back());
+    Track& track = tracks_[claim.slot];
+    const Instant seen = instant - Duration{static_cast<int>(claim.age_s * 1e6F)};
+    track.seen = track.restored ? seen : std::max(track.seen, seen);
+    track.restored = false;
+    claim.object = track.id;
+    claim.apart = track.rounds_apart > kRoundsToShow + 1;
+  }
+  for (const Miss& miss : view.misses) {
+    votes_.push_back({.claim = {.slot = miss.slot},
+                      .generation = tracks_[miss.slot].generation,
+                      .nats = quantise<std::uint8_t>(miss.nats, kStepsPerNat),
+                      .covered = miss.covered});
+  }
+  voter.votes.assign(votes_.begin(), votes_.end());
+  voter.stamp = stamp;
+  voter.standpoint = view.standpoint;
+  voter.alignment = view.alignment;
+  voter.displaced = view.displaced;
+  const Duration gap = view.measured - std::exchange(voter.measured, view.measured);
+  if (gap > 2 * kLongestInterval) voter.first_measured = view.measured;
+  if (gap > 0s) voter.last_gap = gap > 2 * kLongestInterval ? 0s : gap;
+  voter.instant = instant;
+  voters_.cast(voter);
+  for (const Claim& claim : view.claims) {
+    if (claim.slot != kNoSlot && tracks_[claim.slot].rounds == 0) tracks_.update_shape(claim.slot, now);
+  }
+  keep_shown(view, now);
+}
+
+void Tracker::show(View& view, Instant now) {
+  begin(view, now);
+  associator_.begin(*voter_, now);
+  associator_.match(view);
+  associator_.join_parts(view);
+  spawn_unmatched(view, now);
+  keep_shown(view, now);
+}
+
+bool Tracker::stands_for(Slot slot, Vec2 place, Instant time, float within_m) const {
+  const Vec2 offset = place - tracks_.position(slot, time);
+  const Track& track = tracks_[slot];
+  return norm_squared(offset) < square(within_m) ||
+         (track.is_long() && track.tally.reporters > 1 && box_holds(track.size, track.axis(), offset, 1));
+}
+
+// Alignment and a gate together may put an object far from where it was reported, and other vehicles may
+// draw a thinly held track away. Such a sighting gets a track there too, so nothing reported is ever missing.
+void Tracker::keep_shown(const View& view, Instant now) {
+  for (const Claim& claim : view.claims) {
+    if (claim.slot == kNoSlot || claim.age_s > 0) continue;
+    Track& track = tracks_[claim.slot];
+    track.rounds_to_show = kRoundsToShow;
+    const Vec2 place = view.as_reported(claim.position);
+    if (track.tally.ballot.seen >= 3 && stands_for(claim.slot, place, view.measured, kSafelyShownM)) continue;
+    Claim reported = claim;
+    reported.position = place;
+    if (stands_for(claim.slot, place, view.measured, kShownWithinM)) {
+      watched_.push_back({reported, view.measured, view.sender.vehicle, track.generation, kRoundsToShow});
+    } else {
+      show_as_reported(reported, view.measured, voter_, now);
+    }
+  }
+}
+
+void Tracker::show_as_reported(Claim claim, Instant measured, Voter* sender, Instant now) {
+  tracks_.near(Bounds::around(claim.position, kShownWithinM), measured, near_);
+  const auto found = std::ranges::find_if(near_, [&](Slot slot) {
+    return (shows(tracks_[slot], now) || tracks_[slot].belief.working.evidence() == 0) &&
+           stands_for(slot, claim.position, measured, kShownWithinM);
+  });
+  claim.object = {};
+  const Slot slot = found != near_.end() ? *found : spawn(claim, claim.heading, measured, sender, now);
+  if (slot == kNoSlot) return;
+  tracks_[slot].rounds_to_show = kRoundsToShow;
+  if (tracks_[slot].tally.reporters == 0) tracks_[slot].seen = std::max(tracks_[slot].seen, measured);
+}
+
+void Tracker::end_round(Instant now) {
+  voters_.end_round(now);
+  for (const auto& [slots, ids] : duplicates_) {
+    const Track& one = tracks_[slots.taken];
+    const Track& other = tracks_[slots.other];
+    if (one.id == ids[0] && other.id == ids[1] && (one.rounds_apart == 0 || other.rounds_apart == 0) &&
+        are_duplicates(tracks_, slots.taken, slots.other, now))
+      tracks_.merge(slots.taken, slots.other);
+  }
+  duplicates_.clear();
+  std::erase_if(watched_, [&](Watched& sighting) {
+    const Slot slot = sighting.claim.slot;
+    if (tracks_.holds(slot, sighting.generation) &&
+        stands_for(slot, sighting.claim.position, sighting.measured, kStaysWithinM))
+      return --sighting.rounds == 0;
+    show_as_reported(sighting.claim, sighting.measured, voters_.find(sighting.vehicle), now);
+    return true;
+  });
+  tracks_.end_round(now);
+}
+
+bool Tracker::restore(ByteView saved, Duration age, Instant now) {
+  Tracks tracks(region_, regions_);
+  if (!restore_tracks(saved, age, now, tracks)) return false;
+  voters_.clear();
+  duplicates_.clear();
+  watched_.clear();
+  tracks_ = std::move(tracks);
+  views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
+  dating_until_ = now + kOutageLifetime;
+  return true;
+}
+
+}  // namespace harborline::tracker

@@ -1,0 +1,82 @@
+// One region's objects, from many vehicles' views. It has no I/O and no clock, and knows of trust only a stamp.
+#pragma once
+
+#include "base/bytes.h"
+#include "tracker/align.h"
+
+namespace harborline::tracker {
+
+// A view goes through locate() and then update(), with no other call that changes the tracker between them.
+// Meanwhile the tracks are as the other vehicles see them, which is what a judge needs.
+class Tracker {
+ public:
+  Tracker(RegionId region, std::size_t regions);
+
+  // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
+  Fit locate(View& view, bool searching, Instant now);
+  // The same for a view that its holder has aligned, whose misses also find their tracks.
+  void locate_aligned(View& view, Instant now);
+  // Makes the view its sender's votes. With no stamp, or a down-weighted one, they have no weight.
+  void update(View& view, const std::optional<Stamp>& stamp, Instant now);
+  // Sees that the next scenes show the sightings of a view that casts no votes.
+  void show(View& view, Instant now);
+
+  // Merges, prunes and ages the tracks, about every 100 ms.
+  void end_round(Instant now);
+  // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
+  bool restore(ByteView saved, Duration age, Instant now);
+  // Whether a sighting has lately found no room.
+  bool overflows(Instant now) const { return now < overflow_until_; }
+
+  Tracks& tracks() { return tracks_; }
+  const Tracks& tracks() const { return tracks_; }
+  Voters& voters() { return voters_; }
+  const Voters& voters() const { return voters_; }
+  // These two are of the view that was located last.
+  const Voter& voter() const { return *voter_; }
+  const Associator& matches() const { return associator_; }
+
+ private:
+  // A sighting as it was reported, whose track may yet stray from it.
+  struct Watched {
+    Claim claim;
+    Instant measured;
+    VehicleId vehicle{};
+    std::uint16_t generation = 0;
+    std::uint8_t rounds = 0;
+  };
+  struct Duplicates {
+    Rivals slots;
+    std::array<ObjectId, 2> ids{};
+  };
+
+  void begin(const View& view, Instant now);
+  void add_standing_sightings(View& view);
+  void spawn_unmatched(View& view, Instant now);
+  Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
+  void note_rivals(const View& view);
+  void locate_misses(View& view);
+  void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
+  bool stands_for(Slot slot, Vec2 place, Instant time, float within_m) const;
+  void keep_shown(const View& view, Instant now);
+  void show_as_reported(Claim claim, Instant measured, Voter* sender, Instant now);
+
+  RegionId region_;
+  std::size_t regions_;
+  Tracks tracks_;
+  Voters voters_{tracks_};
+  Associator associator_{tracks_};
+  Aligner aligner_{tracks_, associator_};
+  Voter* voter_ = nullptr;
+  std::vector<Duplicates> duplicates_;
+  std::vector<Watched> watched_;
+  Instant overflow_until_ = kLongAgo;
+  Instant dating_until_ = kLongAgo;
+  int views_to_date_ = 0;
+
+  std::vector<Vote> votes_;
+  std::vector<Rivals> rivals_;
+  std::vector<Slot> near_;
+};
+
+}  // namespace harborline::tracker

@@ -1,0 +1,239 @@
+#include "tracker/tracks.h"
+
+#include <bit>
+
+#include "base/vectorised.h"
+
+namespace harborline::tracker {
+namespace {
+
+constexpr Vec2 kNowhere{1e9F, 1e9F};
+// A track's reach holds until the next round has ended.
+constexpr Duration kReachHolds = 120ms;
+// More than a leader gives between two commits.
+constexpr std::uint32_t kIdsUnsaved = 4096;
+
+HARBORLINE_VECTORISED void mark_near(const float* x, const float* y, const float* vx, const float* vy,
+                                     const float* reach, std::uint8_t* __restrict marks, std::size_t count,
+                                     float time_s, Vec2 centre, Vec2 half) {
+  for (std::size_t index = 0; index < count; ++index) {
+    marks[index] = std::max(std::abs(x[index] + vx[index] * time_s - centre.x) - half.x,
+                            std::abs(y[index] + vy[index] * time_s - centre.y) - half.y) < reach[index];
+  }
+}
+
+HARBORLINE_VECTORISED void find_cells(const float* x, const float* y, const float* vx, const float* vy,
+                                      std::int32_t* __restrict cells, std::size_t count, float time_s,
+                                      const Area& area) {
+  for (std::size_t index = 0; index < count; ++index)
+    cells[index] = area.cell_at(Vec2{x[index], y[index]} + Vec2{vx[index], vy[index]} * time_s);
+}
+
+void count_up(std::uint8_t& rounds) { rounds += rounds < UINT8_MAX; }
+void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
+
+void age(Track& track, Instant now) {
+  const Ballot& ballot = track.tally.ballot;
+  if (ballot.seen >= 2) track.seen_by_two = now;
+  if (ballot.seen >= 3 && ballot.seen > ballot.covered) {
+    track.seen_by_three = now;
+    count_up(track.rounds_corroborated);
+  } else if (now - track.seen_by_three >= kCorroboration) {
+    track.rounds_corroborated = 0;
+  }
+  count_up(track.rounds);
+  count_up(track.rounds_unwitnessed);
+  if (ballot.seen > 0) track.rounds_unwitnessed = 0;
+  count_down(track.rounds_to_show);
+  count_down(track.rounds_apart);
+}
+
+void update_heading(Track& track, Vec2 velocity) {
+  const Tally& tally = track.tally;
+  const float doubt = track.has_heading ? square(kLoneSpeedErrorMps) / static_cast<float>(tally.reporters) : 0;
+  if (norm_squared(velocity) > square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity)) {
+    track.heading = heading_along(velocity);
+    track.has_heading = true;
+    return;
+  }
+  if (tally.heading.weight == 0) return;
+  // Detectors flip boxes end for end, so the axis comes first, and the direction only picks its end.
+  const auto [axis_x, axis_y, ahead_x, ahead_y] = tally.heading.mean();
+  const Heading axis = heading_from_turns(turns_of(axis_x, axis_y) / 2);
+  const float forwards = dot(kDirections[axis], Vec2{ahead_x, ahead_y} + track.axis() * 0.2F);
+  const auto heading = static_cast<Heading>(forwards < 0 ? axis + 128 : axis);
+  // The way that a standing pedestrian faces is mostly noise, and following it would only cost scenes bytes.
+  const bool slight = std::abs(static_cast<std::int8_t>(heading - track.heading)) < 48;
+  if (!(track.has_heading && track.kind == ObjectClass::kPedestrian && slight)) track.heading = heading;
+  track.has_heading = true;
+}
+
+}  // namespace
+
+IdSource::IdSource(RegionId region, std::size_t regions) : step_(std::bit_ceil(regions)), last_(raw(region)) {}
+
+ObjectId IdSource::next() {
+  last_ += step_;
+  return last_ == 0 ? next() : ObjectId{last_};
+}
+
+void IdSource::resume_after(ObjectId saved) {
+  last_ = (raw(saved) & ~(step_ - 1)) + kIdsUnsaved * step_ + (last_ & (step_ - 1));
+}
+
+Slot Tracks::find(ObjectId id) const {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? kNoSlot : found->second;
+}
+
+void Tracks::near(const Bounds& bounds, Instant time, std::vector<Slot>& out) {
+  mark_near(x_.data(), y_.data(), vx_.data(), vy_.data(), reach_.data(), clear_marks(marks_, slots()), slots(),
+            in_seconds(time - epoch_), bounds.centre(), bounds.extent() * 0.5F);
+  list_marked(marks_, out);
+}
+
+const Marks& Tracks::inside(const Area& area, Instant time) {
+  cells_.resize(slots());
+  find_cells(x_.data(), y_.data(), vx_.data(), vy_.data(), cells_.data(), slots(), in_seconds(time - epoch_),
+             area);
+  area.has_cells(cells_, clear_marks(marks_, slots()));
+  return marks_;
+}
+
+void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
+  const Vec2 at_epoch = position + velocity * in_seconds(epoch_ - time);
+  x_[slot] = at_epoch.x;
+  y_[slot] = at_epoch.y;
+  vx_[slot] = velocity.x;
+  vy_[slot] = velocity.y;
+}
+
+void Tracks::update_motion(Slot slot) {
+  Track& track = tracks_[slot];
+  const Tally& tally = track.tally;
+  if (tally.reporters == 0) return;
+  const Vec2 motion = vector_of(tally.velocity.mean());
+  place(slot, tally.position_at(epoch_, motion), motion, epoch_);
+  const float scale = tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps;
+  track.covariance = {std::min(tally.position.variance() * scale, kMostCoastingM2),
+                      std::min(tally.velocity.variance() * scale, square(track.parameters().speed_mps))};
+}
+
+void Tracks::update_shape(Slot slot, Instant now) {
+  Track& track = tracks_[slot];
+  const Tally& tally = track.tally;
+  if (tally.reporters > 0) {
+    const ObjectClass kind = tally.namers > 0 || !track.named ? tally.likeliest_class(track.kind) : track.kind;
+    track.named |= tally.namers > 0;
+    // A box that no witness still gives stays, unless it was measured of something else.
+    track.measured &= family_of(kind) == family_of(track.kind);
+    if (tally.size.weight > 0 && (tally.ballot.sized > 0 || tally.ballot.seen == 0)) {
+      const auto [length, width, height] = tally.size.mean();
+      track.size = {length, width, height};
+      track.measured = true;
+    }
+    track.set_class(kind);
+    update_heading(track, velocity(slot));
+  }
+  const float gate_m = std::sqrt(squared_gate(track, velocity(slot), now + kReachHolds));
+  reach_[slot] = track.is_long() ? std::max(gate_m, track.size.length / 2) : gate_m;
+}
+
+void Tracks::enter(Slot slot, ObjectId id) {
+  tracks_[slot].id = id;
+  by_id_[id] = slot;
+  const bool last = order_.empty() || tracks_[order_.back()].id < id;
+  order_.insert(last ? order_.end()
+                     : std::ranges::lower_bound(order_, id, {}, [&](Slot other) { return tracks_[other].id; }),
+                slot);
+}
+
+void Tracks::leave(Slot slot) {
+  by_id_.erase(tracks_[slot].id);
+  order_.erase(std::ranges::find(order_, slot));
+}
+
+void Tracks::release(Slot slot) {
+  tracks_[slot] = {.generation = static_cast<std::uint16_t>(tracks_[slot].generation + 1)};
+  place(slot, kNowhere, {}, epoch_);
+  free_.push_back(slot);
+}
+
+Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
+  if (order_.empty()) epoch_ = time;
+  if (free_.empty()) {
+    if (slots() == kMaxTracks) return kNoSlot;
+    free_.push_back(static_cast<Slot>(slots()));
+    tracks_.emplace_back();
+    for (std::vector<float>* column : {&x_, &y_, &vx_, &vy_, &reach_}) column->emplace_back();
+  }
+  const Slot slot = free_.back();
+  free_.pop_back();
+  ObjectId id = claim.object;
+  while (id == ObjectId{} || by_id_.contains(id)) id = ids_.next();
+  enter(slot, id);
+
+  Track& track = tracks_[slot];
+  track.seen = time;
+  track.size = claim.size;
+  track.measured = claim.size.length > 0;
+  track.named = !claim.own_body;
+  track.set_class(claim.kind);
+  track.heading = claim.has_heading ? claim.heading : ahead;
+  track.has_heading = claim.has_heading;
+  track.covariance = {claim.variance,
+                      square(claim.has_velocity ? kVelocitySigmaMps : track.parameters().speed_mps)};
+  place(slot, claim.position, claim.velocity, time);
+  update_shape(slot, time);
+  return slot;
+}
+
+void Tracks::adopt(Slot slot, ObjectId id) {
+  if (id == ObjectId{} || !IdSource::is_older(id, tracks_[slot].id) || by_id_.contains(id)) return;
+  leave(slot);
+  enter(slot, id);
+}
+
+// The votes on the track that ends are void. Their vehicles' next reports bring them to the other.
+void Tracks::merge(Slot one, Slot other) {
+  const auto outlives = [](const Track& a, const Track& b) {
+    const float lead = a.belief.working.evidence() - b.belief.working.evidence();
+    if (std::abs(lead) > kExistenceMemory / 4) return lead > 0;
+    if (a.tally.ballot.seen != b.tally.ballot.seen) return a.tally.ballot.seen > b.tally.ballot.seen;
+    return IdSource::is_older(a.id, b.id);
+  };
+  if (!outlives(tracks_[one], tracks_[other])) std::swap(one, other);
+  Track& kept = tracks_[one];
+  kept.seen = std::max(kept.seen, tracks_[other].seen);
+  kept.rounds_to_show = std::max(kept.rounds_to_show, tracks_[other].rounds_to_show);
+  leave(other);
+  release(other);
+}
+
+bool Tracks::has_ended(const Track& track, Instant now) const {
+  if (track.tally.reporters > 0 || track.rounds_to_show > 0) return false;
+  const Duration lifetime = now < outage_until_ ? kOutageLifetime : kTrackLifetime;
+  return track.surplus || (now - track.seen > lifetime && !(track.restored && now < spared_until_));
+}
+
+void Tracks::end_round(Instant now) {
+  const float step_s = in_seconds(now - epoch_);
+  epoch_ = now;
+  for (std::size_t slot = 0; slot < slots(); ++slot) {
+    x_[slot] += vx_[slot] * step_s;
+    y_[slot] += vy_[slot] * step_s;
+  }
+  std::erase_if(order_, [&](Slot slot) {
+    Track& track = tracks_[slot];
+    age(track, now);
+    if (!has_ended(track, now)) {
+      update_shape(slot, now);
+      return false;
+    }
+    by_id_.erase(track.id);
+    release(slot);
+    return true;
+  });
+}
+
+}  // namespace harborline::tracker

@@ -1,0 +1,23 @@
+// Turns a claim into a vote, weighed by how well it agrees with the others.
+//
+// Each report reweighs its sender's votes against the rest, so the fleet's reports are the iterations of a
+// reweighted least-squares fit. A lone dissenter ends with little weight, even if it spoke first.
+#pragma once
+
+#include "tracker/voters.h"
+
+namespace harborline::tracker {
+
+// What the votes of one view have in common.
+struct Casting {
+  Instant instant;
+  float step_s = 0;      // Since the sender's last votes.
+  float mean_age_s = 0;  // Of the votes while they stand.
+  float weight = 1;      // Of its places, by how much alignment they needed.
+  bool witness = false;
+};
+
+// The sender's votes must be out of the tally. `last` is its last sighting of the track, or null.
+void weigh(const Claim& claim, const Vote* last, const Casting& casting, const Tracks& tracks, Vote& vote);
+
+}  // namespace harborline::tracker

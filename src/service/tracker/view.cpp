@@ -1,0 +1,78 @@
+#include "tracker/view.h"
+
+namespace harborline::tracker {
+namespace {
+
+float variance_of(float sigma_m, float squared_range_m, const SensorProfile& profile) {
+  const float sigma = std::min(std::max(sigma_m, profile.min_sigma_m), profile.max_sigma_m);
+  return square(sigma) + square(kSigmaFloorM) + square(kSigmaFloorPerM) * squared_range_m;
+}
+
+// A box with a length is whole.
+Size box_of(Size given, ObjectClass kind) { return given.length > 0 ? size_or_typical(given, kind) : Size{}; }
+
+// A report doesn't name its sender's class.
+ObjectClass class_by_length(float length_m) {
+  if (length_m >= kLongestCarM) return ObjectClass::kTruck;
+  return length_m > 0 && length_m < kShortestCarM ? ObjectClass::kMotorcycle : ObjectClass::kCar;
+}
+
+Claim own_body(const Report& report, const SensorProfile& profile, const View& view, float north_deg) {
+  const ObjectClass kind = class_by_length(report.size.length);
+  const std::optional<float> heading_deg = report.heading();
+  const std::optional<float> speed_mps = report.speed();
+  const float radians = std::remainder(heading_deg.value_or(0) + north_deg, 360.0F) * kRadiansPerDegree;
+  const bool has_velocity = speed_mps && (heading_deg || *speed_mps == 0);
+  return {.position = view.standpoint,
+          .velocity = has_velocity ? direction_at(radians) * *speed_mps : Vec2{},
+          .size = box_of(report.size, kind),
+          .variance = variance_of(report.sigma_m, 0, profile),
+          .kind = kind,
+          .heading = view.ahead,
+          .has_velocity = has_velocity,
+          .has_heading = heading_deg.has_value(),
+          .own_body = true,
+          .sure = true};
+}
+
+}  // namespace
+
+void View::realign(const Alignment& to) {
+  // One turn undoes the old alignment and makes the new.
+  const Vec2 turn =
+      turned({to.turn_rad, 1}, {-alignment.turn_rad, 1}) * (1 / (1 + square(alignment.turn_rad)));
+  const Vec2 moved = standpoint + to.shift - alignment.shift;
+  for (Claim& claim : claims) claim.position = moved + turned(claim.position - standpoint, turn);
+  standpoint = moved;
+  alignment = to;
+}
+
+void place_report(const Identity& sender, const Report& report, Vec2 position, float north_deg,
+                  Instant measured, View& view) {
+  view.sender = {sender.vehicle, sender.group, sender.thinned, sender.on_trial};
+  view.measured = measured;
+  view.alignment = {};
+  view.standpoint = position;
+  view.ahead = heading_from_degrees(report.heading().value_or(0) + north_deg);
+  view.displaced = false;
+  view.misses.clear();
+  view.claims.clear();
+  if (sender.station == Station::kVehicle)
+    view.claims.push_back(own_body(report, sender.profile, view, north_deg));
+  const Vec2 north = direction_at(north_deg * kRadiansPerDegree);
+  for (const Detection& object : report.objects) {
+    Claim& claim = view.claims.emplace_back();
+    claim.position = position + turned(object.offset, north);
+    claim.velocity = turned(object.velocity.value_or(Vec2{}), north);
+    claim.size = box_of(object.size, object.kind);
+    claim.variance = variance_of(object.sigma_m, norm_squared(object.offset), sender.profile);
+    claim.confidence = object.confidence;
+    claim.kind = object.kind;
+    claim.has_velocity = object.velocity.has_value();
+    claim.has_heading = object.heading_deg.has_value();
+    claim.heading = heading_from_degrees(object.heading_deg.value_or(0) + north_deg);
+    claim.sure = object.confidence >= sender.profile.min_confidence;
+  }
+}
+
+}  // namespace harborline::tracker

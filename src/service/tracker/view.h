@@ -1,0 +1,96 @@
+// One report on the city's plane, as its holder understands it. Neighbours get the part that concerns them.
+#pragma once
+
+#include <vector>
+
+#include "model/report.h"
+#include "tracker/parameters.h"
+
+namespace harborline::tracker {
+
+using Slot = std::uint16_t;  // A track's place in its table.
+inline constexpr Slot kNoSlot = 0xFFFF;
+
+constexpr float in_seconds(Duration span) { return static_cast<float>(span.count()) * 1e-6F; }
+
+// What to add to a vehicle's claims.
+struct Alignment {
+  Vec2 shift;
+  float turn_rad = 0;  // Clockwise, about the vehicle.
+  float lead_s = 0;    // How far its clock is ahead.
+
+  // False only for damaged state, since a fit keeps well inside this.
+  bool is_possible() const {
+    return norm(shift) < 2 * kMostShiftM && std::abs(turn_rad) < 2 * kMostTurnRad &&
+           std::abs(lead_s) < 2 * kMostLagS;
+  }
+  void fields(auto& io) { io(shift, turn_rad, lead_s); }
+};
+
+// What a vehicle says of one object. Its own position is a claim like any other.
+struct Claim {
+  Vec2 position;
+  Vec2 velocity;
+  Size size;             // Zero if not given.
+  float variance = 0;    // Of the position, on each axis.
+  float confidence = 1;  // As given. It doesn't reach neighbours.
+  float age_s = 0;       // Above zero, a thinned list gave it this long ago and may leave it out now.
+  ObjectId object{};     // Of its track, in the holder's region.
+  Slot slot = kNoSlot;
+  ObjectClass kind{};
+  Heading heading = 0;
+  bool has_velocity = false;
+  bool has_heading = false;
+  bool own_body = false;
+  bool sure = false;       // Its confidence is at least its profile's least.
+  bool by_extent = false;  // Its box fits its track's, though their centres are apart.
+  bool in_parts = false;   // It is the box round several that the vehicle listed.
+  bool apart = false;      // The holder knows its track from another on nearly the same spot.
+};
+
+// The vehicle had some view of a track, and listed nothing there.
+struct Miss {
+  Vec2 position;
+  ObjectId object{};
+  float nats = 0;  // How surprising that would be of a real object.
+  Slot slot = kNoSlot;
+  bool covered = false;  // The view was good enough to make it a witness in scenes.
+};
+
+struct Sender {
+  VehicleId vehicle{};
+  GroupId group{};
+  bool thinned = false;
+  bool on_trial = false;
+};
+
+struct View {
+  Sender sender;
+  Instant measured;     // By the report's date.
+  Alignment alignment;  // Places have had it added.
+  Vec2 standpoint;
+  Heading ahead = 0;                      // The way that an object lies if nobody knows better.
+  Duration interval = kShortestInterval;  // Between the sender's reports.
+  bool displaced = false;                 // Another vehicle already holds the spot that this one claims.
+  std::vector<Claim> claims;
+  std::vector<Miss> misses;
+
+  // What the claims describe.
+  Instant instant() const { return measured - Duration{static_cast<int>(alignment.lead_s * 1e6F)}; }
+  // Where an aligned place was said to be, at `measured`.
+  Vec2 as_reported(Vec2 place) const {
+    const Vec2 offset = place - standpoint;
+    return standpoint - alignment.shift +
+           turned(offset, {-alignment.turn_rad, 1}) * (1 / (1 + square(alignment.turn_rad)));
+  }
+  void realign(const Alignment& to);
+};
+
+// With a thinned list's standing sightings.
+inline constexpr std::size_t kMaxClaims = 1 + kMaxDetections + 128;
+
+// Fills the view from a report, unaligned. `north_deg` is the plane's heading of true north.
+void place_report(const Identity& sender, const Report& report, Vec2 position, float north_deg,
+                  Instant measured, View& view);
+
+}  // namespace harborline::tracker

@@ -1,0 +1,161 @@
+#include "tracker/voters.h"
+
+namespace harborline::tracker {
+namespace {
+
+Standing standing_of(const Voter& voter) {
+  if (voter.displaced) return Standing::kSeconds;
+  if (voter.trust == 0) return Standing::kNone;
+  return voter.sender.on_trial ? Standing::kOnTrial : Standing::kWitness;
+}
+
+bool has_voice(Standing standing) { return standing >= Standing::kWitness; }
+
+}  // namespace
+
+Voter* Voters::find(VehicleId vehicle) {
+  const auto found = index_.find(vehicle);
+  return found == index_.end() ? nullptr : &voters_[found->second];
+}
+
+Voter& Voters::enter(const Sender& sender, Instant now) {
+  const auto [place, fresh] = index_.try_emplace(sender.vehicle, voters_.size());
+  if (fresh) voters_.emplace_back();
+  Voter& voter = voters_[place->second];
+  const bool joins = fresh || voter.sender.group != sender.group;
+  if (joins && !fresh) {
+    withdraw(voter);
+    leave(voter);
+  }
+  voter.sender = sender;
+  voter.heard = now;
+  if (joins) join(voter);
+  return voter;
+}
+
+void Voters::recount(Voter& voter, auto change) {
+  const bool counted = voter.counted;
+  withdraw(voter);
+  change();
+  if (counted) cast(voter);
+}
+
+void Voters::join(Voter& voter) {
+  const std::uint32_t members = ++members_[voter.sender.group];
+  voter.grouped = members > 1;
+  if (members != 2) return;
+  for (Voter& mate : voters_) {
+    if (mate.sender.group == voter.sender.group && !mate.grouped) recount(mate, [&] { mate.grouped = true; });
+  }
+}
+
+void Voters::leave(const Voter& voter) {
+  if (--members_[voter.sender.group] == 0) members_.erase(voter.sender.group);
+}
+
+void Voters::restamp(Voter& voter, const Stamp& stamp) {
+  if (!voter.stamp || stamp.version <= voter.stamp->version) return;
+  if (stamp.down_weighted() == voter.stamp->down_weighted()) {
+    voter.stamp = stamp;
+  } else {
+    recount(voter, [&] { voter.stamp = stamp; });
+  }
+}
+
+// A member that sees the object speaks before one that misses it.
+void Voters::take_seat(const Voter& voter, Vote& vote) {
+  const Seat own{&vote, voter.trust, voter.instant};
+  const auto [entry, vacant] = seats_.try_emplace(seat_of(voter, vote), own);
+  if (vacant) return;
+  Seat& seat = entry->second;
+  if (!vote.seen || seat.vote->seen) {
+    vote.standing = Standing::kSeconds;
+    return;
+  }
+  tracks_[vote.claim.slot].tally.count(*seat.vote, seat.trust, seat.instant, -1);
+  seat.vote->standing = Standing::kSeconds;
+  seat = own;
+}
+
+void Voters::cast(Voter& voter) {
+  const bool weighs = voter.stamp && !voter.stamp->down_weighted();
+  voter.trust = weighs ? static_cast<int>(voter.stamp->trust * kTrustSteps) : 0;
+  const Standing standing = standing_of(voter);
+  for (Vote& vote : voter.votes) {
+    const Slot slot = vote.claim.slot;
+    vote.standing = Standing::kNone;
+    if (!tracks_.holds(slot, vote.generation)) continue;
+    vote.standing = standing;
+    if (voter.grouped && has_voice(standing)) take_seat(voter, vote);
+    tracks_[slot].tally.count(vote, voter.trust, voter.instant, 1);
+    if (vote.seen) tracks_.update_motion(slot);
+  }
+  voter.counted = true;
+  earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
+}
+
+void Voters::withdraw(Voter& voter) {
+  if (!std::exchange(voter.counted, false)) return;
+  const auto fetch = [&](std::size_t index) { hint(tracks_[voter.votes[index].claim.slot]); };
+  visit_fetching(voter.votes.size(), fetch, [&](std::size_t index) {
+    const Vote& vote = voter.votes[index];
+    const Slot slot = vote.claim.slot;
+    if (voter.grouped && has_voice(vote.standing)) seats_.erase(seat_of(voter, vote));
+    if (!tracks_.holds(slot, vote.generation)) return;
+    tracks_[slot].tally.count(vote, voter.trust, voter.instant, -1);
+    if (vote.seen) tracks_.update_motion(slot);
+  });
+}
+
+std::optional<Tally> Voters::without_group(const Voter& voter, Slot slot) const {
+  std::optional<Tally> others;
+  for (const Standing standing : {Standing::kWitness, Standing::kOnTrial}) {
+    if (standing == Standing::kOnTrial && !voter.sender.on_trial) break;
+    const auto seat = seats_.find(SeatKey{voter.sender.group, slot, tracks_[slot].generation, standing});
+    if (seat == seats_.end()) continue;
+    if (!others) others = tracks_[slot].tally;
+    others->count(*seat->second.vote, seat->second.trust, seat->second.instant, -1);
+  }
+  return others;
+}
+
+void Voters::clear() {
+  voters_.clear();
+  index_.clear();
+  members_.clear();
+  seats_.clear();
+}
+
+void Voters::expire_by(Voter& voter, Instant latest) {
+  voter.expires = std::min(voter.expires, latest);
+  earliest_expiry_ = std::min(earliest_expiry_, latest);
+}
+
+void Voters::expire(Instant now) {
+  if (now <= earliest_expiry_) return;
+  earliest_expiry_ = Instant::max();
+  for (Voter& voter : voters_) {
+    if (now > voter.expires) withdraw(voter);
+    if (voter.counted) earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
+  }
+}
+
+void Voters::end_round(Instant now) {
+  constexpr float kKeptEachRound = 1 - kReportS / in_seconds(kTrackLifetime);
+  expire(now);
+  for (std::uint32_t index = 0; index < voters_.size();) {
+    Voter& voter = voters_[index];
+    voter.lone_tracks *= kKeptEachRound;
+    if (voter.counted || now - voter.heard <= 2 * kLongestInterval) {
+      ++index;
+      continue;
+    }
+    leave(voter);
+    index_[voters_.back().sender.vehicle] = index;
+    index_.erase(voter.sender.vehicle);
+    std::swap(voter, voters_.back());
+    voters_.pop_back();
+  }
+}
+
+}  // namespace harborline::tracker

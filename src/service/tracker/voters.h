@@ -1,0 +1,81 @@
+// Each vehicle's current votes, and the rules on who counts as an independent witness.
+#pragma once
+
+#include "model/records.h"
+#include "tracker/tracks.h"
+
+namespace harborline::tracker {
+
+struct Voter {
+  Sender sender;
+  std::optional<Stamp> stamp;
+  Vec2 standpoint;
+  Alignment alignment;
+  Instant measured = kLongAgo;  // The date of its last report.
+  Instant instant = kLongAgo;   // What its votes describe.
+  Instant first_measured;       // Of the reports that have come without a break.
+  Instant heard;
+  Instant expires;
+  Duration last_gap{};  // Between its last two reports.
+  float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
+  int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
+  bool displaced = false;
+  bool counted = false;  // Its votes are in the tallies.
+  bool grouped = false;  // Another voter here is of its group.
+  std::vector<Vote> votes;
+};
+
+class Voters {
+ public:
+  explicit Voters(Tracks& tracks) : tracks_(tracks) {}
+
+  std::span<const Voter> all() const { return voters_; }
+  Voter* find(VehicleId vehicle);
+  // Valid until the next enter() or end_round().
+  Voter& enter(const Sender& sender, Instant now);
+
+  // Takes the voter's votes out of the tallies, which leaves each track as the others see it.
+  void withdraw(Voter& voter);
+  // Counts the voter's votes.
+  void cast(Voter& voter);
+  // Gaining or losing the standing of a witness acts at once. A finer change waits for the next report.
+  void restamp(Voter& voter, const Stamp& stamp);
+
+  // The track's tally without the vote of the voter's group, if that has one. The voter's own must be out.
+  std::optional<Tally> without_group(const Voter& voter, Slot slot) const;
+
+  // The voter's current votes are too old from this instant, if not before.
+  void expire_by(Voter& voter, Instant latest);
+  // Takes out the votes that are too old.
+  void expire(Instant now);
+  // Forgets the vehicles that have long been silent.
+  void end_round(Instant now);
+  // Forgets every vote without taking it out, for when the tracks are replaced.
+  void clear();
+
+ private:
+  // A group has one voice on an object, in each ballot: that of the member whose vote holds the seat.
+  struct Seat {
+    Vote* vote = nullptr;
+    int trust = 0;
+    Instant instant;
+  };
+  using SeatKey = std::tuple<GroupId, Slot, std::uint16_t, Standing>;
+
+  static SeatKey seat_of(const Voter& voter, const Vote& vote) {
+    return {voter.sender.group, vote.claim.slot, vote.generation, vote.standing};
+  }
+  void take_seat(const Voter& voter, Vote& vote);
+  void recount(Voter& voter, auto change);
+  void join(Voter& voter);
+  void leave(const Voter& voter);
+
+  Tracks& tracks_;
+  std::vector<Voter> voters_;
+  absl::flat_hash_map<VehicleId, std::uint32_t> index_;
+  absl::flat_hash_map<GroupId, std::uint32_t> members_;
+  absl::flat_hash_map<SeatKey, Seat> seats_;
+  Instant earliest_expiry_ = Instant::max();
+};
+
+}  // namespace harborline::tracker
