@@ -1,1 +1,1 @@
-harborline_library(fusion hl_city absl::flat_hash_map absl::inlined_vector)
+harborline_library(fusion hl_tracker hl_trust)

@@ -106,7 +106,7 @@ float support_for(float more_s, std::span<const Estimate> estimates) {
 
 }  // namespace
 
-Bytes save_tracks(const Tracks& tracks, Instant now) {
+void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
   Bytes rows;
   Writer writer(rows);
   Row last;
@@ -133,7 +133,8 @@ Bytes save_tracks(const Tracks& tracks, Instant now) {
   pb::SavedTracks saved;
   saved.set_last_id(raw(tracks.ids().last()));
   saved.set_tracks(rows.data(), rows.size());
-  return schema::serialize(saved);
+  const Bytes bytes = schema::serialize(saved);
+  out.insert(out.end(), bytes.begin(), bytes.end());
 }
 
 bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {

@@ -6,7 +6,7 @@
 
 namespace harborline::tracker {
 
-Bytes save_tracks(const Tracks& tracks, Instant now);
+void save_tracks(const Tracks& tracks, Instant now, Bytes& out);
 // Fills an empty table, and carries the tracks on by `age`, which is a guess. False if malformed.
 bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks);
 

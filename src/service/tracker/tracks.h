@@ -41,6 +41,8 @@ class Tracks {
   Track& operator[](Slot slot) { return tracks_[slot]; }
   const Track& operator[](Slot slot) const { return tracks_[slot]; }
   bool holds(Slot slot, std::uint16_t generation) const { return tracks_[slot].generation == generation; }
+  // Asks for all of a track but the sums that only a vote needs.
+  void hint_standing(Slot slot) const { hint(&tracks_[slot], offsetof(Track, tally.position)); }
   Slot find(ObjectId id) const;
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }

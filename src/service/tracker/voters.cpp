@@ -107,16 +107,16 @@ void Voters::withdraw(Voter& voter) {
   });
 }
 
-std::optional<Tally> Voters::without_group(const Voter& voter, Slot slot) const {
-  std::optional<Tally> others;
+const Tally& Voters::without_group(const Voter& voter, Slot slot) {
+  Tally* others = nullptr;
   for (const Standing standing : {Standing::kWitness, Standing::kOnTrial}) {
     if (standing == Standing::kOnTrial && !voter.sender.on_trial) break;
     const auto seat = seats_.find(SeatKey{voter.sender.group, slot, tracks_[slot].generation, standing});
     if (seat == seats_.end()) continue;
-    if (!others) others = tracks_[slot].tally;
+    if (others == nullptr) others = &(without_group_ = tracks_[slot].tally);
     others->count(*seat->second.vote, seat->second.trust, seat->second.instant, -1);
   }
-  return others;
+  return others != nullptr ? *others : tracks_[slot].tally;
 }
 
 void Voters::clear() {

@@ -41,8 +41,11 @@ class Voters {
   // Gaining or losing the standing of a witness acts at once. A finer change waits for the next report.
   void restamp(Voter& voter, const Stamp& stamp);
 
-  // The track's tally without the vote of the voter's group, if that has one. The voter's own must be out.
-  std::optional<Tally> without_group(const Voter& voter, Slot slot) const;
+  // The track's own tally, or a copy without the vote of the voter's group if that has one. The voter's own
+  // must be out. Valid until the next call.
+  const Tally& others(const Voter& voter, Slot slot) {
+    return voter.grouped ? without_group(voter, slot) : tracks_[slot].tally;
+  }
 
   // The voter's current votes are too old from this instant, if not before.
   void expire_by(Voter& voter, Instant latest);
@@ -65,6 +68,7 @@ class Voters {
   static SeatKey seat_of(const Voter& voter, const Vote& vote) {
     return {voter.sender.group, vote.claim.slot, vote.generation, vote.standing};
   }
+  const Tally& without_group(const Voter& voter, Slot slot);
   void take_seat(const Voter& voter, Vote& vote);
   void recount(Voter& voter, auto change);
   void join(Voter& voter);
@@ -75,6 +79,7 @@ class Voters {
   absl::flat_hash_map<VehicleId, std::uint32_t> index_;
   absl::flat_hash_map<GroupId, std::uint32_t> members_;
   absl::flat_hash_map<SeatKey, Seat> seats_;
+  Tally without_group_;
   Instant earliest_expiry_ = Instant::max();
 };
 

@@ -1,0 +1,175 @@
+#include "fusion/clips.h"
+
+#include "base/contains.h"
+
+namespace harborline::fusion {
+namespace {
+
+using trust::Listing;
+using trust::Look;
+
+// A flood of reports doesn't shorten a clip.
+constexpr Duration kLeastSampleGap = 80ms;
+// No vehicle sees farther, so the search for testimony skips those beyond.
+constexpr float kFarthestWitnessM = 150;
+// A pair is of a track or a clip this near, and a moved object's claim is within the second.
+constexpr float kSamePlaceM = 3;
+constexpr float kMovedWithinM = 10;
+// A box this near the line of sight may have blocked it.
+constexpr float kNearSightLineM = 1.5F;
+
+bool is_listed(const Look& look) { return look.listing == Listing::kListed || look.listing == Listing::kOwnBody; }
+
+Sighting sighting_of(const trust::Figure& figure) {
+  return {figure.kind, figure.position, size_or_typical(figure.size, figure.kind),
+          figure.axis == Vec2{} ? std::nullopt : std::optional(degrees_of(heading_along(figure.axis)))};
+}
+
+const Look* nearest(std::span<const Look> looks, Vec2 place, float within_m, auto suits) {
+  const Look* best = nullptr;
+  for (const Look& look : looks) {
+    const float distance_m = norm(look.reference.position - place);
+    if (distance_m >= within_m || !suits(look)) continue;
+    within_m = distance_m;
+    best = &look;
+  }
+  return best;
+}
+
+// Those that contradict the suspect come first.
+std::vector<Testimony> testimonies(const Moment& moment, const Look& subject, FlagKind kind) {
+  const tracker::Tracks& tracks = moment.tracker.tracks();
+  const tracker::Slot slot = tracks.find(subject.object);
+  const Identity& suspect = moment.examination.sender;
+  std::vector<Testimony> against;
+  std::vector<Testimony> along;
+  for (const tracker::Voter& voter : moment.tracker.voters().all()) {
+    if (!voter.counted || voter.sender.group == suspect.group || (voter.sender.on_trial && !suspect.on_trial) ||
+        norm_squared(voter.standpoint - subject.reference.position) > square(kFarthestWitnessM))
+      continue;
+    const auto vote = std::ranges::find_if(voter.votes, [&](const tracker::Vote& one) {
+      return one.claim.slot == slot && tracks.holds(slot, one.generation);
+    });
+    if (vote == voter.votes.end() || vote->standing < tracker::Standing::kWitness) continue;
+    (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
+        .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
+    if (against.size() == kMaxTestimonies) break;
+  }
+  along.resize(std::min(along.size(), kMaxTestimonies - against.size()));
+  against.insert(against.end(), along.begin(), along.end());
+  return against;
+}
+
+// The boxes that come nearest to the line of sight.
+std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 place, const Look* subject) {
+  const Vec2 line = place - examination.position;
+  const float range_m = norm(line);
+  const Vec2 ahead = line * (1 / std::max(range_m, 0.1F));
+  std::vector<std::pair<float, const Look*>> near;
+  for (const Look& look : examination.looks) {
+    const trust::Figure& figure = look.reference;
+    const Vec2 offset = figure.position - examination.position;
+    const Size size = size_or_typical(figure.size, figure.kind);
+    const float clearance_m = std::abs(cross(offset, ahead)) -
+                              (std::abs(cross(figure.axis, ahead)) * size.length + size.width) / 2;
+    if (&look != subject && look.listing != Listing::kOwnBody && (look.others.seen > 0 || is_listed(look)) &&
+        dot(offset, ahead) > 0 && dot(offset, ahead) < range_m && clearance_m < kNearSightLineM)
+      near.emplace_back(clearance_m, &look);
+  }
+  std::ranges::sort(near);
+  near.resize(std::min(near.size(), kMaxOccluders));
+  std::vector<Sighting> boxes;
+  boxes.reserve(near.size());
+  for (const auto& [clearance_m, look] : near) boxes.push_back(sighting_of(look->reference));
+  return boxes;
+}
+
+EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
+  const trust::Examination& examination = moment.examination;
+  const sight::Reach& reach = moment.verdict.reach;
+  const auto is_real = [](const Look& look) { return look.others.seen > look.others.missed; };
+  const auto is_lone = [&](const Look& look) { return is_listed(look) && !is_real(look); };
+  const float within_m = kind == FlagKind::kAltered ? kMovedWithinM : kSamePlaceM;
+  const Look* subject = nearest(examination.looks, place, within_m,
+                                [&](const Look& look) { return is_real(look) != (kind == FlagKind::kPhantom); });
+  EvidenceSample sample{.standpoint = examination.position,
+                        .trust = moment.dossier.trust,
+                        .heading_deg = degrees_of(heading_along(examination.ahead)),
+                        .range_m = reach.range_m,
+                        .fov_deg = 2 * reach.half_fov_deg,
+                        .occluders = occluders(examination, place, subject)};
+  if (subject == nullptr) return sample;
+  sample.witnesses = testimonies(moment, *subject, kind);
+  if (is_real(*subject)) sample.reference = sighting_of(subject->reference);
+  const Look* claimed = is_listed(*subject)          ? subject
+                        : kind == FlagKind::kAltered ? nearest(examination.looks, place, within_m, is_lone)
+                                                     : nullptr;
+  if (claimed != nullptr) sample.claimed = sighting_of(claimed->claim);
+  return sample;
+}
+
+}  // namespace
+
+std::vector<Clips::Clip>::iterator Clips::find(Vec2 position, FlagKind kind) {
+  const auto distance_m = [&](const Clip& clip) {
+    return norm(clip.position - position) + static_cast<float>(clip.kind != kind);
+  };
+  const auto best = std::ranges::min_element(clips_, {}, distance_m);
+  return best != clips_.end() && distance_m(*best) < kSamePlaceM ? best : clips_.end();
+}
+
+std::vector<FlagEvidence> Clips::record(const Moment& moment) {
+  const std::vector<trust::Conviction>& convictions = moment.verdict.convictions;
+  std::vector<Clip> open;
+  for (const trust::Pair& pair : moment.dossier.pairs) {
+    const bool convicted = std::ranges::count(convictions, pair.serial, &trust::Conviction::serial) > 0;
+    if (!pair.second_tier() || (pair.serial != 0 && !convicted)) continue;
+    Clip& clip = open.emplace_back(Clip{pair.position, pair.kind()});
+    const auto last = find(pair.position - pair.velocity * moment.examination.elapsed_s, pair.kind());
+    if (last != clips_.end()) {
+      clip.samples = std::move(last->samples);
+      clips_.erase(last);
+    }
+    const bool due = clip.samples.empty() || moment.now - clip.samples.back().first >= kLeastSampleGap;
+    if (!(convicted || (due && pair.quiet_s == 0))) continue;
+    if (clip.samples.size() == kMaxEvidenceSamples) clip.samples.pop_front();
+    EvidenceSample& sample = clip.samples.emplace_back(moment.now, sample_of(moment, pair.position, pair.kind())).second;
+    sample.sum = pair.sum;
+    sample.pair_score = pair.score();
+  }
+  clips_ = std::move(open);
+  std::vector<FlagEvidence> flags;
+  flags.reserve(convictions.size());
+  for (const trust::Conviction& conviction : convictions) flags.push_back(evidence(moment, conviction));
+  return flags;
+}
+
+FlagEvidence Clips::evidence(const Moment& moment, const trust::Conviction& conviction) {
+  const Identity& suspect = moment.examination.sender;
+  FlagEvidence evidence{.flag = {.vehicle = suspect.vehicle,
+                                 .serial = conviction.serial,
+                                 .kind = conviction.kind,
+                                 .object = conviction.object,
+                                 .position = conviction.position,
+                                 .hold = conviction.hold,
+                                 .make = suspect.make,
+                                 .group = suspect.group}};
+  if (const auto clip = find(conviction.position, conviction.kind); clip != clips_.end()) {
+    for (const auto& [time, sample] : clip->samples)
+      evidence.samples.emplace_back(sample).before_flag = moment.now - time;
+  }
+  if (evidence.samples.empty() || evidence.samples.back().before_flag > 0s)
+    evidence.samples.push_back(sample_of(moment, conviction.position, conviction.kind));
+  // A refutation outlasts its witnesses' view by a moment.
+  std::vector<VehicleId>& witnessed_by = evidence.flag.witnessed_by;
+  for (auto sample = evidence.samples.rbegin(); sample != evidence.samples.rend() && witnessed_by.size() < 2;
+       ++sample) {
+    for (const Testimony& testimony : sample->witnesses) {
+      if (testimony.saw == (conviction.kind != FlagKind::kPhantom) && !contains(witnessed_by, testimony.vehicle))
+        witnessed_by.push_back(testimony.vehicle);
+    }
+  }
+  return evidence;
+}
+
+}  // namespace harborline::fusion

@@ -1,0 +1,40 @@
+// The last seconds of each second-tier pair, kept to explain a flag if one comes.
+#pragma once
+
+#include <deque>
+
+#include "model/evidence.h"
+#include "tracker/tracker.h"
+#include "trust/judge.h"
+
+namespace harborline::fusion {
+
+// A report that has just been judged.
+struct Moment {
+  const tracker::Tracker& tracker;
+  const trust::Examination& examination;
+  const trust::Verdict& verdict;
+  const trust::Dossier& dossier;
+  Instant now;
+};
+
+// One vehicle's clips.
+class Clips {
+ public:
+  // Adds a sample for each second-tier pair, and forgets the other clips. Returns the verdict's flags.
+  std::vector<FlagEvidence> record(const Moment& moment);
+
+ private:
+  struct Clip {
+    Vec2 position;  // Of its pair, at the last report.
+    FlagKind kind{};
+    std::deque<std::pair<Instant, EvidenceSample>> samples;
+  };
+
+  std::vector<Clip>::iterator find(Vec2 position, FlagKind kind);
+  FlagEvidence evidence(const Moment& moment, const trust::Conviction& conviction);
+
+  std::vector<Clip> clips_;
+};
+
+}  // namespace harborline::fusion

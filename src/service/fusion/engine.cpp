@@ -1,0 +1,150 @@
+#include "fusion/engine.h"
+
+#include "fusion/view_codec.h"
+#include "tracker/saved_tracks.h"
+#include "tracker/scene.h"
+
+namespace harborline::fusion {
+namespace {
+
+using tracker::in_seconds;
+
+// A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
+constexpr float kLongestAbsenceS = 5;
+// After a longer silence than this, a vehicle's alignment may be far out.
+constexpr float kAlignmentHoldsS = 1.5F;
+
+Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
+  const auto second_tier =
+      static_cast<std::uint32_t>(std::ranges::count_if(dossier.pairs, &trust::Pair::second_tier));
+  return {verdict.pairs_in_view, static_cast<std::uint32_t>(dossier.pairs.size()) - second_tier, second_tier};
+}
+
+}  // namespace
+
+Engine::Engine(const City& city, RegionId region, const trust::SensorModel& model,
+               std::unique_ptr<trust::Observer> observer)
+    : city_(city),
+      area_(city.tracked_area(region)),
+      tracker_(region, city.region_count()),
+      judge_(city, model, std::move(observer)) {}
+
+void Engine::expect(VehicleId vehicle) {
+  if (const tracker::Voter* voter = tracker_.voters().find(vehicle)) hint_items(voter->votes);
+}
+
+void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) {
+  place_report(arrival.sender, arrival.report, arrival.position,
+               city_.plane().north_heading_deg(arrival.position), arrival.measured, last_view_);
+  if (alignment.is_possible()) last_view_.realign(alignment);
+}
+
+Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier, Instant now) {
+  const auto [entry, fresh] = held_.try_emplace(arrival.sender.vehicle);
+  Held& held = entry->second;
+  const Duration elapsed = fresh ? arrival.report.measured - dossier.judged : arrival.measured - held.measured;
+  const float elapsed_s = std::clamp(in_seconds(elapsed), 0.0F, kLongestAbsenceS);
+  held.measured = arrival.measured;
+
+  tracker::View& view = last_view_;
+  const trust::Alignment last = dossier.bearings.alignment;
+  place(arrival, {last.shift, last.turn_rad, last.lead_s});
+  const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
+  const trust::Examination examination{arrival.sender,
+                                       arrival.report,
+                                       view.standpoint,
+                                       arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
+                                       elapsed_s,
+                                       {fit.close, fit.astray},
+                                       looks_.fill(tracker_, view, area_, now)};
+  trust::Verdict verdict = judge_.judge(examination, dossier);
+  dossier.judged = arrival.report.measured;
+  dossier.bearings.alignment =
+      verdict.lost ? trust::Alignment{}
+                   : trust::Alignment{view.alignment.shift, view.alignment.turn_rad, view.alignment.lead_s};
+  held.load = load_of(verdict, dossier);
+
+  Judgement judgement{verdict.lost ? std::nullopt : std::optional(committed),
+                      held.clips.record({tracker_, examination, verdict, dossier, now}),
+                      std::move(verdict.events)};
+  if (!verdict.lost && !committed.down_weighted()) looks_.list_misses(view.misses);
+  tracker_.update(view, judgement.stamp, now);
+  return judgement;
+}
+
+void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
+  const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
+  place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
+  if (voter != nullptr && arrival.measured < voter->measured) return tracker_.show(last_view_, now);
+  tracker_.locate(last_view_, voter == nullptr, now);
+  tracker_.update(last_view_, std::nullopt, now);
+}
+
+float Engine::last_reach_m() const {
+  float farthest = last_view_.misses.empty() ? 0 : square(trust::kLookRangeM);
+  for (const tracker::Claim& claim : last_view_.claims)
+    farthest = std::max(farthest, norm_squared(claim.position - last_view_.standpoint));
+  return std::sqrt(farthest) + tracker::kMostShiftM;
+}
+
+bool Engine::write_last_view(const Area& area, Bytes& out) const { return write_view(last_view_, area, out); }
+
+bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
+                       const std::optional<Stamp>& committed, Instant now) {
+  if (!read_view(vehicle, group, measured, view, foreign_view_)) return false;
+  tracker_.locate_aligned(foreign_view_, now);
+  tracker_.update(foreign_view_, committed, now);
+  return true;
+}
+
+void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now) {
+  if (read_view(vehicle, group, measured, view, foreign_view_)) tracker_.show(foreign_view_, now);
+}
+
+void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
+  if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().restamp(*voter, committed);
+}
+
+void Engine::expire_by(VehicleId vehicle, Instant latest) {
+  if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().expire_by(*voter, latest);
+}
+
+bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
+  tracker_.voters().expire(now);
+  cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
+  return !tracker_.overflows(now);
+}
+
+void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) {
+  list_contributors(tracker_.voters(), tracker_.tracks(), city_.scene_area(segment), now, out);
+}
+
+Load Engine::end_round(Instant now) {
+  tracker_.end_round(now);
+  judge_.end_round();
+  Load load;
+  absl::erase_if(held_, [&](const auto& entry) {
+    const Held& held = entry.second;
+    if (now - held.measured > tracker::kTrackLifetime) return true;
+    load = {load.pairs + held.load.pairs, load.sums + held.load.sums,
+            load.second_tier + held.load.second_tier};
+    return false;
+  });
+  return load;
+}
+
+void Engine::prepare_commit(Instant now, Bytes* out) {
+  tracker_.voters().expire(now);
+  weigh_existence(tracker_.tracks(), std::min(in_seconds(now - std::exchange(weighed_, now)) / kReportS, 1.0F));
+  if (out != nullptr) save_tracks(tracker_.tracks(), now, *out);
+}
+
+void Engine::committed() { commit_existence(tracker_.tracks()); }
+
+bool Engine::restore(ByteView saved, Duration age, Instant now) {
+  if (!tracker_.restore(saved, age, now)) return false;
+  held_.clear();
+  return true;
+}
+
+}  // namespace harborline::fusion

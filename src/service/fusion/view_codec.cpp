@@ -1,0 +1,146 @@
+#include "fusion/view_codec.h"
+
+#include "base/codec.h"
+#include "tracker/packing.h"
+#include "tracker/tally.h"
+
+namespace harborline::fusion {
+namespace {
+
+using tracker::Claim;
+using tracker::PackedSize;
+using tracker::PackedVec2;
+using tracker::quantise;
+
+constexpr float kSigmaStepsPerM = 50;
+constexpr float kAgeStepsPerS = 200;
+constexpr Duration kIntervalStep = 10ms;
+
+// Rows travel as arrays of these, copied whole: a view is made and read for most reports.
+struct PackedClaim {
+  ObjectId object;
+  PackedVec2 offset;
+  PackedVec2 velocity;
+  PackedSize size;
+  Heading heading;
+  std::uint8_t sigma;
+  std::uint8_t age;
+  ObjectClass kind;
+  std::uint8_t traits;  // From the low bit: has velocity, has heading, own body, sure, in parts, apart.
+};
+static_assert(sizeof(PackedClaim) == 20 && std::has_unique_object_representations_v<PackedClaim>);
+
+struct PackedMiss {
+  ObjectId object;
+  PackedVec2 offset;
+  std::uint8_t nats;
+  std::uint8_t covered;
+};
+constexpr std::size_t kMissBytes = offsetof(PackedMiss, covered) + 1;
+
+struct Head {
+  Vec2 standpoint;
+  tracker::Alignment alignment;
+  Heading ahead = 0;
+  std::uint8_t interval = 0;
+  bool displaced = false;
+  bool on_trial = false;
+  std::uint16_t claims = 0;
+
+  void fields(auto& io) { io(standpoint, alignment, ahead, interval, displaced, on_trial, claims); }
+};
+
+PackedClaim pack(const Claim& claim, Vec2 standpoint) {
+  return {claim.object,
+          PackedVec2::of(claim.position - standpoint),
+          PackedVec2::of(claim.velocity),
+          PackedSize::of(claim.size),
+          claim.heading,
+          quantise<std::uint8_t>(std::sqrt(claim.variance), kSigmaStepsPerM),
+          quantise<std::uint8_t>(claim.age_s, kAgeStepsPerS),
+          claim.kind,
+          static_cast<std::uint8_t>(claim.has_velocity | claim.has_heading << 1 | claim.own_body << 2 |
+                                    claim.sure << 3 | claim.in_parts << 4 | claim.apart << 5)};
+}
+
+Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
+  const auto trait = [&](int bit) { return (packed.traits >> bit & 1) != 0; };
+  const float sigma_m = static_cast<float>(packed.sigma) * (1 / kSigmaStepsPerM);
+  return {.position = standpoint + packed.offset.value(),
+          .velocity = packed.velocity.value(),
+          .size = packed.size.value(),
+          .variance = square(std::max(sigma_m, tracker::kSigmaFloorM)),
+          .age_s = static_cast<float>(packed.age) * (1 / kAgeStepsPerS),
+          .object = packed.object,
+          .kind = packed.kind <= ObjectClass::kLast ? packed.kind : ObjectClass::kUnknown,
+          .heading = packed.heading,
+          .has_velocity = trait(0),
+          .has_heading = trait(1),
+          .own_body = trait(2),
+          .sure = trait(3),
+          .in_parts = trait(4),
+          .apart = trait(5)};
+}
+
+}  // namespace
+
+bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
+  std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
+  std::uint8_t* end = rows.data();
+  Head head{view.standpoint, view.alignment,      view.ahead, static_cast<std::uint8_t>(view.interval / kIntervalStep),
+            view.displaced,  view.sender.on_trial};
+  for (const Claim& claim : view.claims) {
+    if (!area.contains(claim.position) && !area.contains(view.as_reported(claim.position))) continue;
+    const PackedClaim packed = pack(claim, view.standpoint);
+    end = std::copy_n(reinterpret_cast<const std::uint8_t*>(&packed), sizeof packed, end);
+    ++head.claims;
+  }
+  for (const tracker::Miss& miss : view.misses) {
+    if (!area.contains(miss.position)) continue;
+    const PackedMiss packed{miss.object, PackedVec2::of(miss.position - view.standpoint),
+                            quantise<std::uint8_t>(miss.nats, tracker::kStepsPerNat), miss.covered};
+    end = std::copy_n(reinterpret_cast<const std::uint8_t*>(&packed), kMissBytes, end);
+  }
+  if (end == rows.data()) return false;
+  Writer writer(out);
+  writer(head);
+  writer.append(rows.data(), end - rows.data());
+  return true;
+}
+
+bool read_view(VehicleId vehicle, GroupId group, Instant measured, ByteView bytes, tracker::View& view) {
+  Reader reader(bytes);
+  Head head;
+  reader(head);
+  const ByteView claims = reader.take(head.claims * sizeof(PackedClaim));
+  const ByteView misses = reader.rest();
+  if (!reader.ok() || head.claims > tracker::kMaxClaims || misses.size() % kMissBytes != 0 ||
+      misses.size() > kMaxMisses * kMissBytes || !head.alignment.is_possible() ||
+      !(norm(head.standpoint) < tracker::kMaxCoordinateM))
+    return false;
+  view.sender = {.vehicle = vehicle, .group = group, .on_trial = head.on_trial};
+  view.measured = measured;
+  view.alignment = head.alignment;
+  view.standpoint = head.standpoint;
+  view.ahead = head.ahead;
+  view.interval =
+      std::clamp<Duration>(head.interval * kIntervalStep, tracker::kShortestInterval, tracker::kLongestInterval);
+  view.displaced = head.displaced;
+  view.claims.clear();
+  for (std::size_t at = 0; at < claims.size(); at += sizeof(PackedClaim)) {
+    PackedClaim packed;
+    std::memcpy(&packed, &claims[at], sizeof packed);
+    view.claims.push_back(unpack(packed, view.standpoint));
+  }
+  view.misses.clear();
+  for (std::size_t at = 0; at < misses.size(); at += kMissBytes) {
+    PackedMiss packed;
+    std::memcpy(static_cast<void*>(&packed), &misses[at], kMissBytes);
+    view.misses.push_back({view.standpoint + packed.offset.value(), packed.object,
+                           static_cast<float>(packed.nats) / tracker::kStepsPerNat, tracker::kNoSlot,
+                           packed.covered != 0});
+  }
+  return true;
+}
+
+}  // namespace harborline::fusion
