@@ -29,7 +29,7 @@ Instant Framer::Reel::due(bool watched) const {
   return std::min(waiters.empty() ? Instant::max() : next_cut, watched ? next_publication : Instant::max());
 }
 
-Instant Framer::cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
+Instant Framer::cut_due(fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
   const bool watched = outlet.watched();
   Instant next = Instant::max();
   for (Reel& reel : reels_) {
@@ -39,7 +39,7 @@ Instant Framer::cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet,
   return next;
 }
 
-void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
+void Framer::cut(Reel& reel, fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
   reel.next_cut = next_beat(now.mono, kFrameGap);
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
   const bool publishing = outlet.watched() && reel.next_publication < reel.next_cut;

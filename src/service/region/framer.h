@@ -5,7 +5,7 @@
 #include "region/counters.h"
 #include "region/frame_number.h"
 #include "region/outlet.h"
-#include "trust/engine.h"
+#include "fusion/engine.h"
 
 namespace harborline::region {
 
@@ -23,7 +23,7 @@ class Framer {
 
   void await(SegmentId segment, Waiter waiter);
   // Cuts the frames that are due, and returns when the next will be.
-  Instant cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
+  Instant cut_due(fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
 
   // Confines the counters to a block above any that they have reached.
   void use_block(std::uint32_t block);
@@ -43,7 +43,7 @@ class Framer {
     Instant due(bool watched) const;
   };
 
-  void cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
+  void cut(Reel& reel, fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
   void count_answers(const Reel& reel, SceneRecord& frame, Instant now);
 
   Epoch epoch_;

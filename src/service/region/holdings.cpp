@@ -30,7 +30,7 @@ Held* Holdings::take_in(custody::Received received, Instant now) {
                    .dossier = std::move(*dossier), .came_with = stamp, .taken_in = now, .last_report = now});
 }
 
-std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody, Instant now) {
+std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody, Instant now) {
   std::size_t handed_off = 0;
   for (auto item = held_.begin(); item != held_.end();) {
     auto& [vehicle, held] = *item;
@@ -38,7 +38,7 @@ std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody,
       ++item;
       continue;
     }
-    engine.close(vehicle, held.dossier, now);
+    engine.close(vehicle);
     if (held.leaving_for) {
       custody.release(vehicle, encode(held.dossier), *held.leaving_for, now);
       ++handed_off;

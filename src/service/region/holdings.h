@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "custody/custody.h"
-#include "trust/engine.h"
+#include "fusion/engine.h"
 
 namespace harborline::region {
 
@@ -37,7 +37,7 @@ class Holdings {
   Held* take_in(custody::Received received, Instant now);
 
   // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
-  std::size_t send_off(trust::Engine& engine, custody::Custody& custody, Instant now);
+  std::size_t send_off(fusion::Engine& engine, custody::Custody& custody, Instant now);
 
   void save(Bytes& out) const;
   bool restore(ByteView saved, Instant now);

@@ -51,7 +51,7 @@ Neighbours::Neighbours(const City& city, RegionId self, Epoch epoch)
   for (const RegionId region : regions_around(city, self, 0)) neighbours_[region].adjoins = true;
 }
 
-void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Vec2 position) {
+void Neighbours::share(const fusion::Engine& engine, const ViewHeader& header, Vec2 position) {
   near_.clear();
   city_.regions_near(position, engine.last_reach_m(), near_);
   for (const RegionId region : near_) {
@@ -62,10 +62,6 @@ void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Ve
     if (!engine.write_last_view(*neighbour.tracked, view_)) continue;
     Writer{neighbour.views}(header, view_);
     anything_queued_ = true;
-    // As a repeat with no stamp, it casts no votes, and a node of release 0.1.0 passes over it.
-    view_.clear();
-    if (engine.write_last_moved(*neighbour.tracked, view_))
-      Writer{neighbour.views}(ViewHeader{header.vehicle, header.group, header.measured, std::nullopt}, view_);
   }
 }
 

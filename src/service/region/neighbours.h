@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "region/outlet.h"
-#include "trust/engine.h"
+#include "fusion/engine.h"
 
 namespace harborline::region {
 
@@ -18,7 +18,7 @@ class Neighbours {
   Neighbours(const City& city, RegionId self, Epoch epoch);
 
   // Queues the report that the engine fused last.
-  void share(const trust::Engine& engine, const ViewHeader& header, Vec2 position);
+  void share(const fusion::Engine& engine, const ViewHeader& header, Vec2 position);
   // Returns when the batch's stamps lapse, which may be past.
   Instant heard(RegionId from, const ViewBatch& batch, Instant now);
   // Follows heard(). False if earlier views were lost, or may have died with the sender's last leader.

@@ -7,7 +7,6 @@
 #include "region/frame_number.h"
 #include "region/rhythm.h"
 #include "region/round_keys.h"
-#include "trust/two_tier.h"
 
 namespace harborline::region {
 namespace {
@@ -25,7 +24,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       outlet_(outlet),
       counters_(counters),
       engine_(setup.city, setup.id, setup.model,
-              setup.make_examiner ? setup.make_examiner() : std::make_unique<trust::TwoTier>()),
+              setup.make_observer ? setup.make_observer() : nullptr),
       custody_(setup.id, setup.city.region_count(), committed, now.mono),
       archive_(committed),
       neighbours_(setup.city, setup.id, setup.epoch),
@@ -51,10 +50,8 @@ void Region::restore(const State& committed, Now now) {
   if (Reader tracks(value_of(committed, kTracksKey)); !tracks.rest().empty()) {
     WallTime saved;
     tracks(saved);
-    readable = readable && engine_.restore(tracks.rest(), now.wall - saved, now.mono);
+    engine_.restore(tracks.rest(), now.wall - saved, now.mono);
   }
-  if (const ByteView ladders = value_of(committed, kLaddersKey); !ladders.empty())
-    readable = readable && engine_.restore_ladders(ladders);
   if (!readable) throw Error("the stored state of region r{} can't be read", raw(setup_.id));
   note_own_stamps(now.mono);
 }
@@ -97,7 +94,7 @@ Instant Region::work(Now now) {
   if (!trusted(now.mono)) note_rival(now.mono);
   if (std::exchange(has_shed_, false)) note_unheard_reports(now.mono);
   if (shows_scenes) {
-    const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),
+    const FrameMarks marks{.degraded = !trusted(now.mono),
                            .truncated = incomplete_until_ > now.mono || neighbours_.any_overdue(now.mono),
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
@@ -131,7 +128,7 @@ void Region::publish_load(Now now) {
 
 Instant Region::commit_due() const {
   const Instant round_ends = next_beat(proposal_sent_, kRound, setup_.round_phase);
-  return commit_early_ || engine_.inheritance().wants_commit()
+  return commit_early_
              ? std::min(round_ends, proposal_sent_ + kEarlyCommitGap)
              : round_ends;
 }
@@ -169,7 +166,6 @@ void Region::save_round(Changes& changes, Now now) {
   changes.push_back({kDossiersKey, std::move(dossiers)});
   changes.push_back({kStampsKey, std::move(stamps)});
   changes.push_back({kTracksKey, std::move(tracks)});
-  changes.push_back({kLaddersKey, engine_.save_ladders()});
 }
 
 void Region::committed(Now now) {

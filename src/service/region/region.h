@@ -10,8 +10,6 @@
 
 namespace harborline::region {
 
-using ExaminerMaker = std::function<std::unique_ptr<trust::Examiner>()>;
-
 struct Setup {
   const City& city;
   const trust::SensorModel& model;
@@ -19,7 +17,7 @@ struct Setup {
   Epoch epoch{};
   Duration round_phase{};       // Spreads different nodes' commits over the round.
   bool durable = true;          // False where nothing can crash or be lost: no saved rounds, and no pulses.
-  ExaminerMaker make_examiner;  // For benchmarks. Empty means the two tiers.
+  trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
   bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };
 
@@ -68,7 +66,7 @@ class Region {
   bool needs_new_block() const { return framer_.nearly_exhausted(); }
   const Archive& archive() const { return archive_; }
   const Holdings& holdings() const { return holdings_; }
-  const trust::Load& load() const { return load_; }
+  const fusion::Load& load() const { return load_; }
 
  private:
   // An inquiry that the next commit will answer.
@@ -80,7 +78,7 @@ class Region {
   // region_reports.cpp
   std::optional<Refusal> fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
                               Now now);
-  std::optional<Stamp> judge(const trust::Arrival& arrival, const Stamp& weight, Held& held, Instant now);
+  std::optional<Stamp> judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Instant now);
   void fuse_views(RegionId from, const ViewBatch& batch, Now now);
   void fuse_view(RegionId from, const ViewHeader& header, ByteView view, Instant weight_until, Now now);
   void show_refused(ByteView view, WallTime measured, Refusal refusal, Now now);
@@ -106,7 +104,7 @@ class Region {
   Setup setup_;
   Outlet& outlet_;
   Counters& counters_;
-  trust::Engine engine_;
+  fusion::Engine engine_;
   custody::Custody custody_;
   Holdings holdings_;
   StampBook stamps_;
@@ -129,7 +127,7 @@ class Region {
   bool has_shed_ = false;     // A report has been dropped for overload since the last work().
   Instant next_round_;
   Instant next_load_record_;
-  trust::Load load_;
+  fusion::Load load_;
   LoadRecord second_;
 };
 

@@ -86,7 +86,7 @@ void Region::open_inquiry(VehicleId vehicle, Inquiry inquiry, Held* held, Now no
       finding.refusal = fmt::format("the vehicle's latest flag is number {}, not {}",
                                     held->dossier.flags_raised, inquiry.clearance->serial);
     } else if (inquiry.clearance && held->dossier.stamp().flags > 0) {
-      engine_.close(vehicle, held->dossier, now.mono);
+      engine_.close(vehicle);
       held->dossier.clear_flags();
       archive_.add(std::move(*inquiry.clearance));
       last_input_ = now.mono;

@@ -33,8 +33,6 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
 
   if (const auto refusal = fuse(sender, report, position, held, now)) {
     count_refusal(*refusal);
-    if (*refusal == Refusal::kTooFrequent && held != nullptr && visitor.floods_with(report.measured))
-      held->amend(trust::note_flood);
     // A resend, or a report overtaken by a newer one, adds nothing, but its vehicle still wants the scene.
     if (*refusal == Refusal::kTooFrequent || now.wall - report.measured > kOldestReport) return *refusal;
   } else {
@@ -73,7 +71,7 @@ std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report
   }
   if (held != nullptr) held->last_report = now.mono;
 
-  const trust::Arrival arrival{sender, report, position, place_in_time(report.measured, now)};
+  const fusion::Arrival arrival{sender, report, position, place_in_time(report.measured, now)};
   std::optional<Stamp> stamp;
   if (weight) {
     stamp = judge(arrival, *weight, *held, now.mono);
@@ -84,9 +82,9 @@ std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report
   return std::nullopt;
 }
 
-std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& weight, Held& held,
+std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held,
                                    Instant now) {
-  trust::Judgement judgement = engine_.judge(arrival, weight, held.dossier, now);
+  fusion::Judgement judgement = engine_.judge(arrival, weight, held.dossier, now);
   for (FlagEvidence& flag : judgement.flags) archive_.add(std::move(flag));
   commit_early_ |= !judgement.flags.empty();
   // This region's own stamp may date from an earlier visit, and neighbours may have shown a newer one since.
@@ -124,19 +122,12 @@ void Region::fuse_view(RegionId from, const ViewHeader& header, ByteView view, I
     commit_early_ |= !weight && header.stamp->down_weighted();
   }
   if (const auto refusal = visitor.admit(header.measured, header.stamp.has_value(), now))
-    return show_refused(view, header.measured, *refusal, now);
+    return engine_.show_view(header.vehicle, header.group, view, place_in_time(header.measured, now), now.mono);
   if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
   engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
                     now.mono);
   if (weight) engine_.expire_by(header.vehicle, weight_until);
   ++counters_.views;
-}
-
-// The neighbour accepted the report, so its objects must show. At a handoff, the vehicle's next report may
-// come straight here and overtake it. A repeat says where the sightings that alignment moved were reported.
-void Region::show_refused(ByteView view, WallTime measured, Refusal refusal, Now now) {
-  const auto placing = refusal == Refusal::kRepeated ? trust::Placing::kAsReported : trust::Placing::kAligned;
-  engine_.show_view(view, placing, place_in_time(measured, now), now.mono);
 }
 
 Instant Region::place_in_time(WallTime measured, Now now) {

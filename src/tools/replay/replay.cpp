@@ -30,9 +30,9 @@ std::size_t threads_for(const City& city) {
   return std::min({kLeastThreads + city.region_count() / kRegionsPerThread, kMostThreads, available_cores()});
 }
 
-Replay::Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner,
+Replay::Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer,
                Crew* crew)
-    : city_(city), model_(model), make_examiner_(std::move(make_examiner)), crew_(crew) {}
+    : city_(city), model_(model), make_observer_(std::move(make_observer)), crew_(crew) {}
 
 void Replay::feed(RecordedReport report) {
   if (ahead_) {
@@ -64,7 +64,7 @@ void Replay::start(WallTime time) {
            [&](std::size_t id) { city_.tracked_area(static_cast<RegionId>(id)); });
   for (std::size_t id = 0; id < city_.region_count(); ++id)
     stages_.push_back(
-        std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_examiner_));
+        std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_observer_));
 }
 
 void Replay::place(RecordedReport report, bool misdated) {

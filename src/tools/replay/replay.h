@@ -17,8 +17,8 @@ std::size_t threads_for(const City& city);
 class Replay {
  public:
   // The city, the model and the crew must outlive it. With no crew, all runs on the caller's thread.
-  // Examiners are made there, in order of region.
-  Replay(const City& city, const trust::SensorModel& model, region::ExaminerMaker make_examiner = {},
+  // Observers are made there, in order of region.
+  Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer = {},
          Crew* crew = nullptr);
 
   // In order of arrival. A vehicle is enrolled with the default profile and the group of its first report.
@@ -43,7 +43,7 @@ class Replay {
 
   const City& city_;
   const trust::SensorModel& model_;
-  region::ExaminerMaker make_examiner_;
+  trust::ObserverMaker make_observer_;
   Crew* crew_;
   std::vector<std::unique_ptr<Stage>> stages_;
   absl::flat_hash_map<std::string, Identity> enrolled_;

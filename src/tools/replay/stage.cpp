@@ -6,7 +6,7 @@
 namespace harborline::replay {
 
 Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
-             const region::ExaminerMaker& make_examiner)
+             const trust::ObserverMaker& make_observer)
     : id_(id),
       start_(start),
       now_(at(start)),
@@ -15,7 +15,7 @@ Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, Wal
                .id = id,
                .epoch = Epoch{1},
                .durable = false,
-               .make_examiner = make_examiner},
+               .make_observer = make_observer},
               {}, now_.mono, *this, counters_, now_),
       due_(now_.mono) {}
 

@@ -19,7 +19,7 @@ class Stage : private region::Outlet {
   };
 
   Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
-        const region::ExaminerMaker& make_examiner);
+        const trust::ObserverMaker& make_observer);
 
   bool has_work_by(WallTime time) const;
   // Roughly how long the next run will take.
