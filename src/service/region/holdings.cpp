@@ -19,7 +19,7 @@ Held* Holdings::find(VehicleId vehicle) {
 
 Held* Holdings::take_in(custody::Received received, Instant now) {
   changed_ = true;
-  auto dossier = received.dossier.empty() ? trust::Dossier{} : decode<trust::Dossier>(received.dossier);
+  auto dossier = received.dossier.empty() ? trust::Dossier{} : trust::read_dossier(received.dossier);
   if (!dossier) {
     unreadable_[received.vehicle] = std::move(received.dossier);
     return nullptr;
@@ -40,10 +40,10 @@ std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody
     }
     engine.close(vehicle);
     if (held.leaving_for) {
-      custody.release(vehicle, encode(held.dossier), *held.leaving_for, now);
+      custody.release(vehicle, trust::stored(held.dossier), *held.leaving_for, now);
       ++handed_off;
     } else {
-      custody.park(vehicle, encode(held.dossier), now);
+      custody.park(vehicle, trust::stored(held.dossier), now);
     }
     index_.erase(vehicle);
     item = held_.erase(item);
@@ -56,8 +56,7 @@ void Holdings::save(Bytes& out) const {
   Writer writer(out);
   Bytes dossier;
   for (const auto& [vehicle, held] : held_) {
-    dossier.clear();
-    Writer{dossier}(held.dossier);
+    dossier = trust::stored(held.dossier);
     writer(vehicle, dossier);
   }
   for (const auto& [vehicle, bytes] : unreadable_) writer(vehicle, bytes);

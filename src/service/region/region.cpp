@@ -140,7 +140,7 @@ Changes Region::prepare_commit(Now now) {
   commit_early_ = false;
 
   for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
-    if (const Held* held = holdings_.find(vehicle)) finding.dossier = encode(held->dossier);
+    if (const Held* held = holdings_.find(vehicle)) finding.dossier = trust::stored(held->dossier);
     proposed_findings_.push_back(std::move(finding));
   }
   counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
