@@ -1,0 +1,22 @@
+// Picks slots out of a table of tracks with no branch to mispredict.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "tracker/view.h"
+
+namespace harborline::tracker {
+
+// One for each slot: 1 if it passed some test, and otherwise 0. Zeros pad it to a multiple of kMarksAtOnce.
+using Marks = std::vector<std::uint8_t>;
+inline constexpr std::size_t kMarksAtOnce = 8;
+
+// Makes room for the marks of `slots`, and returns where to put them.
+std::uint8_t* clear_marks(Marks& marks, std::size_t slots);
+
+// In rising order.
+void list_marked(const Marks& marks, std::vector<Slot>& out);
+
+}  // namespace harborline::tracker
