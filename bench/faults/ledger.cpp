@@ -15,7 +15,7 @@ T readable(std::optional<T> value) {
   return std::move(*value);
 }
 
-trust::Dossier dossier_in(ByteView bytes) { return readable(decode<trust::Dossier>(bytes)); }
+trust::Dossier dossier_in(ByteView bytes) { return readable(trust::read_dossier(bytes)); }
 
 float suspicion_in(const trust::Dossier& dossier) {
   float nats = dossier.slow_sum;

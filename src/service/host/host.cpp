@@ -80,7 +80,7 @@ void Host::retire(Now now) {
 
 void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) {
   const bool new_map_or_model = cluster->map_generation != context_.cluster->map_generation ||
-                                encode(cluster->sensor_model) != encode(context_.cluster->sensor_model);
+                                cluster->sensor_model != context_.cluster->sensor_model;
   context_.cluster = std::move(cluster);
   door_.gateway().revocations_changed();
   registers_.placement_changed(expected_regions(context_), now.mono);

@@ -53,14 +53,14 @@ void fit_clear_nats(std::span<const Sample> samples, MakeModel& model) {
   for (const Sample& sample : samples) {
     const sight::View& view = sample.view;
     const auto family = static_cast<std::size_t>(view[sight::kFamily]);
-    const float near_m = is_small(static_cast<trust::Family>(family)) ? 20 : 45;
+    const float near_m = is_small(static_cast<Family>(family)) ? 20 : 45;
     if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kRangeM] > near_m ||
         view[sight::kInsideListM] < 2)
       continue;
     open[family].emplace_back(sight::odds_of_seeing_nats(model.forest, view), sample.weight);
     weights[family] += sample.weight;
   }
-  for (std::size_t family = 0; family < trust::kFamilyCount; ++family) {
+  for (std::size_t family = 0; family < kFamilyCount; ++family) {
     std::ranges::sort(open[family]);
     double below = 0;
     for (const auto& [nats, weight] : open[family]) {

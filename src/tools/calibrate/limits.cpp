@@ -3,7 +3,6 @@
 namespace harborline::calibrate {
 namespace {
 
-using trust::Family;
 using trust::Lie;
 
 constexpr double kDriveS = 600;
@@ -40,7 +39,7 @@ double rare_length_s(std::vector<float> longest_s, double drives, double budget)
 
 void fit_limits(const MakeRecord& record, trust::MakeModel& model) {
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
-    for (std::size_t family = 0; family < trust::kFamilyCount; ++family) {
+    for (std::size_t family = 0; family < kFamilyCount; ++family) {
       std::vector<float> longest_s;
       longest_s.reserve(record.drives.size());
       for (const auto& [drive, runs] : record.drives) longest_s.push_back(runs[lie][family]);

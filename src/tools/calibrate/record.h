@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "city/city.h"
 #include "replay/crew.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"

@@ -5,7 +5,6 @@
 namespace harborline::calibrate {
 namespace {
 
-using trust::Family;
 using trust::Lie;
 
 constexpr float kEncounterS = 15;
@@ -27,7 +26,7 @@ std::string summary_of(const Calibration& calibration) {
                         fmt::join(trust::kFamilyNames, ""));
     for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
       text += fmt::format("  {:<14}", trust::kLieNames[lie]);
-      for (std::size_t family = 0; family < trust::kFamilyCount; ++family) {
+      for (std::size_t family = 0; family < kFamilyCount; ++family) {
         const bool boxed = lie == raw(Lie::kResized) || lie == raw(Lie::kTurned);
         const bool judged = !boxed || !is_small(static_cast<Family>(family));
         text +=

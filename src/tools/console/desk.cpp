@@ -124,7 +124,7 @@ std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question
     throw Error("the vehicle's home or holder region did not answer{}. See `harborline status`",
                 if_unanswered);
   if (held->dossier.empty()) return std::nullopt;
-  auto dossier = decode<trust::Dossier>(held->dossier);
+  auto dossier = trust::read_dossier(held->dossier);
   if (!dossier) throw Error("the dossier is in a form that this version can't read");
   return HeldDossier{vehicle, held->holder, std::move(*dossier)};
 }

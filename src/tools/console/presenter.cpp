@@ -91,10 +91,12 @@ Json Presenter::evidence(const LedgerFlag& entry, const FlagEvidence& clip) {
 
 Json Presenter::pair(const trust::Pair& disagreement) const {
   constexpr std::array kTiers{"screened", "second", "flagged"};
-  Json json{{"tier", kTiers.at(raw(disagreement.tier))},
-            {"kind", name_of(disagreement.kind)},
+  Json json{{"tier", kTiers.at(disagreement.serial != 0     ? 2
+                               : disagreement.second_tier() ? 1
+                                                            : 0)},
+            {"kind", name_of(disagreement.kind())},
             {"class", name_of(disagreement.object)},
-            {"sum", rounded(disagreement.against, 100)},
+            {"sum", rounded(disagreement.sum, 100)},
             {"pair_score", rounded(disagreement.score(), 100)}};
   json.update(place(disagreement.position));
   return json;
