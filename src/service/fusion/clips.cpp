@@ -47,10 +47,11 @@ std::vector<Testimony> testimonies(const Moment& moment, const Look& subject, Fl
     if (!voter.counted || voter.sender.group == suspect.group || (voter.sender.on_trial && !suspect.on_trial) ||
         norm_squared(voter.standpoint - subject.reference.position) > square(kFarthestWitnessM))
       continue;
-    const auto vote = std::ranges::find_if(voter.votes, [&](const tracker::Vote& one) {
-      return one.claim.slot == slot && tracks.holds(slot, one.generation);
-    });
-    if (vote == voter.votes.end() || vote->standing < tracker::Standing::kWitness) continue;
+    const auto is_on_it = [&](const tracker::Vote& one) { return one.slot == slot && tracks.holds(slot, one.generation); };
+    const auto sighting = std::ranges::find_if(voter.sightings, is_on_it);
+    const auto miss = std::ranges::find_if(voter.misses, is_on_it);
+    const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting : miss != voter.misses.end() ? &*miss : nullptr;
+    if (vote == nullptr || vote->standing < tracker::Standing::kWitness) continue;
     (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
         .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
     if (against.size() == kMaxTestimonies) break;

@@ -30,7 +30,10 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
       judge_(city, model, std::move(observer)) {}
 
 void Engine::expect(VehicleId vehicle) {
-  if (const tracker::Voter* voter = tracker_.voters().find(vehicle)) hint_items(voter->votes);
+  const tracker::Voter* voter = tracker_.voters().find(vehicle);
+  if (voter == nullptr) return;
+  hint_items(voter->misses);
+  hint_items(voter->sightings);
 }
 
 void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) {

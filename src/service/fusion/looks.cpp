@@ -118,11 +118,12 @@ std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view
                                                                              : 0s) < tracker::kThinnedVehicleS;
   tracker::Tracks& tracks = tracker.tracks();
   tracks.near(Bounds::around(view.standpoint, trust::kLookRangeM), onlooker.instant, near_);
-  std::erase_if(near_, [&](Slot slot) {
-    const Vec2 position = tracks.position(slot, onlooker.instant);
-    return (tracker.matches().claim_on(slot) >= 0) | !area.contains(position) |
-           (norm_squared(position - view.standpoint) > square(trust::kLookRangeM));
+  const tracker::Tracks::Forecast forecast = tracks.forecast(onlooker.instant);
+  tracker::keep_if(near_, [&](Slot slot) {
+    return (tracker.matches().claim_on(slot) < 0) &
+           (norm_squared(forecast[slot] - view.standpoint) < square(trust::kLookRangeM));
   });
+  tracker::keep_if(near_, [&](Slot slot) { return area.contains(forecast[slot]); });
   const auto fetch = [&](std::size_t index) { tracks.hint_standing(near_[index]); };
   visit_fetching(near_.size(), fetch, [&](std::size_t index) {
     const Slot slot = near_[index];

@@ -45,7 +45,7 @@ float reach_m(const Claim& claim) {
   const float length_m = length_of(claim);
   // A gate is at least a metre, so this bounds what the claim's variance adds to it.
   const float reach = std::min(kGateVariances * claim.variance / 2, 1.5F);
-  return claim.own_body || length_m >= kLongestCarM ? length_m / 2 + reach : reach;
+  return reach + length_m / 2 * static_cast<float>(claim.own_body | (length_m >= kLongestCarM));
 }
 
 // A report doesn't name its sender's class, so any that could carry a sensor will do.
@@ -107,7 +107,7 @@ void join(Claim& whole, const Claim& part, Vec2 axis) {
 }  // namespace
 
 void Associator::Options::offer(const Option& option) {
-  if (option.cost >= best.back().cost) return;
+  if (option.cost >= (count == kMostOptions ? best.back().cost : kNoFit)) return;
   std::size_t place = std::min(count, kMostOptions - 1);
   count = place + 1;
   for (; place > 0 && best[place - 1].cost > option.cost; --place) best[place] = best[place - 1];
@@ -119,24 +119,17 @@ void Associator::begin(const Voter& voter, Instant now) {
   now_ = now;
   holds_a_spot_ = false;
   lone_movers_.clear();
-  last_vote_on_.resize(tracks_.slots());
+  last_vote_on_.assign(tracks_.slots(), -1);
   const float since_s = in_seconds(now - voter.instant);
-  for (std::size_t index = 0; index < voter.votes.size(); ++index) {
-    const Vote& vote = voter.votes[index];
-    if (!vote.seen) break;
-    if (!tracks_.holds(vote.claim.slot, vote.generation)) continue;
-    last_vote_on_[vote.claim.slot] = static_cast<std::uint16_t>(index);
-    const Track& track = tracks_[vote.claim.slot];
+  for (std::int16_t index = 0; index < std::ssize(voter.sightings); ++index) {
+    const SeenVote& vote = voter.sightings[index];
+    if (!tracks_.holds(vote.slot, vote.generation)) continue;
+    last_vote_on_[vote.slot] = index;
+    const Track& track = tracks_[vote.slot];
     holds_a_spot_ |= vote.claim.own_body && track.occupant == voter.sender.vehicle;
-    if (track.tally.reporters == 0 && norm_squared(vote.claim.velocity * since_s) > square(kBeliedAfterM))
+    if ((track.tally.reporters == 0) & (norm_squared(vote.claim.velocity * since_s) > square(kBeliedAfterM)))
       lone_movers_.push_back(&vote);
   }
-}
-
-const Vote* Associator::last_vote(Slot slot) const {
-  if (slot >= last_vote_on_.size() || last_vote_on_[slot] >= voter_->votes.size()) return nullptr;
-  const Vote& vote = voter_->votes[last_vote_on_[slot]];
-  return vote.seen && vote.claim.slot == slot && tracks_.holds(slot, vote.generation) ? &vote : nullptr;
 }
 
 // Class, velocity and support only choose between tracks. None of them shuts a gate, so a false one still
@@ -153,7 +146,7 @@ float Associator::preference(const Claim& claim, Slot slot) const {
     cost += std::min(std::max(surprise, 0.0F) * kCostPerSquaredMps, kMostVelocityCost);
   }
   if (!small) return cost;
-  const Vote* last = last_vote(slot);
+  const SeenVote* last = last_vote(slot);
   if (last == nullptr) return cost + kContinuityCost;
   const Vec2 expected = last->claim.position + tracks_.velocity(slot) * in_seconds(instant_ - voter_->instant);
   return cost + std::min(norm_squared(claim.position - expected), kContinuityCost);
@@ -187,36 +180,88 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   return option;
 }
 
+// No step here branches on a distance, which a processor could not predict.
 void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
   Bounds bounds;
+  std::array<Vec2, 64> places;
   std::array<float, 64> reaches_m;
   for (std::size_t bit = 0; bit < batch.size(); ++bit) {
+    places[bit] = view.claims[batch[bit]].position;
     reaches_m[bit] = reach_m(view.claims[batch[bit]]) + slack_m_;
-    bounds.add(Bounds::around(view.claims[batch[bit]].position, reaches_m[bit]));
+    bounds.add(Bounds::around(places[bit], reaches_m[bit]));
   }
   Strips columns(bounds.low.x, bounds.high.x);
   Strips rows(bounds.low.y, bounds.high.y);
   for (std::size_t bit = 0; bit < batch.size(); ++bit) {
-    columns.add(bit, view.claims[batch[bit]].position.x, reaches_m[bit]);
-    rows.add(bit, view.claims[batch[bit]].position.y, reaches_m[bit]);
+    columns.add(bit, places[bit].x, reaches_m[bit]);
+    rows.add(bit, places[bit].y, reaches_m[bit]);
   }
   columns.finish();
   rows.finish();
-  const auto offer = [&](Slot slot, Vec2 position, float extra_cost) {
+
+  tracks_.near(bounds, instant_, near_);
+  const Tracks::Forecast forecast = tracks_.forecast(instant_);
+  leads_.resize(std::max(leads_.size(), near_.size()));
+  Lead* last = leads_.data();
+  for (const Slot slot : near_) {
+    const Vec2 position = forecast[slot];
     const float reach = tracks_.reach_m(slot);
-    std::uint64_t claims = columns.overlapping(position.x, reach) & rows.overlapping(position.y, reach);
+    *last = {columns.overlapping(position.x, reach) & rows.overlapping(position.y, reach), slot};
+    last += last->claims != 0;
+  }
+  // Each pass takes one claim from every lead.
+  while (last != leads_.data()) {
+    const std::span<const Lead> leads(leads_.data(), last);
+    const std::size_t found = candidates_.size();
+    candidates_.resize(found + leads.size());
+    Candidate* end = &candidates_[found];
+    last = leads_.data();
+    for (const auto [claims, slot] : leads) {
+      const int bit = std::countr_zero(claims);
+      *end = {norm_squared(places[bit] - forecast[slot]), slot, batch[bit]};
+      end += end->squared_m < square(tracks_.reach_m(slot) + reaches_m[bit]);
+      *last = {claims & (claims - 1), slot};
+      last += last->claims != 0;
+    }
+    candidates_.resize(end - candidates_.data());
+  }
+  // Only this vehicle says that they move, so they may still be where they were.
+  for (const SeenVote* vote : lone_movers_) {
+    const Vec2 was = vote->claim.position;
+    std::uint64_t claims = columns.overlapping(was.x, 0) & rows.overlapping(was.y, 0);
     for (; claims != 0; claims &= claims - 1) {
       const int bit = std::countr_zero(claims);
-      if (norm_squared(view.claims[batch[bit]].position - position) > square(reach + reaches_m[bit])) continue;
-      Option option = price(view, batch[bit], slot, position);
-      option.cost += extra_cost;
-      options_[batch[bit]].offer(option);
+      if (norm_squared(places[bit] - was) < square(kUnlikeGateM))
+        candidates_.push_back({kWhereItWas, vote->slot, batch[bit]});
     }
-  };
-  tracks_.near(bounds, instant_, near_);
-  for (const Slot slot : near_) offer(slot, tracks_.position(slot, instant_), 0);
-  // Only this vehicle says that they move, so they may still be where they were.
-  for (const Vote* vote : lone_movers_) offer(vote->claim.slot, vote->claim.position, kExtentCost);
+  }
+}
+
+// Most claims are right on one track that no other is near, and need no price.
+void Associator::price_contested(View& view) {
+  suitors_.assign(tracks_.slots(), 0);
+  choices_.assign(view.claims.size(), 0);
+  for (const Candidate& candidate : candidates_) {
+    ++suitors_[candidate.slot];
+    ++choices_[candidate.claim];
+  }
+  keep_if(candidates_, [&](const Candidate& candidate) {
+    const bool sure = (candidate.squared_m < square(kUnlikeGateM)) & (suitors_[candidate.slot] == 1) &
+                      (choices_[candidate.claim] == 1) & (claim_on_[candidate.slot] < 0);
+    view.claims[candidate.claim].slot = sure ? candidate.slot : kNoSlot;
+    claim_on_[candidate.slot] = sure ? candidate.claim : claim_on_[candidate.slot];
+    return !sure;
+  });
+  keep_if(unmatched_, [&](std::int16_t index) { return view.claims[index].slot == kNoSlot; });
+  options_.resize(std::max(options_.size(), view.claims.size()));
+  for (const std::int16_t index : unmatched_) options_[index].count = 0;
+  for (const Candidate& candidate : candidates_) tracks_.hint_standing(candidate.slot);
+  for (const auto [squared_m, slot, index] : candidates_) {
+    const bool stayed = squared_m == kWhereItWas;
+    Option option = price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
+    option.cost += stayed ? kExtentCost : 0;
+    options_[index].offer(option);
+  }
 }
 
 void Associator::take(View& view, const Option& option) {
@@ -272,20 +317,27 @@ void Associator::match(View& view, float slack_m) {
   slack_m_ = slack_m;
   has_parts_ = false;
   claim_on_.assign(tracks_.slots(), kUnclaimed);
-  options_.assign(view.claims.size(), {});
   unmatched_.clear();
+  candidates_.clear();
+  for (Claim& claim : view.claims) {
+    claim.slot = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
+    claim.by_extent = false;
+    if (claim.slot != kNoSlot) hint(tracks_[claim.slot]);
+  }
   for (std::int16_t index = 0; index < std::ssize(view.claims); ++index) {
     Claim& claim = view.claims[index];
-    claim.slot = kNoSlot;
-    const Slot known = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
-    if (known != kNoSlot && claim_on_[known] < 0) {
-      const Option option = price(view, index, known, tracks_.position(known, instant_));
+    if (const Slot known = std::exchange(claim.slot, kNoSlot); known != kNoSlot && claim_on_[known] < 0) {
+      const Vec2 position = tracks_.position(known, instant_);
+      const bool sure = norm_squared(claim.position - position) < square(kUnlikeGateM);
+      const Option option = sure ? Option{0, known, index} : price(view, index, known, position);
       if (option.cost < kNoFit) take(view, option);
     }
     if (claim.slot == kNoSlot) unmatched_.push_back(index);
   }
+  if (unmatched_.empty()) return;
   for (std::size_t first = 0; first < unmatched_.size(); first += 64)
     gather(view, std::span(unmatched_).subspan(first, std::min<std::size_t>(64, unmatched_.size() - first)));
+  price_contested(view);
   assign_cheapest_first(view);
   for (const std::int16_t index : unmatched_) {
     for (const Option& option : options_[index].all()) {
@@ -301,21 +353,20 @@ void Associator::join_parts(View& view) {
     if (slot == kNoSlot || claim_on_[slot] == static_cast<int>(index)) continue;
     join(view.claims[claim_on_[slot]], view.claims[index], tracks_[slot].axis());
     view.claims[index] = view.claims.back();
-    options_[index] = options_.back();
     view.claims.pop_back();
-    options_.pop_back();
     if (index < view.claims.size()) assign(view, index);
   }
 }
 
 void Associator::assign(const View& view, std::size_t index) {
   claim_on_.resize(tracks_.slots(), kUnclaimed);
+  last_vote_on_.resize(tracks_.slots(), -1);
   if (view.claims[index].slot != kNoSlot) claim_on_[view.claims[index].slot] = static_cast<std::int16_t>(index);
 }
 
 void Associator::rivals(const View& view, std::vector<Rivals>& out) const {
   out.clear();
-  for (std::size_t index = 0; index < options_.size(); ++index) {
+  for (const std::int16_t index : unmatched_) {
     const Slot taken = view.claims[index].slot;
     for (const Option& option : options_[index].all()) {
       if (option.slot != taken && taken != kNoSlot) out.push_back({taken, option.slot});

@@ -26,12 +26,15 @@ class Associator {
   void assign(const View& view, std::size_t index);
 
   // The index of the claim on a track, or a negative number.
-  int claim_on(Slot slot) const { return slot < claim_on_.size() ? claim_on_[slot] : kUnclaimed; }
+  int claim_on(Slot slot) const { return claim_on_[slot]; }
   // Whether a sighting that went to another track might as well be of this one.
   bool is_excused(Slot slot) const { return claim_on(slot) == kExcused; }
   void excuse(Slot slot) { claim_on_[slot] = kExcused; }
   // The sighting of this track in the voter's last report, or null.
-  const Vote* last_vote(Slot slot) const;
+  const SeenVote* last_vote(Slot slot) const {
+    const int index = last_vote_on_[slot];
+    return index >= 0 ? &voter_->sightings[index] : nullptr;
+  }
   // The tracks that the claim might have been of, besides its own.
   void rivals(const View& view, std::vector<Rivals>& out) const;
 
@@ -41,6 +44,7 @@ class Associator {
   // More helps only in a denser crowd than any street has, and lets a heap of sightings cost more.
   static constexpr std::size_t kMostOptions = 4;
   static constexpr float kNoFit = 1e9F;
+  static constexpr float kWhereItWas = 2e9F;  // In place of a distance from where the track is now.
 
   struct Option {
     float cost = kNoFit;
@@ -58,7 +62,20 @@ class Associator {
     void offer(const Option& option);
   };
 
+  // A claim near enough to a track that it may be in its gate.
+  struct Candidate {
+    float squared_m = 0;
+    Slot slot = kNoSlot;
+    std::int16_t claim = 0;
+  };
+  // A track, and the bits of a batch's claims whose strips it shares.
+  struct Lead {
+    std::uint64_t claims = 0;
+    Slot slot = kNoSlot;
+  };
+
   void gather(const View& view, std::span<const std::int16_t> batch);
+  void price_contested(View& view);
   Option price(const View& view, std::int16_t index, Slot slot, Vec2 position) const;
   float preference(const Claim& claim, Slot slot) const;
   void take(View& view, const Option& option);
@@ -71,13 +88,19 @@ class Associator {
   float slack_m_ = 0;
   bool holds_a_spot_ = false;
   bool has_parts_ = false;
-  std::vector<std::uint16_t> last_vote_on_;  // By slot. Entries from earlier views remain.
-  std::vector<const Vote*> lone_movers_;     // Last sightings of fast objects that nobody else lists.
+  std::vector<const SeenVote*> lone_movers_;  // Last sightings of fast objects that nobody else lists.
+  // These four are by slot.
+  std::vector<std::int16_t> last_vote_on_;
   std::vector<std::int16_t> claim_on_;
-  std::vector<float> least_cost_;  // By slot.
+  std::vector<std::uint16_t> suitors_;
+  std::vector<float> least_cost_;
+  // These two are by claim.
+  std::vector<std::uint16_t> choices_;
+  std::vector<Options> options_;
   std::vector<std::int16_t> unmatched_;
   std::vector<Slot> near_;
-  std::vector<Options> options_;
+  std::vector<Lead> leads_;
+  std::vector<Candidate> candidates_;
   std::vector<Option> contested_;
 };
 

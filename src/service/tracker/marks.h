@@ -19,4 +19,15 @@ std::uint8_t* clear_marks(Marks& marks, std::size_t slots);
 // In rising order.
 void list_marked(const Marks& marks, std::vector<Slot>& out);
 
+// Keeps the items that pass the test, in order. It suits a test whose outcome is hard to predict.
+template <class Item>
+void keep_if(std::vector<Item>& items, auto test) {
+  Item* end = items.data();
+  for (const Item item : items) {
+    *end = item;
+    end += test(item);
+  }
+  items.resize(end - items.data());
+}
+
 }  // namespace harborline::tracker

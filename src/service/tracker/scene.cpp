@@ -84,10 +84,10 @@ void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, I
   out.clear();
   const Marks& inside = tracks.inside(area, now);
   const auto is_inside = [&](const Vote& vote) {
-    return inside[vote.claim.slot] && tracks.holds(vote.claim.slot, vote.generation);
+    return inside[vote.slot] && tracks.holds(vote.slot, vote.generation);
   };
   for (const Voter& voter : voters.all()) {
-    if (now <= voter.expires && (area.contains(voter.standpoint) || std::ranges::any_of(voter.votes, is_inside)))
+    if (now <= voter.expires && (area.contains(voter.standpoint) || std::ranges::any_of(voter.sightings, is_inside) || std::ranges::any_of(voter.misses, is_inside)))
       out.push_back({voter.sender.vehicle, voter.stamp, voter.standpoint});
   }
 }

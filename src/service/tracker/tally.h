@@ -21,20 +21,24 @@ enum class Standing : std::uint8_t {
   kOnTrial,
 };
 
-// A claim or a miss, as it stands on a track.
+// What a vehicle says of one track. A miss is no more than this.
 struct Vote {
-  Claim claim;  // Its velocity is derived if none was given. A miss has only a slot.
+  Slot slot = kNoSlot;
+  std::uint16_t generation = 0;
+  Standing standing{};
+  bool seen = false;  // If so, it is a SeenVote.
+  bool covered = false;
+  std::uint8_t nats = 0;
+};
+
+struct SeenVote : Vote {
+  Claim claim;  // Its velocity is derived if none was given.
   float velocity_variance = 0;
   std::int32_t position_weight = 0;
   std::int32_t velocity_weight = 0;
   std::int32_t size_weight = 0;
   std::int32_t heading_weight = 0;
-  std::int16_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
-  std::uint16_t generation = 0;
-  std::uint8_t nats = 0;
-  Standing standing{};
-  bool seen = false;
-  bool covered = false;
+  std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
 };
 
 // What independent witnesses say of whether an object is there.
@@ -52,16 +56,15 @@ struct Ballot {
   std::int32_t precision = 0;
 
   // `sign` is 1 to add the vote and -1 to take it out.
+  void count(const SeenVote& vote, int trust, int sign) {
+    seen += sign;
+    sure += sign * vote.claim.sure;
+    sized += sign * (vote.size_weight > 0);
+    in_parts += sign * vote.claim.in_parts;
+    seen_trust += sign * trust;
+    precision += sign * vote.precision;
+  }
   void count(const Vote& vote, int trust, int sign) {
-    if (vote.seen) {
-      seen += sign;
-      sure += sign * vote.claim.sure;
-      sized += sign * (vote.size_weight > 0);
-      in_parts += sign * vote.claim.in_parts;
-      seen_trust += sign * trust;
-      precision += sign * vote.precision;
-      return;
-    }
     missed += sign;
     covered += sign * vote.covered;
     missed_trust += sign * trust;
@@ -113,11 +116,14 @@ struct Tally {
   WeightedSum<4> heading;  // The axis at twice its angle, where a half turn is none, and the direction.
   Ballot on_trial;
 
-  void count(const Vote& vote, int trust, Instant instant, int sign) {
-    const bool witness = vote.standing == Standing::kWitness;
-    if (witness) ballot.count(vote, trust, sign);
+  void count_in_ballot(const auto& vote, int trust, int sign) {
+    if (vote.standing == Standing::kWitness) ballot.count(vote, trust, sign);
     if (vote.standing == Standing::kOnTrial) on_trial.count(vote, trust, sign);
-    if (!vote.seen) return;
+  }
+  void count(const Vote& miss, int trust, Instant /*instant*/, int sign) { count_in_ballot(miss, trust, sign); }
+  [[gnu::always_inline]] void count(const SeenVote& vote, int trust, Instant instant, int sign) {
+    count_in_ballot(vote, trust, sign);
+    const bool witness = vote.standing == Standing::kWitness;
     const Claim& claim = vote.claim;
     const auto weighed = [&](std::int64_t weight) {
       return sign * ((weight * (witness ? trust : 1) + (1 << kTrustBits) - 1) >> kTrustBits);

@@ -45,9 +45,9 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
-  associator_.join_parts(view);
   spawn_unmatched(view, now);
   note_rivals(view);
+  associator_.join_parts(view);
   if (view.sender.thinned) add_standing_sightings(view);
   return fit;
 }
@@ -58,9 +58,9 @@ void Tracker::locate_aligned(View& view, Instant now) {
   for (const Claim& claim : view.claims) tracks_.ids().hear(claim.object);
   associator_.begin(*voter_, now);
   associator_.match(view);
-  associator_.join_parts(view);
   spawn_unmatched(view, now);
   note_rivals(view);
+  associator_.join_parts(view);
   for (const Claim& claim : view.claims) {
     if (claim.slot == kNoSlot) continue;
     tracks_.adopt(claim.slot, claim.object);
@@ -91,8 +91,8 @@ void Tracker::locate_misses(View& view) {
 // What a thinned list left out still stands, until its rules would demand it again.
 void Tracker::add_standing_sightings(View& view) {
   const float step_s = in_seconds(view.instant() - voter_->instant);
-  for (const Vote& vote : voter_->votes) {
-    const Slot slot = vote.claim.slot;
+  for (const SeenVote& vote : voter_->sightings) {
+    const Slot slot = vote.slot;
     if (view.claims.size() == kMaxClaims || step_s < 0) return;
     if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body) continue;
     const float age_s = vote.claim.age_s + step_s;
@@ -168,10 +168,11 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
                         weight_with(view.alignment), weighs && !view.sender.on_trial};
-  votes_.clear();
+  sightings_.resize(std::max(sightings_.size(), view.claims.size()));
+  SeenVote* end = sightings_.data();
   for (Claim& claim : view.claims) {
     if (claim.slot == kNoSlot) continue;
-    weigh(claim, associator_.last_vote(claim.slot), casting, tracks_, votes_.emplace_back());
+    weigh(claim, associator_.last_vote(claim.slot), casting, tracks_, *end++);
     Track& track = tracks_[claim.slot];
     const Instant seen = instant - Duration{static_cast<int>(claim.age_s * 1e6F)};
     track.seen = track.restored ? seen : std::max(track.seen, seen);
@@ -179,13 +180,14 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
     claim.object = track.id;
     claim.apart = track.rounds_apart > kRoundsToShow + 1;
   }
-  for (const Miss& miss : view.misses) {
-    votes_.push_back({.claim = {.slot = miss.slot},
-                      .generation = tracks_[miss.slot].generation,
-                      .nats = quantise<std::uint8_t>(miss.nats, kStepsPerNat),
-                      .covered = miss.covered});
-  }
-  voter.votes.assign(votes_.begin(), votes_.end());
+  voter.sightings.assign(sightings_.data(), end);
+  voter.misses.resize(view.misses.size());
+  std::ranges::transform(view.misses, voter.misses.begin(), [&](const Miss& miss) {
+    return Vote{.slot = miss.slot,
+                .generation = tracks_[miss.slot].generation,
+                .covered = miss.covered,
+                .nats = quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
+  });
   voter.stamp = stamp;
   voter.standpoint = view.standpoint;
   voter.alignment = view.alignment;
@@ -205,7 +207,6 @@ void Tracker::show(View& view, Instant now) {
   begin(view, now);
   associator_.begin(*voter_, now);
   associator_.match(view);
-  associator_.join_parts(view);
   spawn_unmatched(view, now);
   keep_shown(view, now);
 }

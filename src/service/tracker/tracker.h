@@ -74,7 +74,7 @@ class Tracker {
   Instant dating_until_ = kLongAgo;
   int views_to_date_ = 0;
 
-  std::vector<Vote> votes_;
+  std::vector<SeenVote> sightings_;
   std::vector<Rivals> rivals_;
   std::vector<Slot> near_;
 };

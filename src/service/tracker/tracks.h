@@ -53,6 +53,16 @@ class Tracks {
   Vec2 position(Slot slot, Instant time) const {
     return Vec2{x_[slot], y_[slot]} + velocity(slot) * in_seconds(time - epoch_);
   }
+  // The same for many slots. Valid until the next spawn.
+  struct Forecast {
+    const float *x, *y, *vx, *vy;
+    float time_s;
+
+    Vec2 operator[](Slot slot) const { return {x[slot] + vx[slot] * time_s, y[slot] + vy[slot] * time_s}; }
+  };
+  Forecast forecast(Instant time) const {
+    return {x_.data(), y_.data(), vx_.data(), vy_.data(), in_seconds(time - epoch_)};
+  }
   // No sighting farther than this from its centre, less the sighting's own reach, is in its gate.
   float reach_m(Slot slot) const { return reach_[slot]; }
   // Lists the tracks that reach into `bounds` at that time.

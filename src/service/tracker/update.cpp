@@ -28,7 +28,7 @@ float agreement(Size one, std::array<float, 3> other) {
 
 // The given velocity, unless the vehicle's own sightings belie it. Otherwise a Kalman filter on the steps
 // between those sightings, in which the vehicle's lasting errors cancel.
-void find_velocity(const Vote* last, const Casting& casting, const Tracks& tracks, Vote& vote) {
+void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& tracks, SeenVote& vote) {
   Claim& claim = vote.claim;
   const Track& track = tracks[claim.slot];
   vote.velocity_variance = square(kVelocitySigmaMps);
@@ -61,10 +61,11 @@ void find_velocity(const Vote* last, const Casting& casting, const Tracks& track
 
 }  // namespace
 
-void weigh(const Claim& claim, const Vote* last, const Casting& casting, const Tracks& tracks, Vote& vote) {
+void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks, SeenVote& vote) {
   const Track& track = tracks[claim.slot];
   const Tally& others = track.tally;
   vote.claim = claim;
+  vote.slot = claim.slot;
   vote.generation = track.generation;
   vote.seen = true;
   find_velocity(last, casting, tracks, vote);
@@ -77,7 +78,7 @@ void weigh(const Claim& claim, const Vote* last, const Casting& casting, const T
   float velocity = 1 / velocity_variance;
   float size = 1;
   float heading = 1;
-  vote.precision = static_cast<std::int16_t>(256 / variance + 1);
+  vote.precision = static_cast<std::int32_t>(256 / variance + 1);
   if (others.ballot.seen >= 2)
     position = std::min(position, kMostPrecisionShare / 256 * static_cast<float>(others.ballot.precision));
   // A witness need not agree with those that are none.

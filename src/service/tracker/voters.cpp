@@ -72,7 +72,7 @@ void Voters::take_seat(const Voter& voter, Vote& vote) {
     vote.standing = Standing::kSeconds;
     return;
   }
-  tracks_[vote.claim.slot].tally.count(*seat.vote, seat.trust, seat.instant, -1);
+  tracks_[vote.slot].tally.count(*seat.vote, seat.trust, seat.instant, -1);
   seat.vote->standing = Standing::kSeconds;
   seat = own;
 }
@@ -81,30 +81,31 @@ void Voters::cast(Voter& voter) {
   const bool weighs = voter.stamp && !voter.stamp->down_weighted();
   voter.trust = weighs ? static_cast<int>(voter.stamp->trust * kTrustSteps) : 0;
   const Standing standing = standing_of(voter);
-  for (Vote& vote : voter.votes) {
-    const Slot slot = vote.claim.slot;
-    vote.standing = Standing::kNone;
-    if (!tracks_.holds(slot, vote.generation)) continue;
-    vote.standing = standing;
-    if (voter.grouped && has_voice(standing)) take_seat(voter, vote);
-    tracks_[slot].tally.count(vote, voter.trust, voter.instant, 1);
-    if (vote.seen) tracks_.update_motion(slot);
-  }
+  const auto count = [&](auto& vote) {
+    const bool holds = tracks_.holds(vote.slot, vote.generation);
+    vote.standing = holds ? standing : Standing::kNone;
+    if (voter.grouped && has_voice(vote.standing)) take_seat(voter, vote);
+    if (holds) tracks_[vote.slot].tally.count(vote, voter.trust, voter.instant, 1);
+  };
+  for (SeenVote& vote : voter.sightings) count(vote);
+  for (Vote& vote : voter.misses) count(vote);
+  for (const Vote& vote : voter.sightings) tracks_.update_motion(vote.slot);
   voter.counted = true;
   earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
 }
 
 void Voters::withdraw(Voter& voter) {
   if (!std::exchange(voter.counted, false)) return;
-  const auto fetch = [&](std::size_t index) { hint(tracks_[voter.votes[index].claim.slot]); };
-  visit_fetching(voter.votes.size(), fetch, [&](std::size_t index) {
-    const Vote& vote = voter.votes[index];
-    const Slot slot = vote.claim.slot;
+  const auto take_out = [&](const auto& vote) {
     if (voter.grouped && has_voice(vote.standing)) seats_.erase(seat_of(voter, vote));
-    if (!tracks_.holds(slot, vote.generation)) return;
-    tracks_[slot].tally.count(vote, voter.trust, voter.instant, -1);
-    if (vote.seen) tracks_.update_motion(slot);
-  });
+    if (tracks_.holds(vote.slot, vote.generation))
+      tracks_[vote.slot].tally.count(vote, voter.trust, voter.instant, -1);
+  };
+  for (const Vote& vote : voter.misses) tracks_.hint_standing(vote.slot);
+  const auto fetch = [&](std::size_t index) { hint(tracks_[voter.sightings[index].slot]); };
+  visit_fetching(voter.sightings.size(), fetch, [&](std::size_t index) { take_out(voter.sightings[index]); });
+  for (const Vote& vote : voter.misses) take_out(vote);
+  for (const Vote& vote : voter.sightings) tracks_.update_motion(vote.slot);
 }
 
 const Tally& Voters::without_group(const Voter& voter, Slot slot) {
@@ -114,7 +115,12 @@ const Tally& Voters::without_group(const Voter& voter, Slot slot) {
     const auto seat = seats_.find(SeatKey{voter.sender.group, slot, tracks_[slot].generation, standing});
     if (seat == seats_.end()) continue;
     if (others == nullptr) others = &(without_group_ = tracks_[slot].tally);
-    others->count(*seat->second.vote, seat->second.trust, seat->second.instant, -1);
+    const auto [vote, trust, instant] = seat->second;
+    if (vote->seen) {
+      others->count(*static_cast<const SeenVote*>(vote), trust, instant, -1);
+    } else {
+      others->count(*vote, trust, instant, -1);
+    }
   }
   return others != nullptr ? *others : tracks_[slot].tally;
 }

@@ -22,7 +22,8 @@ struct Voter {
   bool displaced = false;
   bool counted = false;  // Its votes are in the tallies.
   bool grouped = false;  // Another voter here is of its group.
-  std::vector<Vote> votes;
+  std::vector<SeenVote> sightings;
+  std::vector<Vote> misses;
 };
 
 class Voters {
@@ -66,7 +67,7 @@ class Voters {
   using SeatKey = std::tuple<GroupId, Slot, std::uint16_t, Standing>;
 
   static SeatKey seat_of(const Voter& voter, const Vote& vote) {
-    return {voter.sender.group, vote.claim.slot, vote.generation, vote.standing};
+    return {voter.sender.group, vote.slot, vote.generation, vote.standing};
   }
   const Tally& without_group(const Voter& voter, Slot slot);
   void take_seat(const Voter& voter, Vote& vote);
