@@ -43,7 +43,7 @@ TEST(ClientStart, AsksASeedOnceAndThenTheLeader) {
   EXPECT_EQ(std::ranges::count_if(rig.records, fresh), 3);
 }
 
-TEST(ClientStart, NeedsASeed) { EXPECT_ANY_THROW(Itinerary({}, 0)); }
+TEST(ClientStart, NeedsASeed) { EXPECT_ANY_THROW(ContactList({}, 0)); }
 
 TEST_F(ClientCore, SendsEachReportOnceAndAcknowledgesTheLastScene) {
   rig_.drive(2);

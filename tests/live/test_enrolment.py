@@ -70,11 +70,21 @@ def test_a_group_is_one_group_in_any_letter_case(trio, tmp_path):
     assert groups("--csv", sheet) == ["Transit", "S\u00fcd", "S\u00fcd"]
 
 
-def test_a_revocation_that_no_node_has_taken_is_not_called_done(trio, tmp_path):
-    trio.run("enrol", "bus-1", "--out", tmp_path)
+def test_a_stale_directory_undoes_no_revocation_while_the_nodes_are_down(trio, tmp_path):
+    for name in ("hider", "w1", "w2"):
+        trio.run("enrol", name, "--out", tmp_path)
+    backup = (trio.dir / "cluster").read_bytes()
+    trio.run("revoke", "--vehicle", "hider")
+    trio.run("revoke", "--vehicle", "w1")
     trio.run("down")
-    result = trio.run("revoke", "--vehicle", "bus-1", check=False)
-    assert result.returncode == 1 and "may still work" in result.stderr
+    (trio.dir / "cluster").write_bytes(backup)
+
+    (trio.dir / "nodes").rename(tmp_path / "elsewhere")
+    assert "may be out of date" in trio.run("revoke", "--vehicle", "w2", check=False).stderr
+    (tmp_path / "elsewhere").rename(trio.dir / "nodes")
+    trio.run("revoke", "--vehicle", "w2")
+    trio.run("up")
+    assert answered(convoy.drive_honestly(trio).finish()) == {"inventor", "w3", "w4", "loner"}
 
 
 def test_a_revoked_liar_is_shut_out_and_rekeying_keeps_its_flag(trio, tmp_path):

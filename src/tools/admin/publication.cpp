@@ -26,6 +26,22 @@ bool all_agree(const Survey& survey) {
   });
 }
 
+bool has_folder(const cluster::Directory& directory, const NodeView& view) {
+  return std::filesystem::exists(directory.node(view.node.name).key_path());
+}
+
+// Nodes that are stopped can't pass on a newer file, but those of this machine keep it in their folders.
+Survey with_stored_files(const cluster::Directory& directory, Survey survey) {
+  if (reaches_any_node(survey)) return survey;
+  for (const NodeView& view : survey.nodes) {
+    const cluster::NodeFolder folder = directory.node(view.node.name);
+    if (!has_folder(directory, view) || !std::filesystem::exists(folder.cluster_path())) continue;
+    const auto stored = directory.cluster_file(folder).cluster;
+    if (stored->version > survey.cluster->version) survey.cluster = stored;
+  }
+  return survey;
+}
+
 }  // namespace
 
 Survey survey_in_agreement(const cluster::Directory& directory) {
@@ -37,7 +53,7 @@ Publication::Publication(cluster::Directory directory)
     : directory_(std::move(directory)),
       authority_(directory_.authority()),
       lock_(lock(directory_.root())),
-      before_(survey_in_agreement(directory_)),
+      before_(with_stored_files(directory_, survey_in_agreement(directory_))),
       draft_(*before_.cluster),
       registry_(directory_) {
   registry_.adopt(draft_);
@@ -50,7 +66,11 @@ void Publication::note(std::string kind, std::string subject, std::string detail
                             std::move(subject), std::move(detail)});
 }
 
-Survey Publication::publish() {
+Survey Publication::publish(Risk risk) {
+  const auto is_here = [this](const NodeView& view) { return has_folder(directory_, view); };
+  if (risk == Risk::kRefuse && !reaches_any_node(before_) && !std::ranges::all_of(before_.nodes, is_here))
+    throw Error(
+        "no node answers, so this directory's cluster file may be out of date. Try again once one does");
   ++draft_.version;
   draft_.vehicles.merge(registry_.all());
   write_cluster(directory_, draft_, authority_);

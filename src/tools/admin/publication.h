@@ -15,7 +15,7 @@ enum class Risk : std::uint8_t { kRefuse, kAccept };
 // time.
 class Publication {
  public:
-  // The draft starts as the newest file that the directory or a running node has.
+  // The draft starts as the newest file that the directory, a node's folder in it or a running node has.
   explicit Publication(cluster::Directory directory);
 
   const cluster::Directory& directory() const { return directory_; }
@@ -31,8 +31,9 @@ class Publication {
   void once_stored(std::function<void()> step) { steps_.push_back(std::move(step)); }
 
   // Signs and stores the draft, and returns once every node within reach uses it. The others get it from
-  // their peers when they return.
-  Survey publish();
+  // their peers when they return. Throws Error if no node can say what it has, since a draft from a stale
+  // copy would undo later changes, revocations among them.
+  Survey publish(Risk risk = Risk::kRefuse);
 
  private:
   cluster::Directory directory_;

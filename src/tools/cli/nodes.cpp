@@ -46,7 +46,7 @@ int change(Options& options, const std::string& verb) {
   if (verb == "replace") admin::replace_node(next, options.name, options.address, risk);
   if (verb == "drain") admin::drain_node(next, options.name);
   if (verb == "restore") admin::restore_node(next, options.name);
-  options.outcome.published(next.publish());
+  options.outcome.published(next.publish(risk));
   if (verb == "add" || verb == "replace")
     options.outcome.say(how_to_start(next.directory(), next.draft().nodes.back()));
   options.outcome.say("`harborline status --wait 60` returns once the replicas have moved.");

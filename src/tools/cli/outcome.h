@@ -43,7 +43,8 @@ class Outcome {
 // The nodes may hold a later cluster file than this directory, so a revocation that none has taken is in
 // doubt.
 inline int revocation_status(const admin::Survey& survey) {
-  if (admin::nodes_behind(survey).size() < survey.nodes.size()) return 0;
+  const bool all_start_from_here = std::ranges::all_of(survey.cluster->nodes, node::is_local);
+  if (all_start_from_here || admin::nodes_behind(survey).size() < survey.nodes.size()) return 0;
   fmt::print(stderr,
              "No node has taken this, so the old key may still work. Run it again once one answers.\n");
   return 1;

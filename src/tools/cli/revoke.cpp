@@ -21,7 +21,7 @@ int run(Options& options) {
   for (const std::string& name : options.vehicles) admin::revoke_vehicle(next, name, risk);
   if (!options.operator_name.empty()) admin::revoke_operator(next, options.operator_name);
   if (!options.node.empty()) admin::revoke_node(next, options.node, risk);
-  const admin::Survey survey = next.publish();
+  const admin::Survey survey = next.publish(risk);
   options.outcome.published(survey);
   options.outcome.print();
   return revocation_status(survey);

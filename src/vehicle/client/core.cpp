@@ -41,14 +41,14 @@ Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions opt
     : driver_(driver),
       options_(options),
       sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
-      itinerary_(credentials.seeds, driver.random()),
+      contacts_(credentials.seeds, driver.random()),
       next_sequence_(static_cast<std::uint32_t>(driver.random())) {}
 
 void Core::prepare(std::optional<wire::Steering> steering, Instant now) {
   if (follow(steering, now)) {
     introduce(0, now);
   } else {
-    transmit(itinerary_.first(), {});
+    transmit(contacts_.first(), {});
   }
 }
 
@@ -75,7 +75,7 @@ void Core::on_datagram(ByteView datagram, Instant now) {
   const auto pending = std::ranges::find(pending_, answer.sequence, &Pending::sequence);
   if (pending == pending_.end()) {
     // Another contact was quicker with the latest report, but this one is alive.
-    if (answer.sequence + 1 == next_sequence_ && !answer.refusal) itinerary_.served_by(opened->node);
+    if (answer.sequence + 1 == next_sequence_ && !answer.refusal) contacts_.served_by(opened->node);
     return;
   }
   answered_by_ = opened->node;
@@ -93,7 +93,7 @@ void Core::tick(Instant now) {
     if (now < pending.resend_at) continue;
     // A silent node may have restarted, and forgotten the ticket.
     for (const Attempt& attempt : pending.attempts) sealer_.drop_ticket(attempt.node);
-    if (pending.attempts.front().node == itinerary_.first().node) itinerary_.doubt_first();
+    if (pending.attempts.front().node == contacts_.first().node) contacts_.doubt_first();
     resend(pending, now);
   }
 }
@@ -105,19 +105,19 @@ Instant Core::next_deadline() const {
 }
 
 void Core::send_new(Pending& pending, Instant now) {
-  const bool in_doubt = itinerary_.first_in_doubt();
+  const bool in_doubt = contacts_.first_in_doubt();
   const bool seed_due = take_seed_turn(now);
   const std::optional<NodeId> answered_by = std::exchange(answered_by_, std::nullopt);
   // A fallback's answers may settle every report before any timer finds that the ticket is dead.
-  if (in_doubt) sealer_.drop_ticket(itinerary_.first().node);
+  if (in_doubt) sealer_.drop_ticket(contacts_.first().node);
 
-  if (seed_due && !answered_by && !budget_.can_pay()) return send(pending, itinerary_.next_seed(), now);
+  if (seed_due && !answered_by && !budget_.can_pay()) return send(pending, contacts_.next_seed(), now);
   const wire::Contact& likeliest =
-      in_doubt && !budget_.can_pay() ? itinerary_.likeliest(answered_by) : itinerary_.first();
+      in_doubt && !budget_.can_pay() ? contacts_.likeliest(answered_by) : contacts_.first();
   send(pending, likeliest, now);
-  if (in_doubt && budget_.can_pay() && itinerary_.steering().contacts.size() > 1)
-    send(pending, itinerary_.next_fallback(), now);
-  if (seed_due) send(pending, itinerary_.next_seed(), now);
+  if (in_doubt && budget_.can_pay() && contacts_.steering().contacts.size() > 1)
+    send(pending, contacts_.next_fallback(), now);
+  if (seed_due) send(pending, contacts_.next_seed(), now);
 }
 
 // The waits are random, so that vehicles that lost service together don't ask together.
@@ -138,7 +138,7 @@ Duration Core::random_within(Duration span) {
 
 void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   if (!pending.attempts.empty() && !budget_.pay()) return;
-  const wire::Steering& steering = itinerary_.steering();
+  const wire::Steering& steering = contacts_.steering();
   wire::Request head{.sequence = pending.sequence,
                      .route_digest = steering.digest,
                      .resent = !pending.attempts.empty(),
@@ -168,31 +168,31 @@ void Core::resend(Pending& pending, Instant now) {
       now + round_trip_.slow() / 2 > pending.due + kDeadline)
     return;
   // Steering may have named a new leader since the report first left.
-  const bool first_tried = contains(pending.attempts, itinerary_.first().node, &Attempt::node);
-  send(pending, first_tried ? itinerary_.next_fallback() : itinerary_.first(), now);
+  const bool first_tried = contains(pending.attempts, contacts_.first().node, &Attempt::node);
+  send(pending, first_tried ? contacts_.next_fallback() : contacts_.first(), now);
   if (pending.attempts.size() >= kQuickAttempts) return;
   // The last try that can be answered in time goes twice.
   const Instant last_chance = pending.due + kDeadline - round_trip_.slow();
   if (now > last_chance || pending.resend_at <= last_chance) return;
-  send(pending, itinerary_.next_fallback(), now);
+  send(pending, contacts_.next_fallback(), now);
   pending.resend_at = Instant::max();
 }
 
 void Core::transmit(const wire::Contact& to, ByteView message) {
   thread_local Bytes datagrams;
   datagrams.clear();
-  sealer_.seal(to, itinerary_.steering().region, message, datagrams);
+  sealer_.seal(to, contacts_.steering().region, message, datagrams);
   wire::for_each_datagram(datagrams, [&](ByteView datagram) { driver_.send(to.endpoint, datagram); });
 }
 
 void Core::introduce(std::size_t first_contact, Instant now) {
-  for (const wire::Contact& contact : std::span(itinerary_.steering().contacts).subspan(first_contact))
+  for (const wire::Contact& contact : std::span(contacts_.steering().contacts).subspan(first_contact))
     transmit(contact, {});
   introduce_at_ = now + kIntroduceEvery;
 }
 
 bool Core::follow(std::optional<wire::Steering>& steering, Instant now) {
-  if (!steering || !itinerary_.steer(std::move(*steering))) return false;
+  if (!steering || !contacts_.steer(std::move(*steering))) return false;
   introduce_at_ = now + random_within(kIntroduceWithin);
   return true;
 }
@@ -204,7 +204,7 @@ void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Ins
   sealer_.keep_ticket(opened.node, attempt.region, opened.ticket);
   if (opened.answer.refusal) return;
   const Duration taken = now - attempt.sent;
-  const bool only_slow = &attempt == pending.attempts.data() && opened.node == itinerary_.first().node &&
+  const bool only_slow = &attempt == pending.attempts.data() && opened.node == contacts_.first().node &&
                          round_trip_.is_unusual(taken);
   if (only_slow) restrained_until_ = now + kRestraint;
   round_trip_.add(taken);
@@ -215,8 +215,8 @@ void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, I
   const bool only_directed = cause == Refusal::kUnserved && steering;
   if (!only_directed) driver_.refused(cause);
   // A seed knows only where the region was placed, which is no news while one of its nodes gives scenes.
-  if (only_directed && steering->region == itinerary_.steering().region && now < hearing_until_ &&
-      !contains(itinerary_.steering().contacts, opened.node, &wire::Contact::node))
+  if (only_directed && steering->region == contacts_.steering().region && now < seeds_ignored_until_ &&
+      !contains(contacts_.steering().contacts, opened.node, &wire::Contact::node))
     return;
   const bool steered = follow(steering, now);
   if (cause != Refusal::kUnserved) {
@@ -238,7 +238,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   std::optional<FrameNumber>& last = last_frame_of(decoded->setting.segment_name);
   const bool deposed = last ? head.number < *last : head.degraded && options_.earlier_frames_unknown;
   if (deposed || head.degraded) {
-    if (opened.node == itinerary_.first().node) itinerary_.doubt_first();
+    if (opened.node == contacts_.first().node) contacts_.doubt_first();
   } else {
     served_by(opened.node);
   }
@@ -247,7 +247,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
     return;
   }
   follow(opened.answer.steering, now);
-  hearing_until_ = now + kContactsOutrankSeeds;
+  seeds_ignored_until_ = now + kContactsOutrankSeeds;
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
@@ -275,7 +275,7 @@ std::optional<FrameNumber>& Core::last_frame_of(const std::string& segment) {
 }
 
 void Core::served_by(NodeId node) {
-  itinerary_.served_by(node);
+  contacts_.served_by(node);
   ask_seed_at_ = Instant::max();
 }
 

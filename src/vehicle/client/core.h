@@ -4,9 +4,9 @@
 
 #include <memory>
 
+#include "client/contact_list.h"
 #include "client/copy_budget.h"
 #include "client/freshness.h"
-#include "client/itinerary.h"
 #include "client/round_trip.h"
 #include "client/sealer.h"
 #include "model/records.h"
@@ -103,7 +103,7 @@ class Core {
   Driver& driver_;
   CoreOptions options_;
   Sealer sealer_;
-  Itinerary itinerary_;
+  ContactList contacts_;
   RoundTrip round_trip_;
   CopyBudget budget_;
   std::optional<NodeId> answered_by_;  // Since the last report.
@@ -116,7 +116,7 @@ class Core {
   Instant introduce_at_ = Instant::max();
   Instant ask_seed_at_ = Instant::max();
   Duration seed_gap_{};
-  Instant hearing_until_ = Instant::min();  // Shortly after the last scene, degraded or not.
+  Instant seeds_ignored_until_ = Instant::min();  // Shortly after the last scene, degraded or not.
   Instant restrained_until_ = Instant::min();
 };
 

@@ -5,10 +5,10 @@
 namespace harborline::client {
 
 // Whom to ask: the contacts that a node last gave, leader first, and behind them the seeds.
-class Itinerary {
+class ContactList {
  public:
   // Until it is steered, the seeds are the contacts, starting at one that `random` picks.
-  Itinerary(std::vector<wire::Contact> seeds, std::uint64_t random);
+  ContactList(std::vector<wire::Contact> seeds, std::uint64_t random);
 
   // False if it changes nothing.
   bool steer(wire::Steering steering);
