@@ -48,7 +48,7 @@ struct Act {
   std::uint64_t version = 0;  // Of the cluster file that made it.
   WallTime time;
   std::string operator_name;
-  std::string kind;     // Such as "rekey" or "node_replaced". docs/runbook.md lists them.
+  std::string kind;     // Such as "rekey" or "node_replaced".
   std::string subject;  // The name of the vehicle, node, operator, make or group.
   std::string detail;
 
