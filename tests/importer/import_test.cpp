@@ -86,6 +86,25 @@ TEST(OpenStreetMap, KeepsRoadsAndBuildingsAndNothingElse) {
   EXPECT_EQ(city.buildings().size(), 1);
 }
 
+TEST(OpenStreetMap, KeepsBridgesAndWallsButNoSubway) {
+  const auto line = [](std::string_view tags, std::string_view coordinates) {
+    return fmt::format(R"({{"properties":{{{}}},"geometry":{{"type":"LineString","coordinates":{}}}}})", tags,
+                       coordinates);
+  };
+  constexpr std::string_view kAlong = "[[9.97,53.54],[9.973,53.54]]";
+  const std::array features{line(R"("highway":"primary")", kAlong),
+                            line(R"("railway":"subway","tunnel":"yes")", kAlong),
+                            line(R"("highway":"footway","other_tags":"\"bridge\"=>\"yes\"")",
+                                 "[[9.9715,53.5399],[9.9715,53.5401]]"),
+                            line(R"("barrier":"wall","height":"4")", "[[9.97,53.5402],[9.973,53.5402]]")};
+  const City city = import_city({fmt::format(R"({{"features":[{}]}})", fmt::join(features, ",")), "export"});
+  EXPECT_EQ(city.segments().size(), 1);
+  EXPECT_EQ(city.levels_at({0, 0}), kGround | Levels::only(1));
+  EXPECT_EQ(city.levels_at({50, 0}), kGround);
+  ASSERT_EQ(city.plan().barriers.size(), 1);
+  EXPECT_EQ(city.plan().barriers.front().height_m, 4);
+}
+
 TEST(OpenStreetMap, TagsThatOgr2ogrPackedStillCount) {
   const SourceText driveway{R"({"features":[{"properties":{"highway":"service",
     "other_tags":"\"lit\"=>\"no\",\"service\"=>\"driveway\""},

@@ -56,6 +56,51 @@ TEST(Reports, WhatEnrolmentNeedsIsReadAndWrittenBack) {
   EXPECT_THAT(refusal_of(with(R"("station":"pole")")), HasSubstr(R"(must be "vehicle" or "roadside")"));
 }
 
+// Two vehicles report for 3 s, with no arrival times.
+std::string two_vehicles(bool is_sorted_by_vehicle, double seconds_behind) {
+  std::string text;
+  for (int line = 0; line < 70; ++line) {
+    const bool is_second = line >= 60 || (is_sorted_by_vehicle ? line >= 30 : line % 2 == 1);
+    const int tick = line >= 60 ? line - 30 : is_sorted_by_vehicle ? line % 30 : line / 2;
+    const double time_s = 1799150000 + tick / 10.0 - (is_second ? seconds_behind : 0);
+    text += with(fmt::format(R"("t":{},"vehicle":{})", time_s, is_second ? 2 : 1)) + '\n';
+  }
+  return text;
+}
+
+std::size_t reports_in(std::string_view text) {
+  ReportReader reader(file_with(text));
+  BrokenLines broken;
+  std::size_t count = 0;
+  for (RecordedReport recorded; reader.next(recorded, broken);) ++count;
+  return count;
+}
+
+TEST(Reports, ARecordingSortedByVehicleIsRefusedWithTheCure) {
+  EXPECT_THAT(error_of([] { reports_in(two_vehicles(true, 0)); }),
+              testing::ContainsRegex(":31: .*sorted by vehicle.*jq"));
+  EXPECT_THAT(error_of([] { reports_in(two_vehicles(false, 0) + two_vehicles(false, 0)); }),
+              HasSubstr(":71: "));
+}
+
+TEST(Reports, AWrongClockIsNoDisorder) {
+  EXPECT_EQ(reports_in(two_vehicles(false, 18)), 70);
+  EXPECT_EQ(reports_in(two_vehicles(false, -18)), 70);
+}
+
+TEST(Reports, Utf16IsRefusedByName) {
+  using namespace std::string_view_literals;
+  for (const std::string_view text : {"\xFF\xFE{\0}\0\n\0"sv, "{\0}\0\n\0"sv, "\xFE\xFF\0{\0}\0\n"sv})
+    EXPECT_THAT(error_of([&] { reports_in(text); }), HasSubstr("it is UTF-16"));
+}
+
+TEST(Reports, EtsisUnknownHeadingIsNoHeading) {
+  const Report report =
+      parsed(with(R"("heading":3601,"objects":[{"east":1,"north":2,"heading":3601}])")).report;
+  EXPECT_EQ(report.heading(), std::nullopt);
+  EXPECT_EQ(report.objects.at(0).heading_deg, std::nullopt);
+}
+
 TEST(Reports, IdsMayBeTextOrNumbers) {
   const RecordedReport recorded =
       parsed(with(R"("vehicle":17,"group":3,"objects":[{"id":"a","east":1,"north":2},

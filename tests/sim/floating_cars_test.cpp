@@ -17,6 +17,7 @@ std::vector<std::vector<Body>> read_trace(std::string_view steps) {
       .floating_cars = write_file("fcd.xml", "<fcd-export>\r\n" + std::string(steps) + "</fcd-export>\r\n"),
       .vehicle_types = {write_file("types.xml", R"(<routes>
                            <vTypeDistribution id="all"><vType id="rogue" vClass="bus" length="5"/></vTypeDistribution>
+                           <vType id="tram" vClass="tram"/><vType id="coach" vClass="coach"/>
                            <vType id="bus" vClass="bus" length="12"/></routes>)")},
       .connected_share = 1};
   const auto traffic = floating_cars(spec, Plane(kBologna), 1);
@@ -53,6 +54,16 @@ TEST(FloatingCars, TakesCentresTrueHeadingsAndClassesAndLeavesOutPassengers) {
   EXPECT_FALSE(steps[1][2].connected);
   EXPECT_NE(steps[1][2].id, bus.id);
   EXPECT_EQ(steps[2].at(0).id, steps[1][1].id);
+}
+
+TEST(FloatingCars, TramsAndCoachesHaveSumosOwnLengths) {
+  const auto steps = read_trace(R"(<timestep time="0">
+        <vehicle id="1" x="11.33" y="44.5" angle="90" type="tram" speed="0"/>
+        <vehicle id="2" x="11.331" y="44.5" angle="90" type="coach" speed="0"/>
+      </timestep>
+)");
+  EXPECT_EQ(steps.at(0).at(0).size.length, 22);
+  EXPECT_EQ(steps.at(0).at(1).size.length, 14);
 }
 
 TEST(FloatingCars, RefusalsNameTheLineAndTheCure) {

@@ -9,7 +9,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/file.h"
-#include "city/geojson.h"
+#include "city/tags.h"
 
 namespace harborline {
 namespace {
@@ -24,11 +24,37 @@ std::string coordinates_of(std::span<const Vec2> points, const Plane& plane) {
   return fmt::format("[{}]", fmt::join(positions, ","));
 }
 
+std::string line_feature(std::string_view properties, std::span<const Vec2> line, const Plane& plane) {
+  return fmt::format(
+      R"({{"type":"Feature","properties":{{{}}},"geometry":{{"type":"LineString","coordinates":{}}}}})",
+      properties, coordinates_of(line, plane));
+}
+
 std::string feature_of(const Segment& segment, const Plane& plane) {
-  return fmt::format(R"({{"type":"Feature","properties":{{"id":{},"harborline_region":{}}},)"
-                     R"("geometry":{{"type":"LineString","coordinates":{}}}}})",
-                     nlohmann::json(segment.name).dump(), raw(segment.region),
-                     coordinates_of(segment.line, plane));
+  return line_feature(fmt::format(R"("id":{},"harborline_region":{})", nlohmann::json(segment.name).dump(),
+                                  raw(segment.region)),
+                      segment.line, plane);
+}
+
+std::string feature_of(const Barrier& barrier, const Plane& plane) {
+  return line_feature(
+      fmt::format(R"("barrier":"wall","height":{},"layer":{})", barrier.height_m, barrier.level),
+      barrier.line, plane);
+}
+
+std::string feature_of(const Way& way, const Plane& plane) {
+  return line_feature(
+      fmt::format(R"("layer":{},"width":{},"covered":{})", way.level, way.width_m, way.passage), way.line,
+      plane);
+}
+
+// Other programs take every line among the features for a road segment, so these have lists of their own.
+std::string list_of(std::string_view name, const auto& items, const Plane& plane) {
+  if (items.empty()) return "";
+  std::vector<std::string> features;
+  features.reserve(items.size());
+  for (const auto& item : items) features.push_back(feature_of(item, plane));
+  return fmt::format(",\"{}\":[\n{}\n]", name, fmt::join(features, ",\n"));
 }
 
 std::string feature_of(const Building& building, const Plane& plane) {
@@ -67,14 +93,22 @@ City city_of(const FeatureCollection& collection) {
   const Plane plane(plan.origin);
   for (std::size_t index = 0; index < collection.features.size(); ++index) {
     const Feature& feature = collection.features[index];
+    if (is_barrier(feature)) {
+      append_barriers(feature, plane, plan.barriers);
+      continue;
+    }
     const std::string name = feature.id.empty() ? std::to_string(index) : feature.id;
     for (const GeoLine& line : feature.lines)
       plan.segments.push_back({name, on_plane(line, plane), region_of(feature)});
     append_buildings(feature, plane, plan.buildings);
+    append_ways(feature, plane, plan.ways);
   }
+  plan.ways = ways_that_matter(std::move(plan.ways));
+  for (const Feature& feature : collection.barriers) append_barriers(feature, plane, plan.barriers);
+  for (const Feature& feature : collection.ways) append_ways(feature, plane, plan.ways);
   number_repeated_names(plan.segments);
   if (!contains(plan.segments, kNoRegion, &Segment::region)) return with_given_regions(std::move(plan));
-  return {plan.origin, std::move(plan.segments), std::move(plan.buildings)};
+  return City::with_own_regions(std::move(plan));
 }
 
 }  // namespace
@@ -113,8 +147,10 @@ std::string to_geojson(const City& city) {
   for (const Building& building : city.buildings()) features.push_back(feature_of(building, city.plane()));
   const LatLon origin = city.plane().origin();
   return fmt::format(R"({{"type":"FeatureCollection","harborline_origin":[{},{}],"features":[)"
-                     "\n{}\n]}}\n",
-                     origin.lon, origin.lat, fmt::join(features, ",\n"));
+                     "\n{}\n]{}{}}}\n",
+                     origin.lon, origin.lat, fmt::join(features, ",\n"),
+                     list_of("harborline_barriers", city.plan().barriers, city.plane()),
+                     list_of("harborline_ways", city.plan().ways, city.plane()));
 }
 
 void write_city(const City& city, const std::filesystem::path& path) {

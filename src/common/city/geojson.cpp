@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/wgs84.h"
+#include "base/wide_text.h"
 
 namespace harborline {
 namespace {
@@ -89,7 +90,8 @@ Feature read_feature(const json& source) {
   const json& properties = member(source, "properties");
   for (const json* group : {&member(properties, "tags"), &properties}) {
     if (!group->is_object()) continue;
-    for (const auto& item : group->items()) feature.properties[item.key()] = text_of(item.value());
+    for (const auto& item : group->items())
+      feature.properties[absl::AsciiStrToLower(item.key())] = text_of(item.value());
   }
   feature.id = text_of(member(properties, "id"));
   if (feature.id.empty()) feature.id = text_of(member(source, "id"));
@@ -103,7 +105,20 @@ Feature read_feature(const json& source) {
   return feature;
 }
 
+std::vector<Feature> read_features(const json& list, std::string_view source, std::string_view noun) {
+  std::vector<Feature> features;
+  for (const json& feature : list) {
+    try {
+      features.push_back(read_feature(feature));
+    } catch (const Error& error) {
+      throw Error("{}: {} {}: {}", source, noun, features.size(), error.what());
+    }
+  }
+  return features;
+}
+
 json parse_json(std::string_view text, std::string_view source) {
+  refuse_wide_text(text, source);
   try {
     return json::parse(text);
   } catch (const json::exception& error) {
@@ -119,20 +134,16 @@ FeatureCollection parse_features(std::string_view text, std::string_view source)
   const json& list = member(document, "features");
   if (!list.is_array())
     throw Error("{}: not a GeoJSON FeatureCollection: it has no \"features\" list", source);
-  std::vector<Feature> features;
-  for (const json& feature : list) {
-    try {
-      features.push_back(read_feature(feature));
-    } catch (const Error& error) {
-      throw Error("{}: feature {}: {}", source, features.size(), error.what());
-    }
-  }
-  const json& origin = member(document, "harborline_origin");
+  FeatureCollection collection{read_features(list, source, "feature"),
+                               read_features(member(document, "harborline_barriers"), source, "barrier"),
+                               read_features(member(document, "harborline_ways"), source, "way")};
   try {
-    return {std::move(features), origin.is_null() ? std::nullopt : std::optional(read_position(origin))};
+    if (const json& origin = member(document, "harborline_origin"); !origin.is_null())
+      collection.origin = read_position(origin);
   } catch (const Error& error) {
     throw Error("{}: harborline_origin: {}", source, error.what());
   }
+  return collection;
 }
 
 LatLon centre_of(const std::vector<Feature>& features) {
@@ -160,19 +171,6 @@ std::vector<Vec2> on_plane(const GeoLine& line, const Plane& plane) {
   points.reserve(line.size());
   for (const LatLon place : line) points.push_back(plane.to_plane(place));
   return points;
-}
-
-void append_buildings(const Feature& feature, const Plane& plane, std::vector<Building>& out) {
-  for (const GeoPolygon& polygon : feature.polygons) {
-    Building building;
-    for (const GeoLine& line : polygon) {
-      std::vector<Vec2> ring = on_plane(line, plane);
-      ring.erase(std::unique(ring.begin(), ring.end()), ring.end());
-      if (ring.size() > 1 && ring.front() == ring.back()) ring.pop_back();
-      if (ring.size() >= 3) building.rings.push_back(std::move(ring));
-    }
-    if (!building.rings.empty()) out.push_back(std::move(building));
-  }
 }
 
 }  // namespace harborline

@@ -17,14 +17,16 @@ using GeoPolygon = std::vector<GeoLine>;
 
 struct Feature {
   std::string id;                                 // `properties.id`, else its own `id`, else empty.
-  std::map<std::string, std::string> properties;  // As text, with those under `tags`.
+  std::map<std::string, std::string> properties;  // As text, by lower-case key, with those under `tags`.
   std::vector<GeoLine> lines;                     // Each has two or more points.
   std::vector<GeoPolygon> polygons;
 };
 
 struct FeatureCollection {
   std::vector<Feature> features;
-  std::optional<LatLon> origin;  // From `harborline_origin`.
+  std::vector<Feature> barriers;  // From `harborline_barriers`.
+  std::vector<Feature> ways;      // From `harborline_ways`.
+  std::optional<LatLon> origin;   // From `harborline_origin`.
 };
 
 // Throws Error, naming `source` and the line or the feature.
@@ -34,8 +36,5 @@ FeatureCollection parse_features(std::string_view text, std::string_view source)
 LatLon centre_of(const std::vector<Feature>& features);
 
 std::vector<Vec2> on_plane(const GeoLine& line, const Plane& plane);
-
-// Appends each of the feature's polygons that has an outline of three corners or more.
-void append_buildings(const Feature& feature, const Plane& plane, std::vector<Building>& out);
 
 }  // namespace harborline

@@ -46,7 +46,7 @@ struct GivenDetection {
     out.kind = kind;
     out.offset = {numbers[kEast], numbers[kNorth]};
     if (has(kVEast) && has(kVNorth)) out.velocity = Vec2{numbers[kVEast], numbers[kVNorth]};
-    if (has(kHeading)) out.heading_deg = numbers[kHeading];
+    if (has(kHeading) && is_heading(numbers[kHeading])) out.heading_deg = numbers[kHeading];
     take(kLength, out.size.length);
     take(kWidth, out.size.width);
     take(kHeight, out.size.height);

@@ -1,5 +1,7 @@
 #include "records/line_reader.h"
 
+#include "base/wide_text.h"
+
 namespace harborline::records {
 
 // Reads until there is a line ending, and returns the size of the whole lines.
@@ -23,6 +25,7 @@ std::size_t LineReader::fill(std::vector<char>& storage, std::size_t bytes) {
 
 void LineReader::split(std::string_view text, std::vector<Line>& lines) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (lines_read_ == 0) refuse_wide_text(text, file_.name());
   while (!text.empty()) {
     std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(text.size(), line.size() + 1));

@@ -103,8 +103,10 @@ void parse_report(const Line& line, RecordedReport& out) {
 
 bool ReportReader::next(RecordedReport& out) {
   const std::optional<Line> line = lines_.next();
-  if (line) parse_report(*line, out);
-  return line.has_value();
+  if (!line) return false;
+  parse_report(*line, out);
+  order_.check(out, line->number);
+  return true;
 }
 
 bool ReportReader::next(RecordedReport& out, BrokenLines& broken) {

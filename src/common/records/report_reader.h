@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/report.h"
+#include "records/arrival_order.h"
 #include "records/broken_lines.h"
 #include "records/line_reader.h"
 
@@ -14,7 +15,7 @@ void parse_report(const Line& line, RecordedReport& out);
 class ReportReader {
  public:
   // "-" is standard input.
-  explicit ReportReader(const std::filesystem::path& path) : lines_(path) {}
+  explicit ReportReader(const std::filesystem::path& path) : lines_(path), order_(lines_.name()) {}
 
   // False at the end. Throws BrokenLine, after which the caller may count it and call again, or Error.
   bool next(RecordedReport& out);
@@ -25,6 +26,7 @@ class ReportReader {
 
  private:
   LineReader lines_;
+  ArrivalOrder order_;
 };
 
 }  // namespace harborline::records

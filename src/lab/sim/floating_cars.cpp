@@ -26,7 +26,9 @@ using VehicleTypes = absl::flat_hash_map<std::string, VehicleType>;
 // SUMO's own classes and default sizes.
 VehicleType type_of_class(std::string_view name) {
   using enum ObjectClass;
-  if (name == "bus" || name == "coach" || name == "tram") return {kBus, {12, 2.5F, 3.4F}};
+  if (name == "bus") return {kBus, {12, 2.5F, 3.4F}};
+  if (name == "coach") return {kBus, {14, 2.6F, 4}};
+  if (name == "tram") return {kBus, {22, 2.4F, 3.2F}};
   if (name == "truck") return {kTruck, {7.1F, 2.4F, 2.4F}};
   if (name == "trailer") return {kTruck, {16.5F, 2.55F, 4}};
   if (name == "delivery") return {kCar, {6.5F, 2.16F, 2.86F}};

@@ -29,9 +29,14 @@ importer::SourceText read_source(const std::string& path) {
 std::string summary_of(const City& city) {
   double length_m = 0;
   for (const Segment& segment : city.segments()) length_m += length_of(segment.line);
-  return fmt::format("{:.1f} km of road in {} and {}, and {}\n", length_m / 1000,
+  const CityPlan& plan = city.plan();
+  std::string extras;
+  if (!plan.barriers.empty()) extras += ", " + counted(plan.barriers.size(), "barrier");
+  if (const auto count = std::ranges::count_if(plan.ways, &Way::level))
+    extras += fmt::format(", {} off the ground", counted(count, "way"));
+  return fmt::format("{:.1f} km of road in {} and {}{}, and {}\n", length_m / 1000,
                      counted(city.segments().size(), "segment"), counted(city.region_count(), "region"),
-                     counted(city.buildings().size(), "building"));
+                     extras, counted(city.buildings().size(), "building"));
 }
 
 void run_import(Arguments& arguments) {

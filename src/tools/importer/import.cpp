@@ -29,13 +29,14 @@ City import_city(const SourceText& source, const Options& options) {
   }
   StreetMap map = is_xml ? read_sumo(source, options.sumo_polygons, options.sumo_origin)
                          : read_open_street_map(source.text, source.name);
-  std::vector<Segment> segments = segments_from(std::move(map.streets), options.longest_segment_m);
-  if (segments.empty()) {
+  map.plan.segments = segments_from(std::move(map.streets), options.longest_segment_m);
+  if (map.plan.segments.empty()) {
     throw Error("{}: it has no roads for motor traffic{}", source.name,
                 is_xml ? "" : " (lines with a \"highway\" tag)");
   }
+  map.plan.ways = ways_that_matter(std::move(map.plan.ways));
   try {
-    return {map.origin, std::move(segments), std::move(map.buildings)};
+    return City::with_own_regions(std::move(map.plan));
   } catch (const Error& error) {
     throw Error("{}: {}", source.name, error.what());
   }

@@ -1,35 +1,13 @@
 #include "importer/open_street_map.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "base/contains.h"
-#include "city/geojson.h"
+#include "city/tags.h"
 
 namespace harborline::importer {
 namespace {
-
-std::string property(const Feature& feature, const char* key) {
-  const auto found = feature.properties.find(key);
-  return found == feature.properties.end() ? "" : found->second;
-}
-
-// ogr2ogr packs most tags into one property, as "key"=>"value" pairs.
-std::string tag(const Feature& feature, const char* key) {
-  if (std::string value = property(feature, key); !value.empty()) return value;
-  const std::string packed = property(feature, "other_tags");
-  const std::string opening = fmt::format(R"("{}"=>")", key);
-  const std::size_t found = packed.find(opening);
-  if (found == std::string::npos) return "";
-  const std::size_t start = found + opening.size();
-  return packed.substr(start, packed.find('"', start) - start);
-}
-
-bool tag_is(const Feature& feature, const char* key, std::initializer_list<std::string_view> values) {
-  return contains(values, absl::AsciiStrToLower(tag(feature, key)));
-}
 
 bool is_road(const Feature& feature) {
   return tag_is(feature, "highway",
@@ -40,10 +18,16 @@ bool is_road(const Feature& feature) {
          !tag_is(feature, "area", {"yes"});
 }
 
-// A canopy or a cellar blocks nobody's view.
+// It is no segment, but road users on it may be seen or may report. Nobody in a foot tunnel or on a railway
+// does either.
+bool is_other_way(const Feature& feature) {
+  return tag_is(feature, "railway", {"tram"}) ||
+         (has_tag(feature, "bridge") &&
+          tag_is(feature, "highway", {"footway", "cycleway", "path", "steps", "pedestrian"}));
+}
+
 bool is_building(const Feature& feature) {
-  return !tag_is(feature, "building", {"", "no", "false", "roof", "carport", "bridge"}) &&
-         !tag_is(feature, "location", {"underground"}) && !tag(feature, "layer").starts_with('-');
+  return has_tag(feature, "building") || tag_is(feature, "man_made", {"storage_tank", "silo", "gasometer"});
 }
 
 // Seven decimals are OpenStreetMap's own precision.
@@ -60,18 +44,21 @@ std::string id_of(const Feature& feature, const GeoLine& line) {
 }  // namespace
 
 StreetMap read_open_street_map(std::string_view geojson, std::string_view source) {
-  std::vector<Feature> features = parse_features(geojson, source).features;
-  for (Feature& feature : features) {
-    if (!is_road(feature)) feature.lines.clear();
-  }
-  StreetMap map{.origin = centre_of(features)};
-  const Plane plane(map.origin);
-  for (const Feature& feature : features) {
-    for (const GeoLine& line : feature.lines) {
+  const std::vector<Feature> features = parse_features(geojson, source).features;
+  std::vector<Feature> roads;
+  std::ranges::copy_if(features, std::back_inserter(roads), is_road);
+  StreetMap map{.plan = {.origin = centre_of(roads)}};
+  const Plane plane(map.plan.origin);
+  for (const Feature& road : roads) {
+    for (const GeoLine& line : road.lines) {
       map.streets.push_back(
-          {id_of(feature, line), on_plane(line, plane), junction_at(line.front()), junction_at(line.back())});
+          {id_of(road, line), on_plane(line, plane), junction_at(line.front()), junction_at(line.back())});
     }
-    if (is_building(feature)) append_buildings(feature, plane, map.buildings);
+  }
+  for (const Feature& feature : features) {
+    if (is_road(feature) || is_other_way(feature)) append_ways(feature, plane, map.plan.ways);
+    if (is_barrier(feature)) append_barriers(feature, plane, map.plan.barriers);
+    if (is_building(feature)) append_buildings(feature, plane, map.plan.buildings);
   }
   return map;
 }

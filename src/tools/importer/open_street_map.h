@@ -6,7 +6,7 @@
 
 namespace harborline::importer {
 
-// The roads for motor traffic and the buildings in a GeoJSON export of OpenStreetMap. Throws Error.
+// The roads, buildings and barriers in a GeoJSON export of OpenStreetMap. Throws Error.
 StreetMap read_open_street_map(std::string_view geojson, std::string_view source);
 
 }  // namespace harborline::importer

@@ -18,9 +18,8 @@ struct Street {
 };
 
 struct StreetMap {
-  LatLon origin;
+  CityPlan plan;  // With no segments yet, and with all the ways.
   std::vector<Street> streets;
-  std::vector<Building> buildings;
 };
 
 // Keeps one direction of each two-way street, cuts long streets into equal parts ("id/1", "id/2"), and joins

@@ -11,7 +11,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/wgs84.h"
-#include "city/geojson.h"
+#include "city/tags.h"
 
 namespace harborline::importer {
 namespace {
@@ -145,10 +145,21 @@ std::vector<Point> line_of(pugi::xml_node edge, const Junctions& junctions, cons
   return line;
 }
 
-Feature buildings_in(const XmlFile& file, const Location& location) {
-  Feature buildings;
+// netconvert and polyconvert keep OpenStreetMap's tags as parameters.
+Feature with_tags_of(pugi::xml_node node) {
+  Feature feature;
+  for (const pugi::xml_node parameter : node.children("param"))
+    feature.properties[parameter.attribute("key").value()] = parameter.attribute("value").value();
+  return feature;
+}
+
+// A polygon's type is a tag too, as in "building" or "barrier.wall".
+void append_polygons(const XmlFile& file, const Location& location, CityPlan& plan) {
+  const Plane plane(plan.origin);
   for (const pugi::xml_node polygon : file.root().children("poly")) {
-    if (!std::string_view(polygon.attribute("type").value()).starts_with("building")) continue;
+    const std::pair<std::string, std::string> type = absl::StrSplit(polygon.attribute("type").value(), '.');
+    const bool is_building = type.first.starts_with("building");
+    if (!is_building && type.first != "barrier") continue;
     GeoLine outline;
     if (polygon.attribute("geo").as_bool()) {
       for (const Point point : file.shape(polygon)) outline.push_back({point.y, point.x});
@@ -157,9 +168,12 @@ Feature buildings_in(const XmlFile& file, const Location& location) {
     }
     if (!std::ranges::all_of(outline, is_wgs84))
       throw file.fault(polygon, "its shape is not in longitude and latitude");
-    buildings.polygons.push_back({outline});
+    Feature feature = with_tags_of(polygon);
+    feature.properties.insert(type);
+    feature.polygons.push_back({outline});
+    is_building ? append_buildings(feature, plane, plan.buildings)
+                : append_barriers(feature, plane, plan.barriers);
   }
-  return buildings;
 }
 
 }  // namespace
@@ -181,13 +195,16 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
     if (!is_road(edge)) continue;
     map.streets.push_back(
         {edge.attribute("id").value(), {}, edge.attribute("from").value(), edge.attribute("to").value()});
-    roads.push_back({.lines = {location.on_earth(line_of(edge, junctions, file), file, edge)}});
+    roads.push_back(with_tags_of(edge));
+    roads.back().lines = {location.on_earth(line_of(edge, junctions, file), file, edge)};
   }
-  map.origin = centre_of(roads);
-  const Plane plane(map.origin);
-  for (std::size_t index = 0; index < roads.size(); ++index)
+  map.plan.origin = centre_of(roads);
+  const Plane plane(map.plan.origin);
+  for (std::size_t index = 0; index < roads.size(); ++index) {
     map.streets[index].line = on_plane(roads[index].lines.front(), plane);
-  if (polygons) append_buildings(buildings_in(XmlFile(*polygons), location), plane, map.buildings);
+    append_ways(roads[index], plane, map.plan.ways);
+  }
+  if (polygons) append_polygons(XmlFile(*polygons), location, map.plan);
   return map;
 }
 

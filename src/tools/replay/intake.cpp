@@ -13,7 +13,7 @@ constexpr std::size_t kPiecesAhead = 128;
 }  // namespace
 
 Intake::Intake(const std::filesystem::path& path, records::VehicleNames& names)
-    : reader_(path), names_(names), pieces_(kPiecesAhead) {}
+    : reader_(path), order_(reader_.name()), names_(names), pieces_(kPiecesAhead) {}
 
 bool Intake::parse_some() {
   if (ended_ || pieces_.full()) return false;
@@ -32,7 +32,7 @@ bool Intake::parse_some() {
       RecordedReport report;
       records::parse_report(line, report);
       names_.add(report.vehicle);
-      piece.emplace_back(std::move(report));
+      piece.emplace_back(Parsed{std::move(report), line.number});
     } catch (const records::BrokenLine& broken) {
       piece.emplace_back(broken.what());
     }
@@ -48,9 +48,10 @@ void Intake::drain(Crew& crew, absl::FunctionRef<void(RecordedReport&)> on_repor
     Piece* piece = pieces_.front();
     if (piece == nullptr) return;
     for (auto& line : *piece) {
-      if (auto* report = std::get_if<RecordedReport>(&line)) {
+      if (auto* parsed = std::get_if<Parsed>(&line)) {
+        order_.check(parsed->report, parsed->line);
         ++reports_;
-        on_report(*report);
+        on_report(parsed->report);
       } else {
         broken_lines_.add(std::get<std::string>(line));
         on_broken_line();

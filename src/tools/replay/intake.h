@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "model/report.h"
+#include "records/arrival_order.h"
 #include "records/broken_lines.h"
 #include "records/line_reader.h"
 #include "records/vehicle_names.h"
@@ -27,11 +28,16 @@ class Intake {
   std::uint64_t broken_lines() const { return broken_lines_.count(); }
 
  private:
+  struct Parsed {
+    RecordedReport report;
+    std::uint64_t line = 0;
+  };
   // Each is a report, or why the line is none.
-  using Piece = std::vector<std::variant<RecordedReport, std::string>>;
+  using Piece = std::vector<std::variant<Parsed, std::string>>;
 
   std::mutex reading_;
   records::LineReader reader_;
+  records::ArrivalOrder order_;
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;
   std::atomic<bool> ended_ = false;

@@ -1,0 +1,33 @@
+#include "records/arrival_order.h"
+
+#include <utility>
+
+#include "base/error.h"
+
+namespace harborline::records {
+namespace {
+
+// Several writers of one file may disorder it by this much.
+constexpr Duration kSlack = 500ms;
+constexpr int kLeastReports = 5;
+
+}  // namespace
+
+void ArrivalOrder::check(const RecordedReport& recorded, std::uint64_t line) {
+  const WallTime arrives = recorded.arrives;
+  const auto [own, is_new] = latest_.try_emplace(recorded.vehicle, arrives);
+  // A vehicle with a slow clock is always behind, and its own times go on rising.
+  const bool starts_afresh = is_new || arrives < own->second - kSlack;
+  own->second = arrives;
+  front_ = std::max(front_, std::min(arrives, std::exchange(previous_, arrives)));
+
+  if (arrives >= front_ - kSlack) return setback_.reset();
+  if (!setback_ && starts_afresh) setback_ = Setback{line, arrives};
+  if (!setback_ || ++setback_->reports < kLeastReports || abs(arrives - setback_->arrives) < kSlack) return;
+  throw Error(
+      "{}:{}: the recording goes back {:.1f} s here, as if sorted by vehicle or joined from several files. "
+      "Sort it in order of arrival: jq -sc 'sort_by(.arrives // .t)[]'",
+      file_, setback_->line, seconds(front_ - setback_->arrives));
+}
+
+}  // namespace harborline::records

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "model/report.h"
+
+namespace harborline::records {
+
+// Tells a recording that is sorted by vehicle, or is several joined end to end, from one in which a few
+// vehicles have wrong clocks. Played as it is, most of the former would be refused as late.
+class ArrivalOrder {
+ public:
+  explicit ArrivalOrder(std::string file) : file_(std::move(file)) {}
+
+  // Takes each report in the file's order. Throws Error once the recording has gone back in time and stayed
+  // there.
+  void check(const RecordedReport& recorded, std::uint64_t line);
+
+ private:
+  // An unbroken run of reports that are all behind the front.
+  struct Setback {
+    std::uint64_t line = 0;
+    WallTime arrives;
+    int reports = 0;
+  };
+
+  std::string file_;
+  absl::flat_hash_map<std::string, WallTime> latest_;  // By vehicle.
+  WallTime previous_;
+  WallTime front_;  // The latest time that two reports in a row have reached.
+  std::optional<Setback> setback_;
+};
+
+}  // namespace harborline::records
