@@ -1,8 +1,10 @@
 #include "bench/faults/ledger.h"
 
 #include "host/peer_messages.h"
-#include "region/round_keys.h"
-#include "schema/message.h"
+#include "region/keys.h"
+#include "region/region.pb.h"
+#include "schema/records.h"
+#include "schema/stored_flags.h"
 
 namespace harborline::faults {
 namespace {
@@ -15,7 +17,23 @@ T readable(std::optional<T> value) {
   return std::move(*value);
 }
 
-trust::Dossier dossier_in(ByteView bytes) { return readable(decode<trust::Dossier>(bytes)); }
+trust::Dossier dossier_in(const std::string& bytes) {
+  return readable(trust::read_dossier(schema::bytes_in(bytes)));
+}
+
+template <class Message>
+Message message_in(ByteView bytes) {
+  return readable(schema::parse<Message>(bytes));
+}
+
+// Whether an operator or a rule is on record as closing the vehicle's flag.
+bool closed_on_record(const State& state, VehicleId vehicle, std::uint32_t serial) {
+  return std::any_of(state.lower_bound({Table::kClearance, raw(vehicle)}),
+                     state.lower_bound({Table::kClearance, raw(vehicle) + 1}), [&](const auto& entry) {
+                       const FlagEvent event = readable(schema::read_flag_event(entry.first, entry.second));
+                       return event.closes() && event.serial == serial;
+                     });
+}
 
 float suspicion_in(const trust::Dossier& dossier) {
   float nats = dossier.slow_sum;
@@ -74,23 +92,27 @@ void Ledger::read(RegionId id, const State& state) {
   for (const auto& [key, value] : state) {
     region.bytes += sizeof key + value.size();
     const auto peer = static_cast<RegionId>(key.id);
-    if (key == region::kDossiersKey) {
-      for (Reader reader(value); !reader.rest().empty();) {
-        std::pair<VehicleId, Bytes> held;
-        reader(held);
-        region.copies.push_back({held.first, dossier_in(held.second), id});
-      }
+    const VehicleId vehicle{key.id};
+    if (key.table == Table::kDossier) {
+      const auto synced = message_in<region::pb::SavedDossier>(value);
+      const auto working =
+          message_in<region::pb::SavedDossier>(region::value_of(state, region::working_dossier_key(vehicle)));
+      Copy& copy = region.copies.emplace_back(Copy{vehicle, dossier_in(synced.dossier()), id});
+      if (working.hop() == synced.hop() &&
+          std::pair(working.epoch(), working.round()) > std::pair(synced.epoch(), synced.round()))
+        copy.working = dossier_in(working.dossier());
     } else if (key.table == Table::kHome) {
-      const auto home = readable(custody::unpack<custody::HomeRecord>(value));
-      require(home.hop >= std::exchange(home_hops_[VehicleId{key.id}], home.hop),
+      const auto home = message_in<custody::pb::Home>(value);
+      require(home.hop() >= std::exchange(home_hops_[vehicle], home.hop()),
               "one dossier: v{}'s home went back to an earlier holder", key.id);
-      if (home.parked()) region.copies.push_back({VehicleId{key.id}, dossier_in(home.dossier), kNoRegion});
+      if (!home.dossier().empty()) region.copies.push_back({vehicle, dossier_in(home.dossier()), kNoRegion});
     } else if (key.table == Table::kOutbox) {
-      const auto parcel = readable(custody::unpack<custody::Parcel>(value));
-      region.copies.push_back({parcel.vehicle, dossier_in(parcel.dossier), peer, key.part});
+      const auto parcel = message_in<custody::pb::Parcel>(value);
+      region.copies.push_back({VehicleId{parcel.vehicle()}, dossier_in(parcel.dossier()), peer, key.part});
     } else if (key.table == Table::kChannel) {
-      region.accepted[peer] = readable(custody::unpack<custody::Sequences>(value)).accepted;
+      region.accepted[peer] = message_in<custody::pb::Sequences>(value).accepted();
     }
+    require(key != region::kRollbackKey, "no false alarm: r{} saw signs of a rollback", raw(id));
   }
 }
 
@@ -110,22 +132,16 @@ void Ledger::check_dossiers(RegionId changed, const State& state) {
 
 void Ledger::check_progress(const Copy& copy, const State& state) {
   const auto name = raw(copy.vehicle);
-  Record& record = records_.try_emplace(copy.vehicle, Record{copy.dossier, copy.place}).first->second;
+  Record& record =
+      records_.try_emplace(copy.vehicle, Record{copy.dossier, copy.dossier, copy.place}).first->second;
   const Stamp before = record.dossier.stamp();
   const Stamp after = copy.dossier.stamp();
-  const bool cleared = state.contains({Table::kClearance, name, record.dossier.flags_raised});
   require(after.version >= before.version && copy.dossier.flags_raised >= record.dossier.flags_raised,
           "one dossier: v{}'s went back from version {} to {}", name, before.version, after.version);
   require(after.version > before.version || after == before, "one version, one stamp: v{} version {} changed",
           name, after.version);
-  require(after.flags >= before.flags || cleared, "flags stay: v{} lost one with no clearance on record",
-          name);
-  if (copy.dossier.judged == record.dossier.judged && after.flags == before.flags) {
-    require(after.trust <= before.trust, "only evidence raises trust: v{}'s rose with no report judged",
-            name);
-    require(suspicion_in(copy.dossier) >= suspicion_in(record.dossier),
-            "no lost sum: v{}'s fell with no report judged", name);
-  }
+  require(after.flags >= before.flags || closed_on_record(state, copy.vehicle, record.dossier.flags_raised),
+          "flags stay: v{} lost one with no clearance on record", name);
 
   if (copy.place != record.place) {
     // A dossier that is woken is judged before it is next committed.
@@ -134,13 +150,7 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
     world_.trace("v{}'s dossier goes to {}", name,
                  copy.place == kNoRegion ? "rest" : fmt::format("r{}", raw(copy.place)));
   }
-  if (const int nats = static_cast<int>(suspicion_in(copy.dossier));
-      nats != static_cast<int>(suspicion_in(record.dossier))) {
-    std::string pairs;
-    for (const trust::Pair& pair : copy.dossier.pairs)
-      pairs += fmt::format(" + {:.1f} {}", pair.against, name_of(pair.kind));
-    world_.trace("v{} has {:.1f}{} against it", name, copy.dossier.slow_sum, pairs);
-  }
+  follow_evidence(copy, record);
   if (after.flags != before.flags) {
     world_.tally.count(after.flags > before.flags ? Event::kFlag : Event::kClearance);
     world_.trace("v{} has {} flags at version {}", name, after.flags, after.version);
@@ -151,25 +161,38 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
   if (record.stamps.size() > kStampsKept) record.stamps.erase(record.stamps.begin());
 }
 
+void Ledger::follow_evidence(const Copy& copy, Record& record) const {
+  const trust::Dossier& latest = copy.working ? *copy.working : copy.dossier;
+  const trust::Dossier before = std::exchange(record.working, latest);
+  if (latest.judged == before.judged && latest.stamp().flags == before.stamp().flags) {
+    require(latest.stamp().trust <= before.stamp().trust,
+            "only evidence raises trust: v{}'s rose with no report judged", raw(copy.vehicle));
+    require(suspicion_in(latest) >= suspicion_in(before), "no lost sum: v{}'s fell with no report judged",
+            raw(copy.vehicle));
+  }
+  if (static_cast<int>(suspicion_in(latest)) != static_cast<int>(suspicion_in(before)))
+    world_.trace("v{} has {:.1f} nats against it, in {} pairs", raw(copy.vehicle), suspicion_in(latest),
+                 latest.pairs.size());
+}
+
 void Ledger::check_message(ByteView message) const {
   const auto decoded = readable(schema::parse<peer::Message>(message));
-  if (!decoded.has_mail()) return;
-  const peer::Mail* mail = &decoded.mail();
-  const auto body = readable(decode<region::Message>(schema::bytes_in(mail->body())));
-  const auto* batch = std::get_if<region::ViewBatch>(&body);
+  const peer::Mail& mail = decoded.mail();
+  const auto from = static_cast<RegionId>(mail.from());
   // A deposed leader's views, and those that a follower passes on, may be from an earlier visit.
-  if (batch == nullptr || mail->forwarded()) return;
-  const auto& leaders = regions_.at(mail->from()).confirmed;
-  if (leaders.upper_bound(Epoch{mail->epoch()}) != leaders.end()) return;
-  for (Reader reader(batch->views); reader.rest().size() > region::Postscript::kBytes;
-       reader.take(reader.varint())) {
-    region::ViewHeader header;
-    reader(header);
-    const Record* record = find(header.vehicle);
-    if (!header.stamp || record == nullptr || record->place != static_cast<RegionId>(mail->from())) continue;
-    require(header.stamp->version >= record->version_on_arrival,
-            "versions rise: r{} stamps v{} with version {}, though its dossier came with {}", mail->from(),
-            raw(header.vehicle), header.stamp->version, record->version_on_arrival);
+  if (!decoded.has_mail() || mail.forwarded() || from == kNoRegion) return;
+  const auto& leaders = regions_.at(raw(from)).confirmed;
+  if (leaders.upper_bound(Epoch{mail.epoch()}) != leaders.end()) return;
+  const auto envelope = message_in<region::pb::Envelope>(schema::bytes_in(mail.body()));
+  for (const region::pb::View& view : envelope.views().views()) {
+    const Record* record = find(VehicleId{view.vehicle()});
+    if (!view.has_stamp()) continue;
+    require(record != nullptr && view.stamp().version() <= record->dossier.version,
+            "sync, then use: r{} stamps v{} with version {}, which is not synced", raw(from), view.vehicle(),
+            view.stamp().version());
+    require(record->place != from || view.stamp().version() >= record->version_on_arrival,
+            "versions rise: r{} stamps v{} with version {}, though its dossier came with {}", raw(from),
+            view.vehicle(), view.stamp().version(), record->version_on_arrival);
   }
 }
 

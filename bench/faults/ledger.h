@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/faults/lineage.h"
-#include "custody/formats.h"
+#include "custody/custody.h"
 #include "replica/registers.h"
 #include "trust/dossier.h"
 
@@ -20,7 +20,8 @@ class Ledger {
   };
 
   struct Record {
-    trust::Dossier dossier;
+    trust::Dossier dossier;                 // As synced.
+    trust::Dossier working;                 // With the evidence that a quorum holds since.
     RegionId place{};                       // Where it is held or parked, or is going.
     std::map<std::uint64_t, Stamp> stamps;  // Recent committed ones, by version.
     std::uint64_t version_on_arrival = 0;   // At that place.
@@ -49,6 +50,7 @@ class Ledger {
     trust::Dossier dossier;
     RegionId place{};
     custody::Sequence sequence = 0;  // In an outbox, and otherwise 0.
+    std::optional<trust::Dossier> working;
   };
 
   struct Region {
@@ -63,6 +65,7 @@ class Ledger {
   void read(RegionId id, const State& state);
   void check_dossiers(RegionId changed, const State& state);
   void check_progress(const Copy& copy, const State& state);
+  void follow_evidence(const Copy& copy, Record& record) const;
 
   World& world_;
   std::vector<Region> regions_;

@@ -51,7 +51,7 @@ std::uint64_t Referee::asking_about(VehicleId vehicle) {
 }
 
 void Referee::on_dossier(VehicleId vehicle, const host::DossierReply& reply) const {
-  const auto dossier = decode<trust::Dossier>(reply.dossier);
+  const auto dossier = trust::read_dossier(reply.dossier);
   if (!dossier) return;
   const Ledger::Record* record = ledger_.find(vehicle);
   require(record != nullptr && dossier->version <= record->dossier.version,

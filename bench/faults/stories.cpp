@@ -87,7 +87,7 @@ void ambush(Testbed& testbed, Nemesis& nemesis) {
   const auto nearly_convicts = [nats](const trust::Pair& pair) { return pair.against >= nats; };
   await(world, testbed.convoy.lie_begins() + kCatchHuntedWithin, [&]() -> std::optional<std::string> {
     const Ledger::Record* liar = testbed.ledger.find(testbed.liar);
-    if (liar != nullptr && std::ranges::any_of(liar->dossier.pairs, nearly_convicts)) return std::nullopt;
+    if (liar != nullptr && std::ranges::any_of(liar->working.pairs, nearly_convicts)) return std::nullopt;
     return "liars are caught: not even with no faults";
   });
   nemesis.ambush();

@@ -1,7 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "base/error.h"
 #include "tests/custody/regions.h"
 
@@ -22,6 +20,14 @@ class CustodyTest : public testing::Test {
     city.run_rounds(3);
   }
   std::optional<RegionId> towards(int from) { return city.custody(from).towards_holder(kVehicle); }
+  void move(int from, int to) {
+    city.release(from, kVehicle, to);
+    city.run_rounds(4);
+  }
+  void roll_back(int region, const State& old) {
+    city[region].state = old;
+    city.take_over(region);
+  }
 
   Regions city{4};
 };
@@ -108,10 +114,12 @@ TEST_F(CustodyTest, AParkedDossierWakesAsItWas) {
 }
 
 TEST_F(CustodyTest, ALateNoticeDoesNotEraseAParkedDossier) {
-  settle_at(1);
-  city.take_over(1);
-  city.tick(100ms);
-  const Regions::Posted notice = std::exchange(city.post, {}).at(0);
+  settle_at(2);
+  city.release(2, kVehicle, 1);
+  city.run_rounds(1);
+  city.commit(1);
+  const Regions::Posted notice = city.post.back();
+  ASSERT_TRUE(notice.letter.body.has_notice());
   city.park(1, kVehicle);
   city.run_rounds(3);
   city.deliver(notice);
@@ -119,22 +127,71 @@ TEST_F(CustodyTest, ALateNoticeDoesNotEraseAParkedDossier) {
   EXPECT_EQ(city[kHome].held.at(kVehicle), kFlagged);
 }
 
-TEST(CustodyInALargeCity, ANewLeaderTellsItsVehiclesHomesAFewAtATime) {
-  constexpr int kHomes = 35;
-  Regions city(kHomes + 1);
-  for (int home = 0; home < kHomes; ++home) {
-    const VehicleId vehicle{static_cast<std::uint64_t>(home)};
-    ASSERT_TRUE(city.wake(home, vehicle));
-    city.release(home, vehicle, kHomes);
-  }
-  city.run_rounds(4);
-  city.take_over(kHomes);
-  city.tick(1ms);
-  EXPECT_EQ(city.post.size(), kHomesAtATime);
-  for (int turn = 0; turn < 3; ++turn) city.tick(kBetweenHomes);
-  std::set<RegionId> told;
-  for (const Regions::Posted& posted : city.post) told.insert(posted.letter.to);
-  EXPECT_EQ(told.size(), kHomes);
+TEST_F(CustodyTest, ANewLeaderTellsAHomeOnlyWhatItHasNotAnswered) {
+  settle_at(1);
+  move(1, 2);
+  city.take_over(2);
+  city.tick(100ms);
+  EXPECT_TRUE(city.post.empty());
+
+  city.release(2, kVehicle, 3);
+  city.run_rounds(1);
+  city.commit(3);
+  city.post.clear();
+  city.take_over(3);
+  city.run_rounds(2);
+  EXPECT_EQ(towards(kHome), Regions::id(3));
+}
+
+TEST_F(CustodyTest, ARolledBackRegionCannotParkAnOldDossierOverANewerOne) {
+  settle_at(1);
+  const State old = city[1].state;
+  move(1, 2);
+  city[2].held[kVehicle].push_back(8);
+  city.park(2, kVehicle);
+  city.run_rounds(3);
+  roll_back(1, old);
+  city[1].held[kVehicle].push_back(9);
+  city.park(1, kVehicle);
+  city.run_rounds(5);
+  EXPECT_TRUE(city.custody(kHome).take_rollback());
+  ASSERT_TRUE(city.wake(kHome, kVehicle));
+  EXPECT_EQ(city[kHome].held.at(kVehicle), (Bytes{7, 7, 7, 8, 9}));
+}
+
+TEST_F(CustodyTest, AnOldCopyThatIsParkedLeavesThePointerAndGivesItsFlagsToTheHolder) {
+  settle_at(1);
+  const State old = city[1].state;
+  move(1, 2);
+  roll_back(1, old);
+  city[1].held[kVehicle].push_back(9);
+  city.park(1, kVehicle);
+  city.run_rounds(5);
+  EXPECT_EQ(towards(kHome), Regions::id(2));
+  EXPECT_EQ(city[2].held.at(kVehicle), (Bytes{7, 7, 7, 9}));
+}
+
+TEST_F(CustodyTest, AnOldCopyThatOutrunsAParkedOneTakesOnItsFlags) {
+  settle_at(1);
+  const State old = city[1].state;
+  city[1].held[kVehicle].push_back(8);
+  city.park(1, kVehicle);
+  city.run_rounds(3);
+  roll_back(1, old);
+  move(1, 2);
+  move(2, 3);
+  EXPECT_TRUE(contains(city[3].held.at(kVehicle), 8));
+}
+
+TEST_F(CustodyTest, AHomeTellsAHolderThatHasLostAFlag) {
+  settle_at(1);
+  const State old = city[1].state;
+  city.custody(1).note_flagged(kVehicle, 12);
+  city.run_rounds(50);
+  EXPECT_FALSE(city.custody(1).take_rollback());
+  roll_back(1, old);
+  city.run_rounds(kRemindEvery / 100ms + 1);
+  EXPECT_EQ(city.custody(1).take_rollback().value().behind.at(0), std::pair(kVehicle, std::uint64_t{12}));
 }
 
 TEST_F(CustodyTest, ARegionPointsAfterADossierForAWhileAndThenHome) {
@@ -170,19 +227,24 @@ TEST_F(CustodyTest, AChannelWorksAgainAfterEitherEndIsRolledBack) {
     city.take_over(rolled_back);
     settle_at(1, VehicleId{first + 40});
     EXPECT_TRUE(city[1].held.contains(VehicleId{first + 40}));
+    EXPECT_TRUE(city.custody(rolled_back).take_rollback());
   }
 }
 
 TEST_F(CustodyTest, MalformedLettersChangeNothing) {
-  const Bytes good = letter_to({}, Transfer{1, 0, {kVehicle, 1, false, kFlagged}}).body;
-  Bytes other_version = good;
-  ++other_version.front();
-  std::vector<Bytes> bad{other_version, letter_to({}, Transfer{1, 0, {kVehicle, 1, true, kFlagged}}).body,
-                         letter_to({}, Transfer{0, ~Sequence{0}, {kVehicle, 1}}).body,
-                         letter_to({}, Receipt{~Sequence{0}}).body,
-                         letter_to({}, Notice{{{kVehicle, 9}}}).body};
-  for (auto end = good.begin(); end != good.end(); ++end) bad.emplace_back(good.begin(), end);
-  for (const Bytes& letter : bad) EXPECT_FALSE(city.custody(1).receive(Regions::id(2), letter, city.now));
+  pb::Letter good;
+  good.mutable_transfer()->set_sequence(1);
+  good.mutable_transfer()->mutable_parcel()->set_vehicle(raw(kVehicle));
+  good.mutable_transfer()->mutable_parcel()->set_dossier("d");
+  std::vector<pb::Letter> bad(6, good);
+  bad[0].mutable_transfer()->mutable_parcel()->set_purpose(pb::Parcel::PARK);
+  bad[1].mutable_transfer()->set_acknowledged(~Sequence{0});
+  bad[2].mutable_transfer()->mutable_parcel()->clear_dossier();
+  bad[3].set_receipt(~Sequence{0});
+  bad[4].mutable_notice()->add_claims()->set_vehicle(raw(kVehicle));
+  bad[5].Clear();
+  for (const pb::Letter& letter : bad)
+    EXPECT_FALSE(city.custody(1).receive(Regions::id(2), letter, city.now));
   for (const int from : {1, 4}) EXPECT_FALSE(city.custody(1).receive(Regions::id(from), good, city.now));
   city.commit(1);
   EXPECT_TRUE(city[1].state.empty());
@@ -190,7 +252,9 @@ TEST_F(CustodyTest, MalformedLettersChangeNothing) {
 }
 
 TEST_F(CustodyTest, AnUnreadableRecordIsAnErrorAndNeverANewcomer) {
-  city[kHome].state[{Table::kHome, raw(kVehicle)}] = {kFormatVersion};
+  city[kHome].state[{Table::kHome, raw(kVehicle)}] = {0xFF};
+  EXPECT_THROW(city.take_over(kHome), Error);
+  city[kHome].state[{Table::kHome, raw(kVehicle)}] = {};
   EXPECT_THROW(city.take_over(kHome), Error);
 }
 

@@ -17,16 +17,17 @@ std::vector<Bytes> committed_copies(Regions& city, VehicleId vehicle) {
     for (const auto& [key, value] : city[region].state) {
       if (key.table == Table::kRound && key.id == raw(vehicle)) copies.push_back(value);
       if (key.table == Table::kHome && key.id == raw(vehicle)) {
-        const HomeRecord record = unpack<HomeRecord>(value).value_or(HomeRecord{});
-        if (record.parked()) copies.push_back(record.dossier);
+        const pb::Home record = schema::parse<pb::Home>(value).value();
+        if (!record.has_holder()) copies.emplace_back(record.dossier().begin(), record.dossier().end());
       }
       if (key.table != Table::kOutbox) continue;
       const State& receiver = city[static_cast<int>(key.id)].state;
       const auto channel = receiver.find({Table::kChannel, static_cast<std::uint64_t>(region)});
       const Sequence accepted =
-          channel == receiver.end() ? 0 : unpack<Sequences>(channel->second).value_or(Sequences{}).accepted;
-      const Parcel parcel = unpack<Parcel>(value).value_or(Parcel{});
-      if (parcel.vehicle == vehicle && key.part > accepted) copies.push_back(parcel.dossier);
+          channel == receiver.end() ? 0 : schema::parse<pb::Sequences>(channel->second).value().accepted();
+      const pb::Parcel parcel = schema::parse<pb::Parcel>(value).value();
+      if (parcel.vehicle() == raw(vehicle) && key.part > accepted)
+        copies.emplace_back(parcel.dossier().begin(), parcel.dossier().end());
     }
   }
   return copies;
@@ -67,6 +68,7 @@ TEST(CustodyUnderFaults, KeepsOneCopyThatNeverGoesBackAndTheHomeFindsIt) {
     std::map<VehicleId, std::size_t> evidence;
     for (int step = 0; step < 1500; ++step) {
       random_step(city, random);
+      for (int region = 0; region < kRegions; ++region) ASSERT_FALSE(city.custody(region).take_rollback());
       for (std::uint64_t index = 0; index < kVehicles; ++index) {
         const VehicleId vehicle{index};
         const std::vector<Bytes> copies = committed_copies(city, vehicle);

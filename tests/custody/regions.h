@@ -4,7 +4,9 @@
 #include <memory>
 #include <utility>
 
+#include "base/contains.h"
 #include "custody/custody.h"
+#include "schema/message.h"
 
 namespace harborline::custody {
 
@@ -26,6 +28,14 @@ class Regions {
     for (int index = 0; index < count; ++index) take_over(index);
   }
 
+  // A dossier's bytes stand for its flags.
+  static Bytes merge(ByteView later, ByteView earlier) {
+    Bytes merged(later.begin(), later.end());
+    std::ranges::copy_if(earlier, std::back_inserter(merged),
+                         [&](std::uint8_t flag) { return !contains(later, flag); });
+    return merged;
+  }
+
   static RegionId id(int index) { return static_cast<RegionId>(index); }
   int count() const { return static_cast<int>(regions_.size()); }
   Region& operator[](int index) { return regions_.at(index); }
@@ -34,7 +44,8 @@ class Regions {
   // A new leader, which has only what is committed.
   void take_over(int index) {
     Region& region = regions_.at(index);
-    region.custody = std::make_unique<Custody>(id(index), regions_.size(), region.state, now);
+    region.custody = std::make_unique<Custody>(id(index), regions_.size(), merge);
+    region.custody->restore(region.state, now);
     region.pending.reset();
     region.held.clear();
     for (const auto& [key, value] : region.state) {
@@ -58,7 +69,7 @@ class Regions {
     }
     for (const auto& [vehicle, dossier] : region.held)
       changes.push_back({{Table::kRound, raw(vehicle)}, dossier});
-    region.custody->prepare_commit(changes);
+    region.custody->prepare_sync(changes);
   }
   // The pending commit reaches a majority, which its leader doesn't know yet.
   void store(int index) {
@@ -67,7 +78,7 @@ class Regions {
   }
   void finish(int index) {
     store(index);
-    custody(index).committed(now);
+    custody(index).synced(now);
     collect(index);
   }
   void commit(int index) {
@@ -109,8 +120,11 @@ class Regions {
 
  private:
   bool keep(int index, std::optional<Received> received) {
-    if (received) regions_[index].held[received->vehicle] = std::move(received->dossier);
-    return received.has_value();
+    if (!received) return false;
+    Bytes& held = regions_[index].held[received->vehicle];
+    held = received->is_later ? merge(received->dossier, held) : merge(held, received->dossier);
+    if (held.empty()) held = {0};  // A newcomer's.
+    return true;
   }
 
   std::vector<Region> regions_;

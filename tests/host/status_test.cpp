@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "host/host.h"
-#include "region/round_keys.h"
+#include "region/keys.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::host {

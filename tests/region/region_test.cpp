@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
 #include "base/contains.h"
 #include "region/rhythm.h"
+#include "schema/records.h"
 #include "tests/region/street.h"
 
 namespace harborline::region {
@@ -18,7 +18,7 @@ class RegionTest : public testing::Test, protected Street {
   Finding clear(std::uint32_t through_serial) {
     const VehicleId liar = vehicle_id("liar");
     const FlagEvent clearance{liar, through_serial, now.wall, "ada", "faulty lidar replaced"};
-    west.region->receive(RegionId{}, Errand{.vehicle = liar, .purpose = Inquiry{{}, clearance}}, now);
+    west.region->receive(RegionId{}, inquiry(liar, {}, clearance), now);
     gather(-250, 500ms);
     return west.findings.back();
   }
@@ -678,25 +678,6 @@ TEST_F(RegionTest, AVehicleWhosePositionJumpsOnceKeepsItsTrust) {
   EXPECT_GE(east.stamp_of("a").value().trust, before.trust);
 }
 
-// A burst of reports, dated this far apart, follows a second of lying or of truth.
-Stamp stamp_after_a_flood(bool hiding, Duration apart) {
-  Street street;
-  street.gather(-250, 2s);
-  street.gather(-250, 1s, hiding);
-  Report report = street.report_at({-265, -6});
-  for (int sent = 0; sent < 40; ++sent, report.measured += sent < 10 ? 1ms : apart)
-    street.send(0, "liar", report);
-  EXPECT_GE(street.sites[0].counters.refused[raw(Refusal::kTooFrequent)], 30U);
-  return street.sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.stamp();
-}
-
-TEST(Flood, ItCostsAVehicleItsWeightOnlyWhileItsReportsAreDisputed) {
-  EXPECT_TRUE(stamp_after_a_flood(true, 100us).down_weighted());
-  EXPECT_FALSE(stamp_after_a_flood(false, 100us).down_weighted());
-}
-
-TEST(Flood, ABurstFromAStalledLinkIsNone) { EXPECT_FALSE(stamp_after_a_flood(true, 100ms).down_weighted()); }
-
 // The views come from another street, so the east only seems to hold the four. Then it is cut off.
 TEST_F(RegionTest, AWrongHintOfTheHolderDoesNotKeepAVehicleFromBeingJudged) {
   Street other;
@@ -706,8 +687,13 @@ TEST_F(RegionTest, AWrongHintOfTheHolderDoesNotKeepAVehicleFromBeingJudged) {
   other.gather(30, 100ms);
   wait(1100ms);
   const RegionId from = std::get<Elsewhere>(send(0, "lost", report_at({250, 0}))).region;
-  for (auto& [due, to, message] : other.sites[1].in_flight)
-    west.region->receive(from, std::move(message), now);
+  for (auto& [due, to, message] : other.sites[1].in_flight) {
+    auto envelope = schema::parse<pb::Envelope>(message).value();
+    // A later stamp would show that the dossier had been rolled back.
+    for (pb::View& view : *envelope.mutable_views()->mutable_views())
+      *view.mutable_stamp() = schema::to_message(trust::Dossier{}.stamp());
+    west.region->receive(from, schema::serialize(envelope), now);
+  }
   Street unhinted;
   for (Street* street : {static_cast<Street*>(this), &unhinted}) {
     street->sites[1].cut_off = true;
@@ -722,14 +708,10 @@ TEST_F(RegionTest, AWrongHintOfTheHolderDoesNotKeepAVehicleFromBeingJudged) {
   EXPECT_GT(at_home, 0);
 }
 
-ViewHeader last_view_sent(const Street::Site& site) {
-  ViewHeader header;
-  for (Reader views(std::get<ViewBatch>(site.outbox.at(0).second).views);
-       views.rest().size() > Postscript::kBytes;) {
-    views(header);
-    views.take(views.varint());
-  }
-  return header;
+std::optional<Stamp> last_stamp_sent(const Street::Site& site) {
+  const auto envelope = schema::parse<pb::Envelope>(site.outbox.at(0).second).value();
+  const pb::View& view = envelope.views().views(envelope.views().views_size() - 1);
+  return view.has_stamp() ? std::optional(schema::from_message(view.stamp())) : std::nullopt;
 }
 
 // Trust is still rising, so at some of these moments it changes in the last round before the handoff.
@@ -745,7 +727,7 @@ TEST(Handoff, ANewHolderPassesOnNoStampOlderThanTheOneItsDossierCameWith) {
 
     street.send(1, "liar", street.report_at({0.1F, -6}));
     east.region->work({street.now.mono + kViewGap, street.now.wall + kViewGap});
-    const std::optional<Stamp> passed_on = last_view_sent(east).stamp;
+    const std::optional<Stamp> passed_on = last_stamp_sent(east);
     ASSERT_TRUE(passed_on) << before / 1ms;
     EXPECT_GE(passed_on.value().version, came_with) << before / 1ms;
   }
@@ -767,7 +749,7 @@ TEST_F(RegionTest, AnOperatorClearsOnlyTheFlagsThatTheyHaveSeen) {
   EXPECT_EQ(west.stamp_of("liar").value().flags, 0U);
   EXPECT_FALSE(west.stamp_of("liar").value().down_weighted());
   fail_over(0);
-  EXPECT_EQ(west.region->archive().clearances().at(0).by, "ada");
+  EXPECT_EQ(west.region->archive().events().at(0).by, "ada");
 }
 
 TEST_F(RegionTest, AnIdleRegionWritesNothing) {

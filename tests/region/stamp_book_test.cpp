@@ -14,7 +14,8 @@ class StampBookTest : public testing::Test {
  protected:
   StampBookTest() {
     book.see(kVehicle, kOld, kStart);
-    book.prepare_commit(kStart, &saved);
+    book.prepare_commit(kStart);
+    saved = book.save();
     book.committed();
   }
 
@@ -28,7 +29,7 @@ TEST_F(StampBookTest, TheCommittedStampServesUntilTheNextCommit) {
 
 TEST_F(StampBookTest, AStampThatWasOvertakenDuringAnOutageGivesNoWeight) {
   EXPECT_EQ(book.see(kVehicle, kNew, kStart + 3s), std::nullopt);
-  book.prepare_commit(kStart + 3s, nullptr);
+  book.prepare_commit(kStart + 3s);
   book.committed();
   EXPECT_EQ(book.usable(kVehicle), kNew);
 }
@@ -36,7 +37,7 @@ TEST_F(StampBookTest, AStampThatWasOvertakenDuringAnOutageGivesNoWeight) {
 TEST_F(StampBookTest, ANewLeaderUsesAStoredStampOnlyIfItIsStillCurrent) {
   for (const Stamp& heard : {kOld, kNew}) {
     StampBook successor;
-    ASSERT_TRUE(successor.restore(saved, kStart));
+    successor.restore(saved, kStart);
     EXPECT_EQ(successor.see(kVehicle, heard, kStart), heard == kOld ? std::optional(kOld) : std::nullopt);
   }
 }

@@ -21,7 +21,13 @@ void Street::fail_over(std::size_t index) {
   site.pending.reset();
   site.stalled = false;
   site.region = std::make_unique<Region>(Setup{city_, model_, ids_[index], Epoch{++site.epoch}},
-                                         site.committed, now.mono, site, site.counters, now);
+                                         site.committed, now.mono, site, site.counters, now_at(site));
+}
+
+void Street::cut_power(std::size_t site) {
+  std::erase_if(sites[site].committed,
+                [](const auto& entry) { return entry.first.table == Table::kWorking; });
+  fail_over(site);
 }
 
 void Street::wait(Duration span) {
@@ -33,19 +39,21 @@ void Street::step() {
   for (std::size_t index = 0; index < 2; ++index) {
     Site& site = sites[index];
     if (site.pending && !site.stalled) {
+      site.syncs += touches_record(*site.pending) ? 1 : 0;
       apply_changes(*std::exchange(site.pending, std::nullopt), site.committed);
-      site.region->committed(now);
+      site.region->committed(now_at(site));
     }
-    site.region->work(now);
+    site.region->work(now_at(site));
     if (!site.pending && now.mono >= site.region->commit_due())
-      site.pending = site.region->prepare_commit(now);
+      site.pending = site.region->prepare_commit(now_at(site));
     if (site.cut_off) site.outbox.clear();
     for (auto& [to, message] : std::exchange(site.outbox, {}))
       site.in_flight.emplace_back(now.mono + site.mail_delay, to, std::move(message));
     for (; !site.in_flight.empty() && std::get<Instant>(site.in_flight.front()) <= now.mono;
          site.in_flight.pop_front()) {
       auto& [due, to, message] = site.in_flight.front();
-      sites[to == ids_[0] ? 0 : 1].region->receive(ids_[index], std::move(message), now);
+      sites[to == ids_[0] ? 0 : 1].region->receive(ids_[index], message,
+                                                   now_at(sites[to == ids_[0] ? 0 : 1]));
     }
   }
 }
@@ -56,7 +64,7 @@ Report Street::report_at(Vec2 place) const {
 
 Reception Street::send(std::size_t site, std::string_view name, const Report& report) {
   return sites[site].region->accept({vehicle_id(name), group_id("", name)}, report,
-                                    Waiter{Ticket{++tickets_}, now.mono}, now);
+                                    Waiter{Ticket{++tickets_}, now.mono}, now_at(sites[site]));
 }
 
 void Street::gather(float east_m, Duration span, bool hiding) {

@@ -14,13 +14,14 @@ class Street {
     void answer(const Scene& scene, std::span<const Waiter> waiters, Now /*now*/) override {
       for (const Waiter& waiter : waiters) answers.emplace_back(waiter.ticket, scene);
     }
-    void send(RegionId to, Message message, Now /*now*/) override {
+    void send(RegionId to, MessageKind /*kind*/, Bytes message, Now /*now*/) override {
       outbox.emplace_back(to, std::move(message));
     }
     bool watched() const override { return true; }
     void publish(const Record& record) override {
       if (const auto* scene = std::get_if<SceneRecord>(&record)) scenes.push_back(*scene);
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
+      if (const auto* event = std::get_if<FlagEvent>(&record)) events.push_back(*event);
     }
     void settle(Finding finding) override { findings.push_back(std::move(finding)); }
 
@@ -32,25 +33,31 @@ class Street {
     bool stalled = false;  // Its commits wait.
     bool cut_off = false;  // Its mail is lost.
     Duration mail_delay{};
-    std::deque<std::tuple<Instant, RegionId, Message>> in_flight;
+    std::deque<std::tuple<Instant, RegionId, Bytes>> in_flight;
     State committed;
     std::optional<Changes> pending;
     Counters counters;
-    std::vector<std::pair<RegionId, Message>> outbox;
+    std::vector<std::pair<RegionId, Bytes>> outbox;
     std::vector<std::pair<Ticket, Scene>> answers;
     std::vector<SceneRecord> scenes;
     std::vector<FlagRecord> flags;
+    std::vector<FlagEvent> events;
     std::vector<Finding> findings;
+    int syncs = 0;
+    Duration clock_error{};  // Of its time of day.
   };
 
   Street();
 
   // A new leader takes over from what was committed.
   void fail_over(std::size_t site);
+  // The same, after a power cut has taken the working state.
+  void cut_power(std::size_t site);
   void wait(Duration span);
   // "liar" and three honest vehicles stand round a truck, and report ten times a second.
   void gather(float east_m, Duration span, bool hiding = false);
   Report report_at(Vec2 place) const;
+  RegionId region_of(std::size_t site) const { return ids_.at(site); }
   Reception send(std::size_t site, std::string_view name, const Report& report);
 
   Now now{Instant{1h}, from_unix_seconds(1799150000)};
@@ -58,6 +65,7 @@ class Street {
 
  private:
   void step();
+  Now now_at(const Site& site) const { return {now.mono, now.wall + site.clock_error}; }
 
   City city_;
   trust::SensorModel model_;

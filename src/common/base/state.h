@@ -12,7 +12,7 @@ namespace harborline {
 
 // Every table but kWorking is part of the record. These numbers are stored. Add to the end.
 enum class Table : std::uint8_t {
-  kRound,      // What changes every round: held dossiers, stamps and tracks.
+  kRound,      // The format of the other tables. Releases up to 0.3.0 kept each round here too.
   kFlag,       // A flag raised here, with its evidence.
   kClearance,  // An operator's clearing of flags.
   kHeld,       // Custody: the hop count of a dossier held here.
@@ -22,8 +22,9 @@ enum class Table : std::uint8_t {
   kVouch,      // An operator's vouching for disks.
   // Working state. After a power cut it may be missing, or a little older than the record.
   kWorking,
-  kLoss,  // The register's word that this state lacks commits. An operator's vouch erases it.
-  kLast = kLoss,
+  kLoss,     // The register's word that this state lacks commits. An operator's vouch erases it.
+  kDossier,  // A held dossier, as last synced.
+  kLast = kDossier,
 };
 
 struct Key {

@@ -1,1 +1,1 @@
-harborline_library(custody hl_base)
+harborline_library(custody hl_schema)

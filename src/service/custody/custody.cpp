@@ -1,10 +1,8 @@
+// A region's part as the holder of dossiers.
 #include "custody/custody.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include <utility>
-
 #include "base/error.h"
+#include "schema/message.h"
 
 namespace harborline::custody {
 namespace {
@@ -12,23 +10,11 @@ namespace {
 // Far above any real count, and far enough below 2^64 that sums of them can't wrap.
 constexpr std::uint64_t kMaxCount = std::uint64_t{1} << 60;
 
-template <class T>
-T read_stored(const Key& key, ByteView value) {
-  std::optional<T> stored = unpack<T>(value);
+template <class Message>
+Message read_stored(const Key& key, ByteView value) {
+  std::optional<Message> stored = schema::parse<Message>(value);
   if (!stored) throw Error("custody record {} of table {} is unreadable", key.id, raw(key.table));
   return std::move(*stored);
-}
-
-// Sends a book of claims, in as few letters as it takes.
-template <class Body>
-void send_claims(const auto& book, std::vector<Letter>& out) {
-  for (auto entry = book.begin(); entry != book.end();) {
-    const RegionId to = entry->first.first;
-    Body body;
-    for (; entry != book.end() && entry->first.first == to && body.claims.size() < kMaxClaims; ++entry)
-      body.claims.emplace_back(entry->first.second, entry->second);
-    out.push_back(letter_to(to, body));
-  }
 }
 
 }  // namespace
@@ -38,21 +24,12 @@ RegionId home_of(VehicleId vehicle, std::size_t region_count) {
   return static_cast<RegionId>(raw(vehicle) % region_count);
 }
 
-Custody::Custody(RegionId self, std::size_t region_count, const State& committed, Instant now)
-    : self_(self), region_count_(region_count) {
+void Custody::restore(const State& synced, Instant now) {
+  next_reminders_ = now + kRemindEvery;
   for (const Table table : {Table::kHeld, Table::kHome, Table::kChannel, Table::kOutbox}) {
-    for (auto entry = committed.lower_bound({table}); entry != committed.end() && entry->first.table == table;
+    for (auto entry = synced.lower_bound({table}); entry != synced.end() && entry->first.table == table;
          ++entry)
       restore(entry->first, entry->second, now);
-  }
-  stagger_notices();
-}
-
-void Custody::stagger_notices() {
-  absl::flat_hash_map<RegionId, Duration> delays;
-  for (auto& [vehicle, waiting] : unanswered_) {
-    const auto batch = static_cast<Duration::rep>(delays.size() / kHomesAtATime);
-    waiting.send_at += delays.try_emplace(home(vehicle), batch * kBetweenHomes).first->second;
   }
 }
 
@@ -60,64 +37,72 @@ void Custody::restore(const Key& key, ByteView value, Instant now) {
   const VehicleId vehicle{key.id};
   const auto peer = static_cast<RegionId>(key.id);
   if (key.table == Table::kHeld) {
-    const Hop hop = read_stored<Hop>(key, value);
-    held_[vehicle] = hop;
-    // Whether the home has noted it isn't stored: asking again is cheaper than a write for every handoff.
-    if (home(vehicle) != self_) unanswered_[vehicle] = {hop, now};
+    const pb::Holding& holding = held_[vehicle] = read_stored<pb::Holding>(key, value);
+    if (!holding.noted() && home(vehicle) != self_)
+      unanswered_[vehicle] = {claim_of(vehicle, holding.hop(), holding.flagged_version()), now};
   } else if (key.table == Table::kHome) {
-    homes_[vehicle] = read_stored<HomeRecord>(key, value);
+    const pb::Home& record = homes_[vehicle] = read_stored<pb::Home>(key, value);
+    if (record.has_holder() ? record.holder() >= region_count_ : record.dossier().empty())
+      throw Error("the home record of vehicle {} leads to no dossier", key.id);
   } else if (!is_peer(key.id)) {
     throw Error("custody records name region {}, which is not on this map", key.id);
   } else if (key.table == Table::kChannel) {
-    channels_.try_emplace(peer, peer, read_stored<Sequences>(key, value));
+    channels_.try_emplace(peer, peer, read_stored<pb::Sequences>(key, value));
   } else {
-    auto parcel = read_stored<Parcel>(key, value);
-    departures_.add(parcel.vehicle, peer, now);
+    auto parcel = read_stored<pb::Parcel>(key, value);
+    departures_.add(VehicleId{parcel.vehicle()}, peer, now);
     channel(peer).restore(std::move(parcel));
   }
 }
 
-void Custody::release(VehicleId vehicle, Bytes dossier, RegionId to, Instant now) {
+void Custody::release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now) {
   invariant(is_peer(raw(to)), "a dossier is released to another region of the map");
   const Hop hop = let_go(vehicle) + 1;
-  if (home(vehicle) == self_) record_at_home(vehicle, {hop, to});
-  send({vehicle, hop, false, std::move(dossier)}, to, now);
+  departures_.add(vehicle, to, now);
+  send(vehicle, hop, pb::Parcel::HOLD, dossier, to);
+  if (home(vehicle) == self_) point_to(to, vehicle, hop);
 }
 
-void Custody::park(VehicleId vehicle, Bytes dossier, Instant now) {
+void Custody::park(VehicleId vehicle, ByteView dossier, Instant now) {
   const Hop hop = let_go(vehicle) + 1;
-  if (home(vehicle) == self_) {
-    record_at_home(vehicle, {hop, kNoRegion, std::move(dossier)});
-  } else {
-    send({vehicle, hop, true, std::move(dossier)}, home(vehicle), now);
-  }
+  if (home(vehicle) == self_) return keep_parked(vehicle, hop, dossier);
+  departures_.add(vehicle, home(vehicle), now);
+  send(vehicle, hop, pb::Parcel::PARK, dossier, home(vehicle));
 }
 
-std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
-  if (home(vehicle) != self_) return std::nullopt;
-  const auto found = homes_.find(vehicle);
-  if (found == homes_.end() ? !create : !found->second.parked()) return std::nullopt;
-  HomeRecord parked = std::move(homes_[vehicle]);
-  hold(vehicle, parked.hop + 1);
-  return Received{vehicle, std::move(parked.dossier)};
+void Custody::note_flagged(VehicleId vehicle, std::uint64_t version) {
+  pb::Holding& holding = held_.at(vehicle);
+  if (version <= holding.flagged_version()) return;
+  holding.set_flagged_version(version);
+  holding.set_noted(home(vehicle) == self_);
+  store_holding(vehicle);
+}
+
+std::optional<Hop> Custody::hop_of(VehicleId vehicle) const {
+  const auto held = held_.find(vehicle);
+  return held == held_.end() ? std::nullopt : std::optional(held->second.hop());
 }
 
 std::optional<RegionId> Custody::towards_holder(VehicleId vehicle) const {
   if (home(vehicle) != self_) return departures_.find(vehicle).value_or(home(vehicle));
   // A home updates its pointer when it releases, so the pointer is never older than a departure.
   const auto found = homes_.find(vehicle);
-  if (found == homes_.end() || found->second.parked()) return std::nullopt;
-  return found->second.holder;
+  if (found == homes_.end() || !found->second.has_holder()) return std::nullopt;
+  return static_cast<RegionId>(found->second.holder());
 }
 
-std::optional<Received> Custody::receive(RegionId from, ByteView letter, Instant now) {
-  std::optional<LetterBody> body = unpack<LetterBody>(letter);
-  if (!body || !is_peer(raw(from))) return std::nullopt;
-  if (auto* transfer = std::get_if<Transfer>(&*body)) return on_transfer(from, std::move(*transfer));
-  if (const auto* receipt = std::get_if<Receipt>(&*body); receipt && receipt->through < kMaxCount)
-    channel(from).acknowledge(receipt->through, now, writes_, letters_);
-  if (const auto* notice = std::get_if<Notice>(&*body)) on_notice(from, *notice);
-  if (const auto* noted = std::get_if<Noted>(&*body)) on_noted(from, *noted);
+std::optional<Received> Custody::receive(RegionId from, const pb::Letter& letter, Instant now) {
+  if (!is_peer(raw(from))) return std::nullopt;
+  if (letter.has_transfer()) return on_transfer(from, letter.transfer());
+  if (letter.has_receipt() && letter.receipt() < kMaxCount) {
+    if (channel(from).is_forgotten(letter.receipt())) note_rollback();
+    channel(from).acknowledge(letter.receipt(), now, writes_, letters_);
+  }
+  for (const pb::Claim& claim : letter.notice().claims()) {
+    if (claim.hop() < kMaxCount) on_notice(from, claim);
+  }
+  for (const pb::Claim& claim : letter.noted().claims()) on_homes_word(from, claim, false);
+  for (const pb::Claim& claim : letter.reminder().claims()) on_homes_word(from, claim, true);
   return std::nullopt;
 }
 
@@ -126,36 +111,52 @@ void Custody::tick(Instant now) {
   for (const RegionId peer : busy_) channels_.at(peer).tick(now, letters_);
   send_due_notices(now);
   departures_.expire(now);
+  if (now < next_reminders_) return;
+  next_reminders_ = now + kRemindEvery;
+  send_reminders();
 }
 
-void Custody::prepare_commit(Changes& out) {
+bool Custody::awaits_sync() const {
+  return !open_.notices.empty() || !open_.noted.empty() ||
+         std::ranges::any_of(busy_, [this](RegionId peer) { return channels_.at(peer).awaits_sync(); });
+}
+
+void Custody::prepare_sync(Changes& out) {
   for (auto& [key, value] : writes_) out.push_back({key, std::move(value)});
   writes_.clear();
-  for (const RegionId peer : busy_) channels_.at(peer).prepare_commit();
+  for (const RegionId peer : busy_) channels_.at(peer).prepare_sync();
   pending_ = std::exchange(open_, {});
 }
 
-void Custody::committed(Instant now) {
-  for (const RegionId peer : busy_) channels_.at(peer).committed(now, letters_);
+void Custody::synced(Instant now) {
+  for (const RegionId peer : busy_) channels_.at(peer).synced(now, letters_);
   const Announcements safe = std::exchange(pending_, {});
-  for (const auto& [about, hop] : safe.notices) {
+  for (const auto& [about, claim] : safe.notices) {
     const auto held = held_.find(about.second);
-    if (held != held_.end() && held->second == hop) unanswered_[about.second] = {hop, now};
+    if (held != held_.end() && held->second.hop() == claim.hop()) unanswered_[about.second] = {claim, now};
   }
-  send_claims<Noted>(safe.noted, letters_);
+  send_due_notices(now);
+  send_claims(safe.noted, &pb::Letter::mutable_noted);
 }
-
-std::vector<Letter> Custody::take_letters() { return std::exchange(letters_, {}); }
 
 Channel& Custody::channel(RegionId peer) {
   busy_.insert(peer);
-  return channels_.try_emplace(peer, peer, Sequences{}).first->second;
+  return channels_.try_emplace(peer, peer, pb::Sequences{}).first->second;
 }
 
-void Custody::hold(VehicleId vehicle, Hop hop) {
-  held_[vehicle] = hop;
-  writes_[{Table::kHeld, raw(vehicle)}] = pack(hop);
-  if (home(vehicle) == self_) record_at_home(vehicle, {hop, self_});
+void Custody::hold(VehicleId vehicle, Hop hop, bool home_knows) {
+  pb::Holding& holding = held_[vehicle];
+  holding.set_hop(hop);
+  holding.set_noted(home_knows || home(vehicle) == self_);
+  store_holding(vehicle);
+  if (home(vehicle) == self_) point_to(self_, vehicle, hop);
+}
+
+void Custody::store_holding(VehicleId vehicle) {
+  const pb::Holding& holding = held_.at(vehicle);
+  writes_[{Table::kHeld, raw(vehicle)}] = schema::serialize(holding);
+  if (!holding.noted())
+    open_.notices[{home(vehicle), vehicle}] = claim_of(vehicle, holding.hop(), holding.flagged_version());
 }
 
 // Its next holder will tell the home of a higher hop, so this one's notice is no longer needed.
@@ -164,63 +165,91 @@ Hop Custody::let_go(VehicleId vehicle) {
   invariant(!held.empty(), "only its holder releases or parks a dossier");
   writes_[{Table::kHeld, raw(vehicle)}] = std::nullopt;
   unanswered_.erase(vehicle);
-  return held.mapped();
+  return held.mapped().hop();
 }
 
-void Custody::send(Parcel parcel, RegionId to, Instant now) {
-  departures_.add(parcel.vehicle, to, now);
+void Custody::send(VehicleId vehicle, Hop hop, pb::Parcel::Purpose purpose, ByteView dossier, RegionId to) {
+  pb::Parcel parcel;
+  parcel.set_vehicle(raw(vehicle));
+  parcel.set_hop(hop);
+  parcel.set_purpose(purpose);
+  parcel.set_dossier(schema::field_of(dossier));
   channel(to).push(std::move(parcel), writes_);
 }
 
-void Custody::record_at_home(VehicleId vehicle, HomeRecord record) {
-  writes_[{Table::kHome, raw(vehicle)}] = pack(record);
-  homes_[vehicle] = std::move(record);
-}
+std::optional<Received> Custody::on_transfer(RegionId from, const pb::Transfer& transfer) {
+  const pb::Parcel& parcel = transfer.parcel();
+  const VehicleId vehicle{parcel.vehicle()};
+  const ByteView dossier = schema::bytes_in(parcel.dossier());
+  const bool well_formed = transfer.sequence() < kMaxCount && transfer.acknowledged() < transfer.sequence() &&
+                           parcel.hop() < kMaxCount && !dossier.empty() &&
+                           (parcel.purpose() != pb::Parcel::PARK || home(vehicle) == self_);
+  if (!well_formed) return std::nullopt;
+  if (channel(from).is_forgotten(transfer)) note_rollback();
+  if (!channel(from).accept(transfer, writes_, letters_)) return std::nullopt;
 
-std::optional<Received> Custody::on_transfer(RegionId from, Transfer transfer) {
-  Parcel& parcel = transfer.parcel;
-  const RegionId its_home = home(parcel.vehicle);
-  const bool well_formed = transfer.sequence < kMaxCount && transfer.acknowledged < transfer.sequence &&
-                           parcel.hop < kMaxCount && (!parcel.parking || its_home == self_);
-  if (!well_formed || !channel(from).accept(transfer, writes_, letters_)) return std::nullopt;
-  // Only a deposed leader, or one whose old disk was vouched for, gets a dossier that it holds already.
-  if (held_.contains(parcel.vehicle)) return std::nullopt;
-  if (parcel.parking) {
-    record_at_home(parcel.vehicle, {parcel.hop, kNoRegion, std::move(parcel.dossier)});
+  Received received{vehicle, Bytes(dossier.begin(), dossier.end())};
+  if (const auto held = held_.find(vehicle); held != held_.end()) {
+    note_rollback();
+    received.is_later = parcel.hop() > held->second.hop();
+    if (received.is_later) hold(vehicle, parcel.hop(), false);
+    return received;
+  }
+  if (parcel.purpose() == pb::Parcel::MERGE) return std::nullopt;  // The home keeps its copy.
+  const auto known = homes_.find(vehicle);
+  const bool home_has_another =
+      known != homes_.end() && (!known->second.dossier().empty() || known->second.hop() >= parcel.hop());
+  if (parcel.purpose() == pb::Parcel::PARK || home_has_another) {
+    keep_parked(vehicle, parcel.hop(), dossier);
     return std::nullopt;
   }
-  hold(parcel.vehicle, parcel.hop);
-  // A home that sent the dossier has committed the pointer along with the transfer.
-  if (its_home != self_ && its_home != from) open_.notices[{its_home, parcel.vehicle}] = parcel.hop;
-  return Received{parcel.vehicle, std::move(parcel.dossier)};
+  // A home that sent the dossier has synced the pointer along with the transfer.
+  hold(vehicle, parcel.hop(), home(vehicle) == from);
+  return received;
 }
 
-void Custody::on_notice(RegionId from, const Notice& notice) {
-  for (const auto& [vehicle, hop] : notice.claims) {
-    if (home(vehicle) != self_ || hop >= kMaxCount) continue;
-    const auto known = homes_.find(vehicle);
-    if (known == homes_.end() || hop > known->second.hop) record_at_home(vehicle, {hop, from});
-    Hop& noted = open_.noted[{from, vehicle}];
-    noted = std::max(noted, hop);
-  }
-}
-
-void Custody::on_noted(RegionId from, const Noted& noted) {
-  for (const auto& [vehicle, hop] : noted.claims) {
-    const auto waiting = unanswered_.find(vehicle);
-    if (waiting != unanswered_.end() && waiting->second.hop == hop && home(vehicle) == from)
-      unanswered_.erase(waiting);
-  }
+void Custody::on_homes_word(RegionId from, const pb::Claim& claim, bool is_reminder) {
+  const VehicleId vehicle{claim.vehicle()};
+  const auto held = held_.find(vehicle);
+  if (home(vehicle) != from || held == held_.end() || claim.hop() >= kMaxCount) return;
+  pb::Holding& holding = held->second;
+  const auto order =
+      std::pair(claim.hop(), claim.flagged_version()) <=> std::pair(holding.hop(), holding.flagged_version());
+  if (std::is_lt(order) || (std::is_eq(order) && (is_reminder || holding.noted()))) return;
+  if (std::is_gt(order)) note_rollback().behind.emplace_back(vehicle, claim.flagged_version());
+  // Only a reminder says that the later hop was to this region.
+  if (is_reminder) holding.set_hop(claim.hop());
+  holding.set_flagged_version(std::max(holding.flagged_version(), claim.flagged_version()));
+  holding.set_noted(true);
+  store_holding(vehicle);
+  unanswered_.erase(vehicle);
 }
 
 void Custody::send_due_notices(Instant now) {
   ClaimBook due;
   for (auto& [vehicle, waiting] : unanswered_) {
     if (now < waiting.send_at) continue;
-    due[{home(vehicle), vehicle}] = waiting.hop;
-    waiting.send_at = now + kResendAfter;
+    due[{home(vehicle), vehicle}] = waiting.claim;
+    waiting.send_at = now + kRenoticeAfter;
   }
-  send_claims<Notice>(due, letters_);
+  send_claims(due, &pb::Letter::mutable_notice);
+}
+
+void Custody::send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)()) {
+  for (auto entry = book.begin(); entry != book.end();) {
+    const RegionId to = entry->first.first;
+    pb::Claims& claims = *(letters_.emplace_back(Letter{to}).body.*kind)();
+    for (; entry != book.end() && entry->first.first == to && claims.claims_size() < kMaxClaims; ++entry)
+      *claims.add_claims() = entry->second;
+  }
+}
+
+pb::Claim Custody::claim_of(VehicleId vehicle, Hop hop, std::uint64_t flagged_version) {
+  pb::Claim claim;
+  claim.set_vehicle(raw(vehicle));
+  claim.set_hop(hop);
+  claim.set_flagged_version(flagged_version);
+  return claim;
 }
 
 }  // namespace harborline::custody

@@ -3,93 +3,130 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <functional>
+#include <utility>
+
 #include "custody/channel.h"
 #include "custody/departures.h"
 
 namespace harborline::custody {
 
+using Hop = std::uint64_t;
+
 // A cluster's count of regions must never change, or a vehicle's new home would take it for a newcomer.
 RegionId home_of(VehicleId vehicle, std::size_t region_count);
 
+// The later of two copies of a dossier, with the other's flags added.
+using Merge = std::function<Bytes(ByteView later, ByteView earlier)>;
+
 // A dossier that this region now holds. The region must store it in the commit that takes the same changes.
+// If the region holds a copy already, it merges the two.
 struct Received {
   VehicleId vehicle{};
-  Bytes dossier;  // Empty for a newcomer.
+  Bytes dossier;         // Empty for a newcomer.
+  bool is_later = true;  // Than the copy that is held.
+};
+
+// Signs that some region has lost state that it had synced. There are none while the disks keep their word.
+struct Rollback {
+  // Held dossiers of which the home knows a later state, with that state's version where it is known.
+  std::vector<std::pair<VehicleId, std::uint64_t>> behind;
 };
 
 // Who holds each dossier, for one region under one leader. No I/O. Dossiers are opaque bytes, and the region
 // stores those that it holds. Letters may be lost, delayed, repeated and reordered.
 class Custody {
  public:
-  // `committed` is the state that the leader took over. Custody reads its own tables, and keeps no reference.
-  // Throws Error if they can't be read.
-  Custody(RegionId self, std::size_t region_count, const State& committed, Instant now);
+  Custody(RegionId self, std::size_t region_count, Merge merge)
+      : self_(self), region_count_(region_count), merge_(std::move(merge)) {}
+  // Reads custody's own tables of the state that the leader took over. Throws Error if they can't be read.
+  void restore(const State& synced, Instant now);
 
   // Hands a held dossier to another region.
-  void release(VehicleId vehicle, Bytes dossier, RegionId to, Instant now);
+  void release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now);
   // Sends a held dossier home to rest. The home may be this region.
-  void park(VehicleId vehicle, Bytes dossier, Instant now);
+  void park(VehicleId vehicle, ByteView dossier, Instant now);
   // At the vehicle's home, takes up its parked dossier or, with `create`, makes a newcomer's. Nothing if this
   // is not the home or the dossier is elsewhere.
   std::optional<Received> wake(VehicleId vehicle, bool create);
+  // A held dossier has an open flag at this version. Its home is told, so that two regions know.
+  void note_flagged(VehicleId vehicle, std::uint64_t version);
+  // Nothing unless the dossier is held here.
+  std::optional<Hop> hop_of(VehicleId vehicle) const;
   // Where to pass something meant for the holder of a dossier that is not held here. Nothing when this is the
   // home, and the dossier is parked or has never existed.
   std::optional<RegionId> towards_holder(VehicleId vehicle) const;
 
-  std::optional<Received> receive(RegionId from, ByteView letter, Instant now);
-  // Resends what is unacknowledged. Call it about every 100 ms.
+  std::optional<Received> receive(RegionId from, const pb::Letter& letter, Instant now);
+  // Resends what is unacknowledged. Call it about every 100 ms or, while idle, every second.
   void tick(Instant now);
+  bool idle() const { return busy_.empty() && unanswered_.empty(); }
 
-  // Appends all that changed since the last call. At most one commit is pending.
-  void prepare_commit(Changes& out);
-  void committed(Instant now);
-  // Letters that are safe to send: all that they rest on is committed.
-  std::vector<Letter> take_letters();
+  // Whether a letter is waiting for a sync.
+  bool awaits_sync() const;
+  // Changes that no letter waits for can ride on any later sync.
+  bool has_changes() const { return !writes_.empty(); }
+  // Appends all that changed since the last call. At most one sync is pending.
+  void prepare_sync(Changes& out);
+  void synced(Instant now);
+  // Letters that are safe to send: all that they rest on is synced.
+  std::vector<Letter> take_letters() { return std::exchange(letters_, {}); }
+  std::optional<Rollback> take_rollback() { return std::exchange(rollback_, std::nullopt); }
 
  private:
   // Claims by the other region that they concern, in the order that they are sent.
-  using ClaimBook = absl::btree_map<std::pair<RegionId, VehicleId>, Hop>;
+  using ClaimBook = absl::btree_map<std::pair<RegionId, VehicleId>, pb::Claim>;
 
-  // What a commit lets this region say, besides transfers and receipts.
+  // What a sync lets this region say, besides transfers and receipts.
   struct Announcements {
     ClaimBook notices;
     ClaimBook noted;
   };
 
   struct Unanswered {
-    Hop hop = 0;
+    pb::Claim claim;
     Instant send_at;
   };
 
+  // custody.cpp: as a holder.
   void restore(const Key& key, ByteView value, Instant now);
-  void stagger_notices();
   RegionId home(VehicleId vehicle) const { return home_of(vehicle, region_count_); }
   bool is_peer(std::uint64_t region) const { return region < region_count_ && region != raw(self_); }
   Channel& channel(RegionId peer);
-
-  void hold(VehicleId vehicle, Hop hop);
+  Rollback& note_rollback() { return rollback_ ? *rollback_ : rollback_.emplace(); }
+  void hold(VehicleId vehicle, Hop hop, bool home_knows);
+  void store_holding(VehicleId vehicle);
   Hop let_go(VehicleId vehicle);
-  void send(Parcel parcel, RegionId to, Instant now);
-  void record_at_home(VehicleId vehicle, HomeRecord record);
-
-  std::optional<Received> on_transfer(RegionId from, Transfer transfer);
-  void on_notice(RegionId from, const Notice& notice);
-  void on_noted(RegionId from, const Noted& noted);
+  void send(VehicleId vehicle, Hop hop, pb::Parcel::Purpose purpose, ByteView dossier, RegionId to);
+  std::optional<Received> on_transfer(RegionId from, const pb::Transfer& transfer);
+  void on_homes_word(RegionId from, const pb::Claim& claim, bool is_reminder);
   void send_due_notices(Instant now);
+  void send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)());
+  static pb::Claim claim_of(VehicleId vehicle, Hop hop, std::uint64_t flagged_version);
+
+  // home.cpp: as a home.
+  void point_to(RegionId holder, VehicleId vehicle, Hop hop);
+  void keep_parked(VehicleId vehicle, Hop hop, ByteView dossier);
+  void store_home(VehicleId vehicle);
+  void on_notice(RegionId from, const pb::Claim& claim);
+  void send_reminders();
 
   RegionId self_;
   std::size_t region_count_;
-  absl::flat_hash_map<VehicleId, Hop> held_;
-  absl::flat_hash_map<VehicleId, HomeRecord> homes_;
+  Merge merge_;
+  absl::flat_hash_map<VehicleId, pb::Holding> held_;
+  absl::flat_hash_map<VehicleId, pb::Home> homes_;
   std::map<RegionId, Channel> channels_;
   absl::btree_set<RegionId> busy_;  // Channels that may not be idle. The rest cost nothing in a round.
-  absl::btree_map<VehicleId, Unanswered> unanswered_;  // Held, committed, and not yet noted by the home.
+  absl::btree_map<VehicleId, Unanswered> unanswered_;  // Held, synced, and not yet noted by the home.
   Departures departures_;
+  Instant next_reminders_;
 
   Writes writes_;
   Announcements open_;
   Announcements pending_;
   std::vector<Letter> letters_;
+  std::optional<Rollback> rollback_;
 };
 
 }  // namespace harborline::custody

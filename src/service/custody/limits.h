@@ -6,23 +6,23 @@
 
 namespace harborline::custody {
 
-// Shorter mends a lost letter sooner. Below a round and a commit, it repeats letters that weren't lost.
+// Shorter mends a lost transfer sooner, and repeats more of those whose receipt only waits for a sync.
 inline constexpr Duration kResendAfter = 200ms;
 // Transfers in flight to one region. More drain a start-up's backlog in fewer commits, but fill the link.
 inline constexpr std::size_t kWindow = 512;
 // The window while a region isn't answering. More recover faster, but load a link that leads nowhere.
 inline constexpr std::size_t kProbeWindow = 8;
 // Claims in one notice. The rest go in further letters.
-inline constexpr std::size_t kMaxClaims = 256;
+inline constexpr int kMaxClaims = 256;
 // How long a region remembers where a dossier went. Longer rides out more of a home's outage, but makes
 // longer chains of forwarding.
 inline constexpr Duration kRememberFor = 3s;
 // And for how many dossiers. Past it, forwarding goes by the home.
 inline constexpr std::size_t kMaxRemembered = 4096;
-// A new leader tells each home again what it holds, and in a large city each may take a new link. So it tells
-// this many homes at a time, this far apart. Faster competes with the takeover. Slower leaves a pointer stale
-// for longer, if the last leader's notice was lost.
-inline constexpr std::size_t kHomesAtATime = 10;
-inline constexpr Duration kBetweenHomes = 500ms;
+// A home answers a notice with its next sync, so a repeat any sooner would be needless. Longer leaves a
+// pointer stale for longer after a lost notice.
+inline constexpr Duration kRenoticeAfter = 1s;
+// Between a home's reminders to the holders of flagged dossiers. Shorter finds a rolled-back holder sooner.
+inline constexpr Duration kRemindEvery = 2s;
 
 }  // namespace harborline::custody

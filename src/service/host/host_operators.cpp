@@ -74,7 +74,7 @@ void Host::report_flags(const Asker& asker) {
     RegionFlags& flags =
         reply.regions.emplace_back(RegionFlags{region,
                                                {archive.flags().begin(), archive.flags().end()},
-                                               {archive.clearances().begin(), archive.clearances().end()}});
+                                               {archive.events().begin(), archive.events().end()}});
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
          item != state.end() && item->first.table == Table::kVouch; ++item) {
@@ -107,8 +107,8 @@ void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEven
   if (const auto fault = clearance ? fault_in_reason(clearance->reason) : std::nullopt) {
     return feed_.reply(asker, Failed{*fault});
   }
-  region::Errand errand{.vehicle = vehicle, .purpose = region::Inquiry{encode(asker), std::move(clearance)}};
-  router_.send(home, mail_message(kNoRegion, {}, std::move(errand)), Delivery::kOrdered, now.mono);
+  router_.send(home, mail_message(kNoRegion, {}, region::inquiry(vehicle, encode(asker), clearance)),
+               Delivery::kOrdered, now.mono);
 }
 
 void Host::vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now) {

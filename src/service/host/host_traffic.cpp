@@ -222,12 +222,9 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
   const bool from_leader = !mail.forwarded() && context_.has_region(origin);
   if (from_leader) router_.heard(origin, Epoch{mail.epoch()}, from);
   if (Leadership* leadership = leadership_of(region)) {
-    auto body = decode<region::Message>(schema::bytes_in(mail.body()));
     // An operator's inquiry comes from no region, and starts as the receiver's own.
-    if (body)
-      return leadership->region().receive(origin == kNoRegion ? region : origin, std::move(*body), now);
-    ++context_.counters.malformed_messages;
-    return;
+    return leadership->region().receive(origin == kNoRegion ? region : origin, schema::bytes_in(mail.body()),
+                                        now);
   }
   const Route route = router_.route(region);
   if (mail.forwarded() || !route.leader || route.leader == context_.self) return;

@@ -9,13 +9,6 @@ namespace {
 // A follower is asked within a round of hearing its leader, and its silence is noticed within another.
 constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
 
-// Custody repeats its letters until they are answered, and a vehicle's next report is another errand.
-bool is_repeated(const region::Message& message) {
-  const auto* errand = std::get_if<region::Errand>(&message);
-  return errand != nullptr ? std::holds_alternative<region::StrayReport>(errand->purpose)
-                           : std::holds_alternative<region::CustodyLetter>(message);
-}
-
 }  // namespace
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
@@ -31,11 +24,11 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
   answerer_.arrange(region_, now.mono);
 }
 
-void Leadership::send(RegionId to, region::Message message, Now now) {
+void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now now) {
   if (!services_.context.has_region(to)) return;
-  if (is_repeated(message) && !services_.router.may_send_unhurried(to, now.mono)) return;
-  const Delivery delivery =
-      std::holds_alternative<region::CustodyLetter>(message) ? Delivery::kOrdered : Delivery::kFleeting;
+  const bool is_repeated = kind == region::MessageKind::kCustody || kind == region::MessageKind::kStray;
+  if (is_repeated && !services_.router.may_send_unhurried(to, now.mono)) return;
+  const Delivery delivery = kind == region::MessageKind::kCustody ? Delivery::kOrdered : Delivery::kFleeting;
   services_.router.send(to, mail_message(id_, epoch(), message), delivery, now.mono);
 }
 

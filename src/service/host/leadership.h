@@ -33,7 +33,7 @@ class Leadership : private region::Outlet {
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
     answerer_.answer(region_, scene, waiters, now);
   }
-  void send(RegionId to, region::Message message, Now now) override;
+  void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;

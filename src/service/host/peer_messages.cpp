@@ -8,12 +8,12 @@ namespace harborline::host {
 using schema::bytes_in;
 using schema::field_of;
 
-peer::Message mail_message(RegionId from, Epoch epoch, const region::Message& body) {
+peer::Message mail_message(RegionId from, Epoch epoch, ByteView body) {
   peer::Message message;
   peer::Mail& mail = *message.mutable_mail();
   mail.set_from(raw(from));
   mail.set_epoch(raw(epoch));
-  mail.set_body(field_of(encode(body)));
+  mail.set_body(field_of(body));
   return message;
 }
 

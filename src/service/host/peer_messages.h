@@ -50,7 +50,7 @@ struct Block {
   auto operator<=>(const Block&) const = default;
 };
 
-peer::Message mail_message(RegionId from, Epoch epoch, const region::Message& body);
+peer::Message mail_message(RegionId from, Epoch epoch, ByteView body);
 peer::Message reply_message(SessionId session, ByteView reply);
 peer::Message locate_message(Lane asker);
 peer::Message route_message(const Route& route);

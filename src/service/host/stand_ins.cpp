@@ -30,7 +30,7 @@ class StandIns::StandIn final : private region::Outlet {
     answerer_.answer(region_, scene, waiters, now);
   }
   // Neighbours that heard from the region would send it dossiers.
-  void send(RegionId /*to*/, region::Message /*message*/, Now /*now*/) override {}
+  void send(RegionId /*to*/, region::MessageKind /*kind*/, Bytes /*message*/, Now /*now*/) override {}
   bool watched() const override { return feed_.wants_scenes(id_); }
   // Readers take a load record to mean that the region has a leader.
   void publish(const Record& record) override {

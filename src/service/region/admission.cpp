@@ -1,7 +1,6 @@
 #include "region/admission.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/contains.h"
 #include "region/rhythm.h"
@@ -14,51 +13,59 @@ namespace {
 constexpr Duration kReportCost = 20ms;
 constexpr Duration kMostCredit = 10 * kReportCost;
 
-// Longer than kOldestReport, so a repeat is late by the time it is forgotten. Short, so that a
-// wrong clock that is set back does not shut its vehicle out.
+// Longer than kOldestReport, so a repeat is late by the time it is forgotten.
 constexpr Duration kMemory = 600ms;
 
 }  // namespace
 
-std::optional<Refusal> Visitor::admit(WallTime report_measured, bool judged, Now now) {
-  if (now.wall - report_measured > kOldestReport) return Refusal::kLate;
-  if (now.mono - admitted >= kMemory) on_time = {};
-  if (now.mono - admitted_ahead >= kMemory) retire_ahead();
-  // A repeat goes where its first copy went, whatever this node's clock has done since.
-  if (contains(once_ahead, report_measured, &Newest::measured)) return Refusal::kRepeated;
-  const bool in_future = report_measured > on_time.measured &&
-                         (report_measured - now.wall > kClockTolerance || report_measured == ahead.measured);
-  Newest& newest = in_future ? ahead : on_time;
-  if (report_measured < newest.measured) return Refusal::kLate;
-  if (report_measured == newest.measured) {
-    if (newest.was_judged || !judged) return Refusal::kRepeated;
-  } else {
-    credit_from = std::max(credit_from, now.mono - kMostCredit);
-    if (now.mono - credit_from < kReportCost) return Refusal::kTooFrequent;
-    credit_from += kReportCost;
-    if (in_future) retire_ahead();
-  }
-  newest = {report_measured, judged};
-  admitted = now.mono;
-  if (in_future) admitted_ahead = now.mono;
-  return std::nullopt;
-}
+// A date further back than any timely report's comes from a clock that was set back, which must not cost its
+// vehicle its weight until it has caught up.
+bool is_overtaken(WallTime measured, WallTime by) { return measured <= by && measured + kOldestReport >= by; }
 
-void Visitor::retire_ahead() {
-  if (ahead.measured == Newest{}.measured) return;
-  std::shift_right(once_ahead.begin(), once_ahead.end(), 1);
-  once_ahead.front() = std::exchange(ahead, {});
-}
-
-bool Visitor::floods_with(WallTime report_measured) const {
-  const auto follows = [&](const Newest& last) {
-    return report_measured > last.measured && report_measured - kReportCost < last.measured;
+// Decimetres, so that a copy that was relayed in another coding has the same name.
+ReportName name_of(const Report& report) {
+  constexpr std::uint32_t kMultiplier = 0x9E3779B1;
+  constexpr double kDecimetresInADegree = 1e6;
+  std::uint32_t fingerprint = 0;
+  const auto add = [&](double decimetres) {
+    fingerprint =
+        fingerprint * kMultiplier + static_cast<std::uint32_t>(static_cast<std::int64_t>(decimetres));
   };
-  return follows(on_time) || follows(ahead);
+  add(report.position.lat * kDecimetresInADegree);
+  add(report.position.lon * kDecimetresInADegree);
+  for (const Detection& object : report.objects) {
+    add(object.offset.x * 10);
+    add(object.offset.y * 10);
+  }
+  return {report.measured, fingerprint};
+}
+
+Verdict Visitor::admit(const Candidate& candidate, Instant now) {
+  if (candidate.age > kOldestReport) return Refusal::kLate;
+  const WallTime measured = candidate.name.measured;
+  const bool already_judged = candidate.last_judged && is_overtaken(measured, *candidate.last_judged);
+  if (contains(recent_, candidate.name)) {
+    if (candidate.name != newest_ || newest_had_weight_ || !candidate.has_weight || already_judged)
+      return Refusal::kRepeated;
+    newest_had_weight_ = true;
+    return Novelty::kNew;
+  }
+
+  credit_from_ = std::max(credit_from_, now - kMostCredit);
+  if (now - credit_from_ < kReportCost) return Refusal::kTooFrequent;
+  credit_from_ += kReportCost;
+  admitted_ = now;
+  recent_.at(next_recent_) = candidate.name;
+  next_recent_ = (next_recent_ + 1) % recent_.size();
+  if (already_judged || is_overtaken(measured, newest_.measured)) return Novelty::kOvertaken;
+  newest_ = candidate.name;
+  newest_had_weight_ = candidate.has_weight;
+  return Novelty::kNew;
 }
 
 void Admission::forget_absent(Instant now) {
-  absl::erase_if(visitors_, [now](const auto& entry) { return now - entry.second.admitted > kMemory; });
+  absl::erase_if(visitors_,
+                 [now](const auto& entry) { return now - entry.second.last_admitted() > kMemory; });
 }
 
 }  // namespace harborline::region

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <variant>
 
 #include "base/ids.h"
 #include "base/prefetch.h"
@@ -13,15 +14,39 @@
 
 namespace harborline::region {
 
-// What a region remembers, briefly and not durably, of a vehicle that it has heard from or of.
-struct Visitor {
-  // Takes the report as the vehicle's newest, or says why not. One that is `judged` replaces an unjudged
-  // copy.
-  std::optional<Refusal> admit(WallTime report_measured, bool judged, Now now);
+// A date alone can't name a report, since a clock that is set back gives the same dates again.
+struct ReportName {
+  WallTime measured = WallTime::min();
+  std::uint32_t fingerprint = 0;
 
-  // Whether the vehicle's own dates put this report too soon after its last. A link that stalls and drains
-  // can't bring that about.
-  bool floods_with(WallTime report_measured) const;
+  bool operator==(const ReportName&) const = default;
+};
+
+ReportName name_of(const Report& report);
+// Whether a report of the date `by` has left none of the date `measured` anything new to say.
+bool is_overtaken(WallTime measured, WallTime by);
+
+// A report that asks to be admitted, whether it comes from its vehicle, as a stray or as a view.
+struct Candidate {
+  ReportName name;
+  Duration age{};
+  bool has_weight = false;              // It would be judged here, or was judged by its holder.
+  std::optional<WallTime> last_judged;  // From its dossier, if that is held here.
+};
+
+enum class Novelty : std::uint8_t {
+  kNew,        // It may have weight, and must then be judged.
+  kOvertaken,  // It shows, with no weight. A later one came first, or its vehicle's clock was set back.
+};
+
+using Verdict = std::variant<Novelty, Refusal>;
+
+// What a region remembers, briefly and not durably, of a vehicle that it has heard from or of.
+class Visitor {
+ public:
+  // The one place that decides whether a report is new. A copy with weight replaces one without.
+  Verdict admit(const Candidate& candidate, Instant now);
+  Instant last_admitted() const { return admitted_; }
 
   // The last report that the vehicle sent to this region itself.
   struct Presence {
@@ -31,25 +56,18 @@ struct Visitor {
     bool contradicted = false;  // By one that it sent elsewhere.
   };
 
-  struct Newest {
-    WallTime measured = WallTime::min();
-    bool was_judged = false;
-  };
-
-  // Reports dated in the future are kept in order apart, so that one can't shut out those dated rightly.
-  Newest on_time;
-  Newest ahead;
-  // The dates that `ahead` last held. A late repeat of one may no longer be in the future.
-  std::array<Newest, 8> once_ahead{};
-  Instant admitted{-1h};
-  Instant admitted_ahead{-1h};
-  Instant credit_from{-1h};  // A token bucket, as the instant from which its credit has been growing.
   std::optional<Presence> presence;
   std::optional<SegmentId> segment;  // That last answered it.
   std::optional<RegionId> holder;    // That last stamped a report of its.
 
  private:
-  void retire_ahead();
+  ReportName newest_;
+  bool newest_had_weight_ = false;
+  std::uint8_t next_recent_ = 0;
+  Instant admitted_{-1h};
+  Instant credit_from_{-1h};  // A token bucket, as the instant from which its credit has been growing.
+  std::array<ReportName, 12>
+      recent_{};  // A repeat of an older one passes as overtaken, which gains it nothing.
 };
 
 class Admission {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/contains.h"
 #include "schema/stored_flags.h"
 
 namespace harborline::region {
@@ -13,33 +14,35 @@ constexpr std::size_t kMostClips = 256;
 constexpr std::size_t kMostRecords = 8192;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.serial); }
-Key key_of(const FlagEvent& clearance) {
-  return {Table::kClearance, raw(clearance.vehicle), clearance.serial};
-}
-
-template <class Item>
-void drop_oldest(std::deque<Item>& items, Changes& out) {
-  for (; items.size() > kMostRecords; items.pop_front()) out.push_back({key_of(items.front()), std::nullopt});
-}
 
 }  // namespace
 
-Archive::Archive(const State& committed) {
-  for (const auto& [key, value] : committed) {
+Archive::Archive(const State& synced) {
+  std::multimap<WallTime, std::pair<Key, FlagEvent>> events;
+  for (const auto& [key, value] : synced) {
     if (key.table == Table::kFlag) {
       if (auto evidence = schema::read_flag(key, value)) flags_.push_back(std::move(evidence->flag));
     } else if (key.table == Table::kClearance) {
-      if (auto clearance = schema::read_flag_event(key, value)) clearances_.push_back(std::move(*clearance));
+      if (const auto event = schema::read_flag_event(key, value))
+        events.emplace(event->time, std::pair(key, *event));
     }
   }
-  const auto earlier = [](const auto& a, const auto& b) { return a.time < b.time; };
-  std::stable_sort(flags_.begin(), flags_.end(), earlier);
-  std::stable_sort(clearances_.begin(), clearances_.end(), earlier);
+  std::ranges::stable_sort(flags_, {}, &FlagRecord::time);
+  for (auto& [time, entry] : events) {
+    event_keys_.push_back(entry.first);
+    events_.push_back(std::move(entry.second));
+  }
 }
 
-void Archive::prepare_commit(WallTime now, Changes& out) {
+// The flag's serial, and above it a count of the flag's events.
+Key Archive::new_key_for(const FlagEvent& event) const {
+  Key key{Table::kClearance, raw(event.vehicle), event.serial};
+  while (contains(event_keys_, key)) key.part += std::uint64_t{1} << 32;
+  return key;
+}
+
+void Archive::prepare_sync(Changes& out) {
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
-    evidence.flag.time = now;
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});
     const std::size_t position = flags_.size() + proposed_flags_.size();
     if (position >= kMostClips && position - kMostClips < flags_.size()) {
@@ -48,18 +51,22 @@ void Archive::prepare_commit(WallTime now, Changes& out) {
     }
     proposed_flags_.push_back(std::move(evidence.flag));
   }
-  proposed_clearances_ = std::exchange(new_clearances_, {});
-  for (const FlagEvent& clearance : proposed_clearances_)
-    out.push_back({key_of(clearance), schema::stored(clearance)});
-  drop_oldest(flags_, out);
-  drop_oldest(clearances_, out);
+  proposed_events_ = std::exchange(new_events_, {});
+  for (const FlagEvent& event : proposed_events_)
+    out.push_back({event_keys_.emplace_back(new_key_for(event)), schema::stored(event)});
+  for (; flags_.size() > kMostRecords; flags_.pop_front())
+    out.push_back({key_of(flags_.front()), std::nullopt});
+  for (; events_.size() > kMostRecords; events_.pop_front(), event_keys_.pop_front())
+    out.push_back({event_keys_.front(), std::nullopt});
 }
 
-std::vector<FlagRecord> Archive::committed() {
-  for (FlagEvent& clearance : std::exchange(proposed_clearances_, {}))
-    clearances_.push_back(std::move(clearance));
-  flags_.insert(flags_.end(), proposed_flags_.begin(), proposed_flags_.end());
-  return std::exchange(proposed_flags_, {});
+std::vector<Record> Archive::synced() {
+  std::vector<Record> records;
+  for (FlagRecord& flag : std::exchange(proposed_flags_, {}))
+    records.emplace_back(flags_.emplace_back(std::move(flag)));
+  for (FlagEvent& event : std::exchange(proposed_events_, {}))
+    records.emplace_back(events_.emplace_back(std::move(event)));
+  return records;
 }
 
 }  // namespace harborline::region

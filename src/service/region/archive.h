@@ -7,35 +7,39 @@
 
 namespace harborline::region {
 
-// The flags raised in a region and the clearances made there, for operators. Dossiers, not this, decide
+// The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record.
 class Archive {
  public:
-  explicit Archive(const State& committed);
+  Archive() = default;
+  explicit Archive(const State& synced);
 
   static Key flag_key(VehicleId vehicle, std::uint32_t serial) {
     return {Table::kFlag, raw(vehicle), serial};
   }
 
   void add(FlagEvidence evidence) { new_flags_.push_back(std::move(evidence)); }
-  void add(FlagEvent clearance) { new_clearances_.push_back(std::move(clearance)); }
+  void add(FlagEvent event) { new_events_.push_back(std::move(event)); }
 
-  // Dates the new flags, and appends all that is new to `out`.
-  void prepare_commit(WallTime now, Changes& out);
-  // Returns the flags that may now be published.
-  std::vector<FlagRecord> committed();
+  // Appends all that is new to `out`.
+  void prepare_sync(Changes& out);
+  // Returns the flags and events that may now be published.
+  std::vector<Record> synced();
 
-  // Committed ones, oldest first.
+  // Synced ones, oldest first.
   const std::deque<FlagRecord>& flags() const { return flags_; }
-  const std::deque<FlagEvent>& clearances() const { return clearances_; }
+  const std::deque<FlagEvent>& events() const { return events_; }
 
  private:
+  Key new_key_for(const FlagEvent& event) const;
+
   std::deque<FlagRecord> flags_;
-  std::deque<FlagEvent> clearances_;
+  std::deque<FlagEvent> events_;
+  std::deque<Key> event_keys_;  // Of those, and then of the proposed ones.
   std::vector<FlagRecord> proposed_flags_;
-  std::vector<FlagEvent> proposed_clearances_;
+  std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;
-  std::vector<FlagEvent> new_clearances_;
+  std::vector<FlagEvent> new_events_;
 };
 
 }  // namespace harborline::region

@@ -28,7 +28,9 @@ struct Counters {
   std::uint64_t stale_answers = 0;
   std::uint64_t degraded_answers = 0;
   std::uint64_t truncated_answers = 0;
+  std::uint64_t null_trust_reports = 0;  // Of `reports`, those that had no weight on arrival.
   std::uint64_t flags = 0;
+  std::uint64_t rollbacks = 0;  // Signs that a region has lost synced state.
   std::uint64_t handoffs = 0;
   std::uint64_t wrong_clock_reports = 0;  // Dated in the future.
   std::array<std::uint64_t, kRefusalNames.size()> refused{};

@@ -6,83 +6,98 @@ namespace harborline::region {
 
 Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
     : epoch_(epoch), counters_(counters) {
-  for (const SegmentId segment : segments) reels_.push_back({.segment = segment});
+  for (const SegmentId segment : segments) streams_.push_back({.segment = segment});
 }
 
 void Framer::await(SegmentId segment, Waiter waiter) {
-  const auto reel =
-      std::find_if(reels_.begin(), reels_.end(), [&](const Reel& one) { return one.segment == segment; });
-  invariant(reel != reels_.end(), "a report waits for one of its region's segments");
-  reel->waiters.push_back(waiter);
+  const auto stream = std::find_if(streams_.begin(), streams_.end(),
+                                   [&](const Stream& one) { return one.segment == segment; });
+  invariant(stream != streams_.end(), "a report waits for one of its region's segments");
+  stream->waiters.push_back(waiter);
 }
 
 void Framer::use_block(std::uint32_t block) {
-  for (Reel& reel : reels_) {
-    invariant(reel.counter <= block * kBlockSize, "a segment's frame numbers only rise");
-    reel.counter = block * kBlockSize;
+  for (Stream& stream : streams_) {
+    invariant(stream.counter <= block * kBlockSize, "a segment's frame numbers only rise");
+    stream.counter = block * kBlockSize;
   }
   counter_limit_ = (block + 1) * kBlockSize;
   nearly_exhausted_ = false;
 }
 
-Instant Framer::Reel::due(bool watched) const {
-  return std::min(waiters.empty() ? Instant::max() : next_cut, watched ? next_publication : Instant::max());
+Instant Framer::Stream::due(bool watched) const {
+  return std::min(waiters.empty() ? Instant::max() : next_cut,
+                  watched && !still_empty ? next_publication : Instant::max());
+}
+
+void Framer::note_input() {
+  if (!std::exchange(any_empty_, false)) return;
+  for (Stream& stream : streams_) stream.still_empty = false;
+}
+
+std::optional<Instant> Framer::cut_at(SegmentId segment, FrameNumber frame) const {
+  const auto stream = std::ranges::find(streams_, segment, &Stream::segment);
+  if (stream == streams_.end()) return std::nullopt;
+  const auto [counter, cut] = stream->recent_cuts.at(raw(frame) % stream->recent_cuts.size());
+  return counter > 0 && frame_number(epoch_, counter) == frame ? std::optional(cut) : std::nullopt;
 }
 
 Instant Framer::cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
   const bool watched = outlet.watched();
   Instant next = Instant::max();
-  for (Reel& reel : reels_) {
-    if (reel.due(watched) <= now.mono) cut(reel, engine, marks, outlet, now);
-    next = std::min(next, reel.due(watched));
+  for (Stream& stream : streams_) {
+    if (stream.due(watched) <= now.mono) cut(stream, engine, marks, outlet, now);
+    next = std::min(next, stream.due(watched));
   }
   return next;
 }
 
-void Framer::cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
-  reel.next_cut = next_beat(now.mono, kFrameGap);
+void Framer::cut(Stream& stream, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
+  stream.next_cut = next_beat(now.mono, kFrameGap);
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
-  const bool publishing = outlet.watched() && reel.next_publication < reel.next_cut;
-  if (publishing) reel.next_publication = now.mono + kFeedGap;
-  if (reel.counter + 1 == counter_limit_) {
-    reel.waiters.clear();
+  const bool publishing = outlet.watched() && stream.next_publication < stream.next_cut;
+  if (publishing) stream.next_publication = stream.next_cut + kFeedGap - kFrameGap;
+  if (stream.counter + 1 == counter_limit_) {
+    stream.waiters.clear();
     return;
   }
 
   thread_local Record record{SceneRecord{}};  // Shared by a thread's regions, so that it stays cached.
   auto& frame = std::get<SceneRecord>(record);
   Scene& scene = frame.scene;
-  scene.truncated = !engine.cut(reel.segment, now.mono, marks.degraded, scene.objects) || marks.truncated;
-  scene.segment = reel.segment;
-  scene.frame = frame_number(epoch_, ++reel.counter);
+  scene.truncated = !engine.cut(stream.segment, now.mono, marks.degraded, scene.objects) || marks.truncated;
+  scene.segment = stream.segment;
+  scene.frame = frame_number(epoch_, ++stream.counter);
+  stream.recent_cuts.at(stream.counter % stream.recent_cuts.size()) = {stream.counter, now.mono};
   // A small correction of the clock must not put a segment's frames out of order in time.
-  const bool stepped_back = now.wall <= reel.last_time && reel.last_time - now.wall < kDeadline;
-  scene.time = reel.last_time = stepped_back ? reel.last_time + 1ms : now.wall;
+  const bool stepped_back = now.wall <= stream.last_time && stream.last_time - now.wall < kDeadline;
+  scene.time = stream.last_time = stepped_back ? stream.last_time + 1ms : now.wall;
   scene.degraded = marks.degraded;
   frame.stale = marks.stale;
-  nearly_exhausted_ |= counter_limit_ - reel.counter < kBlockSize / 8;
+  nearly_exhausted_ |= counter_limit_ - stream.counter < kBlockSize / 8;
   ++counters_.frames;
 
-  if (!reel.waiters.empty()) {
-    count_answers(reel, frame, now.mono);
-    outlet.answer(scene, reel.waiters, now);
-    reel.waiters.clear();
+  if (!stream.waiters.empty()) {
+    count_answers(stream, frame, now.mono);
+    outlet.answer(scene, stream.waiters, now);
+    stream.waiters.clear();
   }
   if (!publishing) return;
-  engine.contributors(reel.segment, now.mono, frame.vehicles);
+  engine.contributors(stream.segment, now.mono, frame.vehicles);
   if (marks.degraded) {
     for (Contributor& contributor : frame.vehicles) contributor.stamp.reset();
   }
   if (scene.objects.empty() && frame.vehicles.empty()) {
     // An empty segment shows its first object with the next frame, without waiting out the gap.
-    reel.next_publication = next_beat(now.mono, kViewGap);
+    stream.next_publication = next_beat(now.mono, kViewGap);
+    any_empty_ = stream.still_empty = true;
     return;
   }
   outlet.publish(record);
 }
 
-void Framer::count_answers(const Reel& reel, SceneRecord& frame, Instant now) {
-  for (const Waiter& waiter : reel.waiters) {
+void Framer::count_answers(const Stream& stream, SceneRecord& frame, Instant now) {
+  for (const Waiter& waiter : stream.waiters) {
     const Duration waited = now - waiter.arrived;
     counters_.answer_time.add(waited);
     slowest_answer_ = std::max(slowest_answer_, waited);

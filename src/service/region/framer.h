@@ -25,6 +25,11 @@ class Framer {
   // Cuts the frames that are due, and returns when the next will be.
   Instant cut_due(trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
 
+  // Something was fused, so an empty segment may have an object now.
+  void note_input();
+  // When the segment's frame was cut, if that was here and lately.
+  std::optional<Instant> cut_at(SegmentId segment, FrameNumber frame) const;
+
   // Confines the counters to a block above any that they have reached.
   void use_block(std::uint32_t block);
   // The counters are running out.
@@ -32,25 +37,28 @@ class Framer {
   Duration take_slowest_answer() { return std::exchange(slowest_answer_, {}); }
 
  private:
-  struct Reel {
+  struct Stream {
     SegmentId segment{};
     std::uint32_t counter = 0;
     std::vector<Waiter> waiters;
     WallTime last_time;
     Instant next_cut;
     Instant next_publication;
+    bool still_empty = false;  // Its last frame was empty, and nothing has been fused since.
+    std::array<std::pair<std::uint32_t, Instant>, 128> recent_cuts{};  // Each at its counter's remainder.
 
     Instant due(bool watched) const;
   };
 
-  void cut(Reel& reel, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
-  void count_answers(const Reel& reel, SceneRecord& frame, Instant now);
+  void cut(Stream& stream, trust::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
+  void count_answers(const Stream& stream, SceneRecord& frame, Instant now);
 
   Epoch epoch_;
   Counters& counters_;
-  std::vector<Reel> reels_;
+  std::vector<Stream> streams_;
   std::uint32_t counter_limit_ = kCounterLimit;
   bool nearly_exhausted_ = false;
+  bool any_empty_ = false;
   Duration slowest_answer_{};
 };
 

@@ -1,15 +1,72 @@
 #include "region/holdings.h"
 
-#include "base/codec.h"
+#include "base/error.h"
+#include "region/keys.h"
 #include "region/rhythm.h"
+#include "schema/message.h"
 
 namespace harborline::region {
+namespace {
 
-// A date in the future may be a wrong one, which must not shut the vehicle out. It counts only for as long as
-// a client may still be resending to this region what its last leader or holder had.
-bool Held::overtook(WallTime measured, Now now) const {
-  const bool believable = dossier.judged <= now.wall || now.mono - taken_in < kDeadline;
-  return measured < dossier.judged && dossier.judged - measured <= kOldestReport && believable;
+bool is_leaving(const Held& held, Instant now) {
+  return held.leaving && now - held.leaving->heard < kJustHeard && !held.doubted;
+}
+
+bool is_silent(const Held& held, Instant now) {
+  return now - held.last_report >= kParkAfter && !held.doubted;
+}
+
+trust::Dossier merged(trust::Dossier later, const trust::Dossier& earlier) {
+  const std::uint64_t version = later.version;
+  later.merge_flags(earlier);
+  // Both may have been shown, and a version names one stamp.
+  if (earlier.version >= version && earlier.stamp() != later.stamp())
+    later.version = std::max(later.version, earlier.version + 1);
+  return later;
+}
+
+}  // namespace
+
+void Held::fall_behind(std::uint64_t later_version) {
+  amend().behind = true;
+  dossier.version = std::max(dossier.version, later_version) + 1;
+}
+
+bool Held::lacks(const Stamp& known) const {
+  const Stamp own = synced.value_or(dossier.stamp());
+  return !dossier.behind && known.version >= own.version && known != own && known != proposed &&
+         known != dossier.stamp();
+}
+
+Bytes merge_copies(ByteView later, ByteView earlier) {
+  const auto winner = trust::read_dossier(later);
+  const auto loser = trust::read_dossier(earlier);
+  if (winner && loser) return trust::stored(merged(*winner, *loser));
+  const ByteView unreadable = winner ? earlier : later;
+  return {unreadable.begin(), unreadable.end()};
+}
+
+void Holdings::restore(const State& state, const custody::Custody& custody, bool doubted, Instant now) {
+  awaited_until_ = now + kParkAfter;
+  for (auto entry = state.lower_bound({Table::kWorking});
+       entry != state.end() && entry->first.table == Table::kWorking; ++entry) {
+    const VehicleId vehicle{entry->first.id};
+    if (entry->first != working_dossier_key(vehicle)) continue;
+    awaited_[vehicle] = schema::parse<pb::SavedDossier>(entry->second).value_or(pb::SavedDossier{});
+  }
+  for (auto entry = state.lower_bound({Table::kDossier});
+       entry != state.end() && entry->first.table == Table::kDossier; ++entry) {
+    const VehicleId vehicle{entry->first.id};
+    const auto record = schema::parse<pb::SavedDossier>(entry->second);
+    const auto hop = custody.hop_of(vehicle);
+    if (!record || !hop) throw Error("the stored dossier of vehicle {} can't be read", raw(vehicle));
+    Held* held = add(vehicle, schema::bytes_in(record->dossier()), *hop, now);
+    if (held == nullptr) continue;
+    held->synced = held->dossier.stamp();
+    held->recorded = true;
+    held->doubted = doubted;
+    resume_evidence(vehicle, *held, {record->epoch(), record->round()});
+  }
 }
 
 Held* Holdings::find(VehicleId vehicle) {
@@ -17,61 +74,118 @@ Held* Holdings::find(VehicleId vehicle) {
   return found == index_.end() ? nullptr : found->second;
 }
 
-Held* Holdings::take_in(custody::Received received, Instant now) {
-  changed_ = true;
-  auto dossier = received.dossier.empty() ? trust::Dossier{} : decode<trust::Dossier>(received.dossier);
-  if (!dossier) {
-    unreadable_[received.vehicle] = std::move(received.dossier);
+Held* Holdings::add(VehicleId vehicle, ByteView stored, custody::Hop hop, Instant now) {
+  auto dossier = stored.empty() ? trust::Dossier{} : trust::read_dossier(stored);
+  if (!dossier) return nullptr;
+  return index_[vehicle] =
+             &(held_[vehicle] = {.dossier = std::move(*dossier), .hop = hop, .last_report = now});
+}
+
+// After a power cut, the working copy may be older than the record's, or from an earlier visit.
+void Holdings::resume_evidence(VehicleId vehicle, Held& held,
+                               std::pair<std::uint32_t, std::uint64_t> recorded_at) {
+  const auto working = awaited_.extract(vehicle);
+  if (working.empty()) return;
+  const pb::SavedDossier& copy = working.mapped();
+  if (copy.hop() != held.hop || std::pair(copy.epoch(), copy.round()) <= recorded_at) return;
+  if (auto dossier = trust::read_dossier(schema::bytes_in(copy.dossier())))
+    held.amend() = std::move(*dossier);
+}
+
+Held* Holdings::take_in(const custody::Received& received, custody::Hop hop, bool synced, Instant now) {
+  if (Held* held = find(received.vehicle)) {
+    if (const auto other = trust::read_dossier(received.dossier)) {
+      held->amend() = received.is_later ? merged(*other, held->dossier) : merged(held->dossier, *other);
+    } else {
+      held->fall_behind(0);
+    }
+    held->hop = hop;
+    held->recorded = false;
+    return held;
+  }
+  Held* held = add(received.vehicle, received.dossier, hop, now);
+  if (held == nullptr) {
+    save(synced_dossier_key(received.vehicle), received.dossier, hop, for_next_sync_);
     return nullptr;
   }
-  const Stamp stamp = dossier->stamp();
-  return index_[received.vehicle] =
-             &(held_[received.vehicle] = {
-                   .dossier = std::move(*dossier), .came_with = stamp, .taken_in = now, .last_report = now});
+  if (synced) held->synced = held->dossier.stamp();
+  resume_evidence(received.vehicle, *held, {});
+  return held;
+}
+
+Holdings::Need Holdings::need(Instant now) const {
+  Need most = Need::kNone;
+  for (const auto& [vehicle, held] : held_) {
+    const Stamp stamp = held.dossier.stamp();
+    if (is_leaving(held, now) || !held.synced || stamp.trust < held.synced->trust) return Need::kThisRound;
+    if (held.unsynced) most = std::max(most, Need::kCheckpoint);
+    if (stamp != held.synced || !held.recorded || is_silent(held, now)) most = Need::kOnBeat;
+  }
+  return most;
 }
 
 std::size_t Holdings::send_off(trust::Engine& engine, custody::Custody& custody, Instant now) {
   std::size_t handed_off = 0;
   for (auto item = held_.begin(); item != held_.end();) {
     auto& [vehicle, held] = *item;
-    if (!held.leaving_for && now - held.last_report < kParkAfter) {
+    if (!is_leaving(held, now)) held.leaving.reset();
+    if (!held.leaving && !is_silent(held, now)) {
       ++item;
       continue;
     }
     engine.close(vehicle, held.dossier, now);
-    if (held.leaving_for) {
-      custody.release(vehicle, encode(held.dossier), *held.leaving_for, now);
+    if (held.leaving) {
+      custody.release(vehicle, trust::stored(held.dossier), held.leaving->to, now);
       ++handed_off;
     } else {
-      custody.park(vehicle, encode(held.dossier), now);
+      custody.park(vehicle, trust::stored(held.dossier), now);
     }
+    for (const Key& key : {synced_dossier_key(vehicle), working_dossier_key(vehicle)})
+      for_next_sync_.push_back({key, std::nullopt});
     index_.erase(vehicle);
     item = held_.erase(item);
-    changed_ = true;
   }
   return handed_off;
 }
 
-void Holdings::save(Bytes& out) const {
-  Writer writer(out);
-  Bytes dossier;
-  for (const auto& [vehicle, held] : held_) {
-    dossier.clear();
-    Writer{dossier}(held.dossier);
-    writer(vehicle, dossier);
+void Holdings::prepare_sync(bool checkpoint, custody::Custody& custody, Changes& out) {
+  std::ranges::move(std::exchange(for_next_sync_, {}), std::back_inserter(out));
+  for (auto& [vehicle, held] : held_) {
+    const Stamp stamp = held.dossier.stamp();
+    if (held.recorded && stamp == held.synced && !(checkpoint && held.unsynced)) continue;
+    if (stamp.flags > 0 && (!held.recorded || !held.synced || stamp.flags > held.synced->flags))
+      custody.note_flagged(vehicle, stamp.version);
+    if (durable_) save(synced_dossier_key(vehicle), trust::stored(held.dossier), held.hop, out);
+    held.proposed = stamp;
+    held.recorded = true;
+    held.unsaved = held.unsynced = false;
   }
-  for (const auto& [vehicle, bytes] : unreadable_) writer(vehicle, bytes);
 }
 
-bool Holdings::restore(ByteView saved, Instant now) {
-  Reader reader(saved);
-  while (!reader.rest().empty()) {
-    custody::Received received;
-    reader(received.vehicle, received.dossier);
-    if (received.dossier.empty()) return false;
-    take_in(std::move(received), now);
+void Holdings::synced() {
+  for (auto& [vehicle, held] : held_) {
+    if (held.proposed) held.synced = std::exchange(held.proposed, std::nullopt);
   }
-  return reader.ok();
+}
+
+void Holdings::prepare_round(Instant now, Changes& out) {
+  for (auto& [vehicle, held] : held_) {
+    if (std::exchange(held.unsaved, false) && durable_)
+      save(working_dossier_key(vehicle), trust::stored(held.dossier), held.hop, out);
+  }
+  ++round_;
+  if (now < awaited_until_) return;
+  for (const auto& [vehicle, copy] : std::exchange(awaited_, {}))
+    out.push_back({working_dossier_key(vehicle), std::nullopt});
+}
+
+void Holdings::save(const Key& key, ByteView dossier, custody::Hop hop, Changes& out) const {
+  pb::SavedDossier saved;
+  saved.set_dossier(dossier.data(), dossier.size());
+  saved.set_hop(hop);
+  saved.set_epoch(raw(epoch_));
+  saved.set_round(round_);
+  out.push_back({key, schema::serialize(saved)});
 }
 
 }  // namespace harborline::region

@@ -3,54 +3,87 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <utility>
 
 #include "custody/custody.h"
+#include "region/region.pb.h"
 #include "trust/engine.h"
 
 namespace harborline::region {
 
 struct Held {
-  trust::Dossier dossier;
-  Stamp came_with;  // Committed by its last holder.
-  Instant taken_in;
-  Instant last_report;
-  // The dossier leaves with the next commit, and is judged here until then. So a handoff costs no extra
-  // commit, and leaves the vehicle unjudged only while that one is being synced.
-  std::optional<RegionId> leaving_for;
+  struct Leaving {
+    RegionId to{};
+    Instant heard;  // When that region last showed that it is up.
+  };
 
-  // Whether a newer report has been judged, perhaps by another leader or holder.
-  bool overtook(WallTime measured, Now now) const;
-  // For evidence that comes with no judged report.
-  void amend(const auto& change) {
-    const Stamp before = dossier.stamp();
-    change(dossier);
-    if (dossier.stamp() != before) ++dossier.version;
+  // The dossier, for a change that the next round must save.
+  trust::Dossier& amend() {
+    unsaved = unsynced = true;
+    return dossier;
   }
+  // Someone knows of this version, which the dossier has lost. It has no weight until an operator clears it.
+  void fall_behind(std::uint64_t later_version);
+  bool is_believed() const { return !doubted && !dossier.behind; }
+  // Whether the dossier should have known of this stamp, and doesn't.
+  bool lacks(const Stamp& known) const;
+
+  trust::Dossier dossier;
+  // The newest stamp that a quorum has synced, here or at the last holder. No other may be shown.
+  std::optional<Stamp> synced;
+  std::optional<Stamp> proposed;  // In the pending sync.
+  custody::Hop hop = 0;
+  Instant last_report;
+  // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
+  // unjudged only while that one is being synced.
+  std::optional<Leaving> leaving;
+  bool doubted = false;   // It comes from a state that lacks commits. It has no weight, and stays here.
+  bool unsaved = false;   // Working state lacks a change.
+  bool unsynced = false;  // The record lacks one.
+  bool recorded = false;  // The record has some copy.
 };
 
-// The dossiers that a region holds.
+// The later of two stored copies of a dossier, with the other's flags added.
+Bytes merge_copies(ByteView later, ByteView earlier);
+
+// The dossiers that a region holds. Each round saves those that have changed as working state. The record has
+// each one too, as it was at most a checkpoint ago.
 class Holdings {
  public:
+  // How soon the dossiers need a sync.
+  enum class Need : std::uint8_t { kNone, kCheckpoint, kOnBeat, kThisRound };
+
+  Holdings(Epoch epoch, bool durable) : epoch_(epoch), durable_(durable) {}
+  // Throws Error if the record can't be read.
+  void restore(const State& state, const custody::Custody& custody, bool doubted, Instant now);
+
   Held* find(VehicleId vehicle);
   // Null if the dossier can't be read. It is then kept as it is, and its vehicle has no weight.
-  Held* take_in(custody::Received received, Instant now);
+  Held* take_in(const custody::Received& received, custody::Hop hop, bool synced, Instant now);
 
+  Need need(Instant now) const;
   // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
   std::size_t send_off(trust::Engine& engine, custody::Custody& custody, Instant now);
-
-  void save(Bytes& out) const;
-  bool restore(ByteView saved, Instant now);
+  // Records those that are new here or have a new stamp or, at a `checkpoint`, all that have changed.
+  void prepare_sync(bool checkpoint, custody::Custody& custody, Changes& out);
+  void synced();
+  void prepare_round(Instant now, Changes& out);
 
   const std::map<VehicleId, Held>& all() const { return held_; }
-  // Whether a dossier has come or gone since the last call.
-  bool take_changed() { return std::exchange(changed_, false); }
 
  private:
+  Held* add(VehicleId vehicle, ByteView stored, custody::Hop hop, Instant now);
+  void resume_evidence(VehicleId vehicle, Held& held, std::pair<std::uint32_t, std::uint64_t> recorded_at);
+  void save(const Key& key, ByteView dossier, custody::Hop hop, Changes& out) const;
+
+  Epoch epoch_;
+  bool durable_;
+  std::uint64_t round_ = 0;
   std::map<VehicleId, Held> held_;
   absl::flat_hash_map<VehicleId, Held*> index_;  // A search of the tree would wait for memory at each level.
-  std::map<VehicleId, Bytes> unreadable_;
-  bool changed_ = false;
+  // Working copies of dossiers whose arrival the last leader never synced. They will be sent again.
+  std::map<VehicleId, pb::SavedDossier> awaited_;
+  Instant awaited_until_;
+  Changes for_next_sync_;
 };
 
 }  // namespace harborline::region

@@ -1,29 +1,16 @@
 #include "region/neighbours.h"
 
-#include "base/codec.h"
-#include "region/rhythm.h"
+#include "schema/records.h"
 
 namespace harborline::region {
 namespace {
 
 // A region with no vehicles of its own still answers its neighbours this often, so they may hand off to it.
 constexpr Duration kReplyGap = 100ms;
-// A dossier sent to a region that is down is out of reach until it returns, so one goes only to a region
-// heard from this recently.
-constexpr Duration kJustHeard = 300ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
-// A leader attests no later than this after its last commit, since it may then have a successor. It must
-// exceed a round.
-constexpr Duration kAttestFor = 130ms;
-// A leader of an earlier release attests nothing, and only answers batches. It is given this much longer.
-constexpr Duration kOlderLeadersLeeway = 200ms;
 constexpr float kRoadSampleM = 20;
-// Two monotonic clocks drift apart by up to a millisecond a second, so the best reading of a neighbour's
-// gives way to any newer one after the first of these, and is dropped after the second.
-constexpr Duration kRelearnAfter = 1s;
-constexpr Duration kForgetClockAfter = 4s;
 
 }  // namespace
 
@@ -46,68 +33,68 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
   return near;
 }
 
-Neighbours::Neighbours(const City& city, RegionId self, Epoch epoch)
-    : city_(city), self_(self), epoch_(epoch) {
+Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
   for (const RegionId region : regions_around(city, self, 0)) neighbours_[region].adjoins = true;
 }
 
-void Neighbours::share(const trust::Engine& engine, const ViewHeader& header, Vec2 position) {
+void Neighbours::share(const trust::Engine& engine, const trust::Arrival& arrival, const ReportName& name,
+                       const std::optional<Stamp>& stamp) {
   near_.clear();
-  city_.regions_near(position, engine.last_reach_m(), near_);
+  city_.regions_near(arrival.position, engine.last_reach_m(), near_);
   for (const RegionId region : near_) {
     if (region == self_) continue;
     Neighbour& neighbour = neighbours_[region];
     if (neighbour.tracked == nullptr) neighbour.tracked = &city_.tracked_area(region);
+    const auto queue_view = [&]() -> pb::View& {
+      pb::View& view = *neighbour.outgoing.mutable_views()->add_views();
+      view.set_vehicle(raw(arrival.sender.vehicle));
+      view.set_group(raw(arrival.sender.group));
+      view.set_measured_us(schema::microseconds_of(name.measured));
+      view.set_fingerprint(name.fingerprint);
+      view.set_age_us(-arrival.measured.time_since_epoch().count());
+      view.set_sightings(view_.data(), view_.size());
+      return view;
+    };
     view_.clear();
     if (!engine.write_last_view(*neighbour.tracked, view_)) continue;
-    Writer{neighbour.views}(header, view_);
+    pb::View& view = queue_view();
+    if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);
     anything_queued_ = true;
-    // As a repeat with no stamp, it casts no votes, and a node of release 0.1.0 passes over it.
+    // As a repeat with no stamp, it casts no votes.
     view_.clear();
-    if (engine.write_last_moved(*neighbour.tracked, view_))
-      Writer{neighbour.views}(ViewHeader{header.vehicle, header.group, header.measured, std::nullopt}, view_);
+    if (engine.write_last_moved(*neighbour.tracked, view_)) queue_view();
   }
 }
 
-Instant Neighbours::heard(RegionId from, const ViewBatch& batch, Instant now) {
-  std::optional<ClockLead>& best = neighbours_[from].clock;
-  const ClockLead lead{batch.sender_time.epoch, batch.sender_time.instant - now, now};
-  if (!best || now - best->learnt > kRelearnAfter ||
-      std::tie(lead.epoch, lead.at_least) > std::tie(best->epoch, best->at_least)) {
-    best = lead;
-  }
-  const bool knows_our_clock = batch.weight_until && batch.weight_until->epoch == epoch_;
-  return knows_our_clock ? batch.weight_until->instant : Instant::min();
-}
-
-bool Neighbours::account_for(RegionId from, const ViewBatch& batch, bool had_views,
-                             const std::optional<Postscript>& postscript, Instant now) {
+void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const Departure& departure,
+                             bool dropped, Instant now) {
   Neighbour& neighbour = neighbours_[from];
+  const bool had_views = batch.views_size() > 0;
   const bool was_awaited = awaits(neighbour);
   neighbour.heard = now;
   if (had_views) neighbour.heard_views = now;
   if (!was_awaited && awaits(neighbour)) {
-    neighbour.attested = now;
+    neighbour.reports.advance_to(now);
     owe_reply(neighbour);
   }
-
-  const bool knows_our_clock = batch.weight_until && batch.weight_until->epoch == epoch_;
-  if (had_views && (!knows_our_clock || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
-
-  const Epoch leader = batch.sender_time.epoch;
-  if (neighbour.leader > leader) return !had_views;
-  const bool same_leader = std::exchange(neighbour.leader, leader).value_or(leader) == leader;
-  if (!postscript) {
-    neighbour.attested = now + kOlderLeadersLeeway;
-    return same_leader;
+  if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
+  if (neighbour.leader > departure.epoch) {
+    if (had_views) neighbour.reports.note_gap(now);
+    return;
   }
-  if (postscript->listens) {
+
+  // Views may have died with the last leader.
+  const bool same_leader =
+      std::exchange(neighbour.leader, departure.epoch).value_or(departure.epoch) == departure.epoch;
+  const bool in_step =
+      batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
+  if (!same_leader || !in_step || (had_views && dropped)) neighbour.reports.note_gap(now);
+  if (departure.earliest && batch.has_complete_to_age_us())
+    neighbour.reports.advance_to(*departure.earliest - schema::duration_of(batch.complete_to_age_us()));
+  if (batch.listens()) {
     if (now >= neighbour.listens_until || !same_leader) owe_reply(neighbour);
     neighbour.listens_until = now + kListenFor;
   }
-  if (knows_our_clock) neighbour.attested = std::max(neighbour.attested, postscript->attested);
-  const std::uint32_t before = std::exchange(neighbour.batches_heard, postscript->batches);
-  return same_leader && postscript->batches == before + (had_views ? 1 : 0);
 }
 
 bool Neighbours::just_heard(RegionId region, Instant now) const {
@@ -128,21 +115,22 @@ void Neighbours::listen(bool listening) {
   }
 }
 
-bool Neighbours::any_overdue(Instant now) const {
-  return std::ranges::any_of(neighbours_, [&](const auto& entry) {
-    return now - entry.second.attested > kViewsDueWithin && awaits(entry.second);
+bool Neighbours::complete(Instant now) const {
+  return std::ranges::all_of(neighbours_, [&](const auto& entry) {
+    return entry.second.reports.complete(now) || !awaits(entry.second);
   });
 }
 
-Instant Neighbours::flush(Outlet& outlet, Instant commit_sent, Now now) {
+Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now) {
   const Instant due = anything_queued_ ? next_flush_ : next_pulse_;
   if (now.mono < due) return due;
   next_pulse_ = Instant::max();
   for (auto& [region, neighbour] : neighbours_) {
     const auto pulse_due = [&sent = neighbour.sent] { return next_beat(sent + kPulse - kViewGap, kViewGap); };
     const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
-    if (!neighbour.views.empty() || neighbour.owed_reply || (pulses && now.mono >= pulse_due()))
-      send(region, neighbour, outlet, commit_sent, now);
+    if (neighbour.outgoing.views().views_size() > 0 || neighbour.owed_reply ||
+        (pulses && now.mono >= pulse_due()))
+      send(region, neighbour, own, commit_sent, now);
     if (pulses) next_pulse_ = std::min(next_pulse_, pulse_due());
   }
   anything_queued_ = false;
@@ -150,18 +138,18 @@ Instant Neighbours::flush(Outlet& outlet, Instant commit_sent, Now now) {
   return next_pulse_;
 }
 
-void Neighbours::send(RegionId to, Neighbour& neighbour, Outlet& outlet, Instant commit_sent, Now now) {
-  neighbour.batches_sent += neighbour.views.empty() ? 0 : 1;
-  Postscript postscript{.batches = neighbour.batches_sent, .listens = awaits(neighbour)};
-  std::optional<LeaderTime> weight_until;
-  if (const auto& clock = neighbour.clock; clock && now.mono - clock->learnt < kForgetClockAfter) {
-    weight_until = {clock->epoch, commit_sent + kForeignLease + clock->at_least};
-    if (now.mono >= withheld_until_)
-      postscript.attested = std::min(now.mono, commit_sent + kAttestFor) + clock->at_least;
-  }
-  Writer{neighbour.views}(postscript);
-  outlet.send(to, ViewBatch{now.wall, {epoch_, now.mono}, weight_until, neighbour.views}, now);
-  neighbour.views.clear();
+void Neighbours::send(RegionId to, Neighbour& neighbour, const Completeness& own, Instant commit_sent,
+                      Now now) {
+  pb::ViewBatch& batch = *neighbour.outgoing.mutable_views();
+  for (pb::View& view : *batch.mutable_views())
+    view.set_age_us(view.age_us() + now.mono.time_since_epoch().count());
+  if (batch.views_size() > 0) batch.set_batches(batch.batches() + 1);
+  batch.set_listens(awaits(neighbour));
+  batch.set_commit_age_us((now.mono - commit_sent).count());
+  if (const auto through = own.through(now.mono)) batch.set_complete_to_age_us((now.mono - *through).count());
+  post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
+  batch.clear_views();
+  batch.clear_complete_to_age_us();
   neighbour.owed_reply = false;
   neighbour.sent = now.mono;
 }

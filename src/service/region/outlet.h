@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "base/bytes.h"
+#include "model/records.h"
 #include "region/messages.h"
 
 namespace harborline::region {
@@ -13,11 +15,11 @@ struct Waiter {
   Instant arrived;
 };
 
-// The committed outcome of an Inquiry.
+// The synced outcome of an operator's inquiry.
 struct Finding {
   Bytes return_address;
   Bytes dossier;        // Empty if the vehicle has never reported.
-  std::string refusal;  // Why the flags were not cleared, if they weren't.
+  std::string refusal;  // Why the order was not carried out, if it wasn't.
 };
 
 // Where a region's results go. No call may re-enter the region.
@@ -26,7 +28,7 @@ class Outlet {
   virtual ~Outlet() = default;
 
   virtual void answer(const Scene& scene, std::span<const Waiter> waiters, Now now) = 0;
-  virtual void send(RegionId to, Message message, Now now) = 0;
+  virtual void send(RegionId to, MessageKind kind, Bytes message, Now now) = 0;
   // Whether anyone reads this region's scenes from the feed.
   virtual bool watched() const = 0;
   virtual void publish(const Record& record) = 0;

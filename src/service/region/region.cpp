@@ -1,23 +1,14 @@
 // A region's life: taking over, rounds and commits.
 #include "region/region.h"
 
-#include "base/codec.h"
 #include "base/error.h"
-#include "base/overloaded.h"
 #include "region/frame_number.h"
-#include "region/rhythm.h"
-#include "region/round_keys.h"
+#include "region/keys.h"
+#include "region/released_state.h"
+#include "schema/message.h"
 #include "trust/two_tier.h"
 
 namespace harborline::region {
-namespace {
-
-ByteView value_of(const State& state, const Key& key) {
-  const auto found = state.find(key);
-  return found == state.end() ? ByteView{} : found->second;
-}
-
-}  // namespace
 
 Region::Region(const Setup& setup, const State& committed, Instant commit_sent, Outlet& outlet,
                Counters& counters, Now now)
@@ -26,85 +17,101 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       counters_(counters),
       engine_(setup.city, setup.id, setup.model,
               setup.make_examiner ? setup.make_examiner() : std::make_unique<trust::TwoTier>()),
-      custody_(setup.id, setup.city.region_count(), committed, now.mono),
-      archive_(committed),
-      neighbours_(setup.city, setup.id, setup.epoch),
+      custody_(setup.id, setup.city.region_count(), merge_copies),
+      holdings_(setup.epoch, setup.durable),
+      post_(setup.epoch, outlet),
+      neighbours_(setup.city, setup.id, post_),
       framer_(setup.city.segments_of(setup.id), setup.epoch, counters),
+      upgrade_(upgrade(committed, setup.city, setup.id)),
+      lacks_commits_(committed.contains({Table::kLoss})),
       commit_sent_(commit_sent),
-      proposal_sent_(commit_sent),
+      proposal_{.sent = commit_sent},
+      next_sync_beat_(next_beat(now.mono, kSyncBeat, setup.round_phase)),
       last_input_(now.mono),
-      next_load_record_(now.mono + 1s) {
+      next_load_record_(next_beat(now.mono + 1s, kRound, setup.round_phase)) {
   if (raw(setup.epoch) >> kEpochBits != 0)
     throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
-  restore(committed, now);
+  if (upgrade_.empty()) {
+    restore(committed, now);
+  } else {
+    State upgraded = committed;
+    apply_changes(upgrade_, upgraded);
+    restore(upgraded, now);
+    sync_now_ = true;
+  }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
-  if (raw(setup.epoch) > 1) note_unheard_reports(now.mono);
+  if (raw(setup.epoch) > 1) own_reports_.note_gap(now.mono);
 }
 
+// Working state can be made again, so whatever of it can't be read is left out.
 void Region::restore(const State& committed, Now now) {
-  if (const ByteView format = value_of(committed, kFormatKey);
-      !format.empty() && decode<std::uint32_t>(format) != kFormat) {
-    throw Error("the state of region r{} was stored by a newer version of the program", raw(setup_.id));
-  }
-  bool readable = holdings_.restore(value_of(committed, kDossiersKey), now.mono) &&
-                  stamps_.restore(value_of(committed, kStampsKey), now.mono);
-  if (Reader tracks(value_of(committed, kTracksKey)); !tracks.rest().empty()) {
-    WallTime saved;
-    tracks(saved);
-    readable = readable && engine_.restore(tracks.rest(), now.wall - saved, now.mono);
-  }
-  if (const ByteView ladders = value_of(committed, kLaddersKey); !ladders.empty())
-    readable = readable && engine_.restore_ladders(ladders);
-  if (!readable) throw Error("the stored state of region r{} can't be read", raw(setup_.id));
-  note_own_stamps(now.mono);
-}
+  custody_.restore(committed, now.mono);
+  holdings_.restore(committed, custody_, lacks_commits_, now.mono);
+  archive_ = Archive(committed);
+  if (const ByteView stored = value_of(committed, kRollbackKey); !stored.empty())
+    rollback_seen_ =
+        schema::time_of(schema::parse<pb::Rollback>(stored).value_or(pb::Rollback{}).time_of_day_us());
 
-void Region::note_own_stamps(Instant now) {
-  for (const auto& [vehicle, held] : holdings_.all()) stamps_.see(vehicle, held.dossier.stamp(), now);
-}
-
-void Region::note_unheard_reports(Instant now) {
-  note_lost_input(now);
-  neighbours_.withhold_word_until(incomplete_until_);
+  stamps_.restore(value_of(committed, kStampsKey), now.mono);
+  for (const auto& [vehicle, held] : holdings_.all())
+    stamps_.adopt(vehicle, held.synced.value_or(Stamp{}), now.mono);
+  const auto tracks = schema::parse<pb::SavedTracks>(value_of(committed, kTracksKey));
+  if (tracks && !tracks->tracks().empty()) {
+    engine_.restore(schema::bytes_in(tracks->tracks()), now.wall - schema::time_of(tracks->time_of_day_us()),
+                    now.mono);
+  }
 }
 
 void Region::note_rival(Instant now) {
-  note_unheard_reports(now);
+  own_reports_.note_gap(now);
   if (setup_.durable) engine_.note_outage(now);
 }
 
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
 
-void Region::receive(RegionId from, Message message, Now now) {
-  if (raw(from) >= setup_.city.region_count()) return;
-  std::visit(Overloaded{
-                 [&](const ViewBatch& batch) { fuse_views(from, batch, now); },
-                 [&](const CustodyLetter& letter) {
-                   if (auto received = custody_.receive(from, letter.body, now.mono))
-                     take_in(std::move(*received), now.mono);
-                   send_letters(now);
-                 },
-                 [&](Errand& errand) { run_errand(std::move(errand), std::nullopt, now); },
-             },
-             message);
+bool Region::is_down_weighted(VehicleId vehicle) const {
+  const auto stamp = stamps_.highest(vehicle);
+  return stamp && stamp->down_weighted();
+}
+
+std::size_t Region::dossiers_behind() const {
+  return std::ranges::count_if(holdings_.all(),
+                               [](const auto& entry) { return !entry.second.is_believed(); });
+}
+
+void Region::receive(RegionId from, ByteView message, Now now) {
+  auto envelope = schema::parse<pb::Envelope>(message);
+  if (!envelope || raw(from) >= setup_.city.region_count()) return;
+  const Departure departure = post_.read(from, envelope->postmark(), now);
+  if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
+  if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
+  if (envelope->for_holder().has_stray()) {
+    pb::StrayReport& stray = *envelope->mutable_for_holder()->mutable_stray();
+    stray.set_age_us((schema::duration_of(stray.age_us()) + (now.mono - departure.likeliest)).count());
+  }
+  if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
 }
 
 Instant Region::work(Now now) {
   Instant next = Instant::max();
-  const bool shows_scenes = now.mono - last_input_ < kIdleAfter;
-  neighbours_.listen(shows_scenes && setup_.durable);
+  neighbours_.listen(!is_idle(now.mono) && setup_.durable);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!trusted(now.mono)) note_rival(now.mono);
-  if (std::exchange(has_shed_, false)) note_unheard_reports(now.mono);
-  if (shows_scenes) {
+  if (std::exchange(has_shed_, false)) own_reports_.note_gap(now.mono);
+  own_reports_.advance_to(std::min(now.mono, commit_sent_ + kAttestFor));
+  if (!is_idle(now.mono)) {
+    const bool complete = own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.inheritance().unsaved(),
-                           .truncated = incomplete_until_ > now.mono || neighbours_.any_overdue(now.mono),
+                           .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
-  next = std::min(next, neighbours_.flush(outlet_, commit_sent_, now));
-  if (now.mono >= next_round_) end_round(now);
-  return std::min(next, next_round_);
+  next = std::min(next, neighbours_.flush(own_reports_, commit_sent_, now));
+  const auto round_due = [&] {
+    return is_idle(now.mono) && custody_.idle() ? next_load_record_ : next_round_;
+  };
+  if (now.mono >= round_due()) end_round(now);
+  return std::min(next, round_due());
 }
 
 void Region::end_round(Now now) {
@@ -130,61 +137,92 @@ void Region::publish_load(Now now) {
 }
 
 Instant Region::commit_due() const {
-  const Instant round_ends = next_beat(proposal_sent_, kRound, setup_.round_phase);
-  return commit_early_ || engine_.inheritance().wants_commit()
-             ? std::min(round_ends, proposal_sent_ + kEarlyCommitGap)
+  const Instant round_ends = next_beat(proposal_.sent, kRound, setup_.round_phase);
+  return commit_early_ || sync_now_ || engine_.inheritance().wants_commit()
+             ? std::min(round_ends, next_beat(proposal_.sent + kEarlyCommitGap - kFrameGap, kFrameGap))
              : round_ends;
 }
 
 Changes Region::prepare_commit(Now now) {
-  // Measured from the last proposal, so that input before a long stall is still saved after it.
-  const bool active = proposal_sent_ - last_input_ < kIdleAfter;
-  proposal_sent_ = now.mono;
-  commit_early_ = false;
-
-  for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
-    if (const Held* held = holdings_.find(vehicle)) finding.dossier = encode(held->dossier);
-    proposed_findings_.push_back(std::move(finding));
-  }
-  counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
+  // From the last proposal, so that input before a long stall is still saved after it.
+  const bool active = !is_idle(proposal_.sent);
+  const Instant last_round = proposal_.sent;
+  proposal_ = {.sent = now.mono, .syncs = should_sync(last_round, now.mono)};
+  proposal_.has_round = active || (proposal_.syncs && !holdings_.all().empty());
+  commit_early_ = sync_now_ = false;
 
   Changes changes;
-  round_proposed_ = holdings_.take_changed() || active;
-  if (round_proposed_) save_round(changes, now);
-  archive_.prepare_commit(now.wall, changes);
-  custody_.prepare_commit(changes);
+  if (proposal_.syncs) save_record(changes, now);
+  holdings_.prepare_round(now.mono, changes);
+  if (proposal_.has_round) save_round(changes, now);
   return changes;
 }
 
+bool Region::should_sync(Instant last_round, Instant now) {
+  const Holdings::Need need = holdings_.need(now);
+  if (!unsynced_since_ && (need != Holdings::Need::kNone || custody_.has_changes()))
+    unsynced_since_ = last_round;
+  const bool on_beat = now >= next_sync_beat_;
+  if (on_beat) next_sync_beat_ = next_beat(now, kSyncBeat, setup_.round_phase);
+  return sync_now_ || need == Holdings::Need::kThisRound ||
+         (on_beat && (need == Holdings::Need::kOnBeat || custody_.awaits_sync() || checkpoint_due(now)));
+}
+
+void Region::save_record(Changes& changes, Now now) {
+  changes = std::exchange(upgrade_, {});
+  const bool checkpoint = checkpoint_due(now.mono) || !open_inquiries_.empty();
+  if (checkpoint) unsynced_since_.reset();
+  for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
+    if (const Held* held = holdings_.find(vehicle)) finding.dossier = trust::stored(held->dossier);
+    proposal_.findings.push_back(std::move(finding));
+  }
+  counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
+  holdings_.prepare_sync(checkpoint, custody_, changes);
+  archive_.prepare_sync(changes);
+  custody_.prepare_sync(changes);
+  if (!std::exchange(rollback_noted_, false)) return;
+  proposal_.rollback = now.wall;
+  pb::Rollback rollback;
+  rollback.set_time_of_day_us(schema::microseconds_of(now.wall));
+  changes.push_back({kRollbackKey, schema::serialize(rollback)});
+}
+
 void Region::save_round(Changes& changes, Now now) {
-  note_own_stamps(now.mono);
-  Bytes stamps;
-  Bytes tracks = encode(now.wall);
-  stamps_.prepare_commit(now.mono, setup_.durable ? &stamps : nullptr);
-  engine_.prepare_commit(now.mono, setup_.durable ? &tracks : nullptr);
+  for (const auto& [vehicle, held] : holdings_.all()) {
+    if (const auto stamp = held.proposed ? held.proposed : held.synced)
+      stamps_.see(vehicle, *stamp, now.mono);
+  }
+  const bool stamps_changed = stamps_.prepare_commit(now.mono);
+  Bytes packed;
+  engine_.prepare_commit(now.mono, setup_.durable ? &packed : nullptr);
   if (!setup_.durable) return;
-  Bytes dossiers;
-  holdings_.save(dossiers);
-  if (!std::exchange(format_saved_, true)) changes.push_back({kFormatKey, encode(kFormat)});
-  changes.push_back({kDossiersKey, std::move(dossiers)});
-  changes.push_back({kStampsKey, std::move(stamps)});
-  changes.push_back({kTracksKey, std::move(tracks)});
-  changes.push_back({kLaddersKey, engine_.save_ladders()});
+  if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
+  pb::SavedTracks tracks;
+  tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
+  tracks.set_tracks(packed.data(), packed.size());
+  changes.push_back({kTracksKey, schema::serialize(tracks)});
 }
 
 void Region::committed(Now now) {
-  commit_sent_ = proposal_sent_;
-  counters_.commit_time.add(now.mono - proposal_sent_);
-  if (round_proposed_) {
+  commit_sent_ = proposal_.sent;
+  counters_.commit_time.add(now.mono - proposal_.sent);
+  if (proposal_.has_round) {
     engine_.committed();
     for (const auto& [vehicle, stamp] : stamps_.committed()) engine_.restamp(vehicle, stamp);
   }
-  for (FlagRecord& flag : archive_.committed()) {
-    ++counters_.flags;
-    outlet_.publish(std::move(flag));
+  if (!proposal_.syncs) return;
+  holdings_.synced();
+  for (const Record& record : archive_.synced()) {
+    counters_.flags += std::holds_alternative<FlagRecord>(record) ? 1 : 0;
+    outlet_.publish(record);
   }
-  for (Finding& finding : std::exchange(proposed_findings_, {})) outlet_.settle(std::move(finding));
-  custody_.committed(now.mono);
+  for (Finding& finding : std::exchange(proposal_.findings, {})) outlet_.settle(std::move(finding));
+  // A deposed leader sees the same signs, and never gets this far.
+  if (proposal_.rollback) {
+    rollback_seen_ = proposal_.rollback;
+    ++counters_.rollbacks;
+  }
+  custody_.synced(now.mono);
   send_letters(now);
 }
 

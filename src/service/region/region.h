@@ -26,6 +26,7 @@ struct Setup {
 // The report's frame will come through the outlet. The vehicle should send its next report to `next`.
 struct Accepted {
   RegionId next{};
+  std::optional<bool> held;  // Whether the vehicle has a flag that waits for an operator, if that is known.
 };
 
 // The report is for another region.
@@ -37,6 +38,7 @@ using Reception = std::variant<Accepted, Elsewhere, Refusal>;
 
 // One region under one leader: fusion, trust, custody and frames, with no I/O and no clock. Nothing that it
 // learns reaches a scene, a stamp, another region or an operator until its driver says that it is committed.
+// A commit that touches the record is synced. Most touch only working state.
 class Region {
  public:
   // Takes over from the `committed` state, whose write was sent at `commit_sent`. Throws Error if it can't be
@@ -50,7 +52,7 @@ class Region {
   void count_refusal(Refusal cause);
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
-  void receive(RegionId from, Message message, Now now);
+  void receive(RegionId from, ByteView message, Now now);
 
   // Does what is due, and returns when more will be, commits aside.
   Instant work(Now now);
@@ -64,44 +66,73 @@ class Region {
 
   // Whether a majority has confirmed this leader recently enough for it to give weight.
   bool trusted(Instant now) const;
+  bool is_down_weighted(VehicleId vehicle) const;
+  // When the segment's frame was cut, if that was here and lately.
+  std::optional<Instant> cut_at(SegmentId segment, FrameNumber frame) const {
+    return framer_.cut_at(segment, frame);
+  }
   void use_block(std::uint32_t block) { framer_.use_block(block); }
   bool needs_new_block() const { return framer_.nearly_exhausted(); }
   const Archive& archive() const { return archive_; }
   const Holdings& holdings() const { return holdings_; }
   const trust::Load& load() const { return load_; }
+  // When this region last saw a sign that it, or one that it deals with, had lost synced state.
+  std::optional<WallTime> rollback_seen() const { return rollback_seen_; }
+  // The dossiers held here that have no weight, because a later state of them is known.
+  std::size_t dossiers_behind() const;
 
  private:
+  struct Outcome {
+    std::optional<Refusal> refusal;
+    bool weighed = false;
+  };
+
   // An inquiry that the next commit will answer.
   struct OpenInquiry {
     VehicleId vehicle{};
     Finding finding;
   };
 
-  // region_reports.cpp
-  std::optional<Refusal> fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
-                              Now now);
-  std::optional<Stamp> judge(const trust::Arrival& arrival, const Stamp& weight, Held& held, Instant now);
-  void fuse_views(RegionId from, const ViewBatch& batch, Now now);
-  void fuse_view(RegionId from, const ViewHeader& header, ByteView view, Instant weight_until, Now now);
-  void show_refused(ByteView view, WallTime measured, Refusal refusal, Now now);
-  Instant place_in_time(WallTime measured, Now now);
+  // What the pending commit holds, and what waits for it.
+  struct Proposal {
+    Instant sent;
+    bool has_round = false;  // The stamps and tracks.
+    bool syncs = false;
+    std::vector<Finding> findings;
+    std::optional<WallTime> rollback;
+  };
 
-  // region_errands.cpp
-  void run_errand(Errand errand, std::optional<RegionId> likely_holder, Now now);
-  void take_stray(const StrayReport& stray, Held& held, Now now);
-  bool is_also_here(const StrayReport& stray, Vec2 position, bool judged, Held& held, Instant now);
-  void open_inquiry(VehicleId vehicle, Inquiry inquiry, Held* held, Now now);
-  Held* take_in(custody::Received received, Instant now);
+  // region_reports.cpp
+  RegionId region_ahead(const trust::Arrival& arrival, Instant now) const;
+  Outcome fuse(const trust::Arrival& arrival, Held* held, Now now);
+  std::optional<Stamp> judge(const trust::Arrival& arrival, const Stamp& weight, Held& held, Now now);
+  void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
+  void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
+  std::optional<Stamp> take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now);
+  void note_input(Instant measured, Instant now);
+
+  // region_custody.cpp
+  void send_stray(const trust::Arrival& arrival, std::optional<RegionId> likely_holder, Now now);
+  void pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now);
+  void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now);
+  bool is_also_here(const trust::Arrival& stray, bool judged, Held& held, Instant now);
+  void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* held, Instant now);
+  std::string carry_out(FlagEvent order, Held& held, Instant now);
+  void take_letter(RegionId from, const custody::pb::Letter& letter, Now now);
+  Held* take_in(const custody::Received& received, bool synced, Instant now);
+  void fall_behind(Held& held, std::uint64_t later_version);
   void send_letters(Now now);
 
   // region.cpp
   void restore(const State& committed, Now now);
-  void note_own_stamps(Instant now);
-  // There may be reports for this region that neither it nor its neighbours have had.
-  void note_unheard_reports(Instant now);
-  void note_lost_input(Instant now) { incomplete_until_ = now + kIncompleteFor; }
-  void save_round(Changes& changes, Now now);
+  bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
   void end_round(Now now);
+  bool should_sync(Instant last_round, Instant now);
+  bool checkpoint_due(Instant now) const {
+    return unsynced_since_ && now - *unsynced_since_ >= kCheckpointAfter;
+  }
+  void save_record(Changes& changes, Now now);
+  void save_round(Changes& changes, Now now);
 
   Setup setup_;
   Outlet& outlet_;
@@ -112,21 +143,26 @@ class Region {
   StampBook stamps_;
   Archive archive_;
   Admission admission_;
+  Post post_;
   Neighbours neighbours_;
   Framer framer_;
 
-  Instant commit_sent_;    // Of the latest commit that a majority has synced.
-  Instant proposal_sent_;  // Of the latest commit begun.
+  Changes upgrade_;             // From the format that this leader found. Its first commit makes them.
+  bool lacks_commits_ = false;  // So none of the dossiers that this leader found can be believed.
+  Instant commit_sent_;         // Of the latest commit that a majority holds.
+  Proposal proposal_;           // The latest commit begun.
   bool commit_early_ = false;
-  bool format_saved_ = false;
-  bool round_proposed_ = false;  // The pending commit holds the stamps and tracks.
+  bool sync_now_ = false;
+  Instant next_sync_beat_;
+  std::optional<Instant> unsynced_since_;  // The oldest change that waits for a checkpoint.
   std::vector<OpenInquiry> open_inquiries_;
-  std::vector<Finding> proposed_findings_;
+  bool rollback_noted_ = false;
+  std::optional<WallTime> rollback_seen_;
 
   Instant last_input_;
   Instant newest_measured_;
-  Instant incomplete_until_;  // Input was lost, and what it saw may be missing until then.
-  bool has_shed_ = false;     // A report has been dropped for overload since the last work().
+  Completeness own_reports_;
+  bool has_shed_ = false;  // A report has been dropped for overload since the last work().
   Instant next_round_;
   Instant next_load_record_;
   trust::Load load_;

@@ -1,8 +1,6 @@
 // A report's path through a region: from its vehicle, or as a view from a neighbour.
-#include "base/codec.h"
 #include "region/region.h"
-#include "region/rhythm.h"
-#include "trust/bearings.h"
+#include "schema/records.h"
 
 namespace harborline::region {
 
@@ -23,35 +21,56 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   }
 
   // A vehicle that has just driven out gets one more frame of the segment that it left, with the steering.
-  const RegionId next = city.segment(*serving).region;
+  RegionId next = city.segment(*serving).region;
+  const bool is_here = next == setup_.id;
   Visitor& visitor = admission_.visitor(sender.vehicle);
-  const auto left = std::exchange(visitor.segment, next == setup_.id ? serving : std::nullopt);
-  if (next != setup_.id && !(left && city.scene_area(*left).contains(position))) return Elsewhere{next};
-  const SegmentId segment = next == setup_.id ? *serving : *left;
+  const auto left = std::exchange(visitor.segment, is_here ? serving : std::nullopt);
+  if (!is_here && !(left && city.scene_area(*left).contains(position))) return Elsewhere{next};
   // Good for one report. The holder renews it with each stamp, so a wrong one can't mislead for ever.
   const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
-  if (const auto refusal = fuse(sender, report, position, held, now)) {
-    count_refusal(*refusal);
-    if (*refusal == Refusal::kTooFrequent && held != nullptr && visitor.floods_with(report.measured))
-      held->amend(trust::note_flood);
-    // A resend, or a report overtaken by a newer one, adds nothing, but its vehicle still wants the scene.
-    if (*refusal == Refusal::kTooFrequent || now.wall - report.measured > kOldestReport) return *refusal;
+  const Duration age = now.wall - report.measured;
+  const trust::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{})};
+  if (const Outcome outcome = fuse(arrival, held, now); outcome.refusal) {
+    count_refusal(*outcome.refusal);
+    // A resend adds nothing, but its vehicle still wants the scene.
+    if (outcome.refusal != Refusal::kRepeated) return *outcome.refusal;
   } else {
     ++counters_.reports;
     ++second_.reports;
-    if (next == setup_.id) visitor.presence = {position, report.measured, now.mono};
-    if (report.measured - now.wall > kClockTolerance) ++counters_.wrong_clock_reports;
+    counters_.null_trust_reports += outcome.weighed ? 0 : 1;
+    counters_.wrong_clock_reports += -age > kClockTolerance ? 1 : 0;
+    if (is_here) visitor.presence = {position, report.measured, now.mono};
     if (held == nullptr) {
-      run_errand({.vehicle = sender.vehicle, .purpose = StrayReport{setup_.id, sender, report}},
-                 likely_holder, now);
-    } else if (next != setup_.id && neighbours_.just_heard(next, now.mono)) {
-      held->leaving_for = next;
+      send_stray(arrival, likely_holder, now);
+    } else {
+      if (is_here) next = region_ahead(arrival, now.mono);
+      if (next != setup_.id && neighbours_.just_heard(next, now.mono)) held->leaving = {next, now.mono};
     }
   }
   last_input_ = now.mono;
-  if (waiter) framer_.await(segment, *waiter);
-  return Accepted{next};
+  if (waiter) framer_.await(is_here ? *serving : *left, *waiter);
+  const auto stamp = held != nullptr && held->is_believed() ? held->synced : std::nullopt;
+  return Accepted{next, stamp ? std::optional(stamp->held) : std::nullopt};
+}
+
+// Within a boundary's hysteresis either region may serve a vehicle. So one that would be through it before
+// the next sync beat goes on this one, and its handoff needs no sync of its own.
+RegionId Region::region_ahead(const trust::Arrival& arrival, Instant now) const {
+  const auto heading = arrival.report.heading();
+  const auto speed = arrival.report.speed();
+  if (next_sync_beat_ - now > kRound || !heading || !speed) return setup_.id;
+  const City& city = setup_.city;
+  const auto serves = [&](Vec2 place, RegionId current) {
+    const auto segment = city.serving_segment(place, current);
+    return segment ? city.segment(*segment).region : setup_.id;
+  };
+  const Vec2 course = direction_of(*heading + city.plane().north_heading_deg(arrival.position));
+  const RegionId ahead =
+      serves(arrival.position + course * (*speed * static_cast<float>(seconds(kSyncBeat))), setup_.id);
+  const bool may_go =
+      ahead != setup_.id && neighbours_.just_heard(ahead, now) && serves(arrival.position, ahead) == ahead;
+  return may_go ? ahead : setup_.id;
 }
 
 void Region::count_refusal(Refusal cause) {
@@ -60,90 +79,106 @@ void Region::count_refusal(Refusal cause) {
   has_shed_ |= cause == Refusal::kOverloaded;
 }
 
-std::optional<Refusal> Region::fuse(const Identity& sender, const Report& report, Vec2 position, Held* held,
-                                    Now now) {
-  // A report that was overtaken only by a date in the future may well be new. It shows, but isn't judged.
-  const bool overtaken = held != nullptr && held->overtook(report.measured, now);
-  if (overtaken && held->dossier.judged <= now.wall) return Refusal::kLate;
-  const auto weight =
-      held != nullptr && !overtaken && trusted(now.mono) ? stamps_.usable(sender.vehicle) : std::nullopt;
-  if (const auto refusal =
-          admission_.visitor(sender.vehicle).admit(report.measured, weight.has_value(), now)) {
-    return refusal;
-  }
+Region::Outcome Region::fuse(const trust::Arrival& arrival, Held* held, Now now) {
+  const VehicleId vehicle = arrival.sender.vehicle;
+  const bool judging = held != nullptr && held->is_believed() && held->synced && trusted(now.mono);
+  const auto weight = judging ? stamps_.usable(vehicle) : std::nullopt;
+  const Candidate candidate{name_of(arrival.report), now.mono - arrival.measured, weight.has_value(),
+                            held != nullptr ? std::optional(held->dossier.judged) : std::nullopt};
+  const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
+  if (const auto* refusal = std::get_if<Refusal>(&verdict)) return {*refusal};
   if (held != nullptr) held->last_report = now.mono;
+  note_input(arrival.measured, now.mono);
 
-  const trust::Arrival arrival{sender, report, position, place_in_time(report.measured, now)};
   std::optional<Stamp> stamp;
-  if (weight) {
-    stamp = judge(arrival, *weight, *held, now.mono);
+  if (held != nullptr && weight && verdict == Verdict{Novelty::kNew}) {
+    stamp = judge(arrival, *weight, *held, now);
   } else {
     engine_.fuse_unjudged(arrival, now.mono);
   }
-  neighbours_.share(engine_, {sender.vehicle, sender.group, report.measured, stamp}, position);
-  return std::nullopt;
+  neighbours_.share(engine_, arrival, candidate.name, stamp);
+  return {.weighed = stamp.has_value()};
 }
 
-std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& weight, Held& held,
-                                   Instant now) {
-  trust::Judgement judgement = engine_.judge(arrival, weight, held.dossier, now);
-  for (FlagEvidence& flag : judgement.flags) archive_.add(std::move(flag));
-  commit_early_ |= !judgement.flags.empty();
+std::optional<Stamp> Region::judge(const trust::Arrival& arrival, const Stamp& weight, Held& held, Now now) {
+  trust::Judgement judgement = engine_.judge(arrival, weight, held.amend(), now.mono);
+  sync_now_ |= !judgement.flags.empty() || !judgement.events.empty();
+  for (FlagEvidence& evidence : judgement.flags) {
+    evidence.flag.time = now.wall;
+    if (const auto segment = setup_.city.segment_at(evidence.flag.position))
+      evidence.flag.segment = setup_.city.segment(*segment).name;
+    archive_.add(std::move(evidence));
+  }
+  for (FlagEvent& event : judgement.events) {
+    event.vehicle = arrival.sender.vehicle;
+    event.time = now.wall;
+    archive_.add(std::move(event));
+  }
   // This region's own stamp may date from an earlier visit, and neighbours may have shown a newer one since.
-  if (judgement.stamp && held.came_with.version > weight.version) judgement.stamp = held.came_with;
+  if (judgement.stamp && held.synced && held.synced->version > weight.version) judgement.stamp = held.synced;
   if (weight.down_weighted() || !discredits(held.dossier.stamp(), weight)) return judgement.stamp;
   // The new stamp can't be used yet, and the old one must not travel further.
-  commit_early_ = true;
+  sync_now_ |= held.dossier.stamp() != held.proposed;
   return std::nullopt;
 }
 
-void Region::fuse_views(RegionId from, const ViewBatch& batch, Now now) {
-  const bool too_old = now.wall - batch.sent > kOldestReport;
-  const Instant weight_until = neighbours_.heard(from, batch, now.mono);
-  const bool had_views = batch.views.size() > Postscript::kBytes;
-  Reader reader(batch.views);
-  while (reader.rest().size() > Postscript::kBytes) {
-    ViewHeader header;
-    reader(header);
-    const ByteView view = reader.take(reader.varint());
-    if (reader.ok() && !too_old) fuse_view(from, header, view, weight_until, now);
+void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now) {
+  const bool too_old = now.mono - departure.likeliest > kOldestReport;
+  neighbours_.account_for(from, batch, departure, too_old, now.mono);
+  if (too_old) return;
+  const Instant weight_until =
+      departure.earliest ? *departure.earliest - schema::duration_of(batch.commit_age_us()) + kForeignLease
+                         : Instant::min();
+  for (const pb::View& view : batch.views()) {
+    const Duration age = std::clamp<Duration>(schema::duration_of(view.age_us()), {}, kIdleAfter);
+    fuse_view(from, view, departure.likeliest - age, weight_until, now);
   }
-  const bool in_step =
-      neighbours_.account_for(from, batch, had_views, decode<Postscript>(reader.rest()), now.mono);
-  if (!in_step || (had_views && too_old)) note_lost_input(now.mono);
 }
 
-void Region::fuse_view(RegionId from, const ViewHeader& header, ByteView view, Instant weight_until,
-                       Now now) {
-  Visitor& visitor = admission_.visitor(header.vehicle);
-  engine_.expect(header.vehicle);
+void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now) {
+  const VehicleId vehicle{view.vehicle()};
+  Visitor& visitor = admission_.visitor(vehicle);
+  engine_.expect(vehicle);
+  note_input(measured, now.mono);
   std::optional<Stamp> weight;
-  if (header.stamp) {
-    weight = stamps_.see(header.vehicle, *header.stamp, now.mono);
+  if (view.has_stamp()) {
+    weight = take_stamp(from, vehicle, schema::from_message(view.stamp()), now);
     visitor.holder = from;
-    commit_early_ |= !weight && header.stamp->down_weighted();
   }
-  if (const auto refusal = visitor.admit(header.measured, header.stamp.has_value(), now))
-    return show_refused(view, header.measured, *refusal, now);
+  const ByteView sightings = schema::bytes_in(view.sightings());
+  const ReportName name{schema::time_of(static_cast<std::int64_t>(view.measured_us())), view.fingerprint()};
+  const Verdict verdict = visitor.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
+  if (verdict != Verdict{Novelty::kNew}) {
+    // The neighbour accepted the report, so its objects must show. A repeat says where the sightings that
+    // alignment moved were reported.
+    const bool repeated = verdict == Verdict{Refusal::kRepeated};
+    return engine_.show_view(sightings, repeated ? trust::Placing::kAsReported : trust::Placing::kAligned,
+                             measured, now.mono);
+  }
   if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
-  engine_.fuse_view(header.vehicle, header.group, view, place_in_time(header.measured, now), weight,
-                    now.mono);
-  if (weight) engine_.expire_by(header.vehicle, weight_until);
+  engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono);
+  if (weight) engine_.expire_by(vehicle, weight_until);
   ++counters_.views;
 }
 
-// The neighbour accepted the report, so its objects must show. At a handoff, the vehicle's next report may
-// come straight here and overtake it. A repeat says where the sightings that alignment moved were reported.
-void Region::show_refused(ByteView view, WallTime measured, Refusal refusal, Now now) {
-  const auto placing = refusal == Refusal::kRepeated ? trust::Placing::kAsReported : trust::Placing::kAligned;
-  engine_.show_view(view, placing, place_in_time(measured, now), now.mono);
+// Returns the stamp to weigh the vehicle by.
+std::optional<Stamp> Region::take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now) {
+  const auto weight = stamps_.see(vehicle, stamp, now.mono);
+  commit_early_ |= !weight && stamp.down_weighted();
+  const Stamp highest = stamps_.highest(vehicle).value_or(stamp);
+  if (highest == stamp) return weight;
+  // Most often the view was only overtaken. The holder knows whether it has lost the later stamp.
+  pb::Envelope envelope;
+  envelope.mutable_for_holder()->set_vehicle(raw(vehicle));
+  *envelope.mutable_for_holder()->mutable_later_stamp() = schema::to_message(highest);
+  pass_to_holder(envelope, from, now);
+  return weight;
 }
 
-Instant Region::place_in_time(WallTime measured, Now now) {
-  const Instant instant = now.mono - std::max(now.wall - measured, Duration{});
-  newest_measured_ = std::max(newest_measured_, instant);
-  last_input_ = now.mono;
-  return instant;
+void Region::note_input(Instant measured, Instant now) {
+  newest_measured_ = std::max(newest_measured_, measured);
+  last_input_ = now;
+  framer_.note_input();
 }
 
 }  // namespace harborline::region

@@ -5,8 +5,13 @@
 
 namespace harborline::region {
 
-// Between commits. Shorter puts evidence to use sooner, and costs disk writes and replication.
+// Between commits. Shorter puts evidence to use sooner, and costs replication.
 inline constexpr Duration kRound = 100ms;
+// Handoffs, custody's answers and rises of trust share a sync on this beat. Longer writes less, and must stay
+// under the time that a vehicle takes to cross a boundary's hysteresis.
+inline constexpr Duration kSyncBeat = 600ms;
+// A change that nothing waits for is synced on the first beat this long after it, so within 2 s.
+inline constexpr Duration kCheckpointAfter = 1250ms;
 // Between a commit and an early one that a flag or a waiting vehicle asks for. It bounds what they can cost.
 inline constexpr Duration kEarlyCommitGap = 20ms;
 // A leader whose latest committed write was sent this long ago may have been replaced, and gives no weight.
@@ -28,6 +33,9 @@ inline constexpr Duration kPulse = 60ms;
 // A scene has every report that a neighbour accepted this long before, or is marked truncated. Shorter marks
 // more scenes on a busy machine.
 inline constexpr Duration kViewsDueWithin = 100ms;
+// A leader vouches for its region's reports until this long after its last commit was sent, since it may then
+// have a successor. It must exceed a round.
+inline constexpr Duration kAttestFor = 130ms;
 // The longest between a segment's frames on the feed. Under 100 ms, so that a late timer still meets that.
 inline constexpr Duration kFeedGap = 90ms;
 
@@ -38,6 +46,9 @@ inline constexpr Duration kClockTolerance = 250ms;
 // Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
 // has been heard again.
 inline constexpr Duration kIncompleteFor = kRound + kDeadline;
+// A dossier sent to a region that is down is out of reach until it returns, so one goes only to a region
+// heard from this recently.
+inline constexpr Duration kJustHeard = 300ms;
 // A region with no input for this long has nothing left to show or to save.
 inline constexpr Duration kIdleAfter = 3s;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each

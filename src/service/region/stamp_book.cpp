@@ -1,22 +1,18 @@
 #include "region/stamp_book.h"
 
-#include "base/codec.h"
+#include "region/region.pb.h"
+#include "schema/records.h"
 
 namespace harborline::region {
 namespace {
 
 // Far longer than a view may take to arrive, so no lower stamp can follow an entry's eviction.
 constexpr Duration kKeepFor = 10s;
+// A flag is remembered for longer, so that a holder that has lost it in an outage is found out.
+constexpr Duration kKeepFlaggedFor = 10min;
 // Shorter costs a vehicle its weight for a round after a few lost reports. Longer lets an older trust be
 // used.
 constexpr Duration kOutOfTouchAfter = 350ms;
-
-struct SavedStamp {
-  VehicleId vehicle{};
-  Stamp stamp;
-
-  void fields(auto& io) { io(vehicle, Varint{stamp.version}, stamp.trust, Varint{stamp.flags}); }
-};
 
 }  // namespace
 
@@ -42,17 +38,41 @@ std::optional<Stamp> StampBook::usable(VehicleId vehicle) const {
   return found == entries_.end() ? std::nullopt : found->second.usable();
 }
 
-void StampBook::prepare_commit(Instant now, Bytes* out) {
-  absl::erase_if(entries_, [now](const auto& item) { return now - item.second.seen > kKeepFor; });
-  std::vector<SavedStamp> saved;
-  saved.reserve(entries_.size());
+std::optional<Stamp> StampBook::highest(VehicleId vehicle) const {
+  const auto found = entries_.find(vehicle);
+  return found == entries_.end() ? std::nullopt : std::optional(found->second.highest);
+}
+
+void StampBook::adopt(VehicleId vehicle, const Stamp& stamp, Instant now) {
+  entries_[vehicle] = {.highest = stamp, .committed = stamp, .seen = now};
+}
+
+bool StampBook::prepare_commit(Instant now) {
+  // An entry that is dropped need not leave the saved book until that is saved for another reason.
+  absl::erase_if(entries_, [now](const auto& item) {
+    return now - item.second.seen > (item.second.highest.flags > 0 ? kKeepFlaggedFor : kKeepFor);
+  });
+  bool changed = false;
   for (auto& [vehicle, entry] : entries_) {
+    if (entry.saved && entry.committed == entry.highest) continue;
     entry.proposed = entry.highest;
-    saved.push_back({vehicle, entry.highest});
+    changed = entry.saved = true;
   }
-  if (out == nullptr) return;
-  std::ranges::sort(saved, {}, &SavedStamp::vehicle);
-  Writer{*out}(saved);
+  return changed;
+}
+
+Bytes StampBook::save() const {
+  std::vector<VehicleId> vehicles;
+  vehicles.reserve(entries_.size());
+  for (const auto& [vehicle, entry] : entries_) vehicles.push_back(vehicle);
+  std::ranges::sort(vehicles);
+  pb::SavedStamps saved;
+  for (const VehicleId vehicle : vehicles) {
+    pb::SavedStamps::Entry& entry = *saved.add_entries();
+    entry.set_vehicle(raw(vehicle));
+    *entry.mutable_stamp() = schema::to_message(entries_.at(vehicle).highest);
+  }
+  return schema::serialize(saved);
 }
 
 std::vector<std::pair<VehicleId, Stamp>> StampBook::committed() {
@@ -67,13 +87,13 @@ std::vector<std::pair<VehicleId, Stamp>> StampBook::committed() {
   return lowered;
 }
 
-bool StampBook::restore(ByteView saved, Instant now) {
-  if (saved.empty()) return true;
-  const auto stamps = decode<std::vector<SavedStamp>>(saved);
-  if (!stamps) return false;
-  for (const auto& [vehicle, stamp] : *stamps)
-    entries_[vehicle] = {.highest = stamp, .committed = stamp, .seen = now, .restored = true};
-  return true;
+void StampBook::restore(ByteView saved, Instant now) {
+  const auto book = schema::parse<pb::SavedStamps>(saved).value_or(pb::SavedStamps{});
+  for (const pb::SavedStamps::Entry& entry : book.entries()) {
+    const Stamp stamp = schema::from_message(entry.stamp());
+    entries_[VehicleId{entry.vehicle()}] = {
+        .highest = stamp, .committed = stamp, .seen = now, .restored = true};
+  }
 }
 
 }  // namespace harborline::region

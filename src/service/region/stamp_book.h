@@ -12,20 +12,24 @@ inline bool discredits(const Stamp& newer, const Stamp& older) {
   return newer.flags > older.flags || (newer.down_weighted() && !older.down_weighted());
 }
 
-// The highest stamp seen for each vehicle in or near the region. Only a committed one is used, so a vehicle's
-// version never goes down in frame order, whoever leads next.
+// The highest stamp seen for each vehicle in or near the region. Each was synced by its holder. Only one that
+// is committed here too is used, so a vehicle's version never goes down in frame order, whoever leads next.
 class StampBook {
  public:
   // Notes a stamp, and returns the one to weigh the vehicle by: the committed one, unless that is
   // discredited, or was overtaken while the region heard nothing of the vehicle.
   std::optional<Stamp> see(VehicleId vehicle, const Stamp& stamp, Instant now);
   std::optional<Stamp> usable(VehicleId vehicle) const;
+  std::optional<Stamp> highest(VehicleId vehicle) const;
+  // The stamp is in this region's own record, so it needs no commit of the book.
+  void adopt(VehicleId vehicle, const Stamp& stamp, Instant now);
 
-  // Sets the highest stamps aside for the next commit, and appends them to `out` unless that is null.
-  void prepare_commit(Instant now, Bytes* out);
+  // Sets the highest stamps aside for the next commit. True if they have changed, and must be saved with it.
+  bool prepare_commit(Instant now);
+  Bytes save() const;
   // Returns the stamps that discredit the ones before them.
   std::vector<std::pair<VehicleId, Stamp>> committed();
-  bool restore(ByteView saved, Instant now);
+  void restore(ByteView saved, Instant now);
 
  private:
   struct Entry {
@@ -34,6 +38,7 @@ class StampBook {
     std::optional<Stamp> committed;
     Instant seen;
     bool restored = false;  // From an earlier leader, and not seen since.
+    bool saved = false;     // By this leader.
 
     std::optional<Stamp> usable() const;
   };

@@ -77,11 +77,7 @@ void Replay::place(RecordedReport report, bool misdated) {
   const auto [entry, is_new] = enrolled_.try_emplace(report.vehicle);
   Identity& sender = entry->second;
   if (is_new) {
-    sender = {.vehicle = vehicle_id(report.vehicle),
-              .group = group_id(report.group, report.vehicle),
-              .make = make_id(report.make),
-              .station = report.station,
-              .thinned = report.thinned};
+    sender = identity_of(report);
     const auto segment = city_.segment_at(city_.plane().to_plane(report.report.position));
     steering_[sender.vehicle] = segment ? city_.segment(*segment).region : RegionId{};
   }

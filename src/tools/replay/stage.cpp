@@ -44,7 +44,7 @@ void Stage::run(WallTime until) {
   }
   arrivals.clear();
   now_ = at(until);
-  for (Mail& mail : inbox) region_.receive(mail.peer, std::move(mail.message), now_);
+  for (const Mail& mail : inbox) region_.receive(mail.peer, mail.message, now_);
   inbox.clear();
   work();
 }

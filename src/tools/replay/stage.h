@@ -15,7 +15,7 @@ class Stage : private region::Outlet {
 
   struct Mail {
     RegionId peer{};  // The sender of mail coming in, and the receiver of mail going out.
-    region::Message message;
+    Bytes message;
   };
 
   Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
@@ -43,7 +43,7 @@ class Stage : private region::Outlet {
 
  private:
   void answer(const Scene& /*scene*/, std::span<const region::Waiter> /*waiters*/, Now /*now*/) override {}
-  void send(RegionId to, region::Message message, Now /*now*/) override {
+  void send(RegionId to, region::MessageKind /*kind*/, Bytes message, Now /*now*/) override {
     outbox.push_back({to, std::move(message)});
   }
   bool watched() const override { return true; }

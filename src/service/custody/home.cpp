@@ -1,0 +1,75 @@
+// A region's part as the home of dossiers. Two copies of one meet here only after a region was rolled back.
+// The higher hop then wins, and takes on the other's flags.
+#include "custody/custody.h"
+#include "schema/message.h"
+
+namespace harborline::custody {
+
+std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
+  if (home(vehicle) != self_) return std::nullopt;
+  const auto found = homes_.find(vehicle);
+  if (found == homes_.end() ? !create : found->second.has_holder()) return std::nullopt;
+  const pb::Home parked = std::exchange(homes_[vehicle], {});
+  hold(vehicle, parked.hop() + 1, true);
+  return Received{vehicle, Bytes(parked.dossier().begin(), parked.dossier().end())};
+}
+
+void Custody::point_to(RegionId holder, VehicleId vehicle, Hop hop) {
+  pb::Home& record = homes_[vehicle];
+  if (!record.dossier().empty() && holder != self_) {
+    note_rollback();
+    send(vehicle, record.hop(), pb::Parcel::MERGE, schema::bytes_in(record.dossier()), holder);
+  }
+  record.set_hop(hop);
+  record.set_holder(raw(holder));
+  record.clear_flagged_version();
+  store_home(vehicle);
+}
+
+void Custody::keep_parked(VehicleId vehicle, Hop hop, ByteView dossier) {
+  pb::Home& record = homes_[vehicle];
+  const ByteView kept = schema::bytes_in(record.dossier());
+  const bool is_later = hop > record.hop();
+  if (!is_later || !kept.empty()) note_rollback();
+  record.set_dossier(kept.empty()
+                         ? schema::field_of(dossier)
+                         : schema::field_of(is_later ? merge_(dossier, kept) : merge_(kept, dossier)));
+  if (is_later) {
+    record.set_hop(hop);
+    record.clear_holder();
+    record.clear_flagged_version();
+  } else if (record.has_holder() && is_peer(record.holder())) {
+    send(vehicle, hop, pb::Parcel::MERGE, dossier, static_cast<RegionId>(record.holder()));
+  }
+  store_home(vehicle);
+}
+
+void Custody::store_home(VehicleId vehicle) {
+  writes_[{Table::kHome, raw(vehicle)}] = schema::serialize(homes_.at(vehicle));
+}
+
+void Custody::on_notice(RegionId from, const pb::Claim& claim) {
+  const VehicleId vehicle{claim.vehicle()};
+  if (home(vehicle) != self_) return;
+  if (!homes_.contains(vehicle) || claim.hop() > homes_.at(vehicle).hop())
+    point_to(from, vehicle, claim.hop());
+  pb::Home& record = homes_.at(vehicle);
+  if (claim.hop() == record.hop() && claim.flagged_version() > record.flagged_version()) {
+    record.set_flagged_version(claim.flagged_version());
+    store_home(vehicle);
+  }
+  open_.noted[{from, vehicle}] = claim_of(vehicle, record.hop(), record.flagged_version());
+}
+
+void Custody::send_reminders() {
+  ClaimBook due;
+  for (const auto& [vehicle, record] : homes_) {
+    if (record.flagged_version() > 0 && record.has_holder() && is_peer(record.holder())) {
+      due[{static_cast<RegionId>(record.holder()), vehicle}] =
+          claim_of(vehicle, record.hop(), record.flagged_version());
+    }
+  }
+  send_claims(due, &pb::Letter::mutable_reminder);
+}
+
+}  // namespace harborline::custody

@@ -1,0 +1,27 @@
+// The keys of a region's own state. These numbers are stored.
+#pragma once
+
+#include "base/ids.h"
+#include "base/state.h"
+
+namespace harborline::region {
+
+// Four bytes, which every version can read.
+inline constexpr Key kFormatKey{Table::kRound, 3};
+inline constexpr Key kRollbackKey{Table::kRound, 5};
+inline constexpr Key kStampsKey{Table::kWorking, 1};
+inline constexpr Key kTracksKey{Table::kWorking, 2};
+
+constexpr Key synced_dossier_key(VehicleId vehicle) { return {Table::kDossier, raw(vehicle)}; }
+constexpr Key working_dossier_key(VehicleId vehicle) { return {Table::kWorking, raw(vehicle), 1}; }
+
+// The version of the values that a region stores. A new field of a schema leaves it as it is. It rises only
+// with a change that an older node would misread, which then can't take the region over.
+inline constexpr std::uint32_t kFormat = 2;
+
+inline ByteView value_of(const State& state, const Key& key) {
+  const auto found = state.find(key);
+  return found == state.end() ? ByteView{} : found->second;
+}
+
+}  // namespace harborline::region

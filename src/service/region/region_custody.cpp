@@ -1,0 +1,183 @@
+// Finding a vehicle's holder, and what the holder does with what finds it.
+#include "base/codec.h"
+#include "base/error.h"
+#include "region/region.h"
+#include "schema/records.h"
+#include "trust/bearings.h"
+
+namespace harborline::region {
+namespace {
+
+// Enough for a stale hint, the home, and a few handoffs that the home has not heard of.
+constexpr std::uint32_t kMostHops = 8;
+constexpr std::size_t kMostOpenInquiries = 1024;
+// A vehicle that has sent a report from here this lately is still here. Longer keeps the dossier of one that
+// tells two stories through more lost reports, and leaves one whose position has jumped longer without
+// weight.
+constexpr Duration kStillHereFor = 250ms;
+// Two reports that came moments apart were measured within this, whatever their dates say.
+constexpr Duration kFarthestApart = 2 * kOldestReport;
+
+}  // namespace
+
+Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order) {
+  pb::Envelope envelope;
+  envelope.mutable_for_holder()->set_vehicle(raw(vehicle));
+  pb::Inquiry& inquiry = *envelope.mutable_for_holder()->mutable_inquiry();
+  inquiry.set_return_address(schema::field_of(return_address));
+  if (order) *inquiry.mutable_order() = schema::to_message(*order);
+  return schema::serialize(envelope);
+}
+
+void Region::send_stray(const trust::Arrival& arrival, std::optional<RegionId> likely_holder, Now now) {
+  pb::Envelope envelope;
+  envelope.mutable_for_holder()->set_vehicle(raw(arrival.sender.vehicle));
+  pb::StrayReport& stray = *envelope.mutable_for_holder()->mutable_stray();
+  stray.set_origin(raw(setup_.id));
+  stray.set_sender(schema::field_of(encode(arrival.sender)));
+  stray.set_report(schema::field_of(encode(arrival.report)));
+  stray.set_age_us((now.mono - arrival.measured).count());
+  pass_to_holder(envelope, likely_holder, now);
+}
+
+void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now) {
+  if (setup_.stands_in) return;
+  pb::ForHolder& message = *envelope.mutable_for_holder();
+  const VehicleId vehicle{message.vehicle()};
+  Held* held = holdings_.find(vehicle);
+  if (held == nullptr) {
+    if (const auto onward = likely_holder ? likely_holder : custody_.towards_holder(vehicle)) {
+      // A report that comes back to its origin has overtaken the dossier, which is on its way.
+      const bool came_back =
+          message.has_stray() && message.stray().origin() == raw(setup_.id) && message.hops() > 0;
+      if (came_back || message.hops() >= kMostHops) return;
+      message.set_hops(message.hops() + 1);
+      return post_.send(*onward, message.has_inquiry() ? MessageKind::kInquiry : MessageKind::kStray,
+                        envelope, now);
+    }
+    // A home that lacks commits may have an old copy, or have forgotten the vehicle.
+    if (const auto woken = custody_.wake(vehicle, message.has_stray() && !lacks_commits_)) {
+      held = take_in(*woken, false, now.mono);
+      if (held == nullptr) return;
+      held->doubted = lacks_commits_;
+    }
+  }
+  if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), held, now.mono);
+  if (held == nullptr) return;
+  if (message.has_stray()) take_stray(message.stray(), vehicle, *held, now);
+  if (message.has_later_stamp() && held->lacks(schema::from_message(message.later_stamp())))
+    fall_behind(*held, message.later_stamp().version());
+}
+
+void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now) {
+  const City& city = setup_.city;
+  const auto sender = decode<Identity>(schema::bytes_in(stray.sender()));
+  const auto report = decode<Report>(schema::bytes_in(stray.report()));
+  if (stray.origin() >= city.region_count() || !sender || sender->vehicle != vehicle || !report ||
+      fault_in(*report))
+    return;
+  const auto origin = static_cast<RegionId>(stray.origin());
+  const Duration age = std::max(schema::duration_of(stray.age_us()), Duration{});
+  const trust::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age};
+  const auto serving = city.serving_segment(arrival.position, origin);
+  if (!serving) return;
+  const bool within_sight = city.tracked_area(setup_.id).contains(arrival.position);
+  // A report from before the latest that was judged may be from before the vehicle got here.
+  const bool outdated =
+      report->measured < held.dossier.judged && is_overtaken(report->measured, held.dossier.judged);
+  if (within_sight) fuse(arrival, &held, now);
+
+  // The stray itself shows that its origin is up, unless it lay long in a queue.
+  if (origin == setup_.id || age > kOldestReport || is_also_here(arrival, within_sight, held, now.mono))
+    return;
+  if (outdated || city.segment(*serving).region != origin) return;
+  held.leaving = {origin, now.mono};
+  sync_now_ |= !within_sight && !held.doubted;
+}
+
+// A dossier that followed each of two stories would be on its way all the time, and neither would be judged.
+bool Region::is_also_here(const trust::Arrival& stray, bool judged, Held& held, Instant now) {
+  std::optional<Visitor::Presence>& here = admission_.visitor(stray.sender.vehicle).presence;
+  if (!here) return false;
+  const float apart_m = norm(stray.position - here->position);
+  const auto apart_s = static_cast<float>(
+      seconds(std::min(std::chrono::abs(stray.report.measured - here->measured), kFarthestApart)));
+  if (!trust::is_leap(apart_m, apart_s)) return false;
+  // The engine counts the leaps between the reports that it judges.
+  if (!judged && !std::exchange(here->contradicted, true)) {
+    const Stamp before = held.dossier.stamp();
+    trust::note_travel(apart_m, apart_s, held.amend());
+    if (held.dossier.stamp() != before) held.dossier.version = before.version + 1;
+  }
+  return now - here->arrived < kStillHereFor;
+}
+
+void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* held, Instant now) {
+  if (open_inquiries_.size() >= kMostOpenInquiries) return;
+  const ByteView address = schema::bytes_in(inquiry.return_address());
+  Finding finding{.return_address = {address.begin(), address.end()}};
+  if (held != nullptr) held->last_report = now;
+  if (inquiry.has_order()) {
+    finding.refusal = held != nullptr ? carry_out(schema::from_message(inquiry.order()), *held, now)
+                                      : "the vehicle has no open flag";
+  }
+  open_inquiries_.push_back({vehicle, std::move(finding)});
+  sync_now_ = true;
+}
+
+// Returns why not, if it isn't.
+std::string Region::carry_out(FlagEvent order, Held& held, Instant now) {
+  if (order.kind == FlagEventKind::kWorkedOff) return "only evidence works a flag off";
+  if (order.kind == FlagEventKind::kCleared) {
+    if (order.serial != held.dossier.flags_raised) {
+      return fmt::format("the vehicle's latest flag is number {}, not {}", held.dossier.flags_raised,
+                         order.serial);
+    }
+    if (held.dossier.stamp().flags == 0 && !held.dossier.behind) return "the vehicle has no open flag";
+    engine_.close(order.vehicle, held.amend(), now);
+    held.dossier.clear_flags();
+  } else {
+    if (!held.amend().hold_flags(order.first_serial, order.serial))
+      return "the vehicle has no such open flag";
+    order.hold = HoldCause::kOperator;
+  }
+  archive_.add(std::move(order));
+  return {};
+}
+
+void Region::take_letter(RegionId from, const custody::pb::Letter& letter, Now now) {
+  if (const auto received = custody_.receive(from, letter, now.mono)) take_in(*received, true, now.mono);
+  send_letters(now);
+}
+
+Held* Region::take_in(const custody::Received& received, bool synced, Instant now) {
+  const VehicleId vehicle = received.vehicle;
+  Held* held = holdings_.take_in(received, custody_.hop_of(vehicle).value_or(0), synced, now);
+  if (held == nullptr) return nullptr;
+  if (const auto known = stamps_.highest(vehicle); known && held->lacks(*known))
+    fall_behind(*held, known->version);
+  // Its vehicle has no weight until the next commit. The sync lets its sender go on with any backlog.
+  sync_now_ |= !held->synced || !stamps_.see(vehicle, *held->synced, now);
+  return held;
+}
+
+void Region::fall_behind(Held& held, std::uint64_t later_version) {
+  held.fall_behind(later_version);
+  sync_now_ = rollback_noted_ = true;
+}
+
+void Region::send_letters(Now now) {
+  if (const auto rollback = custody_.take_rollback()) {
+    sync_now_ = rollback_noted_ = true;
+    for (const auto& [vehicle, version] : rollback->behind) {
+      if (Held* held = holdings_.find(vehicle)) fall_behind(*held, version);
+    }
+  }
+  for (custody::Letter& letter : custody_.take_letters()) {
+    pb::Envelope envelope;
+    *envelope.mutable_custody() = std::move(letter.body);
+    post_.send(letter.to, MessageKind::kCustody, envelope, now);
+  }
+}
+
+}  // namespace harborline::region

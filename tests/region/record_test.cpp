@@ -1,0 +1,148 @@
+// What is synced and when, and what becomes of it when disks go back.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "region/keys.h"
+#include "tests/region/street.h"
+
+namespace harborline::region {
+namespace {
+
+class RecordTest : public testing::Test, protected Street {
+ protected:
+  Bytes dossier_of(std::string_view name) const {
+    return trust::stored(west.region->holdings().all().at(vehicle_id(name)).dossier);
+  }
+  void catch_liar(float east_m) {
+    gather(east_m, 2s);
+    gather(east_m, 3500ms, true);
+  }
+  Finding order(FlagEventKind kind, std::uint32_t serial, float east_m = -250) {
+    const FlagEvent event{vehicle_id("liar"), serial, now.wall, "ada", "checked", kind};
+    west.region->receive(RegionId{}, inquiry(event.vehicle, {}, event), now);
+    gather(east_m, 500ms);
+    return west.findings.back();
+  }
+  void roll_back(const State& old) {
+    west.committed = old;
+    fail_over(0);
+  }
+
+  Site& west = sites[0];
+  Site& east = sites[1];
+};
+
+TEST_F(RecordTest, SteadyTrafficSyncsOnlyItsCheckpoints) {
+  gather(-250, 60s);
+  west.syncs = 0;
+  gather(-250, 18s);
+  EXPECT_GE(west.syncs, 9);
+  EXPECT_LE(west.syncs, 14);
+}
+
+TEST_F(RecordTest, ACrashLosesNoEvidence) {
+  gather(-250, 2s);
+  gather(-250, 1s, true);
+  wait(120ms);
+  const Bytes before = dossier_of("liar");
+  fail_over(0);
+  EXPECT_EQ(dossier_of("liar"), before);
+}
+
+TEST_F(RecordTest, APowerCutLosesUnderTwoSecondsOfEvidenceAndNoShownStamp) {
+  gather(-250, 1s);
+  for (int cut = 0; cut < 25; ++cut) {
+    gather(-250, 2s + cut * 100ms);
+    const Stamp shown = west.stamp_of("a").value();
+    cut_power(0);
+    const trust::Dossier& restored = west.region->holdings().all().at(vehicle_id("a")).dossier;
+    EXPECT_LT(now.wall - restored.judged, 2s);
+    EXPECT_GE(restored.version, shown.version);
+  }
+}
+
+TEST_F(RecordTest, WorkingStateThatIsOlderThanTheRecordIsPassedOver) {
+  gather(-250, 2s);
+  const State old = west.committed;
+  gather(-250, 3500ms, true);
+  for (const auto& [key, value] : old) {
+    if (key.table == Table::kWorking) west.committed[key] = value;
+  }
+  fail_over(0);
+  gather(-250, 200ms);
+  EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+}
+
+TEST_F(RecordTest, ANeighbourThatKnowsALaterStampRaisesTheAlarmAndEndsTheWeight) {
+  gather(-20, 2s);
+  const State old = west.committed;
+  gather(-20, 3500ms, true);
+  ASSERT_EQ(west.flags.size(), 1U);
+  EXPECT_FALSE(west.region->rollback_seen());
+  roll_back(old);
+  gather(-20, 400ms);
+  EXPECT_TRUE(west.region->rollback_seen());
+  EXPECT_FALSE(west.stamp_of("liar"));
+
+  fail_over(0);
+  gather(-20, 3s);
+  EXPECT_TRUE(west.region->rollback_seen());
+  EXPECT_FALSE(west.stamp_of("liar"));
+  EXPECT_EQ(order(FlagEventKind::kCleared, 0, -20).refusal, "");
+  gather(-20, 3s);
+  EXPECT_TRUE(west.stamp_of("liar"));
+}
+
+TEST_F(RecordTest, AStateThatLacksCommitsGivesNoWeightAndLetsNoDossierLeave) {
+  gather(-250, 2s);
+  west.committed[{Table::kLoss}] = {1};
+  fail_over(0);
+  gather(-250, 500ms);
+  EXPECT_FALSE(west.stamp_of("a"));
+  EXPECT_EQ(west.region->dossiers_behind(), 4U);
+  gather(250, 2s);
+  EXPECT_FALSE(east.stamp_of("a"));
+
+  west.committed.erase({Table::kLoss});
+  fail_over(0);
+  gather(250, 1s);
+  EXPECT_TRUE(east.stamp_of("a"));
+}
+
+TEST_F(RecordTest, EachOrderIsArchivedAndPublishedAndASecondClearIsRefused) {
+  catch_liar(-250);
+  EXPECT_EQ(west.flags.at(0).segment, "west");
+  EXPECT_EQ(order(FlagEventKind::kHeld, 1).refusal, "");
+  EXPECT_EQ(std::get<Accepted>(send(0, "liar", report_at({-265, -6}))).held, true);
+  EXPECT_EQ(std::get<Accepted>(send(0, "a", report_at({-235, -6}))).held, false);
+  EXPECT_EQ(order(FlagEventKind::kConfirmed, 1).refusal, "");
+  EXPECT_EQ(order(FlagEventKind::kCleared, 1).refusal, "");
+  EXPECT_NE(order(FlagEventKind::kCleared, 1).refusal, "");
+  EXPECT_NE(order(FlagEventKind::kHeld, 1).refusal, "");
+  fail_over(0);
+  ASSERT_EQ(west.events.size(), 3U);
+  EXPECT_TRUE(std::ranges::equal(west.region->archive().events(), west.events));
+}
+
+TEST_F(RecordTest, VehiclesThatCrossABoundaryShareTheSyncBeatAndKeepTheirWeight) {
+  constexpr int kCars = 40;
+  constexpr float kSpeedMps = 14;
+  std::array<std::size_t, kCars> steered{};
+  for (int round = 0; round < 240; ++round) {
+    if (round == 40) west.syncs = 0, west.counters = east.counters = {};
+    for (int car = 0; car < kCars; ++car) {
+      const float seconds_driven = static_cast<float>(round) / 10 + static_cast<float>(car) / (10 * kCars);
+      Report report = report_at({-60 - 6.1F * static_cast<float>(car) + kSpeedMps * seconds_driven, 0});
+      report.speed_mps = kSpeedMps;
+      const auto accepted = std::get<Accepted>(send(steered.at(car), fmt::format("car{}", car), report));
+      steered.at(car) = accepted.next == region_of(0) ? 0 : 1;
+      if (car % 2 == 1) wait(5ms);
+    }
+  }
+  EXPECT_EQ(west.counters.handoffs, kCars);
+  EXPECT_LE(west.syncs, 20s / kSyncBeat + 1);
+  EXPECT_LE(west.counters.null_trust_reports + east.counters.null_trust_reports, kCars * 5 / 4);
+}
+
+}  // namespace
+}  // namespace harborline::region
