@@ -1,11 +1,15 @@
 #include "admin/survey.h"
 
+#include <gmock/gmock.h>
+
+#include "admin/advice.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::admin {
 namespace {
 
 using replica::Role;
+using testing::HasSubstr;
 
 class SurveyTest : public testing::Test {
  protected:
@@ -57,6 +61,32 @@ TEST_F(SurveyTest, NamesTheNodesToStartWhenNoneAnswers) {
   statuses.clear();
   EXPECT_EQ(survey().regions[0].replicas.size(), 3);
   EXPECT_EQ(survey().regions[0].troubles.size(), 1);
+}
+
+TEST_F(SurveyTest, ANodeWithAFullDiskIsNotUpThoughItHasNoReplicaLeft) {
+  statuses[NodeId{2}] = {.disk_failure = "No space left on device"};
+  const Survey taken = survey();
+  EXPECT_EQ(taken.nodes[2].state(), "out");
+  EXPECT_THAT(advice_on(taken, taken.nodes[2]).value().what, HasSubstr("No space left"));
+  EXPECT_EQ(advice_on(taken, taken.nodes[1]), std::nullopt);
+}
+
+TEST_F(SurveyTest, ADeadNodeHasBeenSilentSinceAnyPeerLastHeardIt) {
+  statuses.erase(NodeId{2});
+  statuses[NodeId{0}].heard_ago[NodeId{2}] = 12s;
+  statuses[NodeId{1}].heard_ago[NodeId{2}] = 300s;
+  const Survey taken = survey();
+  const Advice advice = advice_on(taken, taken.nodes[2]).value();
+  EXPECT_THAT(advice.what, HasSubstr("12 s ago"));
+  EXPECT_THAT(advice.next, HasSubstr("no spare"));
+}
+
+TEST_F(SurveyTest, PromisesASpareOnlyWhileOneAnswers) {
+  listing = cluster::sample_cluster(4);
+  statuses.erase(NodeId{2});
+  EXPECT_THAT(advice_on(survey(), survey().nodes[2]).value().next, HasSubstr("no spare"));
+  statuses[NodeId{3}] = {};
+  EXPECT_THAT(advice_on(survey(), survey().nodes[2]).value().next, HasSubstr("a spare node takes its place"));
 }
 
 }  // namespace

@@ -15,7 +15,8 @@ FlagRecord flag(VehicleId vehicle, std::uint32_t serial, Duration time) {
 }
 
 std::string cleared_for(const Ledger& ledger, VehicleId vehicle, std::uint32_t serial) {
-  return ledger.find(vehicle, serial)->clearance.value_or(FlagEvent{.reason = "still open"}).reason;
+  const LedgerFlag& found = *ledger.find(vehicle, serial);
+  return found.state == FlagState::kCleared ? found.history.back().reason : "still open";
 }
 
 TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {
@@ -32,6 +33,37 @@ TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {
   EXPECT_EQ(cleared_for(ledger, kLiar, 4), "still open");
   EXPECT_EQ(cleared_for(ledger, kOther, 1), "still open");
   EXPECT_EQ(ledger.open_count(), 2);
+}
+
+FlagEvent event(FlagEventKind kind, std::uint32_t first, std::uint32_t last, Duration time) {
+  return {.vehicle = kLiar, .serial = last, .time = WallTime{time}, .kind = kind, .first_serial = first};
+}
+
+TEST(Ledger, AnEventChangesOnlyTheFlagsThatItCoversAndThatAreStillOpen) {
+  using enum FlagEventKind;
+  const Ledger ledger =
+      join({{RegionId{0},
+             {.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 3s), flag(kLiar, 3, 4s), flag(kLiar, 4, 9s),
+                        flag(kOther, 1, 1s)},
+              .events = {event(kHeld, 1, 3, 7s), event(kWorkedOff, 1, 1, 2s), event(kConfirmed, 3, 3, 5s)}}}},
+           {});
+  EXPECT_EQ(ledger.find(kLiar, 1)->state, FlagState::kWorkedOff);
+  EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
+  EXPECT_EQ(ledger.find(kLiar, 3)->state, FlagState::kConfirmed);
+  EXPECT_EQ(ledger.find(kLiar, 4)->state, FlagState::kOpen);
+  EXPECT_EQ(ledger.find(kOther, 1)->state, FlagState::kOpen);
+  EXPECT_EQ(ledger.open_count(), 4);
+}
+
+TEST(Ledger, AHeldFlagIsNotShownAsWorkedOffWithItsNeighbours) {
+  FlagRecord held = flag(kLiar, 2, 2s);
+  held.hold = HoldCause::kDuration;
+  const Ledger ledger = join(
+      {{RegionId{0},
+        {.flags = {flag(kLiar, 1, 1s), held}, .events = {event(FlagEventKind::kWorkedOff, 1, 2, 700s)}}}},
+      {});
+  EXPECT_EQ(ledger.find(kLiar, 1)->state, FlagState::kWorkedOff);
+  EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
 }
 
 TEST(Ledger, TwoLeadersOfOneRegionGiveEachRecordOnceAndTheNewestFlagFirst) {

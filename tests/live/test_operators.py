@@ -7,18 +7,14 @@ import csv
 import io
 import json
 import signal
-import subprocess
 import urllib.error
 import urllib.request
 
 import convoy
 import pytest
-from rig import DIRECT, PROGRAM, Cluster, harborline
-from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
+from browser import console, open_page
+from rig import DIRECT, Cluster, harborline
 from selenium.webdriver.common.by import By
-from selenium.webdriver.support.ui import WebDriverWait
 
 # The convoy's inventor goes by this name here.
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -44,38 +40,14 @@ def cluster(folder):
 
 @pytest.fixture(scope="module")
 def address(cluster):
-    command = [PROGRAM, "console", "--dir", cluster.dir, "--port", "0"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as console:
-        yield console.stdout.readline().strip()
-        console.terminate()
-
-
-class Page:
-    def __init__(self, browser):
-        self.browser = browser
-
-    def until(self, condition):
-        patient = WebDriverWait(self.browser, 30, 0.1, [StaleElementReferenceException])
-        return patient.until(condition)
-
-    def shows(self, element, text):
-        return self.until(lambda browser: text in browser.find_element(By.ID, element).text)
-
-    def click(self, text):
-        path = f"//button[contains(., '{text}')]"
-        self.until(lambda browser: browser.find_element(By.XPATH, path).click() or True)
+    with console(cluster.dir) as printed:
+        yield printed
 
 
 @pytest.fixture
 def page(address):
-    options = webdriver.ChromeOptions()
-    for argument in ("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1500,1000"):
-        options.add_argument(argument)
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
-        browser.get(address)
-        yield Page(browser)
-        assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+    with open_page(address) as opened:
+        yield opened
 
 
 def answer(cluster, *arguments):
@@ -115,11 +87,11 @@ def test_asking_about_a_stranger_says_so(cluster):
     assert "no flag 'nobody-1'" in cluster.run("flags show", "nobody-1", check=False).stderr
 
 
-@pytest.mark.parametrize("path", "city overview scenes flags evidence dossier audit clear".split())
+@pytest.mark.parametrize("path", "city overview scenes flags evidence dossier audit vehicles decide".split())
 @pytest.mark.parametrize("headers", [{}, {"Authorization": "Bearer " + "0" * 48}])
 def test_the_console_gives_nothing_without_its_secret(address, path, headers):
     assert address.startswith("http://127.0.0.1:")
-    body = b"why" if path == "clear" else None
+    body = b"why" if path == "decide" else None
     request = urllib.request.Request(f"{address.split('#')[0]}api/{path}", body, headers)
     with pytest.raises(urllib.error.HTTPError, match="401"):
         DIRECT.open(request)
@@ -145,7 +117,7 @@ def test_the_browser_opens_evidence_and_clears_a_flag_and_text_stays_text(cluste
     page.click("Phantom pedestrian")
     for text in (MARKUP, "Pedestrian, 0.6", "Nothing there", "Cumulative sum", "Pair score"):
         page.shows("panel", text)
-    assert not page.browser.find_element(By.CSS_SELECTOR, "form button").is_enabled()
+    assert not page.browser.find_element(By.CSS_SELECTOR, "form .primary").is_enabled()
 
     page.browser.find_element(By.TAG_NAME, "textarea").send_keys("<b>a reflection</b> & all")
     page.click("Clear")

@@ -17,6 +17,9 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
       region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, now);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
+  // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
+  if (accepted != nullptr || std::get<Refusal>(reception) == Refusal::kLate)
+    services_.feed.tap(id_, request.sender, request.report, now.wall - (now.mono - caller.arrived));
   const Pending pending{request.sender.vehicle,
                         caller,
                         request.sequence,

@@ -187,7 +187,7 @@ void Host::sweep(Now now) {
   }
   counters.regions_led = leaderships_.size();
   counters.clock_offset = clock_.offset();
-  vitals_.count(counters.regions.reports, counters.regions.degraded_answers, now.mono);
+  vitals_.count(counters.regions.reports, counters.regions.null_trust_reports, now.mono);
 }
 
 }  // namespace harborline::host

@@ -83,7 +83,7 @@ class Host : private replica::Environment {
 
   // host_operators.cpp
   void report_status(const Asker& asker, Instant now);
-  void report_flags(const Asker& asker);
+  void report_flags(const Asker& asker, Instant now);
   void report_evidence(const Asker& asker, const AskEvidence& question);
   void inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEvent> clearance, Now now);
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);

@@ -5,17 +5,6 @@
 #include "schema/stored_flags.h"
 
 namespace harborline::host {
-namespace {
-
-constexpr std::size_t kLongestReason = 2000;
-
-std::optional<std::string> fault_in_reason(const std::string& reason) {
-  if (reason.find_first_not_of(" \t\r\n") == std::string::npos) return "a reason is required";
-  if (reason.size() > kLongestReason) return fmt::format("the reason is over {} bytes", kLongestReason);
-  return std::nullopt;
-}
-
-}  // namespace
 
 void Host::on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
                       Now now) {
@@ -28,7 +17,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                      leadership->publish_stored_flags(session);
                  },
                  [&](const AskStatus&) { report_status(asker, now.mono); },
-                 [&](const AskFlags&) { report_flags(asker); },
+                 [&](const AskFlags&) { report_flags(asker, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, now); },
                  [&](const ClearFlags& order) {
@@ -67,7 +56,7 @@ void Host::report_status(const Asker& asker, Instant now) {
   feed_.reply(asker, std::move(status));
 }
 
-void Host::report_flags(const Asker& asker) {
+void Host::report_flags(const Asker& asker, Instant now) {
   FlagsReply reply;
   for (const auto& [region, leadership] : leaderships_) {
     const region::Archive& archive = leadership->region().archive();
@@ -75,6 +64,7 @@ void Host::report_flags(const Asker& asker) {
         reply.regions.emplace_back(RegionFlags{region,
                                                {archive.flags().begin(), archive.flags().end()},
                                                {archive.events().begin(), archive.events().end()}});
+    flags.in_doubt = !leadership->region().trusted(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
          item != state.end() && item->first.table == Table::kVouch; ++item) {

@@ -1,5 +1,7 @@
 #include "host/operator_messages.h"
 
+#include <fmt/format.h>
+
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "host/operator_messages.pb.h"
@@ -127,6 +129,7 @@ void put(const FlagsReply& reply, operators::Flags* out) {
   for (const RegionFlags& stored : reply.regions) {
     operators::RegionFlags* region = out->add_regions();
     region->set_region(raw(stored.region));
+    region->set_in_doubt(stored.in_doubt);
     for (const FlagRecord& flag : stored.flags) *region->add_flags() = schema::to_message(flag);
     for (const FlagEvent& event : stored.events) *region->add_events() = schema::to_message(event);
     for (const Bytes& vouch : stored.vouches) region->add_vouches(field_of(vouch));
@@ -136,7 +139,8 @@ void put(const FlagsReply& reply, operators::Flags* out) {
 FlagsReply flags_in(const operators::Flags& message) {
   FlagsReply reply;
   for (const operators::RegionFlags& region : message.regions()) {
-    RegionFlags& stored = reply.regions.emplace_back(RegionFlags{region_in(region)});
+    RegionFlags& stored =
+        reply.regions.emplace_back(RegionFlags{.region = region_in(region), .in_doubt = region.in_doubt()});
     for (const auto& flag : region.flags()) stored.flags.push_back(schema::from_message(flag));
     for (const auto& event : region.events()) stored.events.push_back(schema::from_message(event));
     for (const std::string& vouch : region.vouches()) stored.vouches.emplace_back(vouch.begin(), vouch.end());
@@ -221,6 +225,13 @@ std::optional<decltype(OperatorReply::body)> body_of(const operators::Reply& mes
 }
 
 }  // namespace
+
+std::optional<std::string> fault_in_reason(const std::string& reason) {
+  constexpr std::size_t kLongestReason = 2000;
+  if (reason.find_first_not_of(" \t\r\n") == std::string::npos) return "a reason is required";
+  if (reason.size() <= kLongestReason) return std::nullopt;
+  return fmt::format("the reason has {} bytes, and the limit is {}", reason.size(), kLongestReason);
+}
 
 Bytes serialize_request(const OperatorRequest& request) {
   operators::Request out;

@@ -59,6 +59,9 @@ struct Vouch {
   std::string reason;
 };
 
+// Why an order may not give this reason, if it may not.
+std::optional<std::string> fault_in_reason(const std::string& reason);
+
 struct OperatorRequest {
   std::uint64_t id = 0;
   std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch> body;
@@ -90,6 +93,7 @@ struct RegionFlags {
   std::vector<FlagRecord> flags;
   std::vector<FlagEvent> events;
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
+  bool in_doubt = false;       // Its leader has lost its majority, so another may know more.
 };
 
 struct FlagsReply {

@@ -12,9 +12,9 @@ using Question = decltype(host::OperatorRequest::body);
 using Reply = decltype(host::OperatorReply::body);
 
 inline constexpr std::string_view kShutOut =
-    "the nodes are running, but refuse this operator's key. It has been revoked, or belongs to another "
-    "cluster. "
-    "Ask for a new one, from `harborline operators add`";
+    "the nodes are running, but refuse this operator's key. It has been revoked, and `harborline operators "
+    "add` "
+    "makes a new one, or else they run another release than this program";
 
 // An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns
 // newer cluster files from the nodes and passes on its own. A node that is dead or paused holds up nothing

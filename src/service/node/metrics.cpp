@@ -1,6 +1,10 @@
 #include "node/metrics.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+
+#include "cluster/makes.h"
+#include "host/vitals.h"
 
 namespace harborline::node {
 namespace {
@@ -121,6 +125,24 @@ void add_lane_metrics(const NodeSnapshot& node, Page& page) {
               seconds(offset_of(farthest)));
 }
 
+std::string label(std::string_view name, const std::string& value) {
+  return fmt::format("{}=\"{}\"", name,
+                     absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+void add_versions(const cluster::Cluster& cluster, Page& page) {
+  page.heading("build_info", "The software's version.", "gauge");
+  page.sample("build_info", fmt::format("{{{}}}", label("version", std::string(host::software_version()))),
+              1);
+  page.heading("sensor_model_info", "The model by which each make is judged.", "gauge");
+  for (const cluster::MakeInUse& make : cluster::makes_in_use(cluster)) {
+    page.sample("sensor_model_info",
+                fmt::format("{{{},{},{}}}", label("make", make.make), label("model", make.model),
+                            label("version", make.version)),
+                1);
+  }
+}
+
 }  // namespace
 
 std::string metrics_text(const NodeSnapshot& node) {
@@ -128,13 +150,16 @@ std::string metrics_text(const NodeSnapshot& node) {
   // A sum that lacks a lane would look like a counter that was reset.
   if (node.stuck_lanes == 0) add_lane_metrics(node, page);
   page.scalar("healthy", "1 if the health endpoint finds nothing wrong.", ailments_of(node).empty() ? 1 : 0);
-  page.scalar("cluster_version", "The version of the cluster file in use.", node.cluster_version);
-  page.scalar("regions", "Regions in the whole city.", node.regions);
+  page.scalar("cluster_version", "The version of the cluster file in use.", node.cluster->version);
+  add_versions(*node.cluster, page);
+  page.scalar("regions", "Regions in the whole city.", node.cluster->city->region_count());
   page.scalar("links_refused_total", "Callers that did not prove a listed key.", node.links_refused);
   page.scalar("feed_drops_total", "Records dropped because an operator read too slowly.",
               node.replies_dropped);
   page.scalar("disk_failed", "1 while the disk has this node's replicas out.",
               node.disk.failure.empty() ? 0 : 1);
+  if (node.disk_space.available != UINTMAX_MAX)
+    page.scalar("disk_free_bytes", "Space left for the store.", node.disk_space.available);
   page.scalar("store_set_aside", "1 if the store was damaged at this start.", node.disk.set_aside ? 1 : 0);
   page.scalar("disk_written_bytes_total", "State handed to the store.", node.disk.bytes_written);
   page.histogram("sync_seconds", "One group of writes and its sync.", node.disk.sync_time);

@@ -1,6 +1,7 @@
 // What a node says of itself to a monitoring system. No I/O.
 #pragma once
 
+#include "cluster/cluster.h"
 #include "host/counters.h"
 #include "node/disk_thread.h"
 #include "node/vehicle_socket.h"
@@ -25,8 +26,8 @@ struct NodeSnapshot {
   std::vector<LaneSnapshot> lanes;
   std::size_t stuck_lanes = 0;  // They gave no snapshot in time.
   DiskCounters disk;
-  std::uint64_t cluster_version = 0;
-  std::size_t regions = 0;
+  std::shared_ptr<const cluster::Cluster> cluster;
+  std::filesystem::space_info disk_space{};  // Every figure is the largest number if it is not known.
   std::uint64_t links_refused = 0;
   std::uint64_t replies_dropped = 0;
   double cpu_s = 0;

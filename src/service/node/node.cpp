@@ -208,7 +208,7 @@ class Node {
 
   void use(cluster::ClusterFile file) {
     file_ = std::move(file);
-    cluster_version_ = file_.cluster->version;
+    monitored_cluster_ = file_.cluster;
     for (const auto& lane : lanes_) lane->set_cluster(file_);
     sessions_.cluster_changed();
     if (file_.cluster->node_with(self_.key) != nullptr) return;
@@ -263,9 +263,10 @@ class Node {
 
   // On the monitor's threads.
   NodeSnapshot snapshot() const {
+    std::error_code unknown;
     NodeSnapshot node{.disk = disk_->counters(),
-                      .cluster_version = cluster_version_,
-                      .regions = region_count_,
+                      .cluster = monitored_cluster_,
+                      .disk_space = std::filesystem::space(folder_.data_path(), unknown),
                       .links_refused = links_refused_,
                       .replies_dropped = sessions_.replies_dropped()};
     for (const auto& lane : lanes_) {
@@ -286,7 +287,7 @@ class Node {
   cluster::ClusterFile file_;
   const cluster::Node self_;
   const std::size_t region_count_ = file_.cluster->city->region_count();
-  std::atomic<std::uint64_t> cluster_version_ = file_.cluster->version;
+  std::atomic<std::shared_ptr<const cluster::Cluster>> monitored_cluster_{file_.cluster};
   std::atomic<std::uint64_t> links_refused_ = 0;
   std::optional<DiskThread> disk_;
   Sessions sessions_;

@@ -52,7 +52,7 @@ std::string_view NodeView::state() const {
   const auto any_is = [&](replica::Role role) {
     return contains(status->replicas, role, &replica::ReplicaStatus::role);
   };
-  if (any_is(replica::Role::kOut)) return "out";
+  if (!status->disk_failure.empty() || any_is(replica::Role::kOut)) return "out";
   if (node.standing == cluster::Standing::kDrained) return status->replicas.empty() ? "drained" : "draining";
   return any_is(replica::Role::kRecovering) ? "recovering" : "up";
 }
@@ -93,8 +93,11 @@ Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
 }
 
 Survey take_survey(link::OperatorClient& client) {
+  const WallTime asked = read_clocks().wall;
   auto statuses = client.statuses(kPatience + kPatiencePerNode * client.cluster()->nodes.size());
   Survey survey = survey_of(client.cluster(), std::move(statuses));
+  survey.taken = asked;
+  survey.shut_out = client.is_shut_out();
   for (NodeView& view : survey.nodes) {
     if (view.status) continue;
     view.silence = client.last_failure(view.node.id);

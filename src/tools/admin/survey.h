@@ -27,6 +27,8 @@ struct Survey {
   std::shared_ptr<const cluster::Cluster> cluster;
   std::vector<NodeView> nodes;  // Those that are not revoked.
   std::vector<RegionView> regions;
+  WallTime taken;
+  bool shut_out = false;  // The nodes refuse this operator's key, so their silence says nothing of them.
 
   std::size_t regions_served() const;
   bool all_served() const { return regions_served() == regions.size(); }

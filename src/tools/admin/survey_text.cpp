@@ -4,7 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/advice.h"
+#include "admin/columns.h"
 #include "admin/founding.h"
+#include "cluster/makes.h"
 
 namespace harborline::admin {
 namespace {
@@ -25,41 +28,75 @@ Json leadership_json(const cluster::Cluster& cluster, const RegionView& region) 
   return json;
 }
 
-Json node_json(const NodeView& view) {
+Json node_json(const Survey& survey, const NodeView& view) {
   Json json{{"node", view.node.name},
             {"address", address_of(view.node, view.node.endpoint.port)},
             {"metrics", address_of(view.node, view.node.metrics_port)},
-            {"state", view.state()}};
+            {"state", view.state()},
+            {"advice", advice_json(survey, view)}};
   if (!view.status) {
+    const auto heard = last_heard(survey, view.node.id);
+    json["last_heard"] = heard ? Json(unix_seconds(*heard)) : Json();
     json["cause"] = view.silence;
     return json;
   }
-  json.update({{"leads", view.status->serving.size()},
+  if (!view.status->disk_failure.empty()) json["cause"] = view.status->disk_failure;
+  json.update({{"software", view.status->software},
+               {"null_trust", null_trust_json({&view, 1})},
+               {"leads", view.status->serving.size()},
                {"replicas", view.status->replicas.size()},
                {"cluster_version", view.status->cluster_version},
                {"clock_offset", seconds(view.status->clock_offset)}});
   return json;
 }
 
+std::string percent_text(const Json& share) {
+  return share.is_null() ? "-" : fmt::format("{:.1f}%", 100 * share.get<double>());
+}
+
 std::string nodes_table(const Survey& survey) {
-  std::size_t name_width = 4;
-  std::size_t address_width = 0;
+  std::vector<Row> rows{
+      {"node", "address", "state", "software", "leads", "replicas", "null trust", "cluster file"}};
   for (const NodeView& view : survey.nodes) {
-    name_width = std::max(name_width, view.node.name.size());
-    address_width = std::max(address_width, address_of(view.node, view.node.endpoint.port).size());
+    Row row{view.node.name, address_of(view.node, view.node.endpoint.port), std::string(view.state())};
+    if (const auto& status = view.status) {
+      row.insert(
+          row.end(),
+          {status->software, std::to_string(status->serving.size()), std::to_string(status->replicas.size()),
+           percent_text(null_trust_json({&view, 1})), std::to_string(status->cluster_version)});
+    }
+    row.resize(rows.front().size(), "-");
+    rows.push_back(std::move(row));
   }
-  const auto row = [&](auto name, auto address, auto state, auto leads, auto replicas, auto version) {
-    return fmt::format("{:{}}  {:{}}  {:10}  {:>5}  {:>8}  {:>7}\n", name, name_width, address, address_width,
-                       state, leads, replicas, version);
-  };
-  std::string table = row("node", "address", "state", "leads", "replicas", "version");
+  return columns(std::move(rows));
+}
+
+std::string makes_table(const cluster::Cluster& cluster) {
+  std::vector<Row> rows{{"make", "sensor model", "version", "enrolled", "on trial"}};
+  for (const cluster::MakeInUse& make : cluster::makes_in_use(cluster))
+    rows.push_back(
+        {make.make, make.model, make.version, std::to_string(make.vehicles), make.on_trial ? "yes" : "no"});
+  std::vector<std::string> groups;
+  for (const auto& [group, name] : cluster.trial_groups) groups.push_back(printable(name));
+  return columns(std::move(rows)) +
+         (groups.empty() ? "" : fmt::format("Groups on trial: {}\n", some_of(groups)));
+}
+
+// Nodes that fare alike share a paragraph.
+std::string nodes_advice(const Survey& survey) {
+  std::map<std::pair<bool, Advice>, std::vector<std::string>> alike;
   for (const NodeView& view : survey.nodes) {
-    const std::string address = address_of(view.node, view.node.endpoint.port);
-    table += view.status ? row(view.node.name, address, view.state(), view.status->serving.size(),
-                               view.status->replicas.size(), view.status->cluster_version)
-                         : row(view.node.name, address, view.state(), "-", "-", "-");
+    if (auto advice = advice_on(survey, view))
+      alike[{!view.status, std::move(*advice)}].push_back(view.node.name);
   }
-  return table;
+  std::string text;
+  for (const auto& [fate, names] : alike) {
+    const auto& [is_silent, advice] = fate;
+    text +=
+        fmt::format("{} {}\n  {}\n  Next: {}\n  To do: {}\n", is_silent ? "No answer from" : "Disk failed on",
+                    some_of(names), advice.what, advice.next, advice.action);
+  }
+  return text;
 }
 
 }  // namespace
@@ -70,14 +107,43 @@ std::string some_of(const std::vector<std::string>& names) {
   return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
 }
 
-std::string troubles_text(const Survey& survey) {
-  std::string text;
-  std::map<std::string, std::vector<std::string>> silent;
-  for (const NodeView& view : survey.nodes) {
-    if (!view.status) silent[view.silence].push_back(view.node.name);
+Json advice_json(const Survey& survey, const NodeView& view) {
+  const auto advice = advice_on(survey, view);
+  return advice ? Json{{"what", advice->what}, {"next", advice->next}, {"action", advice->action}} : Json();
+}
+
+Json null_trust_json(std::span<const NodeView> nodes) {
+  std::uint64_t reports = 0;
+  std::uint64_t null_trust = 0;
+  for (const NodeView& view : nodes) {
+    reports += view.status ? view.status->recent_reports : 0;
+    null_trust += view.status ? view.status->recent_null_trust : 0;
   }
-  for (const auto& [cause, names] : silent)
-    text += fmt::format("No answer from {}: {}\n", some_of(names), cause);
+  if (reports == 0) return nullptr;
+  return std::min(1.0, static_cast<double>(null_trust) / static_cast<double>(reports));
+}
+
+Json makes_json(const cluster::Cluster& cluster) {
+  Json makes = Json::array();
+  for (const cluster::MakeInUse& make : cluster::makes_in_use(cluster)) {
+    makes.push_back({{"make", make.make},
+                     {"model", make.model},
+                     {"version", make.version},
+                     {"vehicles", make.vehicles},
+                     {"on_trial", make.on_trial}});
+  }
+  return makes;
+}
+
+std::string troubles_text(const Survey& survey) {
+  if (survey.shut_out) return fmt::format("Nothing is known: {}.\n", link::kShutOut);
+  std::string text;
+  for (std::size_t index = 0; index < survey.regions.size(); ++index) {
+    const auto region = static_cast<RegionId>(index);
+    for (const std::string& alarm : alarms_of(survey, region))
+      text += fmt::format("ALARM: records were lost in {}\n  {}\n", region_name(region), alarm);
+  }
+  text += nodes_advice(survey);
 
   std::map<std::pair<bool, std::vector<std::string>>, std::vector<std::string>> alike;
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {
@@ -97,10 +163,12 @@ std::string status_text(const Survey& survey) {
   const auto answering =
       std::ranges::count_if(survey.nodes, [](auto& view) { return view.status.has_value(); });
   std::string text = fmt::format(
-      "{} of {} regions are served, and {} of {} nodes answer. The cluster file is at version {}.\n\n",
+      "{} of {} regions are served, and {} of {} nodes answer. The cluster file is at version {}.\n",
       survey.regions_served(), survey.regions.size(), answering, survey.nodes.size(),
       survey.cluster->version);
-  text += nodes_table(survey);
+  if (const Json share = null_trust_json(survey.nodes); !share.is_null())
+    text += fmt::format("In the last minute, {} of reports had null trust.\n", percent_text(share));
+  text += fmt::format("\n{}\n{}", nodes_table(survey), makes_table(*survey.cluster));
   if (const std::string troubles = troubles_text(survey); !troubles.empty()) text += "\n" + troubles;
   if (const std::string_view lack = lack_of_protection(*survey.cluster); !lack.empty())
     text += fmt::format("\n{}\n", lack);
@@ -109,11 +177,10 @@ std::string status_text(const Survey& survey) {
 
 std::string status_json(const Survey& survey) {
   const cluster::Cluster& cluster = *survey.cluster;
-  Json json{{"segments", Json::array()},
-            {"regions", Json::array()},
-            {"nodes", Json::array()},
-            {"cluster_version", cluster.version},
-            {"settled", survey.is_settled()}};
+  Json json{{"segments", Json::array()},      {"regions", Json::array()},
+            {"nodes", Json::array()},         {"cluster_version", cluster.version},
+            {"settled", survey.is_settled()}, {"null_trust", null_trust_json(survey.nodes)},
+            {"makes", makes_json(cluster)}};
   for (const Segment& segment : cluster.city->segments()) {
     if (segment.retired()) continue;
     Json entry{{"segment", segment.name}, {"region", region_name(segment.region)}};
@@ -124,10 +191,13 @@ std::string status_json(const Survey& survey) {
     const RegionView& view = survey.regions[region];
     Json entry{{"region", region_name(static_cast<RegionId>(region))}};
     entry.update(leadership_json(cluster, view));
-    entry.update({{"epoch", raw(view.epoch)}, {"working", view.working.size()}, {"troubles", view.troubles}});
+    entry.update({{"epoch", raw(view.epoch)},
+                  {"working", view.working.size()},
+                  {"troubles", view.troubles},
+                  {"alarms", alarms_of(survey, static_cast<RegionId>(region))}});
     json["regions"].push_back(std::move(entry));
   }
-  for (const NodeView& view : survey.nodes) json["nodes"].push_back(node_json(view));
+  for (const NodeView& view : survey.nodes) json["nodes"].push_back(node_json(survey, view));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

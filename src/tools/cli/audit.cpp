@@ -14,8 +14,8 @@ Action declare(CLI::App& app) {
   app.add_option("--out", arguments->out, "The file to write")->capture_default_str();
   return [arguments] {
     console::Desk desk = arguments->desk();
-    console::Presenter presenter(desk.city(), desk.registry());
-    return arguments->print(presenter.audit(desk.ledger()), console::audit_csv, arguments->out);
+    const console::Ledger ledger = desk.ledger();
+    return arguments->print(console::Presenter(desk).audit(ledger), console::audit_csv, arguments->out);
   };
 }
 

@@ -6,16 +6,28 @@ namespace {
 
 struct Arguments : OperatorOptions {
   std::string vehicle;
+  std::string reason;
 };
+
+console::HeldDossier restored(console::Desk& desk, const console::HeldDossier& held,
+                              const std::string& reason) {
+  if (!held.dossier.behind) throw Error("its record is not known to have been rolled back");
+  if (held.dossier.stamp().flags > 0) throw Error("it has open flags. Clearing them restores it too");
+  return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason});
+}
 
 Action declare(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   app.add_option("vehicle", arguments->vehicle, "Its enrolled name")->required();
+  const CLI::Option* restore =
+      app.add_option("--restore", arguments->reason, "Give it weight again after its record was rolled back")
+          ->type_name("REASON");
   arguments->add_to(app);
-  return [arguments] {
+  return [arguments, restore] {
     console::Desk desk = arguments->desk();
-    console::Presenter presenter(desk.city(), desk.registry());
-    return arguments->print(presenter.dossier(desk.dossier(arguments->vehicle)), console::dossier_report);
+    console::HeldDossier held = desk.dossier(arguments->vehicle);
+    if (!restore->empty()) held = restored(desk, held, arguments->reason);
+    return arguments->print(console::Presenter(desk).dossier(held), console::dossier_report);
   };
 }
 

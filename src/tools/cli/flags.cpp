@@ -1,52 +1,113 @@
+#include "admin/columns.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "console/decision.h"
+#include "console/flag_filter.h"
 
 namespace harborline::cli {
 namespace {
 
+using console::Json;
+
 struct Arguments : OperatorOptions {
+  console::FlagFilter filter;
   std::string vehicle;
-  bool open_only = false;
+  std::string group_by;
   std::string flag;
-  std::string reason;
+  console::Decision decision;
+
+  void add_filter_to(CLI::App& app) {
+    app.add_option("--vehicle", vehicle, "Only this vehicle's");
+    app.add_option("--make", filter.fields["make"], "Only those of vehicles of this make");
+    app.add_option("--group", filter.fields["group"], "Only those of vehicles of this group");
+    app.add_option("--segment", filter.fields["segment"], "Only those raised on this segment");
+    app.add_option("--region", filter.fields["region"], "Only those raised in this region");
+    app.add_option("--kind", filter.fields["kind"], "Only those of this kind")
+        ->check(CLI::IsMember({"hidden", "phantom", "altered"}, CLI::ignore_case));
+    app.add_flag("--open", filter.open_only, "Only those that are neither cleared nor worked off");
+    app.add_flag("--held", filter.held_only, "Only those that wait for an operator");
+  }
+  bool filters() const { return !vehicle.empty() || !filter.is_empty(); }
 };
 
-int list(const Arguments& arguments, console::Desk& desk, console::Presenter& presenter) {
+Json chosen_flags(const Arguments& arguments, console::Desk& desk) {
+  const console::Ledger ledger = desk.ledger();
   const VehicleId vehicle = desk.vehicle_named(arguments.vehicle);
-  const auto wanted = [&](const console::LedgerFlag& flag) {
-    return (arguments.vehicle.empty() || flag.record.vehicle == vehicle) &&
-           !(arguments.open_only && flag.clearance);
-  };
-  return arguments.print(presenter.flags(desk.ledger(), wanted), console::flags_table);
+  Json answer = console::Presenter(desk).flags(ledger, [&](const console::LedgerFlag& flag) {
+    return arguments.vehicle.empty() || flag.record.vehicle == vehicle;
+  });
+  std::erase_if(answer["flags"].get_ref<Json::array_t&>(),
+                [&](const Json& flag) { return !arguments.filter.accepts(flag); });
+  return answer;
+}
+
+int list(const Arguments& arguments, console::Desk& desk) {
+  const Json answer = chosen_flags(arguments, desk);
+  if (arguments.group_by.empty()) return arguments.print(answer, console::flags_table);
+  return arguments.print(console::grouped_by(arguments.group_by, answer), console::groups_table);
+}
+
+int show(const Arguments& arguments, console::Desk& desk) {
+  const auto [flag, clip] = desk.evidence(arguments.flag, desk.ledger());
+  return arguments.print(console::Presenter(desk).evidence(flag, clip), console::evidence_report);
+}
+
+// One flag, by its id, is answered with its vehicle's dossier.
+int decide_one(const Arguments& arguments, console::Desk& desk) {
+  const console::Outcome outcome = console::decide(desk, arguments.decision).front();
+  if (!outcome.failure.empty()) throw Error("{}", admin::printable(outcome.flag + ": " + outcome.failure));
+  const console::HeldDossier held = desk.dossier(outcome.flag.substr(0, outcome.flag.rfind('-')));
+  return arguments.print(console::Presenter(desk).dossier(held), console::dossier_report);
+}
+
+int decide(Arguments& arguments, console::Desk& desk) {
+  console::Decision& decision = arguments.decision;
+  if (decision.flags.empty() != arguments.filters())
+    throw Error("give either the flags' ids, or filters such as --make and --segment");
+  decision.clears_earlier = !decision.flags.empty();
+  if (decision.flags.size() == 1) return decide_one(arguments, desk);
+  Json answer = Json::object();
+  if (decision.flags.empty()) {
+    arguments.filter.open_only = true;
+    answer = chosen_flags(arguments, desk);
+    for (const Json& flag : answer["flags"]) decision.flags.push_back(flag["id"]);
+    answer.erase("flags");
+  }
+  answer.update(console::outcomes_of(decision.kind, console::decide(desk, decision)));
+  return std::max(arguments.print(answer, console::outcomes_table), answer["failed"] == 0 ? 0 : 1);
 }
 
 Action declare(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   app.require_subcommand(1);
-  CLI::App* listing = app.add_subcommand("list", "List the flags, newest first");
-  listing->add_option("--vehicle", arguments->vehicle, "Only this vehicle's");
-  listing->add_flag("--open", arguments->open_only, "Only those not cleared");
+  CLI::App* listing = app.add_subcommand("list", "List the flags, held ones first");
+  arguments->add_filter_to(*listing);
+  listing->add_option("--by", arguments->group_by, "Count them by this instead")
+      ->check(CLI::IsMember({"make", "group", "segment", "region", "vehicle"}));
   CLI::App* showing = app.add_subcommand("show", "Show a flag's evidence");
   showing->add_option("flag", arguments->flag, "Its id, such as v17-1")->required();
-  CLI::App* clearing = app.add_subcommand("clear", "Clear all of a vehicle's flags, on the record");
-  clearing->add_option("flag", arguments->flag, "The id of its latest flag, such as v17-2")->required();
-  clearing->add_option("--reason", arguments->reason, "Why, for the record")->required();
-  for (CLI::App* command : {listing, showing, clearing}) arguments->add_to(*command);
+  for (CLI::App* command : {listing, showing}) arguments->add_to(*command);
+
+  const auto add_verb = [&](const char* verb, FlagEventKind kind, const char* summary) {
+    CLI::App* command = app.add_subcommand(verb, summary);
+    command->add_option("flags", arguments->decision.flags, "Their ids, such as v17-2. Or choose by filters");
+    command->add_option("--reason", arguments->decision.reason, "Why, for the record")->required();
+    arguments->add_filter_to(*command);
+    arguments->add_to(*command);
+    command->callback([arguments, kind] { arguments->decision.kind = kind; });
+  };
+  add_verb("confirm", FlagEventKind::kConfirmed, "Record that the lies were real, and hold the flags");
+  add_verb("hold", FlagEventKind::kHeld, "Keep flags from being worked off by good driving");
+  add_verb("clear", FlagEventKind::kCleared, "Clear all of a vehicle's flags, by the id of its latest");
 
   return [=] {
     console::Desk desk = arguments->desk();
-    console::Presenter presenter(desk.city(), desk.registry());
-    if (listing->parsed()) return list(*arguments, desk, presenter);
-    if (clearing->parsed()) {
-      return arguments->print(presenter.dossier(desk.clear(arguments->flag, arguments->reason)),
-                              console::dossier_report);
-    }
-    const auto [flag, clip] = desk.evidence(arguments->flag, desk.ledger());
-    return arguments->print(presenter.evidence(flag, clip), console::evidence_report);
+    if (listing->parsed()) return list(*arguments, desk);
+    return showing->parsed() ? show(*arguments, desk) : decide(*arguments, desk);
   };
 }
 
-const Command kFlags("flags", "List, examine or clear flags", declare);
+const Command kFlags("flags", "List, examine, confirm, hold or clear flags", declare);
 
 }  // namespace
 }  // namespace harborline::cli

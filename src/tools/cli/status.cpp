@@ -20,7 +20,9 @@ Action declare(CLI::App& app) {
                   "Wait up to this many seconds until any one node may stop, or exit with 1");
   return [options, wait] {
     link::OperatorClient client{cluster::Directory(options->directory)};
-    const admin::Survey survey = admin::survey_until(client, options->wait, &admin::Survey::is_settled);
+    const admin::Survey survey = admin::survey_until(
+        client, options->wait, [](const admin::Survey& each) { return each.shut_out || each.is_settled(); });
+    if (survey.shut_out) throw Error("{}", link::kShutOut);
     fmt::print("{}", options->json ? admin::status_json(survey) : admin::status_text(survey));
     return wait->empty() || survey.is_settled() ? 0 : 1;
   };

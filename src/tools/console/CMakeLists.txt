@@ -1,8 +1,6 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 set(HARBORLINE_LEAFLET_DIR /usr/share/javascript/leaflet CACHE PATH "Where the console finds Leaflet when it runs")
 
-harborline_library(console hl_admin hl_records)
-target_link_libraries(hl_console PRIVATE PkgConfig::httplib)
+harborline_library(console hl_admin hl_http hl_records)
 target_compile_definitions(hl_console PRIVATE HARBORLINE_LEAFLET_DIR="${HARBORLINE_LEAFLET_DIR}")
 
 # The page is part of the program, so it works wherever that is installed.

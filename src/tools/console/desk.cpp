@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "base/codec.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/whole_number.h"
 
@@ -32,6 +32,14 @@ Desk::Desk(const cluster::Directory& directory, Duration patience)
       registry_(directory),
       client_(directory) {}
 
+cluster::Registry& Desk::registry() {
+  const auto cluster = client_.cluster();
+  const std::scoped_lock lock(mutex_);
+  if (adopted_version_ < cluster->version) registry_.adopt(*cluster);
+  adopted_version_ = std::max(adopted_version_, cluster->version);
+  return registry_;
+}
+
 std::string Desk::operator_name() const {
   const auto cluster = client_.cluster();
   const cluster::Operator* found = cluster->operator_with(key_);
@@ -40,14 +48,14 @@ std::string Desk::operator_name() const {
 
 VehicleId Desk::vehicle_named(std::string_view name) {
   const auto id = name.size() == 2 * sizeof(VehicleId) ? whole_number<std::uint64_t>(name, 16) : std::nullopt;
-  return id && !registry_.find(vehicle_id(name)) ? VehicleId{*id}
-                                                 : vehicle_id(registry_.name_as_enrolled(name));
+  return id && !registry().find(vehicle_id(name)) ? VehicleId{*id}
+                                                  : vehicle_id(registry().name_as_enrolled(name));
 }
 
 std::optional<FlagId> Desk::flag_named(std::string_view id) {
   const std::size_t dash = id.rfind('-');
   const auto serial = whole_number<std::uint32_t>(id.substr(dash + 1));
-  if (dash == std::string_view::npos || !serial) return std::nullopt;
+  if (dash == std::string_view::npos || serial.value_or(0) == 0) return std::nullopt;
   return FlagId{vehicle_named(id.substr(0, dash)), *serial};
 }
 
@@ -68,22 +76,27 @@ Desk::Answered Desk::ask_for_flags() {
   return answered;
 }
 
-Ledger Desk::ledger() {
+Ledger Desk::ledger(Wait wait) {
   Answered answered;
   std::vector<RegionId> silent;
   for (std::size_t region = 0; region < city().region_count(); ++region)
     silent.push_back(static_cast<RegionId>(region));
-  persist(patience_, [&] {
+  persist(wait == Wait::kOneRound ? 0s : patience_, [&] {
     Answered latest = ask_for_flags();
     for (const auto& [region, flags] : latest) answered.erase(region);
     answered.merge(latest);
-    std::erase_if(silent, [&](RegionId region) { return answered.contains(region); });
+    for (const auto& [region, flags] : answered) {
+      if (!flags.in_doubt) std::erase(silent, region);
+    }
     return silent.empty();
   });
+  client_.require_accepted();
   const std::scoped_lock lock(mutex_);
-  std::erase_if(last_answered_, [&](const auto& item) { return answered.contains(item.first); });
-  last_answered_.merge(answered);
-  return join(last_answered_, std::move(silent));
+  std::erase_if(last_sure_, [&](const auto& item) { return !contains(silent, item.first); });
+  answered.merge(last_sure_);
+  std::ranges::copy_if(answered, std::inserter(last_sure_, last_sure_.end()),
+                       [](const auto& item) { return !item.second.in_doubt; });
+  return join(answered, std::move(silent));
 }
 
 std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {
@@ -117,6 +130,7 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
 std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question& question,
                                          std::string_view if_unanswered) {
   const std::optional<link::Reply> reply = client_.ask_any(question, patience_);
+  client_.require_accepted();
   if (const auto* failed = reply ? std::get_if<host::Failed>(&*reply) : nullptr)
     throw Error("{}", failed->cause);
   const auto* held = reply ? std::get_if<host::DossierReply>(&*reply) : nullptr;
@@ -124,7 +138,7 @@ std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question
     throw Error("the vehicle's home or holder region did not answer{}. See `harborline status`",
                 if_unanswered);
   if (held->dossier.empty()) return std::nullopt;
-  auto dossier = decode<trust::Dossier>(held->dossier);
+  auto dossier = trust::read_dossier(held->dossier);
   if (!dossier) throw Error("the dossier is in a form that this version can't read");
   return HeldDossier{vehicle, held->holder, std::move(*dossier)};
 }
@@ -136,12 +150,9 @@ HeldDossier Desk::dossier(std::string_view name) {
   return std::move(*held);
 }
 
-HeldDossier Desk::clear(std::string_view flag_id, const std::string& reason) {
-  const FlagId latest = flag_named(flag_id).value_or(FlagId{});
-  if (latest.serial == 0) throw Error("'{}' is not a flag's id, such as v17-1", flag_id);
-  auto held = inquire(latest.vehicle, host::ClearFlags{latest.vehicle, latest.serial, reason},
-                      ", so the flags may or may not be cleared. It is safe to try again");
-  if (!held) throw Error("there is no flag '{}'", flag_id);
+HeldDossier Desk::order(VehicleId vehicle, const link::Question& order) {
+  auto held = inquire(vehicle, order, ", so this may or may not be on the record. It is safe to try again");
+  if (!held) throw Error("there is no such flag");
   return std::move(*held);
 }
 

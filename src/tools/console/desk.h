@@ -27,22 +27,24 @@ class Desk {
   Desk(const cluster::Directory& directory, Duration patience);
 
   link::OperatorClient& client() { return client_; }
-  cluster::Registry& registry() { return registry_; }
+  // With the enrolments of the newest cluster file.
+  cluster::Registry& registry();
   City city() const { return *client_.cluster()->city; }
   // The name that nodes record beside this operator's acts.
   std::string operator_name() const;
 
-  // A name, or the hexadecimal id that stands for a vehicle enrolled from another copy of the directory.
+  // A name, or the hexadecimal id that stands for a vehicle whose enrolment is not known here.
   VehicleId vehicle_named(std::string_view name);
   // "v17-2". Nothing if it has no such form.
   std::optional<FlagId> flag_named(std::string_view id);
 
+  enum class Wait : std::uint8_t { kForEveryRegion, kOneRound };
   // A silent region keeps what it last told this desk.
-  Ledger ledger();
+  Ledger ledger(Wait wait = Wait::kForEveryRegion);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
   HeldDossier dossier(std::string_view name);
-  // Clears a vehicle's flags. The id is its latest one's, so that none is cleared unseen.
-  HeldDossier clear(std::string_view flag_id, const std::string& reason);
+  // A ClearFlags or a HoldFlag. It returns once that is committed.
+  HeldDossier order(VehicleId vehicle, const link::Question& order);
 
  private:
   using Answered = std::multimap<RegionId, host::RegionFlags>;
@@ -56,7 +58,8 @@ class Desk {
   cluster::Registry registry_;
   link::OperatorClient client_;
   std::mutex mutex_;
-  Answered last_answered_;
+  std::uint64_t adopted_version_ = 0;
+  Answered last_sure_;
   std::map<RegionId, NodeId> leaders_;
 };
 

@@ -6,6 +6,22 @@
 #include "base/codec.h"
 
 namespace harborline::console {
+namespace {
+
+void apply(const FlagEvent& event, LedgerFlag& flag) {
+  if (flag.is_closed()) return;
+  if (event.kind == FlagEventKind::kWorkedOff && flag.state != FlagState::kOpen) return;
+  flag.history.push_back(event);
+  if (event.closes()) {
+    flag.state = event.kind == FlagEventKind::kCleared ? FlagState::kCleared : FlagState::kWorkedOff;
+    return;
+  }
+  if (flag.state == FlagState::kOpen) flag.hold = event.hold;
+  if (flag.state != FlagState::kConfirmed)
+    flag.state = event.kind == FlagEventKind::kConfirmed ? FlagState::kConfirmed : FlagState::kHeld;
+}
+
+}  // namespace
 
 const LedgerFlag* Ledger::find(VehicleId vehicle, std::uint32_t serial) const {
   const auto found = std::ranges::find_if(flags, [&](const LedgerFlag& flag) {
@@ -14,18 +30,26 @@ const LedgerFlag* Ledger::find(VehicleId vehicle, std::uint32_t serial) const {
   return found == flags.end() ? nullptr : &*found;
 }
 
+std::size_t Ledger::count(FlagState state) const {
+  return std::ranges::count(flags, state, &LedgerFlag::state);
+}
+
 std::size_t Ledger::open_count() const {
-  return std::ranges::count_if(flags, [](const LedgerFlag& flag) { return !flag.clearance; });
+  return flags.size() - std::ranges::count_if(flags, &LedgerFlag::is_closed);
 }
 
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent) {
-  using Serial = std::pair<VehicleId, std::uint32_t>;
-  std::map<Serial, LedgerFlag> flags;
-  std::map<Serial, std::pair<RegionId, FlagEvent>> clearances;
+  std::map<std::pair<VehicleId, std::uint32_t>, LedgerFlag> flags;
+  std::map<std::tuple<WallTime, VehicleId, std::uint32_t, FlagEventKind>, std::pair<RegionId, FlagEvent>>
+      events;
   std::set<std::pair<RegionId, Bytes>> vouches;
   for (const auto& [region, stored] : regions) {
-    for (const FlagRecord& flag : stored.flags) flags[{flag.vehicle, flag.serial}] = {flag, region};
-    for (const FlagEvent& act : stored.events) clearances[{act.vehicle, act.serial}] = {region, act};
+    for (const FlagRecord& flag : stored.flags) {
+      flags[{flag.vehicle, flag.serial}] = {flag, region, flag.held() ? FlagState::kHeld : FlagState::kOpen,
+                                            flag.hold};
+    }
+    for (const FlagEvent& event : stored.events)
+      events[{event.time, event.vehicle, event.serial, event.kind}] = {region, event};
     for (const Bytes& vouch : stored.vouches) vouches.emplace(region, vouch);
   }
 
@@ -34,16 +58,17 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
     if (auto vouch = decode<replica::VouchRecord>(bytes))
       ledger.vouches.emplace_back(region, std::move(*vouch));
   }
-  for (auto& [serial, flag] : flags) {
-    const auto first = clearances.lower_bound(serial);
-    if (first != clearances.end() && first->first.first == serial.first)
-      flag.clearance = first->second.second;
-    ledger.flags.push_back(std::move(flag));
+  for (auto& [order, stored] : events) {
+    const FlagEvent& event = stored.second;
+    for (auto flag = flags.lower_bound({event.vehicle, event.first_serial});
+         flag != flags.end() && flag->first <= std::pair{event.vehicle, event.serial}; ++flag) {
+      apply(event, flag->second);
+    }
+    ledger.events.push_back(std::move(stored));
   }
-  for (auto& [serial, act] : clearances) ledger.clearances.push_back(std::move(act));
+  for (auto& [id, flag] : flags) ledger.flags.push_back(std::move(flag));
   std::ranges::stable_sort(ledger.flags, std::greater{},
                            [](const LedgerFlag& flag) { return flag.record.time; });
-  std::ranges::stable_sort(ledger.clearances, {}, [](const auto& act) { return act.second.time; });
   return ledger;
 }
 

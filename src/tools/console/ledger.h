@@ -1,4 +1,4 @@
-// The whole city's flags and what operators did about them, joined from what each region stores.
+// The whole city's flags and what became of them, joined from what each region stores.
 #pragma once
 
 #include <map>
@@ -8,19 +8,28 @@
 
 namespace harborline::console {
 
+// In the order in which they need an operator.
+enum class FlagState : std::uint8_t { kHeld, kOpen, kConfirmed, kWorkedOff, kCleared };
+inline constexpr std::array kFlagStateNames{"held", "open", "confirmed", "worked_off", "cleared"};
+
 struct LedgerFlag {
   FlagRecord record;
-  RegionId region{};                   // Where it was raised, and where its evidence is.
-  std::optional<FlagEvent> clearance;  // Stored by whichever region held the dossier then.
+  RegionId region{};  // Where it was raised, and where its evidence is.
+  FlagState state = FlagState::kOpen;
+  HoldCause hold = HoldCause::kNone;  // Why it was first held.
+  std::vector<FlagEvent> history;     // Oldest first. The last one closed it, if it is closed.
+
+  bool is_closed() const { return state >= FlagState::kWorkedOff; }
 };
 
 struct Ledger {
-  std::vector<LedgerFlag> flags;                           // Newest first.
-  std::vector<std::pair<RegionId, FlagEvent>> clearances;  // Oldest first.
+  std::vector<LedgerFlag> flags;                       // Newest first.
+  std::vector<std::pair<RegionId, FlagEvent>> events;  // Oldest first, with the region that held the dossier.
   std::vector<std::pair<RegionId, replica::VouchRecord>> vouches;
-  std::vector<RegionId> silent;  // These did not answer, so flags or clearances may be missing.
+  std::vector<RegionId> silent;  // These did not answer, so flags or events may be missing.
 
   const LedgerFlag* find(VehicleId vehicle, std::uint32_t serial) const;
+  std::size_t count(FlagState state) const;
   std::size_t open_count() const;
 };
 

@@ -1,13 +1,15 @@
 #include "console/plain_text.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
+
+#include "admin/columns.h"
 
 namespace harborline::console {
 namespace {
 
-using Row = std::vector<std::string>;
+using admin::columns;
+using admin::Row;
 
 std::string plain(const Json& value) {
   if (value.is_string()) return value.get<std::string>();
@@ -17,11 +19,6 @@ std::string plain(const Json& value) {
   return fmt::to_string(fmt::join(items, " "));
 }
 
-// Control characters would be commands to a terminal.
-std::string printable(const std::string& text) {
-  return absl::StrReplaceAll(absl::Utf8SafeCHexEscape(text), {{"\\'", "'"}, {"\\\"", "\""}, {"\\\\", "\\"}});
-}
-
 std::string utc(const Json& time_s) {
   const auto time = std::chrono::floor<std::chrono::milliseconds>(from_unix_seconds(time_s.get<double>()));
   const auto second = std::chrono::floor<std::chrono::seconds>(time);
@@ -29,27 +26,31 @@ std::string utc(const Json& time_s) {
                      (time - second).count());
 }
 
-std::string table(std::vector<Row> rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      row[column] = printable(row[column]);
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column + 1 < row.size(); ++column)
-      text += fmt::format("{:{}}  ", row[column], widths[column]);
-    text += row.back() + '\n';
-  }
-  return text;
+std::string state_of(const Json& flag) {
+  const std::string state = absl::StrReplaceAll(plain(flag["state"]), {{"_", " "}});
+  const auto last = std::find_if(flag["history"].rbegin(), flag["history"].rend(),
+                                 [&](const Json& event) { return event["event"] == flag["state"]; });
+  if (last != flag["history"].rend() && !(*last)["by"].is_null())
+    return fmt::format("{} by {}: {}", state, plain((*last)["by"]), plain((*last)["reason"]));
+  return state == "held" ? "held: " + plain(flag["held_because"]) : state;
 }
 
-std::string state_of(const Json& flag) {
-  const Json& cleared = flag["cleared"];
-  return cleared.is_null() ? "open"
-                           : fmt::format("cleared by {}: {}", plain(cleared["by"]), plain(cleared["reason"]));
+// It goes with the table, so that a copy in a file is not taken for whole.
+std::string silence_note(const Json& answer) {
+  const std::string silent = plain(answer.value("silent_regions", Json()));
+  return silent.empty() ? "" : fmt::format("Incomplete: no answer from {}.\n", silent);
+}
+
+// The objects' values, under their keys.
+std::string table_of(const Json& objects) {
+  std::vector<Row> rows(1);
+  for (const auto& item : objects.front().items()) rows.front().push_back(item.key());
+  for (const Json& object : objects) {
+    Row row;
+    for (const Json& value : object) row.push_back(value.is_null() ? "-" : plain(value));
+    rows.push_back(std::move(row));
+  }
+  return columns(std::move(rows));
 }
 
 std::string described(const Json& sighting) {
@@ -67,6 +68,7 @@ Row row_of_sample(const Json& sample) {
           described(sample["claimed"]),
           described(sample["reference"]),
           fmt::format("{} of {}", saw, witnesses.size()),
+          sample["range"].is_null() ? "-" : std::to_string(sample["occluders"].size()),
           number("sum"),
           number("pair_score"),
           number("trust")};
@@ -83,28 +85,53 @@ std::string csv_cell(const Json& value) {
 }  // namespace
 
 std::string flags_table(const Json& flags) {
-  if (flags["flags"].empty()) return "No flags.\n";
-  std::vector<Row> rows{{"flag", "time", "kind", "object", "segment", "region", "state"}};
-  for (const Json& flag : flags["flags"]) {
-    rows.push_back({plain(flag["id"]), utc(flag["t"]), plain(flag["kind"]), plain(flag["class"]),
-                    plain(flag["segment"]), plain(flag["region"]), state_of(flag)});
+  std::vector<Row> rows{{"flag", "time", "kind", "object", "make", "segment", "region", "state"}};
+  for (const char* state : kFlagStateNames) {
+    for (const Json& flag : flags["flags"]) {
+      if (flag["state"] != state) continue;
+      rows.push_back({plain(flag["id"]), utc(flag["t"]), plain(flag["kind"]), plain(flag["class"]),
+                      plain(flag["make"]), plain(flag["segment"]), plain(flag["region"]), state_of(flag)});
+    }
   }
-  return table(std::move(rows));
+  return (rows.size() > 1 ? columns(std::move(rows)) : "No flags.\n") + silence_note(flags);
+}
+
+std::string groups_table(const Json& groups) {
+  return (groups["groups"].empty() ? "No flags.\n" : table_of(groups["groups"])) + silence_note(groups);
+}
+
+std::string outcomes_table(const Json& outcomes) {
+  const std::string decision = plain(outcomes["decision"]);
+  std::vector<Row> rows;
+  for (const Json& outcome : outcomes["outcomes"]) {
+    rows.push_back(
+        {plain(outcome["flag"]), outcome["failure"].is_null()
+                                     ? decision
+                                     : fmt::format("not {}: {}", decision, plain(outcome["failure"]))});
+  }
+  return (rows.empty() ? "No open flags match.\n" : columns(std::move(rows))) + silence_note(outcomes);
 }
 
 std::string evidence_report(const Json& evidence) {
   const std::string head =
-      table({{"flag", fmt::format("{}: {} {}", plain(evidence["id"]), plain(evidence["kind"]),
-                                  plain(evidence["class"]))},
-             {"time", utc(evidence["t"])},
-             {"place", fmt::format("{}, {} on {} in {}", plain(evidence["lat"]), plain(evidence["lon"]),
-                                   plain(evidence["segment"]), plain(evidence["region"]))},
-             {"witnesses", plain(evidence["witnessed_by"])},
-             {"state", state_of(evidence)}});
-  if (evidence["evidence"].empty()) return head + "\nNo clip is kept for this flag.\n";
-  std::vector<Row> rows{{"s before", "it claimed", "witnesses saw", "seen by", "sum", "pair score", "trust"}};
+      columns({{"flag", fmt::format("{}: {} {}", plain(evidence["id"]), plain(evidence["kind"]),
+                                    plain(evidence["class"]))},
+               {"time", utc(evidence["t"])},
+               {"place", fmt::format("{}, {} on {} in {}", plain(evidence["lat"]), plain(evidence["lon"]),
+                                     plain(evidence["segment"]), plain(evidence["region"]))},
+               {"make", plain(evidence["make"])},
+               {"witnesses", plain(evidence["witnessed_by"])},
+               {"state", state_of(evidence)}});
+  if (evidence["evidence"].empty()) return head + "\nNo evidence is kept for this flag.\n";
+  std::vector<Row> rows{
+      {"s before", "it claimed", "witnesses saw", "seen by", "boxes near", "sum", "pair score", "trust"}};
   for (const Json& sample : evidence["evidence"]) rows.push_back(row_of_sample(sample));
-  return head + '\n' + table(std::move(rows));
+  return head + '\n' + columns(std::move(rows)) +
+         "\nEach look that disagrees with the witnesses adds evidence, in nats, to the sum. A high sum puts "
+         "the\n"
+         "pair under watch, and it is flagged when its score, the mean of its Beta, falls to a half. \"Boxes "
+         "near\"\n"
+         "counts the traffic on or near the vehicle's line of sight.\n";
 }
 
 std::string dossier_report(const Json& dossier) {
@@ -119,7 +146,7 @@ std::string dossier_report(const Json& dossier) {
     for (const std::string& key : pairs.front()) row.push_back(plain(pair[key]));
     pairs.push_back(std::move(row));
   }
-  return table(std::move(rows)) + (pairs.size() > 1 ? '\n' + table(std::move(pairs)) : "");
+  return columns(std::move(rows)) + (pairs.size() > 1 ? '\n' + columns(std::move(pairs)) : "");
 }
 
 std::string diagnosis_report(const Json& diagnosis) {
@@ -132,15 +159,25 @@ std::string diagnosis_report(const Json& diagnosis) {
                                                 plain(diagnosis["vehicles"]))});
   }
   coverage.push_back({"broken lines", plain(diagnosis["broken_lines"])});
-  return (faults.size() > 1 ? table(std::move(faults)) : "No faults found.\n") + '\n' +
-         table(std::move(coverage));
+  return (faults.size() > 1 ? columns(std::move(faults)) : "No faults found.\n") + '\n' +
+         columns(std::move(coverage));
 }
 
 std::string audit_csv(const Json& audit) {
-  const Row keys{"type",    "id",  "vehicle", "kind",         "class", "region",
-                 "segment", "lat", "lon",     "witnessed_by", "by",    "reason"};
+  const Row keys{"type",    "id",    "vehicle", "kind",         "class",  "region",
+                 "segment", "lat",   "lon",     "witnessed_by", "by",     "reason",
+                 "make",    "group", "state",   "subject",      "detail", "cluster_version"};
+  Json events = Json::array();
+  for (const Json& region : audit["silent_regions"]) {
+    events.push_back(
+        {{"type", "incomplete"},
+         {"t", audit["t"]},
+         {"region", region},
+         {"reason", "This region did not answer, so its flags and their events may be missing."}});
+  }
+  events.insert(events.end(), audit["events"].begin(), audit["events"].end());
   std::string text = fmt::format("time,{}\r\n", fmt::join(keys, ","));
-  for (const Json& event : audit["events"]) {
+  for (const Json& event : events) {
     text += utc(event["t"]);
     for (const std::string& key : keys) text += ',' + csv_cell(event.value(key, Json()));
     text += "\r\n";

@@ -6,10 +6,14 @@
 
 namespace harborline::console {
 
+// Held flags come first.
 std::string flags_table(const Json& flags);
+std::string groups_table(const Json& groups);
+std::string outcomes_table(const Json& outcomes);
 std::string evidence_report(const Json& evidence);
 std::string dossier_report(const Json& dossier);
 std::string diagnosis_report(const Json& diagnosis);
+// It begins with a row of the type "incomplete" for each region that did not answer.
 std::string audit_csv(const Json& audit);
 
 }  // namespace harborline::console

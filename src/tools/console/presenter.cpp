@@ -2,14 +2,34 @@
 
 #include <fmt/format.h>
 
+#include "cluster/makes.h"
+
 namespace harborline::console {
 namespace {
 
 // A float would otherwise print with a double's worth of noise.
 double rounded(double value, double scale = 1e4) { return std::round(value * scale) / scale; }
 
-Json clearance_of(const FlagEvent& act) {
-  return {{"t", unix_seconds(act.time)}, {"by", act.by}, {"reason", act.reason}};
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+Json explanation_of(HoldCause cause) {
+  constexpr std::array kExplanations{"",
+                                     "the lie adds up to ten witnessed seconds",
+                                     "a fault cut the episode short",
+                                     "the vehicle's history is unlike an honest one's of its make",
+                                     "an operator said so",
+                                     "the cluster is set to hold every flag",
+                                     "it was raised by a version that held every flag"};
+  static_assert(kExplanations.size() == raw(HoldCause::kLast) + 1);
+  return text_or_null(kExplanations[raw(cause)]);
+}
+
+// A rule's reason is the cause of its hold.
+Json event_of(const FlagEvent& event) {
+  return {{"event", name_of(event.kind)},
+          {"t", unix_seconds(event.time)},
+          {"by", text_or_null(event.by)},
+          {"reason", event.by.empty() ? explanation_of(event.hold) : Json(event.reason)}};
 }
 
 Json silent_regions(const Ledger& ledger) {
@@ -24,6 +44,26 @@ std::string text_of(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
+Json outcomes_of(FlagEventKind kind, const std::vector<Outcome>& outcomes) {
+  Json list = Json::array();
+  for (const Outcome& outcome : outcomes)
+    list.push_back({{"flag", outcome.flag}, {"failure", text_or_null(outcome.failure)}});
+  return {
+      {"decision", name_of(kind)},
+      {"failed", std::ranges::count_if(outcomes, [](const Outcome& each) { return !each.failure.empty(); })},
+      {"outcomes", std::move(list)}};
+}
+
+// A record without a group, such as a flag of 0.3.0, has those of today's enrolment.
+Json Presenter::make_and_group(VehicleId vehicle, MakeId make, GroupId group) {
+  const bool is_recorded = group != GroupId{};
+  const auto enrolment = is_recorded ? cluster::Enrolment{.group = enrolled_.group(group, vehicle),
+                                                          .make = enrolled_.make(make, vehicle)}
+                                     : registry_.find(vehicle).value_or(cluster::Enrolment{});
+  return {{"make", enrolment.make.empty() ? cluster::kDefaultMakeName : enrolment.make},
+          {"group", text_or_null(enrolment.group)}};
+}
+
 void Presenter::learn_name(VehicleId vehicle) {
   if (const auto enrolment = registry_.find(vehicle)) names_.add(enrolment->name);
 }
@@ -34,10 +74,22 @@ Json Presenter::flag(const LedgerFlag& flag) {
   std::string line;
   format_.append(flag.record, line);
   Json json = Json::parse(line);
-  const auto segment = format_.city.segment_at(flag.record.position);
-  json["segment"] = segment ? Json(format_.city.segment(*segment).name) : Json();
-  json["region"] = region_name(flag.region);
-  json["cleared"] = flag.clearance ? clearance_of(*flag.clearance) : Json();
+  if (flag.record.segment.empty()) {
+    const auto segment = format_.city.segment_at(flag.record.position);
+    json["segment"] = segment ? Json(format_.city.segment(*segment).name) : Json();
+  }
+  Json history = Json::array();
+  for (const FlagEvent& event : flag.history) history.push_back(event_of(event));
+  json.update(make_and_group(flag.record.vehicle, flag.record.make, flag.record.group));
+  json.update({{"serial", flag.record.serial},
+               {"region", region_name(flag.region)},
+               {"state", kFlagStateNames.at(raw(flag.state))},
+               {"open", !flag.is_closed()},
+               {"held", !flag.is_closed() && flag.state != FlagState::kOpen},
+               {"hold", flag.hold == HoldCause::kNone ? Json() : Json(name_of(flag.hold))},
+               {"held_because", explanation_of(flag.hold)},
+               {"cleared", flag.state == FlagState::kCleared ? history.back() : Json()},
+               {"history", history}});
   return json;
 }
 
@@ -54,10 +106,17 @@ Json Presenter::place(Vec2 position) const {
   return {{"lat", rounded(on_earth.lat, 1e7)}, {"lon", rounded(on_earth.lon, 1e7)}};
 }
 
+Json Presenter::heading(std::optional<float> on_plane_deg, Vec2 position) const {
+  if (!on_plane_deg) return nullptr;
+  const float degrees = *on_plane_deg - format_.city.plane().north_heading_deg(position);
+  return rounded(degrees - 360 * std::floor(degrees / 360), 10);
+}
+
 Json Presenter::sighting(const std::optional<Sighting>& seen) const {
   if (!seen) return nullptr;
   Json json = place(seen->position);
   json.update({{"class", name_of(seen->kind)},
+               {"heading", heading(seen->heading_deg, seen->position)},
                {"length", rounded(seen->size.length, 100)},
                {"width", rounded(seen->size.width, 100)},
                {"height", rounded(seen->size.height, 100)}});
@@ -71,8 +130,15 @@ Json Presenter::sample(const EvidenceSample& moment) {
                          {"standpoint", place(testimony.standpoint)},
                          {"saw", testimony.saw}});
   }
+  Json occluders = Json::array();
+  for (const Sighting& box : moment.occluders) occluders.push_back(sighting(box));
+  const auto if_kept = [&](const Json& value) { return moment.range_m > 0 ? value : Json(); };
   return {{"before_flag", rounded(seconds(moment.before_flag))},
           {"standpoint", place(moment.standpoint)},
+          {"heading", if_kept(heading(moment.heading_deg, moment.standpoint))},
+          {"range", if_kept(rounded(moment.range_m, 10))},
+          {"fov", if_kept(rounded(moment.fov_deg, 10))},
+          {"occluders", std::move(occluders)},
           {"claimed", sighting(moment.claimed)},
           {"reference", sighting(moment.reference)},
           {"witnesses", std::move(witnesses)},
@@ -108,6 +174,11 @@ Json Presenter::dossier(const HeldDossier& held) {
   for (const trust::Pair& each : held.dossier.pairs) pairs.push_back(pair(each));
   return {{"vehicle", registry_.name_of(held.vehicle)},
           {"group", enrolment && !enrolment->group.empty() ? Json(enrolment->group) : Json()},
+          {"make", make_and_group(held.vehicle, {}, {})["make"]},
+          {"on_trial", enrolment && (cluster_->trial_makes.contains(enrolment->identity().make) ||
+                                     cluster_->trial_groups.contains(enrolment->identity().group))},
+          {"held", stamp.held},
+          {"behind", held.dossier.behind},
           {"holder", region_name(held.holder)},
           {"trust", rounded(stamp.trust)},
           {"down_weighted", stamp.down_weighted()},
@@ -126,14 +197,23 @@ Json Presenter::dossier(const HeldDossier& held) {
 Json Presenter::audit(const Ledger& ledger) {
   std::multimap<WallTime, Json> by_time;
   for (const LedgerFlag& entry : ledger.flags) by_time.emplace(entry.record.time, flag(entry));
-  for (const auto& [region, act] : ledger.clearances) {
-    const std::string vehicle = registry_.name_of(act.vehicle);
-    Json event{{"type", "clearance"},
-               {"id", fmt::format("{}-{}", vehicle, act.serial)},
-               {"vehicle", vehicle},
-               {"region", region_name(region)}};
-    event.update(clearance_of(act));
-    by_time.emplace(act.time, std::move(event));
+  for (const auto& [region, event] : ledger.events) {
+    constexpr std::array kTypes{"clearance", "worked_off", "hold", "confirmation"};
+    const std::string vehicle = registry_.name_of(event.vehicle);
+    Json row{{"type", kTypes.at(raw(event.kind))},
+             {"id", fmt::format("{}-{}", vehicle, event.serial)},
+             {"vehicle", vehicle},
+             {"region", region_name(region)}};
+    row.update(event_of(event));
+    by_time.emplace(event.time, std::move(row));
+  }
+  for (const cluster::Act& act : cluster_->history) {
+    by_time.emplace(act.time, Json{{"type", act.kind},
+                                   {"t", unix_seconds(act.time)},
+                                   {"by", act.operator_name},
+                                   {"subject", act.subject},
+                                   {"detail", act.detail},
+                                   {"cluster_version", act.version}});
   }
   for (const auto& [region, vouch] : ledger.vouches) {
     by_time.emplace(vouch.time, Json{{"type", "vouch"},
@@ -144,7 +224,9 @@ Json Presenter::audit(const Ledger& ledger) {
   }
   Json events = Json::array();
   for (auto& [time, event] : by_time) events.push_back(std::move(event));
-  return {{"events", std::move(events)}, {"silent_regions", silent_regions(ledger)}};
+  return {{"events", std::move(events)},
+          {"t", unix_seconds(read_clocks().wall)},
+          {"silent_regions", silent_regions(ledger)}};
 }
 
 void Presenter::append(const SceneRecord& scene, std::string& out) {

@@ -3,7 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "console/desk.h"
+#include "console/decision.h"
+#include "console/enrolled_names.h"
 #include "records/log_writer.h"
 
 namespace harborline::console {
@@ -13,28 +14,36 @@ using Json = nlohmann::ordered_json;
 // Bytes that aren't UTF-8 are replaced.
 std::string text_of(const Json& json, int indent = -1);
 
+Json outcomes_of(FlagEventKind kind, const std::vector<Outcome>& outcomes);
+
 class Presenter {
  public:
-  Presenter(City city, cluster::Registry& registry) : registry_(registry), format_{std::move(city), names_} {}
+  // For one answer: it keeps the cluster file of this moment.
+  explicit Presenter(Desk& desk)
+      : cluster_(desk.client().cluster()), registry_(desk.registry()), format_{*cluster_->city, names_} {}
 
   Json flag(const LedgerFlag& flag);
   // Those of the ledger's flags that `wanted` accepts, and its silent regions.
   Json flags(const Ledger& ledger, const std::function<bool(const LedgerFlag&)>& wanted);
   Json evidence(const LedgerFlag& flag, const FlagEvidence& clip);
   Json dossier(const HeldDossier& held);
-  // Every flag, clearance and vouching, oldest first, and the silent regions.
+  // Every flag, its later events and every act of an operator, oldest first, and the silent regions.
   Json audit(const Ledger& ledger);
   // As a line of the log.
   void append(const SceneRecord& scene, std::string& out);
 
  private:
   void learn_name(VehicleId vehicle);
+  Json make_and_group(VehicleId vehicle, MakeId make, GroupId group);
   Json place(Vec2 position) const;
+  Json heading(std::optional<float> on_plane_deg, Vec2 position) const;
   Json sighting(const std::optional<Sighting>& seen) const;
   Json pair(const trust::Pair& disagreement) const;
   Json sample(const EvidenceSample& moment);
 
+  std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry& registry_;
+  EnrolledNames enrolled_{registry_};
   records::VehicleNames names_;
   records::LogFormat format_;
 };

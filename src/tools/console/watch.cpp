@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "base/error.h"
 #include "console/overview.h"
 
 namespace harborline::console {
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration kPatience = 3s;
 // Between questions to every node. Shorter shows a failure sooner, and costs the nodes more.
 constexpr Duration kStatusGap = 1s;
-// The feed announces flags, but not another operator's clearing of them.
+// The feed announces flags and their events, but not that a region has gone silent or come back.
 constexpr Duration kLedgerGap = 5s;
 // The least between two readings of the ledger, however fast flags come.
 constexpr Duration kLedgerPause = 500ms;
@@ -21,6 +22,15 @@ constexpr Duration kLoadLife = 2500ms;
 constexpr Duration kSceneLife = 1s;
 // A region stays followed this long after a browser last asked.
 constexpr Duration kInterestLife = 3s;
+
+// Flags and events never change, and come and go only at the ends.
+std::string revision_of(const Ledger& ledger, std::uint64_t cluster_version) {
+  std::string text = fmt::format("{} {} {} {} {}", cluster_version, ledger.flags.size(), ledger.events.size(),
+                                 ledger.flags.empty() ? 0 : unix_seconds(ledger.flags.front().record.time),
+                                 ledger.events.empty() ? 0 : unix_seconds(ledger.events.back().second.time));
+  for (const RegionId region : ledger.silent) text += ' ' + region_name(region);
+  return text;
+}
 
 std::jthread repeat(Duration gap, std::function<void()> task) {
   return std::jthread([gap, task = std::move(task)](const std::stop_token& stop) {
@@ -39,6 +49,7 @@ std::jthread repeat(Duration gap, std::function<void()> task) {
 Watch::Watch(const cluster::Directory& directory) : desk_(directory, kPatience), scene_feed_(directory) {
   desk_.client().subscribe({.scenes = false}, [this](NodeId, Record&& record) { hear(std::move(record)); });
   refresh_overview();
+  refresh_ledger();
   threads_.push_back(repeat(kStatusGap, [this] { refresh_overview(); }));
   threads_.push_back(repeat(kLedgerPause, [this] { refresh_ledger_if_due(); }));
   threads_.push_back(repeat(kFollowGap, [this] { follow_wanted_regions(); }));
@@ -61,6 +72,7 @@ void Watch::hear(Record&& record) {
 
 void Watch::refresh_overview() {
   const admin::Survey survey = admin::take_survey(desk_.client());
+  shut_out_ = survey.shut_out;
   std::map<RegionId, LoadRecord> loads;
   std::unique_lock lock(mutex_);
   for (const auto& [region, load] : loads_) {
@@ -77,6 +89,7 @@ Json Watch::overview() const {
   const std::scoped_lock lock(mutex_);
   Json overview = overview_;
   overview["open_flags"] = ledger_->open_count();
+  overview["held_flags"] = ledger_->count(FlagState::kHeld);
   overview["flags_revision"] = ledger_revision_;
   return overview;
 }
@@ -92,15 +105,19 @@ void Watch::refresh_ledger_if_due() {
     if (read_clocks().mono < ledger_due_) return;
     ledger_due_ = read_clocks().mono + kLedgerGap;
   }
-  refresh_ledger();
+  try {
+    refresh_ledger();
+  } catch (const Error&) {
+    shut_out_ = true;
+  }
 }
 
 void Watch::refresh_ledger() {
   const std::scoped_lock turn(ledger_turn_);
   auto ledger = std::make_shared<const Ledger>(desk_.ledger());
   const std::scoped_lock lock(mutex_);
+  ledger_revision_ = revision_of(*ledger, desk_.client().cluster()->version);
   ledger_ = std::move(ledger);
-  ++ledger_revision_;
 }
 
 void Watch::follow_wanted_regions() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <set>
 #include <thread>
 
@@ -18,6 +19,7 @@ class Watch {
 
   Desk& desk() { return desk_; }
 
+  bool is_shut_out() const { return shut_out_; }
   Json overview() const;
   std::shared_ptr<const Ledger> ledger() const;
   void refresh_ledger();
@@ -42,10 +44,11 @@ class Watch {
   void refresh_ledger_if_due();
   void follow_wanted_regions();
 
+  std::atomic<bool> shut_out_ = false;
   mutable std::mutex mutex_;
   Json overview_;
   std::shared_ptr<const Ledger> ledger_ = std::make_shared<Ledger>();
-  std::uint64_t ledger_revision_ = 0;
+  std::string ledger_revision_;  // It changes with the ledger, and with the names in it.
   Instant ledger_due_;
   std::map<RegionId, Heard<LoadRecord>> loads_;
   std::map<SegmentId, Heard<SceneRecord>> scenes_;

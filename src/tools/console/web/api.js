@@ -1,30 +1,36 @@
 // Talks to `harborline console`.
 
-const TIMEOUT_MS = 15000;
+// Deciding on many flags waits for each one's region.
+const TIMEOUT_MS = {GET: 15000, POST: 180000};
 
-// The secret comes in the address's fragment, and is moved out of sight and out of the history.
+// The secret comes in the address's fragment, and is moved out of sight and out of the history. It is kept for
+// other tabs, so that a flag's address opens in any.
 function takeSecret() {
-  if (!location.hash) return;
-  sessionStorage.setItem("secret", location.hash.slice(1));
+  if (!/^#[0-9a-f]+$/.test(location.hash)) return;
+  localStorage.setItem("secret", location.hash.slice(1));
   history.replaceState(null, "", location.pathname);
 }
 takeSecret();
 addEventListener("hashchange", takeSecret);
 
+/** The page lacks the secret, or the cluster refuses the operator's key. */
+export class Refused extends Error {}
+
 // A body makes it a POST.
-/** @param {string} path @param {object} query @param {string} [body] @returns {Promise<Response>} */
+/** @param {string} path @param {object} query @param {object} [body] @returns {Promise<Response>} */
 export async function request(path, query = {}, body = undefined) {
+  const method = body === undefined ? "GET" : "POST";
   const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {
-    method: body === undefined ? "GET" : "POST",
-    headers: {Authorization: `Bearer ${sessionStorage.getItem("secret")}`},
-    signal: AbortSignal.timeout(TIMEOUT_MS),
-    body,
+    method,
+    headers: {Authorization: `Bearer ${localStorage.getItem("secret")}`},
+    signal: AbortSignal.timeout(TIMEOUT_MS[method]),
+    body: JSON.stringify(body),
   }).catch(() => {
     throw new Error("the console's server does not answer");
   });
   if (response.ok) return response;
   const {error} = await response.json().catch(() => ({error: response.statusText}));
-  throw new Error(error);
+  throw [401, 403].includes(response.status) ? new Refused(error) : new Error(error);
 }
 
 /** @param {string} path @param {object} query */

@@ -1,26 +1,24 @@
 // Keeps the state fresh, and ties the map, the header and the panel together.
-import {get, repeat} from "./api.js";
+import {Refused, get, repeat} from "./api.js";
 import {CityMap} from "./city_map.js";
 import {nodesView, regionView, regionsView} from "./cluster_views.js";
 import {button, capitalised, choices, count, html, update, when} from "./dom.js";
 import {evidenceView} from "./evidence_view.js";
 import {figures} from "./figures.js";
-import {flagsView, vehicleView} from "./flag_views.js";
+import {FlagList} from "./flag_list.js";
+import {FlagQueue} from "./flag_queue.js";
 import {legend} from "./legend.js";
 import {MEASURES} from "./measures.js";
+import {addressOf, currentRoute, go} from "./routes.js";
 import {SceneLayer} from "./scene_layer.js";
 import {STATUS_TONES} from "./symbols.js";
 import {troubles} from "./troubles.js";
+import {vehicleView} from "./vehicle_view.js";
 
 const OVERVIEW_GAP_MS = 1000;
 const SCENE_GAP_MS = 200;
 // Scenes are asked for only this many regions, nearest the middle of the view.
 const MOST_REGIONS = 20;
-const TABS = {
-  Flags: flagsView,
-  Regions: regionsView,
-  Nodes: nodesView
-};
 
 const byId = (id) => document.getElementById(id);
 const state = {
@@ -28,37 +26,63 @@ const state = {
   ledger: null,
   measure: "Health"
 };
-let view = null;
+const map = new CityMap(byId("map"));
+const scenes = new SceneLayer(map.leaflet);
+const queue = new FlagQueue();
+const flagList = new FlagList(queue, refresh);
 
-function open(tab, next) {
-  view = next;
+// Each route's tab and view. A view has an element and refresh(state), and may have enter, leave and keys.
+const ROUTES = {
+  flags: ["Flags", () => flagList],
+  flag: ["Flags", ({id = ""}) => evidenceView(id, {queue, map, reload: refresh})],
+  vehicle: ["Flags", ({name = ""}) => vehicleView(name, addressOf("flags", queue.query))],
+  regions: ["Regions", regionsView],
+  region: ["Regions", ({name = ""}) => regionView(name, map)],
+  nodes: ["Nodes", nodesView],
+};
+const TABS = {
+  Flags: () => go("flags", queue.query),
+  Regions: () => go("regions"),
+  Nodes: () => go("nodes")
+};
+let view = null;
+let isShutOut = false;
+
+function followAddress() {
+  const route = currentRoute();
+  const [tab, viewOf] = Object.hasOwn(ROUTES, route.view) ? ROUTES[route.view] : ROUTES.flags;
+  view?.leave?.();
+  view = viewOf(route.query);
   map.choose(null);
   for (const each of byId("tabs").children) each.setAttribute("aria-selected", each.textContent === tab);
   byId("panel").replaceChildren(view.element);
+  view.enter?.(route.query);
   if (state.overview) view.refresh(state);
 }
 
-/** Where a view can send the operator. */
-const go = {
-  tab: (name) => open(name, TABS[name](go)),
-  vehicle: (name) => open("Flags", vehicleView(go, name)),
-  flag(flag) {
-    open("Flags", evidenceView(go, flag, map.city));
-    map.showFlag(flag);
-  },
-  region(index) {
-    open("Regions", regionView(go, index));
-    map.showRegion(index);
-  },
-  reload: () => refresh(),
-};
+function onKey(event) {
+  if (event.ctrlKey || event.metaKey || event.altKey) return;
+  if (event.target.matches("textarea, select, [type=search]")) {
+    if (event.key !== "Escape") return;
+    event.target.blur();
+  } else if (Object.hasOwn(view.keys ?? {}, event.key)) {
+    view.keys[event.key]();
+  } else {
+    return;
+  }
+  event.preventDefault();
+}
 
-const map = new CityMap(byId("map"), go);
-const scenes = new SceneLayer(map.leaflet);
-
+// One who is refused sees the cause, and nothing of what the page held.
 function showAlert(error) {
+  if (isShutOut && !error) return location.reload();
+  if (error instanceof Refused) {
+    isShutOut = true;
+    for (const id of ["figures", "panel", "operator"]) byId(id).replaceChildren();
+    document.querySelector("main").hidden = true;
+  }
   byId("alert").hidden = !error;
-  byId("alert").textContent = error ? `Not live: ${error.message}.` : "";
+  byId("alert").textContent = error ? `${isShutOut ? "No access" : "Not live"}: ${error.message}.` : "";
   document.body.classList.toggle("cut-off", Boolean(error));
 }
 
@@ -69,12 +93,13 @@ async function refresh() {
   map.paint(overview.regions, state.measure);
   if (changed("flags_revision")) {
     state.ledger = await get("flags");
+    queue.hear(state.ledger.flags);
     map.setFlags(state.ledger.flags);
   }
   state.overview = overview;
   showAlert(null);
-  byId("figures").replaceChildren(...figures(overview));
-  update(byId("troubles"), ...troubles(go, overview));
+  byId("figures").replaceChildren(...figures(overview, state.ledger));
+  update(byId("troubles"), ...troubles(overview));
   byId("clock").textContent = when(Date.now() / 1000);
   byId("operator").textContent = `Signed in as ${overview.operator}`;
   view.refresh(state);
@@ -103,7 +128,7 @@ async function refreshScenes() {
 
 const showLegend = () => byId("legend").replaceChildren(...legend(state.measure, map.showsScenes));
 
-byId("tabs").append(...Object.keys(TABS).map((name) => button(name, () => go.tab(name), {role: "tab"})));
+byId("tabs").append(...Object.entries(TABS).map(([name, open]) => button(name, open, {role: "tab"})));
 byId("measures").append(...choices(Object.keys(MEASURES), state.measure, (measure) => {
   state.measure = measure;
   map.paint(undefined, measure);
@@ -114,10 +139,12 @@ byId("whole-city").addEventListener("click", () => map.showWholeCity());
 map.leaflet.on("zoomend", showLegend);
 map.leaflet.on("click", ({containerPoint}) => {
   const vehicle = scenes.vehicleAt(containerPoint);
-  if (vehicle) go.vehicle(vehicle);
+  if (vehicle) go("vehicle", {name: vehicle});
 });
+addEventListener("hashchange", followAddress);
+addEventListener("keydown", onKey);
 
 showLegend();
-go.tab("Flags");
+followAddress();
 repeat(OVERVIEW_GAP_MS, refresh, showAlert);
 repeat(SCENE_GAP_MS, refreshScenes, () => scenes.show([]));

@@ -1,7 +1,8 @@
 // The city on Leaflet: buildings, roads coloured by region, and open flags.
-import {colour, count, html} from "./dom.js";
+import {amount, colour, html} from "./dom.js";
 import {bandOf} from "./measures.js";
-import {ROAD_WIDTH_M} from "./symbols.js";
+import {go} from "./routes.js";
+import {ROAD_WIDTH_M, isRoad} from "./symbols.js";
 
 // From this zoom, at about two metres a pixel, the live scene shows.
 const SCENE_ZOOM = 16;
@@ -25,11 +26,9 @@ export class CityMap {
   #measure = "Health";
   /** A region's index or a flag's id, which stands out. */
   #chosen = null;
-  #go;
 
-  /** @param {HTMLElement} element @param {{region: Function, flag: Function}} go */
-  constructor(element, go) {
-    this.#go = go;
+  /** @param {HTMLElement} element */
+  constructor(element) {
     const options =
       {zoomControl: false, attributionControl: false, zoomSnap: 0.25, maxZoom: 21, preferCanvas: true};
     this.leaflet = L.map(element, {renderer: L.canvas({tolerance: 5}), ...options}).setView([0, 0], 2);
@@ -51,6 +50,7 @@ export class CityMap {
     for (const group of [this.#ground, this.#buildings, this.#asphalt]) group.clearLayers();
     this.#regions.clear();
     for (const {geometry, properties} of city.features) {
+      if (!isRoad({geometry, properties}) && geometry.type !== "Polygon") continue;
       const points = L.GeoJSON.coordsToLatLngs(
         geometry.coordinates, geometry.type === "Polygon" ? 1 : 0, ([lon, lat]) => this.#onMap({lat, lon}));
       if (geometry.type === "Polygon") {
@@ -78,14 +78,16 @@ export class CityMap {
       const state = this.#states[index];
       return html("div", {}, html("b", {}, `r${index} · ${name}`),
         html("div", {class: "muted"},
-          `${bandOf("Health", state).label} · ${count(state.reports)} reports/s · ${
-            count(state.slowest_answer_ms)} ms`));
+          `${bandOf("Health", state).label} · ${
+            state.reports === null
+              ? "load unknown"
+              : `${amount(state.reports, "reports/s")} · ${amount(state.slowest_answer_ms, "ms")}`}`));
     };
     L.polyline(points, {lineCap: "butt"})
       .bindTooltip(describe, {sticky: true, direction: "top", offset: [0, -8]})
       .on("mouseover", () => this.showsScenes || this.#regions.get(index).setStyle({weight: 9, opacity: 1}))
       .on("mouseout", () => this.#styleRoads(index))
-      .on("click", () => this.showsScenes || this.#go.region(index))
+      .on("click", () => this.showsScenes || go("region", {name: `r${index}`}))
       .addTo(this.#regions.get(index));
   }
 
@@ -127,7 +129,7 @@ export class CityMap {
 
   /** @param {object[]} flags */
   setFlags(flags) {
-    const open = new Map(flags.filter((flag) => !flag.cleared).map((flag) => [flag.id, flag]));
+    const open = new Map(flags.filter((flag) => flag.open).map((flag) => [flag.id, flag]));
     for (const [id, pin] of this.#pins) {
       if (open.delete(id)) continue;
       pin.remove();
@@ -138,7 +140,7 @@ export class CityMap {
         L.marker(this.#onMap(flag), {icon: PIN, keyboard: false, alt: flag.id})
           .bindTooltip(
             html("span", {}, `${flag.id}: ${flag.kind} ${flag.class}`), {direction: "top", offset: [0, -16]})
-          .on("click", () => this.#go.flag(flag))
+          .on("click", () => go("flag", {id: flag.id}))
           .addTo(this.leaflet));
     }
   }

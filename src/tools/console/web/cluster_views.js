@@ -1,8 +1,8 @@
-// The panel's views of regions and nodes. A view is an element, and a function that refreshes it from the
-// state.
-import {button, count, facts, html, pill, update} from "./dom.js";
-import {flagRow} from "./flag_views.js";
+// The panel's views of regions and nodes.
+import {amount, backButton, count, facts, html, link, percent, pill, update} from "./dom.js";
+import {flagRow} from "./flag_words.js";
 import {MEASURES, bandOf} from "./measures.js";
+import {addressOf} from "./routes.js";
 
 const NODE_STATES = {
   silent: ["No answer", "bad"],
@@ -18,41 +18,53 @@ function healthPill(region) {
   return pill(band.label, band.tone);
 }
 
-function tableView(headings, rowsOf) {
+function tableOf(headings) {
   const body = html("tbody");
   const head = html("thead", {}, html("tr", {}, ...headings.map((heading) => html("th", {}, heading))));
-  const refresh = (state) => update(
-    body, ...rowsOf(state).map((cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)))));
-  return {element: html("table", {}, head, body), refresh};
+  const fill = (rows) =>
+    update(body, ...rows.map((cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)))));
+  return {element: html("table", {}, head, body), fill};
 }
 
-function regionRow(go, index, region) {
-  const name = button(region.region, () => go.region(index), {class: "link"});
-  const slowest =
-    html("span", {class: bandOf("Latency", region).tone}, `${count(region.slowest_answer_ms)} ms`);
-  return [name, healthPill(region), region.leader ?? "–", count(region.reports), slowest];
-}
+const regionRow = (region) => [
+  link(region.region, addressOf("region", {name: region.region})), healthPill(region), region.leader ?? "–",
+  count(region.reports), html("span", {class: bandOf("Latency", region).tone}, amount(region.slowest_answer_ms, "ms"))
+];
 
 /** The worst come first, by the measure that colours the map. */
-export function regionsView(go) {
-  return tableView(["Region", "Health", "Leader", "Reports/s", "Slowest"], ({overview, measure}) => {
-    const severity = ([, region]) => MEASURES[measure].indexOf(bandOf(measure, region));
-    const worstFirst = [...overview.regions.entries()].sort((a, b) => severity(b) - severity(a));
-    return worstFirst.map(([index, region]) => regionRow(go, index, region));
-  });
+export function regionsView() {
+  const table = tableOf(["Region", "Health", "Leader", "Reports/s", "Slowest"]);
+  const refresh = ({overview, measure}) => {
+    const severity = (region) => MEASURES[measure].indexOf(bandOf(measure, region));
+    table.fill(overview.regions.toSorted((a, b) => severity(b) - severity(a)).map(regionRow));
+  };
+  return {element: html("div", {class: "body"}, table.element), refresh};
 }
 
 function nodeRow(node) {
-  const state = html("span", {title: node.silence}, pill(...NODE_STATES[node.state]));
-  if (node.state === "silent") return [node.node, state, "–", "–", "–"];
-  return [node.node, state, node.serving, node.replicas, `${count(node.clock_offset_ms)} ms`];
+  const state = pill(...NODE_STATES[node.state]);
+  if (node.state === "silent") return [node.node, state, "–", "–", "–", "–"];
+  return [node.node, state, node.software, node.serving, percent(node.null_trust).replace("unknown", "–"),
+    amount(node.clock_offset_ms, "ms")];
 }
+
+const adviceCard = ({node, advice}) => html("div", {class: "receipt"}, html("b", {class: "bad"}, node),
+  facts([["What", advice.what], ["Next", advice.next], ["To do", advice.action]]));
 
 /** The worst come first. */
 export function nodesView() {
+  const advice = html("div", {class: "pad"});
+  const table = tableOf(["Node", "State", "Software", "Serves", "Null trust", "Clock"]);
+  const models = tableOf(["Make", "Sensor model", "Version", "Vehicles", "Trial"]);
   const rank = (node) => Object.keys(NODE_STATES).indexOf(node.state);
-  return tableView(["Node", "State", "Serves", "Replicas", "Clock off"],
-    ({overview}) => [...overview.nodes].sort((a, b) => rank(a) - rank(b)).map(nodeRow));
+  const refresh = ({overview}) => {
+    const nodes = overview.nodes.toSorted((a, b) => rank(a) - rank(b));
+    update(advice, ...nodes.filter((node) => node.advice).map(adviceCard));
+    table.fill(nodes.map(nodeRow));
+    models.fill(overview.makes.map(
+      ({make, model, version, vehicles, on_trial: onTrial}) => [make, model, version, count(vehicles), onTrial ? "yes" : "no"]));
+  };
+  return {element: html("div", {class: "body"}, advice, table.element, models.element), refresh};
 }
 
 const replicaPill = ({node, ready}) => (ready ? pill(node, "good") : pill(`${node} missing`, "bad"));
@@ -60,28 +72,37 @@ const replicaPill = ({node, ready}) => (ready ? pill(node, "good") : pill(`${nod
 const regionFacts = (region) => facts([
   ["Leader", region.leader ?? "none"],
   ["Replicas", html("span", {class: "bar wrapping"}, ...region.replicas.map(replicaPill))],
-  ["Vehicles held", count(region.dossiers)],
-  ["Reports", `${count(region.reports)} a second`],
-  ["Refused", `${count(region.refused)} a second`],
-  ["Slowest answer", `${region.slowest_answer_ms.toFixed(1)} ms`],
+  ["Vehicles judged", count(region.dossiers)],
+  ["Reports", amount(region.reports, "a second")],
+  ["Refused", amount(region.refused, "a second")],
+  ["Slowest answer", amount(region.slowest_answer_ms, "ms")],
   ["Pairs in view", count(region.pairs)],
   ["Sums above zero", count(region.sums)],
   ["Second-tier pairs", count(region.second_tier)],
 ]);
 
-/** @param {number} index */
-export function regionView(go, index) {
+/** @param {string} name @param {import("./city_map.js").CityMap} map */
+export function regionView(name, map) {
   const details = html("div", {class: "pad"});
   const flags = html("div");
+  let isOnMap = false;
   const refresh = ({overview, ledger}) => {
+    const index = overview.regions.findIndex(({region}) => region === name);
+    if (index < 0) return update(details, html("p", {class: "empty"}, `There is no region ${name}.`));
+    if (!isOnMap) map.showRegion(index);
+    isOnMap = true;
     const region = overview.regions[index];
     update(details,
-      html("div", {class: "bar"}, button("‹", () => go.tab("Regions"), {"aria-label": "Back"}),
-        html("h2", {class: "grow"}, `Region ${region.region}`), healthPill(region)),
+      html("div", {class: "bar"}, backButton(addressOf("regions")), html("h2", {class: "grow"}, `Region ${name}`),
+        healthPill(region)),
+      ...region.alarms.map((alarm) => html("p", {class: "receipt bad"}, alarm)),
       ...region.troubles.map((trouble) => html("p", {class: "receipt caution"}, trouble)),
       regionFacts(region));
-    const raisedHere = ledger.flags.filter((flag) => flag.region === region.region && !flag.cleared);
-    update(flags, ...raisedHere.map((flag) => flagRow(go, flag)));
+    update(flags, ...ledger.flags.filter((flag) => flag.region === name && flag.open).map(flagRow));
   };
-  return {element: html("div", {}, details, flags), refresh};
+  return {
+    element: html("div", {class: "body"}, details, flags),
+    refresh,
+    keys: {Escape: () => location.assign(addressOf("regions"))}
+  };
 }

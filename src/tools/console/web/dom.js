@@ -25,6 +25,16 @@ export function svg(tag, attributes = {}, ...children) {
 export const button = (label, onclick, attributes = {}) =>
   html("button", {type: "button", onclick, ...attributes}, label);
 
+/** @param {string} label @param {string} href */
+export const link = (label, href) => html("a", {class: "link", href}, label);
+
+/** @param {string} address */
+export const backButton = (address) => button("‹", () => location.assign(address), {"aria-label": "Back", title: "Esc"});
+
+/** @param {string} text */
+export const problem = (text) =>
+  html("p", {class: "receipt bad", role: "alert"}, `${capitalised(text)}${text.endsWith(".") ? "" : "."}`);
+
 /** @param {string} label @param {string} tone */
 export const pill = (label, tone) => html("span", {class: `pill ${tone}`}, label);
 
@@ -32,11 +42,16 @@ export const pill = (label, tone) => html("span", {class: `pill ${tone}`}, label
 export const facts = (rows) => html(
   "dl", {class: "facts"}, ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
 
+/** @param {HTMLElement[]} buttons @param {string} label */
+export function press(buttons, label) {
+  for (const each of buttons) each.setAttribute("aria-pressed", each.textContent === label);
+}
+
 // Buttons of which one is pressed.
 /** @param {string[]} labels @param {string} first @param {(label: string) => void} onChoice */
 export function choices(labels, first, onChoice) {
   const buttons = labels.map((label) => button(label, () => {
-    for (const other of buttons) other.setAttribute("aria-pressed", other.textContent === label);
+    press(buttons, label);
     onChoice(label);
   }, {"aria-pressed": label === first}));
   return buttons;
@@ -73,8 +88,17 @@ export function freshContext(canvas, width = canvas.clientWidth, height = canvas
   return context;
 }
 
-/** @param {number} value */
-export const count = (value) => Math.round(value).toLocaleString("en");
+/** @param {number | null} value */
+export const count = (value) => (value === null ? "unknown" : Math.round(value).toLocaleString("en"));
+
+/** @param {number | null} value @param {string} unit */
+export const amount = (value, unit) => (value === null ? "unknown" : `${count(value)} ${unit}`);
+
+/** @param {number} total @param {string} noun */
+export const counted = (total, noun) => `${count(total)} ${noun}${total === 1 ? "" : "s"}`;
+
+/** @param {number | null} share */
+export const percent = (share) => (share === null ? "unknown" : `${(100 * share).toFixed(1)}%`);
 
 /** @param {string} text */
 export const capitalised = (text) => text[0].toUpperCase() + text.slice(1);

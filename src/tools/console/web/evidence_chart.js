@@ -4,9 +4,26 @@ import {html, svg} from "./dom.js";
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [400, 112, 24, 374, 6, 94];
 
 const SERIES = [
-  {field: "sum", label: "Cumulative sum", tone: "caution"},
-  {field: "pair_score", label: "Pair score", tone: "witness"},
-  {field: "trust", label: "Trust", tone: "suspect"},
+  {
+    field: "sum",
+    label: "Cumulative sum",
+    tone: "caution",
+    meaning: "Each look that disagrees with the witnesses adds evidence, in nats (right axis): more if honest sensors " +
+      "of this make rarely err so in such a view. A high sum only puts the pair under watch."
+  },
+  {
+    field: "pair_score",
+    label: "Pair score",
+    tone: "witness",
+    meaning: "The mean of the watched pair's Beta. That evidence pulls it down, and at a half (the dashed line) the " +
+      "pair is flagged."
+  },
+  {
+    field: "trust",
+    label: "Trust",
+    tone: "suspect",
+    meaning: "The vehicle's weight in scenes. Under a half it is down-weighted, and is no witness."
+  },
 ];
 
 /**
@@ -43,8 +60,9 @@ export function evidenceChart(samples) {
     for (const end of ["x1", "x2"]) cursor.setAttribute(end, x(sample));
     readings.replaceChildren(
       ...SERIES
-        .map(({field, label, tone}) => html("span", {class: tone}, `${label} ${sample[field].toFixed(2)}`))
-        .reverse());
+        .map(({field, label, tone}) => html("span", {class: tone}, `${label} ${sample[field].toFixed(2)}`)));
   };
-  return {element: html("div", {}, readings, chart), point};
+  const meanings = SERIES.map(
+    ({label, tone, meaning}) => html("p", {class: "muted key"}, html("span", {class: tone}, `${label}. `), meaning));
+  return {element: html("div", {}, readings, chart, ...meanings), point};
 }

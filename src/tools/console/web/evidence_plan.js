@@ -1,17 +1,34 @@
-// One moment of a flag's evidence from above: who stood where, and who saw what.
+// One moment of a flag's evidence from above: who stood where, who saw what, and what might have been in the way.
 import {colour, freshContext, html} from "./dom.js";
-import {ROAD_WIDTH_M, drawDisc, drawLabel, offsetOf} from "./symbols.js";
+import {ROAD_WIDTH_M, drawDisc, drawLabel, isRoad, offsetOf} from "./symbols.js";
 
-const BORDER_PX = 26;
+const BORDER_PX = 30;
 const LEAST_SPAN_M = 30;
 const SURROUNDINGS_M = 600;
+const LEAST_BOX_PX = 7;
+const LONGEST_SCALE_PX = 90;
 
 const outlineOf = ({geometry}) =>
   (geometry.type === "Polygon" ? geometry.coordinates[0] : geometry.coordinates);
 
+// A canvas's angles run clockwise from east.
+const angleOf = (heading) => ((heading - 90) * Math.PI) / 180;
+
+function key(flag) {
+  const entry = (tone, text) => html("span", {class: tone}, text);
+  const hasView = flag.evidence.some((sample) => sample.range !== null);
+  return html("p", {class: "muted key"},
+    entry("suspect", hasView ? "▲ the vehicle, its field of view and its claim" : "● the vehicle and its claim"), " ",
+    entry("witness", "● witnesses"), " ", entry("good", "■ what they saw"), " ",
+    hasView && entry("warning", "■ traffic near its line of sight"),
+    " A line is dotted from one that reported nothing there.",
+    !hasView && " Its view and the traffic around it were not kept with this flag.");
+}
+
 export class EvidencePlan {
-  element = html("canvas",
+  #canvas = html("canvas",
     {class: "plan", role: "img", "aria-label": "The vehicle, its witnesses and the disputed object"});
+  element;
   #flag;
   #ground;
   #low;
@@ -19,6 +36,7 @@ export class EvidencePlan {
 
   /** @param {object} flag With its evidence. @param {object} city GeoJSON */
   constructor(flag, city) {
+    this.element = html("div", {}, this.#canvas, key(flag));
     this.#flag = flag;
     const places = flag.evidence.flatMap((sample) => [sample.standpoint, sample.claimed, sample.reference,
                                            ...sample.witnesses.map((witness) => witness.standpoint)]);
@@ -27,73 +45,118 @@ export class EvidencePlan {
     this.#high = [0, 1].map((axis) => Math.max(...offsets.map((offset) => offset[axis])));
     this.#ground = city.features
                      .map((feature) => ({
-                       isRoad: feature.geometry.type !== "Polygon",
+                       kind: isRoad(feature) ? "road" : feature.geometry.type,
                        points: outlineOf(feature).map(([lon, lat]) => offsetOf({lat, lon}, flag))
                      }))
-                     .filter(({isRoad, points}) =>
-                               isRoad || points.some((point) => Math.hypot(...point) < SURROUNDINGS_M));
+                     .filter(({kind, points}) =>
+                               kind === "road" || points.some((point) => Math.hypot(...point) < SURROUNDINGS_M));
   }
 
   /** @param {object} sample */
   draw(sample) {
-    const context = freshContext(this.element);
-    const size = [this.element.clientWidth, this.element.clientHeight];
+    const context = freshContext(this.#canvas);
+    const size = [this.#canvas.clientWidth, this.#canvas.clientHeight];
     const scale = Math.min(...size.map((pixels, axis) => (pixels - 2 * BORDER_PX) /
         Math.max(LEAST_SPAN_M, this.#high[axis] - this.#low[axis])));
     const fromMiddle = (offset, axis) => (offset[axis] - (this.#low[axis] + this.#high[axis]) / 2) * scale;
     const pixel = (offset) =>
       ({x: size[0] / 2 + fromMiddle(offset, 0), y: size[1] / 2 - fromMiddle(offset, 1)});
     const at = (place) => pixel(offsetOf(place, this.#flag));
+    const suspect = at(sample.standpoint);
     this.#drawGround(context, pixel, scale);
+    if (sample.range !== null) drawFieldOfView(context, suspect, sample, scale);
 
     const target = at(sample.reference ?? sample.claimed ?? this.#flag);
-    const onlookers = [
-      ...sample.witnesses.map((witness) => ({...witness, tone: "witness", target})),
-      {
-        vehicle: this.#flag.vehicle,
-        standpoint: sample.standpoint,
-        saw: sample.claimed !== null,
-        tone: "suspect",
-        target: sample.claimed ? at(sample.claimed) : target
-      },
-    ];
-    for (const onlooker of onlookers) drawSightLine(context, at(onlooker.standpoint), onlooker);
-    const radius = (sighting) => Math.max(6, (sighting.length * scale) / 2);
-    if (sample.reference) drawDisc(context, at(sample.reference), radius(sample.reference), {fill: "good"});
-    if (sample.claimed)
-      drawDisc(context, at(sample.claimed), radius(sample.claimed) + 2, {stroke: "suspect", dash: [4, 3]});
-    for (const {standpoint, vehicle, tone} of onlookers) {
-      const place = at(standpoint);
-      drawDisc(context, place, 4.5, {fill: tone, stroke: "ground"});
-      drawLabel(context, {x: place.x, y: place.y + (place.y > target.y ? 17 : -9)}, vehicle, tone);
+    for (const box of sample.occluders) drawBox(context, at(box), box, scale, "warning");
+    for (const {standpoint, saw} of sample.witnesses) drawSightLine(context, at(standpoint), target, saw, "witness");
+    drawSightLine(context, suspect, sample.claimed ? at(sample.claimed) : target, sample.claimed !== null, "suspect");
+    if (sample.reference) drawBox(context, target, sample.reference, scale, "good");
+    if (sample.claimed) drawBox(context, at(sample.claimed), sample.claimed, scale, "suspect");
+
+    const label = ({x, y}, name, tone) => drawLabel(context, {x, y: y + (y > target.y ? 19 : -11)}, name, tone);
+    for (const {standpoint, vehicle} of sample.witnesses) {
+      drawDisc(context, at(standpoint), 4.5, {fill: "witness", stroke: "ground"});
+      label(at(standpoint), vehicle, "witness");
     }
+    if (sample.range === null) drawDisc(context, suspect, 4.5, {fill: "suspect", stroke: "ground"});
+    else drawArrow(context, suspect, sample.heading);
+    label(suspect, this.#flag.vehicle, "suspect");
+    drawScale(context, size, scale);
   }
 
   #drawGround(context, pixel, scale) {
-    Object.assign(context, {
-      fillStyle: colour("building"),
-      strokeStyle: colour("asphalt"),
-      lineWidth: ROAD_WIDTH_M * scale,
-      lineCap: "round"
-    });
-    for (const {isRoad, points} of this.#ground) {
-      context.beginPath();
-      for (const {x, y} of points.map(pixel)) context.lineTo(x, y);
-      if (isRoad) context.stroke();
-      else context.fill();
+    context.save();
+    Object.assign(context, {fillStyle: colour("building"), lineCap: "round"});
+    for (const wanted of ["road", "Polygon", "LineString"]) {
+      context.strokeStyle = colour(wanted === "road" ? "asphalt" : "idle");
+      context.lineWidth = wanted === "road" ? ROAD_WIDTH_M * scale : 1;
+      for (const {points} of this.#ground.filter(({kind}) => kind === wanted)) {
+        context.beginPath();
+        for (const {x, y} of points.map(pixel)) context.lineTo(x, y);
+        if (wanted === "Polygon") context.fill();
+        context.stroke();
+      }
     }
-    context.lineCap = "butt";
+    context.restore();
   }
 }
 
-// Solid from one that reported the object, and dotted from one that reported nothing there.
-function drawSightLine(context, from, {saw, tone, target}) {
+// Fills the path faintly, and outlines it.
+function tint(context, tone, fillAlpha, strokeAlpha) {
+  Object.assign(context, {fillStyle: colour(tone), strokeStyle: colour(tone), lineWidth: 1.25, globalAlpha: fillAlpha});
+  context.fill();
+  context.globalAlpha = strokeAlpha;
+  context.stroke();
+  context.globalAlpha = 1;
+}
+
+function drawFieldOfView(context, at, {heading, range, fov}, scale) {
+  context.beginPath();
+  if (fov < 360) context.moveTo(at.x, at.y);
+  context.arc(at.x, at.y, range * scale, angleOf(heading - fov / 2), angleOf(heading + fov / 2));
+  context.closePath();
+  tint(context, "suspect", 0.06, 0.5);
+}
+
+// One with no known heading is a disc.
+function drawBox(context, at, {length, width, heading}, scale, tone) {
+  const [long, wide] = [length, width].map((metres) => Math.max(LEAST_BOX_PX, metres * scale));
   context.save();
-  Object.assign(context, {strokeStyle: colour(tone), lineWidth: 1.25, globalAlpha: 0.8});
+  context.translate(at.x, at.y);
+  context.rotate(angleOf(heading ?? 0));
+  context.beginPath();
+  if (heading === null) context.arc(0, 0, long / 2, 0, 2 * Math.PI);
+  else context.rect(-long / 2, -wide / 2, long, wide);
+  tint(context, tone, 0.45, 1);
+  context.restore();
+}
+
+function drawArrow(context, at, heading) {
+  context.save();
+  context.translate(at.x, at.y);
+  context.rotate(angleOf(heading));
+  context.beginPath();
+  for (const [x, y] of [[10, 0], [-6, 6], [-3, 0], [-6, -6]]) context.lineTo(x, y);
+  context.closePath();
+  tint(context, "suspect", 1, 1);
+  context.restore();
+}
+
+function drawSightLine(context, from, to, saw, tone) {
   context.setLineDash(saw ? [] : [2, 4]);
   context.beginPath();
   context.moveTo(from.x, from.y);
-  context.lineTo(target.x, target.y);
-  context.stroke();
-  context.restore();
+  context.lineTo(to.x, to.y);
+  tint(context, tone, 0, 0.8);
+  context.setLineDash([]);
+}
+
+function drawScale(context, [width, height], scale) {
+  const metres = [200, 100, 50, 20, 10, 5, 2].find((length) => length * scale <= LONGEST_SCALE_PX) ?? 1;
+  const [left, right, bottom] = [10, 10 + metres * scale, height - 8];
+  context.beginPath();
+  for (const [x, y] of [[left, bottom - 4], [left, bottom], [right, bottom], [right, bottom - 4]]) context.lineTo(x, y);
+  tint(context, "text", 0, 1);
+  drawLabel(context, {x: (left + right) / 2, y: bottom - 5}, `${metres} m`, "text");
+  drawLabel(context, {x: width - 18, y: 16}, "N ↑", "muted");
 }

@@ -1,123 +1,102 @@
-// The panel's view of one flag: its clip of evidence, and the form that clears it.
-import {get, request} from "./api.js";
-import {button, capitalised, html, update, when} from "./dom.js";
-import {evidenceChart} from "./evidence_chart.js";
-import {EvidencePlan} from "./evidence_plan.js";
-import {problem, statePill, titleOf} from "./flag_views.js";
-import {offsetOf} from "./symbols.js";
+// The panel's view of one flag: its evidence, what has become of it, and the form that decides it.
+import {get} from "./api.js";
+import {DecisionForm, offerFor} from "./decision_form.js";
+import {backButton, button, capitalised, count, html, link, problem, update, when} from "./dom.js";
+import {showClip} from "./evidence_clip.js";
+import {STATES, statePill, titleOf} from "./flag_words.js";
+import {addressOf, go} from "./routes.js";
 
-const PLAYBACK_STEP_MS = 100;
+const RETRY_MS = 2000;
 
-function account(title, tone, sighting, remark) {
-  const what = sighting
-    ? `${capitalised(sighting.class)}, ${sighting.length.toFixed(1)} × ${sighting.width.toFixed(1)} m`
-    : "Nothing there";
-  return html(
-    "div", {}, html("h3", {}, title), html("b", {class: tone}, what), html("span", {class: "muted"}, remark));
-}
+/** @type {Map<string, DecisionForm>} By flag, so that a half-typed reason survives a look at another. */
+const forms = new Map();
 
-function accountsOf(flag, {claimed, reference, witnesses, standpoint}) {
-  const metres = (a, b) => Math.hypot(...offsetOf(a, b)).toFixed(1);
-  const remark = claimed && reference ? `${metres(claimed, reference)} m from theirs`
-                                      : `from ${metres(standpoint, claimed ?? reference ?? flag)} m away`;
-  return [
-    account("It claimed", "suspect", claimed, remark),
-    account("Its witnesses saw", "good", reference,
-      `${witnesses.filter((witness) => witness.saw).length} of ${witnesses.length} report an object`),
+const receipt = ({event, by, t, reason}) => html("div", {class: "receipt"},
+  html("h3", {}, `${STATES[event].label}${by ? ` by ${by}` : ""} at ${when(t)}`), reason && html("p", {}, reason));
+
+const standing = (flag) => html("p", {class: "muted"},
+  flag.open && flag.held_because ? `Held because ${flag.held_because}. ` : "", STATES[flag.state].meaning);
+
+function heading(flag) {
+  const matching = (text) => link(text, addressOf("flags", {search: text, show: "All"}));
+  const parts = [
+    link(flag.vehicle, addressOf("vehicle", {name: flag.vehicle})), `flag ${flag.serial}`, when(flag.t),
+    flag.make !== "default" && matching(flag.make), matching(flag.segment ?? flag.region)
   ];
+  return html("div", {}, html("div", {class: "bar"}, html("h2", {class: "grow"}, titleOf(flag)), statePill(flag)),
+    html("span", {class: "muted"}, ...parts.filter(Boolean).flatMap((part) => [" · ", part]).slice(1)));
 }
 
-function showClip(parent, flag, city) {
-  const samples = flag.evidence;
-  if (samples.length === 0)
-    return parent.replaceChildren(html("p", {class: "muted"}, "No clip is kept for this flag."));
-  const plan = new EvidencePlan(flag, city);
-  const chart = evidenceChart(samples);
-  const accounts = html("div", {class: "accounts"});
-  const moment = html("span", {class: "muted"});
-  const slider = html("input", {
-    type: "range",
-    class: "grow",
-    min: 0,
-    max: samples.length - 1,
-    value: samples.length - 1,
-    "aria-label": "Moment",
-    oninput: () => show()
-  });
-  const show = () => {
-    const sample = samples[slider.valueAsNumber];
-    plan.draw(sample);
-    chart.point(sample);
-    accounts.replaceChildren(...accountsOf(flag, sample));
-    moment.textContent = `${sample.before_flag.toFixed(1)} s before`;
-  };
-  const play = button("Replay", async () => {
-    play.disabled = true;
-    for (let index = 0; index < samples.length && play.isConnected; ++index) {
-      slider.value = index;
-      show();
-      await new Promise((resolve) => setTimeout(resolve, PLAYBACK_STEP_MS));
+/** Clearing takes all of a vehicle's flags, so it is offered on the latest. */
+function offerOn(flag, flags) {
+  const open = flags.filter((other) => other.vehicle === flag.vehicle && other.open).sort((a, b) => b.serial - a.serial);
+  const later = flag.open && open[0]?.serial > flag.serial ? open[0] : null;
+  const earlier = open.filter(({serial}) => serial < flag.serial).map(({id}) => id);
+  const cleared = flag.open && !later ? [flag.id, ...earlier] : [];
+  const remark = later ? ["To clear it, review the later flag ", link(later.id, addressOf("flag", {id: later.id})), "."]
+    : cleared.length > 1 ? [`Clearing it also clears ${earlier.join(", ")}.`]
+                         : [];
+  return {offer: {...offerFor([flag]), cleared}, remark};
+}
+
+/** @param {string} id @param {{queue: object, map: object, reload: Function}} app */
+export function evidenceView(id, {queue, map, reload}) {
+  if (!forms.has(id)) forms.set(id, new DecisionForm(reload));
+  const form = forms.get(id);
+  const listAddress = addressOf("flags", queue.query);
+  const step = (by) => queue.beside(id, by) && go("flag", {id: queue.beside(id, by)});
+  const previous = button("Previous", () => step(-1), {title: "k"});
+  const next = button("Next", () => step(1), {title: "j"});
+  const place = html("span", {class: "grow muted"});
+  const head = html("div", {class: "stack"});
+  const clip = html("div", {class: "stack"}, html("p", {class: "muted"}, "Fetching the evidence…"));
+  const remarks = html("div");
+  let fetched = null;
+  let fetchAt = 0;
+  let isOnMap = false;
+  queue.current = id;
+
+  const fetchEvidence = async (state) => {
+    fetchAt = Infinity;
+    try {
+      fetched = await get("evidence", {flag: id});
+    } catch (error) {
+      fetchAt = performance.now() + RETRY_MS;
+      return update(clip, problem(`${capitalised(error.message)}. Trying again`));
     }
-    play.disabled = false;
-  });
-  parent.replaceWith(
-    accounts, plan.element, html("div", {class: "bar"}, play, slider, moment), chart.element);
-  show();
-}
-
-const receipt = ({by, t, reason}) =>
-  html("div", {class: "receipt"}, html("h3", {}, `Cleared by ${by} at ${when(t)}`), html("p", {}, reason));
-
-// Clearing takes all of a vehicle's flags, so it is offered on the latest, and says how many go with it.
-function clearingForm(go, flag, openCount, operator) {
-  const outcome = html("div");
-  const submit = html("button", {class: "primary", disabled: ""},
-    openCount > 1 ? `Clear all ${openCount} flags` : "Clear flag");
-  const reason = html("textarea", {
-    rows: 2,
-    maxlength: 500,
-    placeholder: "Reason for clearing (required)",
-    "aria-label": "Reason for clearing",
-    oninput: () => (submit.disabled = !reason.value.trim())
-  });
-  const onsubmit = (event) => {
-    event.preventDefault();
-    submit.disabled = true;
-    request("clear", {flag: flag.id}, reason.value).then(go.reload).catch((error) => {
-      outcome.replaceChildren(problem(error));
-      submit.disabled = false;
-    });
+    if (!clip.isConnected) return;
+    refresh(state);
+    showClip(clip, fetched, map.city);
   };
-  return html("form", {onsubmit}, reason,
-    html("div", {class: "bar"},
-      html("span", {class: "grow muted"}, `Restores its weight. Recorded as ${operator}.`), submit),
-    outcome);
-}
 
-/** @param {object} opened The flag, as the list has it. @param {object} city GeoJSON */
-export function evidenceView(go, opened, city) {
-  const head = html("div", {class: "bar"});
-  const clip = html("div", {}, html("p", {class: "muted"}, "Fetching the evidence…"));
-  const action = html("div");
-  get("evidence", {
-    flag: opened.id
-  }).then((flag) => showClip(clip, flag, city), (error) => clip.replaceChildren(problem(error)));
-
-  const refresh = ({ledger, overview}) => {
-    const flag = ledger.flags.find(({id}) => id === opened.id) ?? opened;
-    const serial = ({id}) => Number(id.slice(id.lastIndexOf("-") + 1));
-    const open = ledger.flags.filter((other) => other.vehicle === flag.vehicle && !other.cleared)
-                   .sort((a, b) => serial(b) - serial(a));
-    update(head, button("‹", () => go.tab("Flags"), {"aria-label": "Back"}),
-      html("div", {class: "grow"}, html("h2", {}, titleOf(flag)),
-        html("span", {class: "muted"}, button(flag.vehicle, () => go.vehicle(flag.vehicle), {class: "link"}),
-          ` · flag ${serial(flag)} · ${when(flag.t)} · ${flag.segment ?? flag.region}`)),
-      statePill(flag));
-    if (flag.cleared) update(action, receipt(flag.cleared));
-    else if (open.length > 0 && open[0].id !== flag.id)
-      update(action, button(`To clear it, review the later flag ${open[0].id}`, () => go.flag(open[0])));
-    else if (!action.querySelector("form"))
-      update(action, clearingForm(go, flag, open.length, overview.operator));
+  const refresh = (state) => {
+    if (performance.now() >= fetchAt) fetchEvidence(state);
+    const {ids} = queue;
+    place.textContent = ids.includes(id) ? `${count(ids.indexOf(id) + 1)} of ${count(ids.length)}` : "";
+    previous.disabled = !queue.beside(id, -1);
+    next.disabled = !queue.beside(id, 1);
+    const flag = queue.flags.get(id) ?? fetched;
+    if (!flag) return;
+    if (!isOnMap) map.showFlag(flag);
+    isOnMap = true;
+    update(head, heading(flag), standing(flag), ...flag.history.map(receipt));
+    const {offer, remark} = offerOn(flag, [...queue.flags.values()]);
+    update(remarks, ...(remark.length > 0 ? [html("p", {class: "muted"}, ...remark)] : []));
+    form.offer(offer, state.overview.operator);
   };
-  return {element: html("div", {class: "pad"}, head, clip, action), refresh};
+
+  return {
+    element: html("div", {class: "view"},
+      html("div", {class: "bar steps"}, backButton(listAddress), place, previous, next),
+      html("div", {class: "body"}, html("div", {class: "pad"}, head, clip)),
+      html("div", {class: "foot"}, remarks, form.element)),
+    refresh,
+    leave: () => form.dismissOutcome(),
+    keys: {
+      j: () => step(1),
+      k: () => step(-1),
+      r: () => form.element.querySelector("textarea").focus(),
+      Escape: () => location.assign(listAddress)
+    },
+  };
 }

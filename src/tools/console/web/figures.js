@@ -1,5 +1,5 @@
 // The header's city-wide figures.
-import {count, html, svg} from "./dom.js";
+import {count, html, percent, svg} from "./dom.js";
 import {bandOf} from "./measures.js";
 
 const HISTORY = 60;
@@ -18,25 +18,32 @@ function sparkline(history, value) {
 }
 
 const figure = (name, value, tone, ...rest) =>
-  html("div", {}, html("dt", {}, name), html("dd", {}, html("span", {class: tone}, count(value)), ...rest));
+  html("div", {}, html("dt", {}, name), html("dd", {}, html("span", {class: tone}, value), ...rest));
 
 const share = (name, part, whole) =>
-  figure(name, part, part === whole ? "good" : "bad", html("small", {}, `of ${count(whole)}`));
+  figure(name, count(part), part === whole ? "good" : "bad", html("small", {}, `of ${count(whole)}`));
+
+// A figure to which some regions did not contribute is only a lower bound.
+const atLeast = (value, isWhole) => (isWhole ? count(value) : value > 0 ? `≥ ${count(value)}` : "unknown");
 
 /** Call it once for each new overview. @returns {HTMLElement[]} */
-export function figures({regions, nodes, open_flags: openFlags}) {
+export function figures({regions, nodes, open_flags: open, held_flags: held, null_trust: nullTrust}, ledger) {
+  const isWhole = regions.every(({reports}) => reports !== null);
   const total = (field) => regions.reduce((sum, region) => sum + region[field], 0);
+  const load = (name, value, tone, unit, ...rest) =>
+    figure(name, atLeast(value, isWhole), tone, (isWhole || value > 0) && html("small", {}, unit), ...rest);
   const slowest =
     regions.reduce((worst, region) => (region.slowest_answer_ms > worst.slowest_answer_ms ? region : worst));
   return [
     share("Regions served", regions.filter(({health}) => health !== "down").length, regions.length),
-    share("Nodes up", nodes.filter(({state}) => state !== "silent").length, nodes.length),
-    figure("Vehicles", total("dossiers"), ""),
-    figure("Reports", total("reports"), "", html("small", {}, "/s"),
-      sparkline(histories.reports, total("reports"))),
-    figure("Slowest answer", slowest.slowest_answer_ms, bandOf("Latency", slowest).tone,
-      html("small", {}, "ms"), sparkline(histories.slowest, slowest.slowest_answer_ms)),
-    figure("Refused", total("refused"), total("refused") > 0 ? "caution" : "", html("small", {}, "/s")),
-    figure("Open flags", openFlags, openFlags > 0 ? "suspect" : ""),
+    share("Nodes up", nodes.filter(({state}) => !["silent", "out"].includes(state)).length, nodes.length),
+    load("Vehicles", total("dossiers"), "", ""),
+    load("Reports", total("reports"), "", "/s", sparkline(histories.reports, total("reports"))),
+    load("Slowest answer", slowest.slowest_answer_ms ?? 0, bandOf("Latency", slowest).tone, "ms",
+      sparkline(histories.slowest, slowest.slowest_answer_ms ?? 0)),
+    load("Refused", total("refused"), total("refused") > 0 ? "caution" : "", "/s"),
+    figure("Null trust", nullTrust === null ? "–" : percent(nullTrust), nullTrust > 0.01 ? "caution" : ""),
+    figure("Held flags", atLeast(held, ledger.silent_regions.length === 0), held > 0 ? "suspect" : "",
+      html("small", {}, `of ${count(open)} open`)),
   ];
 }

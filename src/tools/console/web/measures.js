@@ -3,7 +3,12 @@
 /** @typedef {{label: string, tone: string, holds: (region: object) => boolean}} Band */
 
 const state = (health, label, tone) => ({label, tone, holds: (region) => region.health === health});
-const under = (field, limit, label, tone) => ({label, tone, holds: (region) => region[field] < limit});
+const under = (field, limit, label, tone) => ({label, tone, holds: (region) => region[field] !== null && region[field] < limit});
+const UNKNOWN = {
+  label: "Unknown",
+  tone: "muted",
+  holds: (region) => region.reports === null
+};
 const NO_TRAFFIC = {
   label: "No traffic",
   tone: "idle",
@@ -23,6 +28,7 @@ export const MEASURES = {
     under("reports", 1000, "Under 1,000", "good"),
     under("reports", 3000, "Under 3,000", "caution"),
     under("reports", Infinity, "3,000 or more", "warning"),
+    UNKNOWN,
   ],
   Latency: [
     NO_TRAFFIC,
@@ -30,6 +36,7 @@ export const MEASURES = {
     under("slowest_answer_ms", 75, "Under 75 ms", "caution"),
     under("slowest_answer_ms", 150, "Under 150 ms", "warning"),
     under("slowest_answer_ms", Infinity, "Past the deadline", "bad"),
+    UNKNOWN,
   ],
 };
 

@@ -15,6 +15,9 @@ export function offsetOf(place, origin) {
   return [east * METRES_PER_DEGREE, (place.lat - origin.lat) * METRES_PER_DEGREE];
 }
 
+/** @param {object} feature Of the city's GeoJSON, whose other lines are walls, tunnels and the like. */
+export const isRoad = ({properties}) => properties?.harborline_region !== undefined;
+
 export const STATUS_TONES = {
   verified: "good",
   unverified: "caution",

@@ -1,5 +1,6 @@
 // What needs an operator, in words, worst first.
-import {button, count, html} from "./dom.js";
+import {count, html, link} from "./dom.js";
+import {addressOf} from "./routes.js";
 
 const MOST_NAMED = 6;
 // Matches the example alert for a wrong clock.
@@ -13,13 +14,12 @@ function trouble(tone, title, links) {
 }
 
 /** @returns {HTMLElement[]} */
-export function troubles(go, {regions, nodes}) {
-  const link = (name, onclick) => button(name, onclick, {class: "link"});
-  const regionsThat = (holds) =>
-    regions.flatMap((region, index) => (holds(region) ? [link(region.region, () => go.region(index))] : []));
-  const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, () => go.tab("Nodes")));
+export function troubles({regions, nodes}) {
+  const regionsThat = (holds) => regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
+  const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
   return [
     ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),
+    ...trouble("bad", "Records were lost in", regionsThat(({alarms}) => alarms.length > 0)),
     ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
     ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
     ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),

@@ -1,0 +1,120 @@
+#include "console/api.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "admin/survey_text.h"
+#include "base/error.h"
+#include "city/city_file.h"
+#include "console/plain_text.h"
+
+namespace harborline::console {
+namespace {
+
+// The page gets this many of the newest flags in each state. The command line lists them all.
+constexpr std::size_t kMostFlagsListed = 2000;
+constexpr std::size_t kMostVehiclesFound = 20;
+constexpr const char* kJson = "application/json; charset=utf-8";
+
+FlagEventKind decision_named(std::string_view name) {
+  for (const auto kind : {FlagEventKind::kCleared, FlagEventKind::kHeld, FlagEventKind::kConfirmed}) {
+    if (name_of(kind) == name) return kind;
+  }
+  throw Error("a decision is cleared, held or confirmed");
+}
+
+}  // namespace
+
+http::Response refusal(int status, std::string_view cause) {
+  return {status, kJson, text_of({{"error", cause}})};
+}
+
+http::Response Api::answer(const http::Request& request) try {
+  if (watch_.is_shut_out()) return refusal(403, link::kShutOut);
+  if (request.method == "GET" && request.path == "/api/audit") return audit();
+  auto json = json_for(request);
+  return json ? http::Response{200, kJson, std::move(*json)} : refusal(404, "there is no such request");
+} catch (const std::exception& error) {
+  return refusal(400, error.what());
+}
+
+std::optional<std::string> Api::json_for(const http::Request& request) {
+  const auto given = [&](const char* name) {
+    return request.query.contains(name) ? request.query.at(name) : "";
+  };
+  const std::string route = request.method + ' ' + request.path;
+  if (route == "GET /api/city") return to_geojson(desk_.city());
+  if (route == "GET /api/overview") return text_of(watch_.overview());
+  if (route == "GET /api/scenes") return scenes(given("regions"));
+  if (route == "GET /api/flags") return text_of(flags());
+  if (route == "GET /api/vehicles") return text_of(vehicles(given("search")));
+  if (route == "GET /api/dossier") return text_of(Presenter(desk_).dossier(desk_.dossier(given("vehicle"))));
+  if (route == "POST /api/decide") return text_of(decide(request.body));
+  if (route != "GET /api/evidence") return std::nullopt;
+  const auto [flag, clip] = desk_.evidence(given("flag"), *watch_.ledger());
+  return text_of(Presenter(desk_).evidence(flag, clip));
+}
+
+std::string Api::scenes(const std::string& region_list) {
+  std::set<RegionId> regions;
+  for (const absl::string_view word : absl::StrSplit(region_list, ',', absl::SkipEmpty())) {
+    std::uint32_t index = 0;
+    if (!absl::SimpleAtoi(word, &index) || index >= desk_.city().region_count())
+      throw Error("no such region");
+    regions.insert(static_cast<RegionId>(index));
+  }
+  Presenter presenter(desk_);
+  std::string text = "[";
+  for (const Watch::LiveScene& live : watch_.scenes(regions)) {
+    text += fmt::format(R"({}{{"age":{:.3f},"scene":)", text.size() > 1 ? "," : "", seconds(live.age));
+    presenter.append(live.record, text);
+    text += '}';
+  }
+  return text + ']';
+}
+
+Json Api::flags() {
+  const auto ledger = watch_.ledger();
+  std::map<FlagState, std::size_t> seen;
+  Json answer = Presenter(desk_).flags(
+      *ledger, [&](const LedgerFlag& flag) { return ++seen[flag.state] <= kMostFlagsListed; });
+  const std::size_t listed = answer["flags"].size();
+  answer["unlisted"] = ledger->flags.size() - listed;
+  return answer;
+}
+
+Json Api::vehicles(const std::string& search) {
+  const std::string sought = absl::AsciiStrToLower(search);
+  std::set<std::string> names;
+  for (const auto& [vehicle, enrolment] : desk_.registry().all()) {
+    if (absl::AsciiStrToLower(enrolment.name).find(sought) != std::string::npos) names.insert(enrolment.name);
+    if (names.size() > kMostVehiclesFound) names.erase(std::prev(names.end()));
+  }
+  return names;
+}
+
+Json Api::decide(const std::string& body) {
+  const auto is_shallow = [](int depth, auto, auto&) {
+    return depth <= 2 ? true : throw Error("the decision is malformed");
+  };
+  const Json given = Json::parse(body, is_shallow);
+  const Decision decision{decision_named(given.at("decision").get<std::string>()),
+                          given.at("flags").get<std::vector<std::string>>(),
+                          given.at("reason").get<std::string>()};
+  const std::vector<Outcome> outcomes = console::decide(desk_, decision);
+  watch_.refresh_ledger();
+  return outcomes_of(decision.kind, outcomes);
+}
+
+http::Response Api::audit() {
+  watch_.refresh_ledger();
+  desk_.client().require_accepted();
+  const Json audit = Presenter(desk_).audit(*watch_.ledger());
+  http::Response response{200, "text/csv; charset=utf-8", audit_csv(audit)};
+  if (const auto silent = audit["silent_regions"].get<std::vector<std::string>>(); !silent.empty())
+    response.headers["Harborline-Silent-Regions"] = admin::some_of(silent);
+  return response;
+}
+
+}  // namespace harborline::console

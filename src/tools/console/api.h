@@ -1,0 +1,30 @@
+#pragma once
+
+#include "console/watch.h"
+#include "http/server.h"
+
+namespace harborline::console {
+
+http::Response refusal(int status, std::string_view cause);
+
+// What the page may ask, under /api/. Safe across threads.
+class Api {
+ public:
+  explicit Api(const cluster::Directory& directory) : watch_(directory), desk_(watch_.desk()) {}
+
+  // An operator whose key the cluster refuses gets nothing, not even what was learnt before.
+  http::Response answer(const http::Request& request);
+
+ private:
+  std::optional<std::string> json_for(const http::Request& request);
+  std::string scenes(const std::string& region_list);
+  Json flags();
+  Json vehicles(const std::string& search);
+  Json decide(const std::string& body);
+  http::Response audit();
+
+  Watch watch_;
+  Desk& desk_;
+};
+
+}  // namespace harborline::console

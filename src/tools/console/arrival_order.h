@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace harborline::console {
+
+// Merges the lines that many nodes send into one order of arrival, with each report once. No I/O.
+class ArrivalOrder {
+ public:
+  // A line waits this long for earlier ones. Longer outlasts a longer stall of a node, and takes more memory.
+  static constexpr Duration kHold = 3s;
+
+  struct Line {
+    WallTime arrived;  // At its node.
+    VehicleId vehicle{};
+    WallTime measured;
+    std::string text;
+  };
+  enum class Fate : std::uint8_t { kKept, kRepeat, kTooLate };
+
+  Fate add(Line line, Instant now);
+  // The lines that have waited long enough. Instant::max() takes all.
+  std::vector<std::string> take_due(Instant now);
+
+ private:
+  std::multimap<WallTime, std::pair<Instant, Line>> waiting_;
+  // Around a failover, a report and its copy can each reach a leader.
+  std::set<std::pair<VehicleId, WallTime>> reports_;
+  WallTime last_taken_ = WallTime::min();
+};
+
+}  // namespace harborline::console

@@ -1,0 +1,55 @@
+#include "console/flag_filter.h"
+
+#include <absl/strings/match.h>
+
+#include <set>
+
+namespace harborline::console {
+
+bool FlagFilter::is_empty() const {
+  return !open_only && !held_only &&
+         std::ranges::all_of(fields, [](const auto& field) { return field.second.empty(); });
+}
+
+bool FlagFilter::accepts(const Json& flag) const {
+  if (open_only && !flag["open"]) return false;
+  if (held_only && flag["state"] != "held") return false;
+  return std::ranges::all_of(fields, [&](const auto& field) {
+    const Json& value = flag[field.first];
+    return field.second.empty() ||
+           (value.is_string() && absl::EqualsIgnoreCase(value.get_ref<const std::string&>(), field.second));
+  });
+}
+
+Json grouped_by(const std::string& field, Json answer) {
+  struct Group {
+    std::size_t held = 0;
+    std::size_t open = 0;
+    std::size_t flags = 0;
+    std::set<std::string> vehicles;
+  };
+  std::map<Json, Group> groups;
+  for (const Json& flag : answer["flags"]) {
+    Group& group = groups[flag[field]];
+    group.held += flag["state"] == "held" ? 1 : 0;
+    group.open += flag["open"].get<bool>() ? 1 : 0;
+    ++group.flags;
+    group.vehicles.insert(flag["vehicle"].get<std::string>());
+  }
+  std::vector<Json> rows;
+  for (const auto& [value, group] : groups) {
+    rows.push_back({{field, value},
+                    {"held", group.held},
+                    {"open", group.open},
+                    {"flags", group.flags},
+                    {"vehicles", group.vehicles.size()}});
+  }
+  std::ranges::stable_sort(rows, std::greater{}, [](const Json& row) {
+    return std::pair{row["held"].get<std::size_t>(), row["flags"].get<std::size_t>()};
+  });
+  answer.erase("flags");
+  answer["groups"] = rows;
+  return answer;
+}
+
+}  // namespace harborline::console

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "console/presenter.h"
+
+namespace harborline::console {
+
+// Chooses among flags as the Presenter gives them. An empty field accepts any, and letter case is ignored.
+struct FlagFilter {
+  std::map<std::string, std::string> fields;  // Such as "make" or "segment", and the value wanted.
+  bool open_only = false;
+  bool held_only = false;
+
+  bool is_empty() const;
+  bool accepts(const Json& flag) const;
+};
+
+// Replaces an answer's "flags" with "groups": one for each value of the field, those with most held flags
+// first.
+Json grouped_by(const std::string& field, Json answer);
+
+}  // namespace harborline::console

@@ -1,0 +1,126 @@
+#include "console/recorder.h"
+
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/makes.h"
+#include "console/arrival_order.h"
+#include "console/enrolled_names.h"
+#include "records/report_writer.h"
+
+namespace harborline::console {
+namespace {
+
+constexpr Duration kWriteGap = 100ms;
+// Lines that wait for the file. Past this, as when a pipe's reader stalls, reports are lost and memory is
+// not.
+constexpr std::uint64_t kMostWaitingBytes = std::uint64_t{1} << 30;
+
+RegionId region_named(const City& city, const std::string& name) {
+  for (std::size_t index = 0; index < city.region_count(); ++index) {
+    if (region_name(static_cast<RegionId>(index)) == name) return static_cast<RegionId>(index);
+  }
+  if (const auto segment = city.segment_named(name)) return city.segment(*segment).region;
+  throw Error("'{}' is no region or segment. `harborline status --json` lists them", name);
+}
+
+MakeId make_named(cluster::Registry& registry, const std::string& name) {
+  const MakeId make = make_id(registry.make_as_enrolled(name));
+  for (const auto& [vehicle, enrolment] : registry.all()) {
+    if (enrolment.identity().make == make) return make;
+  }
+  if (name == cluster::kDefaultMakeName) return kDefaultMake;
+  throw Error("no vehicle is enrolled with the make '{}'", name);
+}
+
+// Takes reports on the client's thread, and gives lines to the one that writes.
+class Intake {
+ public:
+  Intake(cluster::Registry& registry, std::uint64_t max_bytes)
+      : registry_(registry), names_(registry), max_bytes_(max_bytes) {}
+
+  void add(NodeId node, host::ArrivedReport arrival) {
+    const Identity& sender = arrival.sender;
+    ArrivalOrder::Line line{arrival.arrived, sender.vehicle, arrival.report.measured};
+    records::append_report(
+        {registry_.name_of(sender.vehicle), names_.group(sender.group, sender.vehicle), arrival.arrived,
+         std::move(arrival.report), names_.make(sender.make, sender.vehicle), sender.station, sender.thinned},
+        line.text);
+    const std::size_t size = line.text.size();
+
+    const std::scoped_lock lock(mutex_);
+    recorded_.full |= !closed_ && recorded_.bytes + size > max_bytes_;
+    if (closed_ || recorded_.full) return;
+    const std::uint64_t last = std::exchange(last_numbers_[{node, arrival.region}], arrival.number);
+    recorded_.lost += arrival.number > last ? arrival.number - last - 1 : 0;
+    const auto fate = recorded_.bytes - bytes_taken_ > kMostWaitingBytes
+                          ? ArrivalOrder::Fate::kTooLate
+                          : order_.add(std::move(line), read_clocks().mono);
+    recorded_.lost += fate == ArrivalOrder::Fate::kTooLate ? 1 : 0;
+    if (fate != ArrivalOrder::Fate::kKept) return;
+    ++recorded_.reports;
+    recorded_.bytes += size;
+    recorded_.vehicles.insert(sender.vehicle);
+  }
+
+  void write_due(Instant now, OutputFile& file) {
+    std::unique_lock lock(mutex_);
+    const std::vector<std::string> lines = order_.take_due(now);
+    for (const std::string& line : lines) bytes_taken_ += line.size();
+    lock.unlock();
+    for (const std::string& line : lines) file.write(line);
+    file.flush();
+  }
+
+  bool is_full() {
+    const std::scoped_lock lock(mutex_);
+    return recorded_.full;
+  }
+
+  Recorded close() {
+    const std::scoped_lock lock(mutex_);
+    closed_ = true;
+    return recorded_;
+  }
+
+ private:
+  cluster::Registry& registry_;
+  EnrolledNames names_;
+  const std::uint64_t max_bytes_;
+  std::mutex mutex_;
+  ArrivalOrder order_;
+  std::map<std::pair<NodeId, RegionId>, std::uint64_t> last_numbers_;
+  Recorded recorded_;
+  std::uint64_t bytes_taken_ = 0;
+  bool closed_ = false;
+};
+
+}  // namespace
+
+Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
+                const std::function<void()>& on_started, const std::function<bool()>& should_stop) {
+  std::optional<Intake> intake;  // It outlives the client, whose thread calls it.
+  Desk desk(directory, 0s);
+  desk.client().require_any_node();
+  host::Subscribe wanted{.scenes = false, .reports = true};
+  for (const std::string& name : plan.regions) wanted.regions.push_back(region_named(desk.city(), name));
+  for (const std::string& name : plan.makes) wanted.makes.push_back(make_named(desk.registry(), name));
+
+  OutputFile file(plan.out);
+  intake.emplace(desk.registry(), plan.max_bytes);
+  desk.client().follow(std::move(wanted), [&](NodeId node, link::Reply&& reply) {
+    if (auto* arrival = std::get_if<host::ArrivedReport>(&reply)) intake->add(node, std::move(*arrival));
+  });
+  on_started();
+  const Instant end = read_clocks().mono + plan.duration;
+  while (read_clocks().mono < end && !intake->is_full() && !should_stop()) {
+    std::this_thread::sleep_for(kWriteGap);
+    intake->write_due(read_clocks().mono, file);
+    desk.registry();  // Takes in the names of vehicles that were enrolled meanwhile.
+  }
+  Recorded recorded = intake->close();
+  intake->write_due(Instant::max(), file);
+  return recorded;
+}
+
+}  // namespace harborline::console

@@ -1,0 +1,32 @@
+// Records a running cluster's reports, in the format that `replay`, `calibrate` and `diagnose` read.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "console/desk.h"
+
+namespace harborline::console {
+
+struct RecordingPlan {
+  std::filesystem::path out;
+  std::vector<std::string> regions;  // Regions' names, or those of segments in them. Empty means all.
+  std::vector<std::string> makes;    // Empty means all.
+  Duration duration = 20min;
+  std::uint64_t max_bytes = std::uint64_t{8} << 30;
+};
+
+struct Recorded {
+  std::uint64_t reports = 0;
+  std::uint64_t bytes = 0;
+  std::set<VehicleId> vehicles;
+  std::uint64_t lost =
+      0;              // Dropped by a node since the recorder fell behind, or too late to be put in order.
+  bool full = false;  // It stopped at `max_bytes`.
+};
+
+// Calls `on_started` once the nodes are sending, and ends early when `should_stop`. Throws Error.
+Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
+                const std::function<void()>& on_started, const std::function<bool()>& should_stop);
+
+}  // namespace harborline::console

@@ -1,0 +1,90 @@
+// Which flags are listed, in what order, and which are chosen. It outlives the views, and draws nothing.
+import {STATES, titleOf} from "./flag_words.js";
+
+export const FILTERS = {
+  Held: (flag) => flag.state === "held",
+  Open: (flag) => flag.open,
+  All: () => true,
+};
+export const GROUPINGS = {
+  "": () => "",
+  make: (flag) => flag.make,
+  group: (flag) => flag.group ?? "No group",
+  place: (flag) => flag.segment ?? "Off the map",
+};
+
+const rankOf = (flag) => (flag.open ? Object.keys(STATES).indexOf(flag.state) : Infinity);
+const byNeed = (a, b) => (rankOf(a) === rankOf(b) ? b.t - a.t : rankOf(a) - rankOf(b));
+const heldIn = (flags) => flags.filter(FILTERS.Held).length;
+const plain = (text) => text.normalize().toLowerCase();
+
+export class FlagQueue {
+  query = {search: "", show: "Open", by: ""};
+  /** @type {Map<string, object>} Every flag, as last heard. */
+  flags = new Map();
+  /** @type {{name: string, ids: string[]}[]} It changes only when the operator asks, so that no row moves. */
+  groups = [];
+  /** @type {Set<string>} */
+  chosen = new Set();
+  /** The id of the flag that was last opened, or reached by keyboard. */
+  current = null;
+
+  get ids() {
+    return this.groups.flatMap(({ids}) => ids);
+  }
+
+  /** @param {object[]} flags */
+  hear(flags) {
+    this.#followNames(flags);
+    const listed = this.ids.map((id) => [id, this.flags.get(id)]);
+    this.flags = new Map([...listed, ...flags.map((flag) => [flag.id, flag])]);
+    if (listed.length === 0) this.arrange();
+  }
+
+  /** @param {object} query What is left out has its default. */
+  ask({search = "", show, by}) {
+    const query = {search, show: Object.hasOwn(FILTERS, show) ? show : "Open", by: Object.hasOwn(GROUPINGS, by) ? by : ""};
+    if (JSON.stringify(query) === JSON.stringify(this.query)) return;
+    this.query = query;
+    this.arrange();
+  }
+
+  arrange() {
+    const groups = [...Map.groupBy(this.#matches().sort(byNeed), GROUPINGS[this.query.by])];
+    groups.sort(([, a], [, b]) => heldIn(b) - heldIn(a) || b.length - a.length);
+    this.groups = groups.map(([name, flags]) => ({name, ids: flags.map(({id}) => id)}));
+    this.chosen = new Set(this.ids.filter((id) => this.chosen.has(id)));
+  }
+
+  /** How many flags would join the list if it were arranged afresh, and how many would leave it. */
+  get backlog() {
+    const listed = new Set(this.ids);
+    const joining = this.#matches().filter(({id}) => !listed.delete(id)).length;
+    return {joining, leaving: listed.size};
+  }
+
+  /** @param {string} id @param {number} step @returns {string | undefined} */
+  beside(id, step) {
+    const {ids} = this;
+    return ids.includes(id) ? ids[ids.indexOf(id) + step] : undefined;
+  }
+
+  // A flag's id changes when its vehicle's name becomes known, and it keeps its row.
+  #followNames(flags) {
+    const eventOf = ({t, serial, lat, lon}) => [t, serial, lat, lon].join();
+    const known = new Set(flags.map(({id}) => id));
+    const ids = new Map(flags.filter(({id}) => !this.flags.has(id)).map((flag) => [eventOf(flag), flag.id]));
+    const renamed = (id) => (known.has(id) ? id : ids.get(eventOf(this.flags.get(id))) ?? id);
+    if (this.ids.every((id) => renamed(id) === id)) return;
+    this.chosen = new Set([...this.chosen].map(renamed));
+    this.groups = this.groups.map(({name, ids: listed}) => ({name, ids: listed.map(renamed)}));
+  }
+
+  #matches() {
+    const words = plain(this.query.search).split(/\s+/);
+    return [...this.flags.values()].filter((flag) => {
+      const text = plain([flag.id, flag.make, flag.group, flag.segment, flag.region, titleOf(flag)].join(" "));
+      return FILTERS[this.query.show](flag) && words.every((word) => text.includes(word));
+    });
+  }
+}

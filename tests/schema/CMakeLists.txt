@@ -1,0 +1,1 @@
+harborline_test(schema hl_schema)

@@ -1,0 +1,80 @@
+#include "schema/stored_flags.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace harborline::schema {
+namespace {
+
+constexpr VehicleId kLiar{0x1234};
+constexpr Key kKey{Table::kFlag, raw(kLiar), 2};
+
+TEST(StoredFlags, AFlagKeepsEveryField) {
+  const Sighting truck{ObjectClass::kTruck, {1, 2}, {10, 2.5F, 3}, 90};
+  const FlagEvidence evidence{{kLiar,
+                               2,
+                               WallTime{5s},
+                               FlagKind::kPhantom,
+                               ObjectClass::kBus,
+                               {3, 4},
+                               {VehicleId{7}},
+                               HoldCause::kHistory,
+                               MakeId{8},
+                               GroupId{9},
+                               "quay-1"},
+                              {{300ms,
+                                {5, 6},
+                                truck,
+                                Sighting{},
+                                {{VehicleId{7}, {8, 9}, true}},
+                                11,
+                                0.5F,
+                                0.2F,
+                                45,
+                                80,
+                                120,
+                                {truck}}}};
+  EXPECT_EQ(encode(read_flag(kKey, stored(evidence)).value()), encode(evidence));
+}
+
+TEST(StoredFlags, AnEventKeepsEveryField) {
+  const FlagEvent event{
+      kLiar, 3, WallTime{5s}, "ann", "\xff", FlagEventKind::kConfirmed, HoldCause::kOperator, 2};
+  EXPECT_EQ(read_flag_event(kKey, stored(event)), event);
+}
+
+TEST(StoredFlags, AReleasedFlagIsReadWithItsEvidenceAndIsHeld) {
+  const std::tuple truck{ObjectClass::kTruck, Vec2{1, 2}, Size{10, 2.5F, 3}};
+  const std::tuple sample{Duration{300ms},
+                          Vec2{5, 6},
+                          false,
+                          std::optional(truck),
+                          std::vector{std::tuple{VehicleId{7}, Vec2{8, 9}, true}},
+                          11.F,
+                          0.5F,
+                          0.25F};
+  const Bytes bytes =
+      encode(std::tuple{kLiar, std::uint32_t{2}, WallTime{5s}, FlagKind::kHidden, ObjectClass::kTruck,
+                        Vec2{3, 4}, std::vector{VehicleId{7}}, std::vector{sample}});
+  const FlagEvidence evidence = read_flag(kKey, bytes).value();
+  EXPECT_EQ(evidence.flag.hold, HoldCause::kUpgrade);
+  EXPECT_EQ(evidence.flag.serial, 2);
+  EXPECT_EQ(evidence.samples.at(0).reference.value().size.length, 10);
+  EXPECT_EQ(evidence.samples.at(0).trust, 0.25F);
+}
+
+TEST(StoredFlags, AReleasedClearanceClearsEveryEarlierFlag) {
+  const Bytes bytes =
+      encode(std::tuple{kLiar, std::uint32_t{2}, WallTime{5s}, std::string("ann"), std::string("mud")});
+  EXPECT_EQ(read_flag_event(kKey, bytes),
+            (FlagEvent{kLiar, 2, WallTime{5s}, "ann", "mud", FlagEventKind::kCleared}));
+}
+
+TEST(StoredFlags, AValueAboutAnotherVehicleOrNoneIsRefused) {
+  EXPECT_FALSE(read_flag(kKey, stored(FlagEvidence{{VehicleId{1}}})));
+  EXPECT_FALSE(read_flag(kKey, {}));
+}
+
+}  // namespace
+}  // namespace harborline::schema
