@@ -48,6 +48,7 @@ CleanRun::CleanRun()
 std::vector<Record> CleanRun::log() const {
   std::vector<Record> records(scenes.begin(), scenes.end());
   records.insert(records.end(), flags.begin(), flags.end());
+  records.insert(records.end(), events.begin(), events.end());
   records.insert(records.end(), deliveries.begin(), deliveries.end());
   std::ranges::stable_sort(records, {}, time_of);
   return records;

@@ -32,6 +32,7 @@ struct CleanRun {
   Options options;
   std::vector<SceneRecord> scenes;
   std::vector<FlagRecord> flags;
+  std::vector<FlagEvent> events;
   std::vector<DeliveryRecord> deliveries;
   std::vector<TruthFrame> truth;
   std::vector<RecordedReport> reports;

@@ -36,6 +36,30 @@ class Promises : public testing::Test {
 
 TEST_F(Promises, ACleanRunKeepsThemAll) { EXPECT_THAT(run.breaches(), IsEmpty()); }
 
+TEST_F(Promises, ARoadsideSensorNeedNotBeInTheScene) {
+  for (SceneRecord& record : run.scenes) record.scene.objects.erase(record.scene.objects.begin() + 1);
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+  for (RecordedReport& report : run.reports)
+    if (report.vehicle == "a") report.station = Station::kRoadside;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, AThinnedSenderBearsAnObjectOutBetweenItsListings) {
+  for (std::size_t index = 0; index < run.reports.size(); ++index)
+    if (index / CleanRun::kNames.size() % 10 != 0) run.reports[index].report.objects.clear();
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+  for (RecordedReport& report : run.reports) report.thinned = true;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(Promises, ALongVehicleReportedByOneEndIsShownByItsBox) {
+  for (RecordedReport& report : run.reports)
+    for (Detection& object : report.report.objects) object.offset.y += 7;
+  EXPECT_THAT(run.breaches(), Contains("object_missing"));
+  for (SceneRecord& record : run.scenes) record.scene.objects[0].size = {16, 2.5F, 4};
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
 TEST_F(Promises, ASegmentsCounterThatStartsAgainIsABreach) {
   run.scenes[40].scene.frame = FrameNumber{1};
   EXPECT_THAT(run.breaches(), Contains("segment_frame_order"));

@@ -35,6 +35,28 @@ TEST_F(Scores, ALieWitnessedForUnder3SecondsIsCountedApart) {
   EXPECT_EQ(catches().within(kCatchWithinS).total, 0);
 }
 
+TEST_F(Scores, TheVerdictSaysHowManyLiarsPromise5LeavesOutAndWhy) {
+  run.truth[0].joined.push_back({"idle", "", true});
+  unwitness(15, 40);
+  EXPECT_THAT(verdict_text(run.summary()), HasSubstr("covers 0 of 2 liars"));
+  const Json left_out = verdict_json(run.summary())["detection"]["left_out"];
+  EXPECT_EQ(left_out["never_lied"], 1);
+  EXPECT_EQ(left_out["never_witnessed"], 1);
+}
+
+TEST_F(Scores, AHiderIsSteadyThoughItsTruckIsOutOfSightForAWhile) {
+  unwitness(50, 60);
+  for (int step = 50; step < 60; ++step) run.truth[step].lies[0].active = false;
+  EXPECT_EQ(score_of(run.summary()).plain_lies_caught.total, 1);
+  for (int step = 20; step < 30; ++step) run.truth[step].lies[0].active = false;
+  EXPECT_EQ(score_of(run.summary()).left_out.unsteady, 1);
+}
+
+TEST_F(Scores, AThinnedLiarIsAllowedItsIntervalTwiceOver) {
+  for (RecordedReport& report : run.reports) report.thinned = true;
+  EXPECT_THAT(catches().times_s, ElementsAre(DoubleNear(0.01, 1e-6)));
+}
+
 TEST_F(Scores, NullTrustIsNotACatch) {
   for (int step = 20; step < CleanRun::kSteps; ++step) run.stamp(step, CleanRun::kLiar).reset();
   EXPECT_THAT(catches().times_s, ElementsAre(kNever));

@@ -1,8 +1,10 @@
 #include "check/check_files.h"
 
+#include "base/cores.h"
 #include "base/error.h"
 #include "base/progress.h"
 #include "check/checker.h"
+#include "check/read_ahead.h"
 #include "check/sorted_log.h"
 #include "records/log_reader.h"
 #include "records/report_reader.h"
@@ -11,78 +13,106 @@
 namespace harborline::check {
 namespace {
 
-// Reads the truth and the recording, no farther than the log has got.
+// Each batch takes some milliseconds to read, which pays for its thread.
+constexpr std::size_t kFramesInBatch = 8;
+constexpr std::size_t kRecordsInBatch = 256;
+constexpr std::size_t kReportsInBatch = 1024;
+constexpr std::size_t kMostBlocksParsing = 8;
+
+// Reads the truth and the recording, not much farther than the log has got.
 class Companions {
  public:
-  Companions(const City& city, const Files& files) {
-    if (!files.truth.empty()) truth_.emplace(files.truth, city.plane());
-    if (!files.reports.empty()) reports_.emplace(files.reports);
-    read_frame();
-    read_reports();
-  }
+  Companions(const City& city, const Files& files)
+      : truth_(opened<records::TruthReader>(files.truth, city.plane())),
+        recording_(opened<records::ReportReader>(files.reports)) {}
 
   // Each step gives the earlier of the two. False once both are past `time`.
   bool feed_one(WallTime time, Checker& checker) {
-    const bool frame_due = truth_ && frame_.time <= time;
+    while (waiting_.size() < 2 && reports_.front() != nullptr) waiting_.push_back(reports_.pop());
+    const TruthFrame* frame = frames_.front();
+    const bool frame_due = frame != nullptr && frame->time <= time;
     // Going by the earlier of two, one report dated far ahead can't hold up those behind it.
     const WallTime arrives =
         waiting_.empty() ? time : std::min(waiting_.front().arrives, waiting_.back().arrives);
     const bool report_due = !waiting_.empty() && arrives <= time;
-    if (frame_due && (!report_due || frame_.time <= arrives)) {
-      checker.add(std::move(frame_));
-      read_frame();
+    if (frame_due && (!report_due || frame->time <= arrives)) {
+      checker.add(frames_.pop());
     } else if (report_due) {
       checker.add(waiting_.front());
       waiting_.pop_front();
-      read_reports();
     }
     return frame_due || report_due;
   }
 
  private:
-  void read_frame() {
-    frame_ = {};
-    if (truth_ && !truth_->next(frame_)) truth_.reset();
+  template <class Reader>
+  static std::unique_ptr<Reader> opened(const std::string& file, const auto&... arguments) {
+    return file.empty() ? nullptr : std::make_unique<Reader>(file, arguments...);
+  }
+  std::optional<TruthFrame> read_frame() {
+    TruthFrame frame;
+    return truth_ && truth_->next(frame) ? std::optional(std::move(frame)) : std::nullopt;
+  }
+  std::optional<RecordedReport> read_report() {
+    RecordedReport report;
+    return recording_ && recording_->next(report, broken_lines_) ? std::optional(std::move(report))
+                                                                 : std::nullopt;
   }
 
-  void read_reports() {
-    while (reports_ && waiting_.size() < 2) {
-      if (RecordedReport report; reports_->next(report, broken_lines_)) {
-        waiting_.push_back(std::move(report));
-      } else {
-        reports_.reset();
-      }
-    }
-  }
-
-  std::optional<records::TruthReader> truth_;
-  std::optional<records::ReportReader> reports_;
+  std::unique_ptr<records::TruthReader> truth_;
+  std::unique_ptr<records::ReportReader> recording_;
   records::BrokenLines broken_lines_;
-  TruthFrame frame_;
+  ReadAhead<TruthFrame> frames_{[this] { return read_frame(); }, kFramesInBatch};
+  ReadAhead<RecordedReport> reports_{[this] { return read_report(); }, kReportsInBatch};
   std::deque<RecordedReport> waiting_;
 };
+
+// Parses blocks of the log side by side, and hands over their records in the file's order.
+void read_log(const std::string& file, const City& city, records::VehicleNames& names, const auto& take) {
+  records::LineReader lines(file);
+  const auto parse = [&](const records::LineBlock& block) {
+    std::vector<Record> parsed;
+    for (const records::Line& line : block.lines) {
+      if (std::optional<Record> record = records::parse_record(line, city, names))
+        parsed.push_back(std::move(*record));
+    }
+    return parsed;
+  };
+  const std::size_t most_parsing = std::min<std::size_t>(available_cores(), kMostBlocksParsing);
+  std::deque<std::future<std::vector<Record>>> parsing;
+  const auto take_first = [&] {
+    for (const Record& record : parsing.front().get()) take(record);
+    parsing.pop_front();
+  };
+  for (records::LineBlock block; lines.next_block(block); block = {}) {
+    parsing.push_back(std::async(std::launch::async, parse, std::move(block)));
+    if (parsing.size() > most_parsing) take_first();
+  }
+  while (!parsing.empty()) take_first();
+}
 
 }  // namespace
 
 Summary check_files(const City& city, const Files& files, Options options) {
-  records::LogReader log(files.log, city);
+  records::VehicleNames names;
   SortedLog sorted;
   Progress progress;
   std::uint64_t count = 0;
-  while (const std::optional<Record> record = log.next()) {
-    options.live |= std::holds_alternative<DeliveryRecord>(*record);
-    sorted.add(*record);
+  read_log(files.log, city, names, [&](const Record& record) {
+    options.live |= std::holds_alternative<DeliveryRecord>(record);
+    sorted.add(record);
     progress.show("read {} records", ++count);
-  }
+  });
   if (count == 0) throw Error("{}: the log has no records", files.log);
 
   Companions companions(city, files);
   Checker checker(city, std::move(options));
+  ReadAhead<Record> log([&] { return sorted.next(); }, kRecordsInBatch);
   std::uint64_t checked = 0;
-  while (std::optional<Record> record = sorted.next()) {
+  while (const Record* record = log.front()) {
     while (companions.feed_one(time_of(*record), checker)) {
     }
-    checker.add(std::move(*record));
+    checker.add(log.pop());
     progress.show("checked {} of {} records", ++checked, count);
   }
   while (companions.feed_one(WallTime::max(), checker)) {
@@ -90,7 +120,7 @@ Summary check_files(const City& city, const Files& files, Options options) {
   Summary summary = checker.finish();
   summary.names.clear();
   for (const auto& [vehicle, unused] : summary.vehicles)
-    summary.names.emplace_back(vehicle, log.names().name_of(vehicle));
+    summary.names.emplace_back(vehicle, names.name_of(vehicle));
   return summary;
 }
 

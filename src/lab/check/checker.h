@@ -48,11 +48,12 @@ class Checker {
   std::multimap<std::pair<WallTime, std::size_t>, Event> held_;  // By time, and then by kind.
   absl::flat_hash_map<VehicleId, std::string> names_;
   absl::flat_hash_map<VehicleId, WallTime> last_arrivals_;
+  SegmentMap segments_{city_};
   FrameCheck frames_{summary_};
   TrustCheck trust_{summary_};
   DeliveryCheck deliveries_{summary_};
-  CoverCheck cover_{city_, summary_};
-  TruthCheck truth_{city_, summary_};
+  CoverCheck cover_{city_, segments_, summary_};
+  TruthCheck truth_{city_, segments_, summary_};
 };
 
 }  // namespace harborline::check

@@ -22,8 +22,28 @@ constexpr Duration kSurelyNotEarly = 100ms;
 constexpr Duration kSurelySpaced = 80ms;
 // Added to a vehicle's reach, for how far it and an object can have moved since it last covered the object.
 constexpr float kReachSlackM = 15;
+constexpr float kPartingMps = 35;  // More slack, for a sender that lists an object seldom.
+constexpr float kBoxMarginM = 1.5F;
+constexpr float kLongestHalfM = 30;  // A tram's.
+
+bool has_object_for(const SceneObjects& shown, Vec2 place, WallTime time) {
+  const auto is_there = [&](const SceneObject& object) {
+    return stands_for(object, shown.position_of(object, time), place, kShownGateM);
+  };
+  return shown.nearest(place, time, kShownGateM) != nullptr ||
+         shown.nearest(place, time, kLongestHalfM, is_there) != nullptr;
+}
 
 }  // namespace
+
+bool stands_for(const SceneObject& object, Vec2 centre, Vec2 place, float gate_m) {
+  const Vec2 offset = place - centre;
+  if (norm_squared(offset) <= gate_m * gate_m) return true;
+  const Vec2 half{object.size.length / 2 + kBoxMarginM, object.size.width / 2 + kBoxMarginM};
+  if (norm_squared(offset) > norm_squared(half)) return false;
+  const Vec2 facing = direction_of(object.heading_deg);
+  return std::abs(dot(offset, facing)) <= half.x && std::abs(cross(offset, facing)) <= half.y;
+}
 
 void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects) {
   check_thin_cover(record);
@@ -42,7 +62,7 @@ void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjec
 }
 
 bool CoverCheck::Standpoint::reaches(Vec2 place) const {
-  const auto near = [&](Vec2 from) { return norm(from - place) <= reach_m + kReachSlackM; };
+  const auto near = [&](Vec2 from) { return norm(from - place) <= reach_m + slack_m; };
   return near(position) || (leapt_from && near(*leapt_from));
 }
 
@@ -92,6 +112,7 @@ void CoverCheck::add(Claims claims) {
   for (const Vec2 place : claims.objects) reach_m = std::max(reach_m, norm(place - claims.position));
   // A vehicle answers for the range that it has shown, even if it later claims less.
   last.reach_m = std::max(reach_m, last.reach_m);
+  last.slack_m = kReachSlackM + kPartingMps * static_cast<float>(seconds(claims.unrepeated));
   if (!first && norm(claims.position - last.position) > kReachSlackM) {
     last.leapt_from = last.position;
     last.leapt_at = claims.arrives;
@@ -122,7 +143,7 @@ const DeliveryRecord* CoverCheck::answer_to(const Claims& claims) const {
 
 // Empty if the log can't say.
 std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const {
-  const std::optional<SegmentId> segment = city_.segment_at(place);
+  const std::optional<SegmentId> segment = segments_.at(place);
   if (!segment) return std::nullopt;
   // Live, the report may never have got to that segment. Otherwise the segment owes a scene.
   bool owed = !summary_.options.live;
@@ -130,7 +151,7 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
   if (const auto recent = recent_.find(*segment); recent != recent_.end()) {
     for (const Shown& shown : recent->second) {
       if (shown.objects->time() < claims.arrives) continue;
-      if (shown.objects->nearest(place, claims.measured, kShownGateM) != nullptr) return true;
+      if (has_object_for(*shown.objects, place, claims.measured)) return true;
       if (shown.truncated) return std::nullopt;
       if (answer == nullptr) continue;
       listed_throughout &= std::ranges::binary_search(shown.vehicles, claims.vehicle);
@@ -155,7 +176,7 @@ void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer,
 }
 
 void CoverCheck::check_scene_followed(const Claims& claims) {
-  const std::optional<SegmentId> segment = city_.segment_at(claims.position);
+  const std::optional<SegmentId> segment = segments_.at(claims.position);
   const auto in_time = [&](const Shown& shown) {
     return shown.objects->time() >= claims.arrives && shown.objects->time() <= claims.arrives + kSceneEvery;
   };

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "check/claims.h"
+#include "check/segment_map.h"
 #include "check/snapshot.h"
 #include "check/summary.h"
 #include "city/city.h"
@@ -20,9 +21,14 @@ inline constexpr float kShownGateM = 4;
 // A report may bear on scenes for this long: a vote's life, and a live report's way to the service.
 inline constexpr Duration kBearsOutFor = 700ms;
 
+// Whether a place is within `gate_m` of the object's centre or close to its box. A long vehicle may be
+// reported by one end.
+bool stands_for(const SceneObject& object, Vec2 centre, Vec2 place, float gate_m);
+
 class CoverCheck {
  public:
-  CoverCheck(const City& city, Summary& summary) : city_(city), summary_(summary) {}
+  CoverCheck(const City& city, SegmentMap& segments, Summary& summary)
+      : city_(city), segments_(segments), summary_(summary) {}
 
   void add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects);
   void add(Claims claims);
@@ -43,6 +49,7 @@ class CoverCheck {
     WallTime arrives;
     Vec2 position;
     float reach_m = 0;
+    float slack_m = 0;  // For how far it and an object can have moved since it last covered the object.
     // Where it lately was, if it has leapt from there. Two cars may report under one identity, by turns.
     std::optional<Vec2> leapt_from;
     WallTime leapt_at;
@@ -63,6 +70,7 @@ class CoverCheck {
   std::optional<bool> shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const;
 
   const City& city_;
+  SegmentMap& segments_;
   Summary& summary_;
   absl::flat_hash_map<SegmentId, std::deque<Shown>> recent_;
   absl::flat_hash_map<VehicleId, Standpoint> standpoints_;

@@ -7,7 +7,7 @@
 namespace harborline::check {
 namespace {
 
-// A lie is steady if this share of its steps carry it.
+// A lie is steady if this share of its witnessed steps carry it.
 constexpr double kSteadyShare = 0.9;
 constexpr double kLeastCaughtShare = 0.99;
 constexpr double kFalseFlagLimit = 0.02;
@@ -26,7 +26,10 @@ bool is_promised(const LieSummary& lie) {
 void add_lie(const LieSummary& lie, const VehicleSummary& liar, Score& score) {
   const std::optional<WallTime>& caught = liar.first_down_weighted;
   const double allowance_s = liar.thinned ? 2 * seconds(thinned_interval(lie.target)) : 0;
-  Catches one{.shown = lie.shown, .verified = lie.verified, .error_once_caught = lie.error_once_caught};
+  Catches one{.held = liar.held ? 1U : 0U,
+              .shown = lie.shown,
+              .verified = lie.verified,
+              .error_once_caught = lie.error_once_caught};
   if (caught && *caught < lie.start) {
     one.down_weighted_before = 1;
     ++score.left_out.down_weighted_before;
@@ -74,6 +77,7 @@ void Catches::merge(const Catches& other) {
   std::inplace_merge(times_s.begin(), middle, times_s.end());
   never_witnessed += other.never_witnessed;
   down_weighted_before += other.down_weighted_before;
+  held += other.held;
   shown.merge(other.shown);
   verified.merge(other.verified);
   error_once_caught.merge(other.error_once_caught);

@@ -14,6 +14,7 @@ struct Catches {
   std::vector<double> times_s;
   std::uint64_t never_witnessed = 0;
   std::uint64_t down_weighted_before = 0;
+  std::uint64_t held = 0;  // Liars that came to wait for an operator.
   Share shown;
   Share verified;
   Errors error_once_caught;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
-#include <tuple>
+#include <bit>
+#include <numeric>
 #include <vector>
 
 #include "base/geometry.h"
@@ -10,60 +10,33 @@
 
 namespace harborline::check {
 
-// Finds the objects near a place. It sorts them into rows, and each row from west to east.
-class PointIndex {
- public:
-  PointIndex() = default;
-  explicit PointIndex(const auto& objects) {
-    points_.reserve(objects.size());
-    for (const auto& object : objects)
-      points_.push_back({row_of(object.position.y), object.position.x, object.position.y, points_.size()});
-    std::ranges::sort(points_, before);
-  }
-
-  // The object within `radius_m` with the least `cost`, which may decline one by returning nothing.
-  std::optional<std::size_t> best(Vec2 place, float radius_m, auto cost) const {
-    std::optional<std::size_t> found;
-    float least = 0;
-    auto point = points_.begin();
-    for (int row = row_of(place.y - radius_m); row <= row_of(place.y + radius_m); ++row) {
-      point = std::lower_bound(point, points_.end(), Point{row, place.x - radius_m}, before);
-      for (; point != points_.end() && point->row == row && point->x <= place.x + radius_m; ++point) {
-        if (std::abs(point->y - place.y) > radius_m) continue;
-        const std::optional<float> offered = cost(point->index);
-        if (!offered || (found && *offered >= least)) continue;
-        found = point->index;
-        least = *offered;
-      }
-    }
-    return found;
-  }
-
- private:
-  static constexpr float kRowM = 16;
-
-  struct Point {
-    int row = 0;
-    float x = 0;
-    float y = 0;
-    std::size_t index = 0;
-  };
-
-  static int row_of(float y) { return static_cast<int>(std::floor(std::clamp(y / kRowM, -1e6F, 1e6F))); }
-  static constexpr auto before = [](const Point& a, const Point& b) {
-    return std::tie(a.row, a.x) < std::tie(b.row, b.x);
-  };
-
-  std::vector<Point> points_;
-};
-
-// Objects at one instant, which can be searched at another close to it.
+// Objects at one instant, which can be searched at another close to it. They are sorted into a grid whose
+// rows wrap round one short table, so a row's cells are one run of it, and a city needs no more than a
+// street.
 template <class Object>
 class Snapshot {
  public:
-  Snapshot() = default;
+  Snapshot() : Snapshot({}, {}) {}
   Snapshot(std::vector<Object> objects, WallTime time)
-      : objects_(std::move(objects)), index_(objects_), time_(time) {}
+      : objects_(std::move(objects)),
+        time_(time),
+        mask_(std::bit_ceil(kSlotsPerObject * objects_.size() + kRowStride) - 1),
+        starts_(mask_ + 2),
+        points_(objects_.size()) {
+    const auto slot = [&](Vec2 place) {
+      return slot_of(cell_of(place.y, kRowM), cell_of(place.x, kColumnM));
+    };
+    for (const Object& object : objects_) {
+      ++starts_[slot(object.position)];
+      fastest_mps_ = std::max({fastest_mps_, std::abs(object.velocity.x), std::abs(object.velocity.y)});
+    }
+    fastest_mps_ = std::min(fastest_mps_, kFastestMps);
+    std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
+    for (std::uint32_t index = objects_.size(); index-- > 0;) {
+      const Object& object = objects_[index];
+      points_[--starts_[slot(object.position)]] = {object.position, object.velocity, index};
+    }
+  }
 
   const std::vector<Object>& objects() const { return objects_; }
   WallTime time() const { return time_; }
@@ -73,14 +46,28 @@ class Snapshot {
   }
 
   const Object* nearest(Vec2 place, WallTime time, float gate_m, auto eligible) const {
-    const float reach_m =
-        gate_m + kFastestMps * std::min(1.0F, static_cast<float>(std::abs(seconds(time - time_))));
-    const auto found = index_.best(place, reach_m, [&](std::size_t index) {
-      const float distance = norm_squared(position_of(objects_[index], time) - place);
-      return distance <= gate_m * gate_m && eligible(objects_[index]) ? std::optional(distance)
-                                                                      : std::nullopt;
-    });
-    return found ? &objects_[*found] : nullptr;
+    const auto elapsed_s = static_cast<float>(seconds(time - time_));
+    const float reach_m = gate_m + fastest_mps_ * std::min(1.0F, std::abs(elapsed_s));
+    const Object* found = nullptr;
+    float least = gate_m * gate_m;
+    const auto search = [&](std::size_t first_slot, std::size_t end_slot) {
+      for (std::uint32_t index = starts_[first_slot]; index < starts_[end_slot]; ++index) {
+        const Point& point = points_[index];
+        const float squared = norm_squared(point.position + point.velocity * elapsed_s - place);
+        const bool better = squared <= least && eligible(objects_[point.object]);
+        found = better ? &objects_[point.object] : found;
+        least = better ? squared : least;
+      }
+    };
+    const int first_column = cell_of(place.x - reach_m, kColumnM);
+    const std::size_t columns =
+        std::min<std::size_t>(cell_of(place.x + reach_m, kColumnM) - first_column, mask_) + 1;
+    for (int row = cell_of(place.y - reach_m, kRowM); row <= cell_of(place.y + reach_m, kRowM); ++row) {
+      const std::size_t first = slot_of(row, first_column);
+      search(first, std::min(first + columns, mask_ + 1));
+      if (first + columns > mask_ + 1) search(0, first + columns - mask_ - 1);
+    }
+    return found;
   }
   const Object* nearest(Vec2 place, WallTime time, float gate_m) const {
     return nearest(place, time, gate_m, [](const Object& /*object*/) { return true; });
@@ -88,10 +75,30 @@ class Snapshot {
 
  private:
   static constexpr float kFastestMps = 45;
+  static constexpr float kRowM = 8;
+  static constexpr float kColumnM = 4;
+  static constexpr std::size_t kRowStride = 157;
+  static constexpr std::size_t kSlotsPerObject = 4;
+  static constexpr float kFarthestCell = 1e6F;
+
+  struct Point {
+    Vec2 position;
+    Vec2 velocity;
+    std::uint32_t object = 0;
+  };
+
+  static int cell_of(float metres, float cell_m) {
+    return static_cast<int>(std::clamp<double>(metres / cell_m, -kFarthestCell, kFarthestCell) +
+                            kFarthestCell);
+  }
+  std::size_t slot_of(int row, int column) const { return (row * kRowStride + column) & mask_; }
 
   std::vector<Object> objects_;
-  PointIndex index_;
   WallTime time_;
+  std::size_t mask_;
+  std::vector<std::uint32_t> starts_;  // Each slot's first point, and then the count.
+  std::vector<Point> points_;
+  float fastest_mps_ = 0;  // Along either axis.
 };
 
 }  // namespace harborline::check

@@ -68,7 +68,7 @@ struct LieSummary {
   ObjectClass target{};
   std::string script;
   WallTime start;
-  Share active;  // Of its steps.
+  Share active;  // Of its witnessed steps.
   std::vector<Period> witnessed;
   // Of the scenes made while it was witnessed: those that showed the real object at all, and as verified.
   Share shown;

@@ -38,12 +38,13 @@ void TruthCheck::add(TruthFrame frame) {
   well_covered_.clear();
   objects_.reset();
   if (!frame.objects) return;
+  error_slots_.resize(frame.objects->size());
   for (const TrueObject& object : objects_.emplace(std::move(*frame.objects), time_).objects()) {
     Fate& fate = fates_[object.id];
     fate.last_true = time_;
     if (fate.reporters_since(time_ - kReportedWithin) < kWellCoveredBy) fate.last_thinly_reported = time_;
     if (time_ - fate.last_thinly_reported < kCoveredFor) continue;
-    if (const auto segment = city_.segment_at(object.position)) well_covered_[*segment].push_back(&object);
+    if (const auto segment = segments_.at(object.position)) well_covered_[*segment].push_back(&object);
   }
   absl::erase_if(fates_, [&](const auto& entry) { return entry.second.last_true != time_; });
 }
@@ -52,8 +53,8 @@ void TruthCheck::follow(const Lie& lie, WallTime time) {
   if (!lie.active && !lies_.contains(lie.liar)) return;
   LieSummary& summary =
       lies_.try_emplace(lie.liar, LieSummary{lie.kind, lie.target, lie.script, time}).first->second;
-  summary.active.add(lie.active);
   if (!lie.witnessed) return;
+  summary.active.add(lie.active);
   if (summary.witnessed.empty() || summary.witnessed.back().to + kTruthStep / 2 < time)
     summary.witnessed.push_back({time});
   summary.witnessed.back().to = time + kTruthStep;
@@ -77,18 +78,23 @@ void TruthCheck::add(const Claims& claims, bool honest) {
   const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
   if (const TrueObject* sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender))
     note_report(*sender, claims.group, claims.arrives + claims.unrepeated);
-  absl::InlinedVector<std::pair<std::uint32_t, float>, 64> errors;
+  // Of two places near one object, the nearer is its error.
+  absl::InlinedVector<std::pair<const TrueObject*, float>, 64> errors;
   for (const Vec2 place : claims.objects) {
     const TrueObject* object = objects_->nearest(place, claims.measured, kMatchGateM);
     if (object == nullptr) continue;
     note_report(*object, claims.group, claims.arrives + claims.unrepeated);
-    if (honest)
-      errors.emplace_back(object->id, norm_squared(objects_->position_of(*object, claims.measured) - place));
+    if (!honest) continue;
+    const float error = norm_squared(objects_->position_of(*object, claims.measured) - place);
+    std::size_t& slot = error_slots_[object - objects_->objects().data()];
+    if (slot < errors.size() && errors[slot].first == object) {
+      errors[slot].second = std::min(errors[slot].second, error);
+    } else {
+      slot = errors.size();
+      errors.emplace_back(object, error);
+    }
   }
-  std::ranges::sort(errors);
-  for (std::size_t index = 0; index < errors.size(); ++index)
-    if (index == 0 || errors[index].first != errors[index - 1].first)
-      summary_.accuracy.single.add(errors[index].second);
+  for (const auto& [object, error] : errors) summary_.accuracy.single.add(error);
 }
 
 void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
@@ -97,14 +103,14 @@ void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
       std::chrono::abs(scene.time - time_) > 2 * kTruthStep)
     return;
   for (const SceneObject& object : shown.objects())
-    if (city_.segment_at(object.position) == scene.segment) score_object(scene, shown, object);
+    if (segments_.at(object.position) == scene.segment) score_object(scene, shown, object);
   for (const TrueObject* object : well_covered_[scene.segment]) {
     const Vec2 place = objects_->position_of(*object, scene.time);
     summary_.accuracy.covered_verified.add(shown.nearest(place, scene.time, kMatchGateM, is_verified) !=
                                            nullptr);
   }
   for (const Lie& lie : current_lies_) {
-    if (!lies_.contains(lie.liar) || city_.segment_at(lie.place) != scene.segment) continue;
+    if (!lies_.contains(lie.liar) || segments_.at(lie.place) != scene.segment) continue;
     if (lie.kind == LieKind::kPhantom) check_phantom(scene, shown, lie);
     if (lie.object && lie.witnessed) score_lie(record, shown, lie);
   }
@@ -151,9 +157,9 @@ std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime tim
       return object.position + object.velocity * static_cast<float>(seconds(at - time));
     };
     const float gate_m = kShownGateM + kHeadingErrorRad * norm(object.position - claims->position);
-    const auto near = [gate_m, measured = then(claims->measured),
+    const auto near = [&object, gate_m, measured = then(claims->measured),
                        arrived = then(claims->arrives)](Vec2 place) {
-      return std::min(norm_squared(place - measured), norm_squared(place - arrived)) <= gate_m * gate_m;
+      return stands_for(object, measured, place, gate_m) || stands_for(object, arrived, place, gate_m);
     };
     if (!contains(groups, claims->group) &&
         ((claims->is_object && near(claims->position)) || std::ranges::any_of(claims->objects, near)))

@@ -10,7 +10,8 @@ namespace harborline::check {
 
 class TruthCheck {
  public:
-  TruthCheck(const City& city, Summary& summary) : city_(city), summary_(summary) {}
+  TruthCheck(const City& city, SegmentMap& segments, Summary& summary)
+      : city_(city), segments_(segments), summary_(summary) {}
 
   void add(TruthFrame frame);
   void add(const Claims& claims, bool honest);
@@ -45,10 +46,12 @@ class TruthCheck {
   void check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie);
 
   const City& city_;
+  SegmentMap& segments_;
   Summary& summary_;
   WallTime time_;
   std::vector<Lie> current_lies_;
   std::deque<Claims> recent_;
+  std::vector<std::size_t> error_slots_;  // By true object: where one report's errors last held it.
   std::optional<Snapshot<TrueObject>> objects_;
   absl::flat_hash_map<std::uint32_t, Fate> fates_;
   absl::flat_hash_map<SegmentId, std::vector<const TrueObject*>> well_covered_;

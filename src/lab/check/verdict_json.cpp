@@ -58,6 +58,7 @@ Json json_of(const Catches& catches) {
           {"p90_s", quantile(catches.times_s, 0.9)},
           {"never_witnessed", json_of(catches.never_witnessed_share())},
           {"down_weighted_before", catches.down_weighted_before},
+          {"held", catches.held},
           {"target_shown", json_of(catches.shown)},
           {"target_verified", json_of(catches.verified)},
           {"target_error_once_caught_m", catches.error_once_caught.root_mean_square()},

@@ -118,7 +118,7 @@ std::string left_out_text(const Score& score) {
         {left_out.down_weighted_before, "that were down-weighted before they lied"},
         {left_out.never_witnessed, "whose lies were not witnessed for 3 s"},
         {left_out.other_lie, "that neither hid a truck nor invented a pedestrian"},
-        {left_out.unsteady, "that lied in under 90% of their reports"}}) {
+        {left_out.unsteady, "that lied for under 90% of the witnessed time"}}) {
     if (count > 0) text += fmt::format("       {} {}\n", count, reason);
   }
   return text;
