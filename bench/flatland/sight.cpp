@@ -32,8 +32,15 @@ void Sight::shade_buildings(Vec2 eye) {
   for (const Block& block : buildings_) {
     const Vec2 low = block.low - eye;
     const Vec2 high = block.high - eye;
-    if (norm({std::clamp(0.0F, low.x, high.x), std::clamp(0.0F, low.y, high.y)}) > range_m_) continue;
-    for (int bearing = 0; bearing < kBearings; ++bearing) {
+    const Vec2 nearest{std::clamp(0.0F, low.x, high.x), std::clamp(0.0F, low.y, high.y)};
+    if (norm(nearest) > range_m_ || nearest == Vec2{}) continue;
+    // Its corners are all within a quarter turn of its nearest point.
+    const auto at = [about = bearing_of(nearest, kBearings)](Vec2 corner) {
+      return unwrapped(bearing_of(corner, kBearings), about, kBearings);
+    };
+    const auto [first, last] = std::minmax({at(low), at(high), at({low.x, high.y}), at({high.x, low.y})});
+    for (int way = first - 1; way <= last + 1; ++way) {
+      const int bearing = way & (kBearings - 1);
       const Vec2 inverse = inverse_rays_[bearing];
       const Vec2 a{low.x * inverse.x, low.y * inverse.y};
       const Vec2 b{high.x * inverse.x, high.y * inverse.y};

@@ -21,7 +21,8 @@ Sight::Panel Sight::panel_between(Vec2 one, Vec2 other, float height_m) {
   if (cross(one, other) > 0) std::swap(one, other);
   const int first = sector_of(one);
   const int span = (sector_of(other) - first + 64) % 64;
-  return {one, other, height_m, std::rotl(~std::uint64_t{0} >> (63 - span), first)};
+  return {one, other, height_m, std::rotl(~std::uint64_t{0} >> (63 - span), first),
+          (norm(one + other) - norm(one - other)) / 2};
 }
 
 Sight::Panel Sight::outline_of(const Body& body, Vec2 offset) {
@@ -90,15 +91,20 @@ float Sight::visible_share(const Panel& outline) const {
   for (int ray = 0; ray < kRays; ++ray)
     aims.at(ray) = outline.left + (outline.right - outline.left) * ((static_cast<float>(ray) + 0.5F) / kRays);
   std::array<float, kRays> hidden_below_m{};
+  const float farthest_m = std::max(norm(outline.left), norm(outline.right));
   for (const Panel& panel : panels_) {
-    if ((panel.sectors & outline.sectors) == 0 || &panel == &outline) continue;
+    const std::uint64_t in_front = panel.nearest_m <= farthest_m ? outline.sectors : 0;
+    if ((panel.sectors & in_front) == 0 || &panel == &outline) continue;
+#pragma omp simd
     for (int ray = 0; ray < kRays; ++ray) {
       const Vec2 aim = aims[ray];
       // The aim is this many times as far away as the panel.
       const float beyond = cross(aim, panel.right - panel.left) / (cross(panel.left, panel.right) - 1e-9F);
       const bool blocks = (cross(panel.left, aim) <= 0) & (cross(aim, panel.right) <= 0) & (beyond > 1);
       const float shadow_m = eye_height_m_ + (panel.height_m - eye_height_m_) * beyond;
-      hidden_below_m[ray] = std::max(hidden_below_m[ray], blocks ? shadow_m : 0);
+      const float hidden_m = hidden_below_m[ray];
+      const float blocked_m = blocks ? shadow_m : 0;
+      hidden_below_m[ray] = blocked_m > hidden_m ? blocked_m : hidden_m;
     }
   }
   float total = 0;

@@ -42,6 +42,7 @@ class Sight {
     Vec2 right;
     float height_m = 0;
     std::uint64_t sectors = 0;
+    float nearest_m = 0;  // No part of it is nearer.
   };
 
   static Panel panel_between(Vec2 one, Vec2 other, float height_m);

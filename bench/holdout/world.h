@@ -1,4 +1,4 @@
-// The held-out model: a second source of recordings and truth, which shares no code with the simulator.
+// The validation set: a second source of recordings and truth, which shares no code with the simulator.
 //
 // It stands in for traffic that the detector has never met. Never fit the detector to it, nor study single
 // cases from it: either would make its figures worthless.
