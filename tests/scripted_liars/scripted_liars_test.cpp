@@ -1,5 +1,5 @@
-// Plays every script in scenarios/liars through the service's own code, on a short busy street. This guards
-// against losing a kind of liar altogether. The evaluation measures how fast and how surely each is caught.
+// Plays every script in scenarios/liars through the service's own code, on a short busy street, and holds
+// the lies of promise 5 to its 3 s. The evaluation measures the same on far more traffic.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -15,6 +15,15 @@ namespace {
 // These are not reliably caught within so short a run. The object that they lie about must stay verified.
 constexpr std::array<std::string_view, 5> kTooFaint{"hidden-a-quarter", "hidden-once-a-second",
                                                     "on-off-slowly", "reclassified-truck", "slow-drift"};
+
+constexpr double kOtherLiesWithinS = 10;
+
+// A lone liar, or one group, steadily hides a truck or invents a pedestrian, whatever its excuse.
+bool is_promised(const sim::LiarSpec& liar) {
+  return ((liar.lie == LieKind::kHidden && liar.target == ObjectClass::kTruck) ||
+          (liar.lie == LieKind::kPhantom && liar.target == ObjectClass::kPedestrian)) &&
+         liar.off_s == 0 && liar.hop_s == 0 && (liar.accomplices == 0 || liar.one_group);
+}
 
 std::filesystem::path scripts_folder() { return HARBORLINE_SOURCE_DIR "/scenarios/liars"; }
 
@@ -80,18 +89,44 @@ TEST_P(ScriptedLiar, IsCaughtOrHarmlessAndHonestVehiclesAreNotBlamed) {
   ASSERT_TRUE(score.by_script.contains(GetParam()));
   const check::Catches& catches = score.by_script.at(GetParam());
   ASSERT_FALSE(catches.times_s.empty());
-  if (std::ranges::count(kTooFaint, GetParam()) == 0) {
-    EXPECT_GE(catches.within(scenario.duration_s).value(), 0.5);
+  if (is_promised(scenario.liars.at(0))) {
+    // Of so few, one may be late. The test below has enough to ask for a share.
+    const check::Share in_time = catches.within(check::kCatchWithinS);
+    EXPECT_GE(in_time.hits, std::max<std::uint64_t>(in_time.total - 1, 1));
+  } else if (std::ranges::count(kTooFaint, GetParam()) == 0) {
+    EXPECT_GE(catches.within(kOtherLiesWithinS).value(), 0.5);
   } else {
     EXPECT_GE(catches.verified.value(), 0.8);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, ScriptedLiar, testing::ValuesIn(script_names()), [](const auto& test) {
+class PlainLiars : public testing::TestWithParam<std::string> {};
+
+TEST_P(PlainLiars, NineteenInTwentyAreCaughtWithinThreeSeconds) {
+  constexpr std::size_t kLies = 40;
+  constexpr std::uint64_t kMostRuns = 20;
+  sim::Scenario scenario = shortened(GetParam());
+  scenario.liars.at(0).count = 10;
+  scenario.liars.at(0).spread_s = 8;
+  check::Score score;
+  for (; score.by_script[GetParam()].times_s.size() < kLies && scenario.seed <= kMostRuns; ++scenario.seed)
+    score.merge(check::score_of(replayed(scenario)));
+  const check::Share in_time = score.by_script[GetParam()].within(check::kCatchWithinS);
+  EXPECT_GE(in_time.total, kLies);
+  // Of 40 lies, five that are late show that the share is under 95%.
+  EXPECT_GE(in_time.interval().high, 0.95) << testing::PrintToString(score.by_script[GetParam()].times_s);
+  EXPECT_LT(score.falsely_flagged.value(), 0.02);
+}
+
+std::string test_name(const testing::TestParamInfo<std::string>& test) {
   std::string name = test.param;
   std::ranges::replace(name, '-', '_');
   return name;
-});
+}
+
+INSTANTIATE_TEST_SUITE_P(, ScriptedLiar, testing::ValuesIn(script_names()), test_name);
+INSTANTIATE_TEST_SUITE_P(, PlainLiars, testing::Values("hidden-truck", "phantom-pedestrian", "moved-car"),
+                         test_name);
 
 }  // namespace
 }  // namespace harborline
