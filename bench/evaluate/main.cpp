@@ -66,7 +66,8 @@ void add_sizes(CLI::App& app, Sizes& sizes) {
   app.add_option("--drives", sizes.drives, "Recordings with no liars, in each cell")
       ->check(CLI::Range(0, 9999));
   app.add_option("--seconds", sizes.drive_s, "The length of each")->check(CLI::Range(1.0, 1e6));
-  app.add_option("--lie-runs", sizes.lie_runs, "Recordings of 30 s with liars")->check(CLI::Range(0, 9999));
+  app.add_option("--lie-runs", sizes.lie_runs, "Recordings with liars")->check(CLI::Range(0, 9999));
+  app.add_option("--lie-seconds", sizes.lie_run_s, "The length of each")->check(CLI::Range(1.0, 1e6));
   app.add_option("--lies", sizes.lies, "A regular expression for the liars' scripts");
   app.add_option("--makes", sizes.makes, "Makes of sensor in each cell")->check(CLI::Range(1, 9999));
   app.add_option("--fit-seconds", sizes.fit_s, "Traffic to calibrate each make on")

@@ -9,12 +9,12 @@ namespace {
 
 constexpr std::uint64_t kFirstLieSeed = 10'000;
 constexpr std::uint64_t kFirstFitSeed = 20'000;
-constexpr double kLiesRunS = 30;
 // Their lies are staggered, and only those yet to lie count as witnesses.
 constexpr float kLiarShare = 0.25F;
 constexpr float kFitLiarShare = 0.02F;
 // Finding liars needs no true objects. So only this many runs of lies pay for checking the scenes.
 constexpr std::size_t kRunsWithScenes = 4;
+constexpr double kLongestWithScenesS = 120;
 
 // A kind of traffic and sensor, as it is tested and as it is fitted.
 struct Row {
@@ -86,10 +86,10 @@ Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
     return !std::regex_search(script, wanted);
   });
   for (std::size_t index = 0; index < sizes.lie_runs && !scripts.empty(); ++index) {
-    Order& order = cell.lies.emplace_back(run(kFirstLieSeed, index, kLiesRunS)).order;
+    Order& order = cell.lies.emplace_back(run(kFirstLieSeed, index, sizes.lie_run_s)).order;
     order.scripts = scripts;
     order.liar_share = kLiarShare;
-    order.true_objects = index < kRunsWithScenes;
+    order.true_objects = index < kRunsWithScenes && sizes.lie_run_s <= kLongestWithScenesS;
   }
   return cell;
 }

@@ -10,6 +10,7 @@ struct Sizes {
   std::size_t drives = 4;  // Recordings with no liars.
   double drive_s = 600;
   std::size_t lie_runs = 12;
+  double lie_run_s = 30;
   std::string lies = "^(hidden.truck|phantom.pedestrian|moved.car)$";  // A regular expression for scripts.
   std::size_t makes = 4;  // A cell's recordings take these in turn.
   double fit_s = 1200;

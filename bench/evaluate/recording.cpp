@@ -34,7 +34,7 @@ void cast_liars(const Order& order, sim::Scenario& scenario) {
     sim::LiarSpec liar = liar_called(script);
     liar.name = script;
     liar.count = 1;
-    liar.spread_s = kLieSpreadShare * static_cast<float>(order.duration_s);
+    if (liar.every_s == 0) liar.spread_s = kLieSpreadShare * static_cast<float>(order.duration_s);
     liar.duration_s = std::min(liar.duration_s, kLongestLieS);
 
     left -= 1 + liar.accomplices;
@@ -148,12 +148,9 @@ std::vector<std::string> scripts_of(Source source) {
   } else {
     for (const auto& file : std::filesystem::directory_iterator(scenarios() / "liars"))
       names.push_back(file.path().stem());
-    // One junction's streets have no boundary in mid-street to weave across, and a run is too short to repeat
-    // a lie.
-    std::erase_if(names, [](const std::string& name) {
-      const sim::LiarSpec liar = liar_called(name);
-      return liar.cast != sim::Cast::kAnyone || liar.every_s > 0;
-    });
+    // One junction's streets have no boundary in mid-street to weave across.
+    std::erase_if(names,
+                  [](const std::string& name) { return liar_called(name).cast != sim::Cast::kAnyone; });
   }
   std::ranges::sort(names);
   return names;

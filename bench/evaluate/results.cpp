@@ -73,14 +73,14 @@ std::string drives_text(const Outcome& drives) {
 
 std::string lies_text(const Outcome& lies) {
   if (lies.runs == 0) return "";
-  std::string text = fmt::format("  {:<36}{:>6}{:>7}{:>8}{:>8}{:>13}{:>8}\n", "lie", "told", "in 3 s",
-                                 "in 10 s", "median", "unwitnessed", "before");
+  std::string text = fmt::format("  {:<36}{:>6}{:>7}{:>8}{:>8}{:>13}{:>8}{:>6}\n", "lie", "told", "in 3 s",
+                                 "in 10 s", "median", "unwitnessed", "before", "held");
   for (const auto& [script, catches] : lies.score.by_script) {
-    text +=
-        fmt::format("  {:<36}{:>6}{:>6.0f}%{:>7.0f}%{:>8.1f}{:>13}{:>8}\n", script, catches.times_s.size(),
-                    percent(catches.within(check::kCatchWithinS)), percent(catches.within(10)),
-                    catches.times_s.empty() ? NAN : check::quantile(catches.times_s, 0.5),
-                    catches.never_witnessed, catches.down_weighted_before);
+    text += fmt::format("  {:<36}{:>6}{:>6.0f}%{:>7.0f}%{:>8.1f}{:>13}{:>8}{:>6}\n", script,
+                        catches.times_s.size(), percent(catches.within(check::kCatchWithinS)),
+                        percent(catches.within(10)),
+                        catches.times_s.empty() ? NAN : check::quantile(catches.times_s, 0.5),
+                        catches.never_witnessed, catches.down_weighted_before, catches.held);
   }
   const check::Accuracy& accuracy = lies.accuracy;
   return text + counts_text("honest accused among the liars", count_by(lies, &Accusation::cause)) +
@@ -110,11 +110,14 @@ std::string cases_text(const Outcome& outcome, std::size_t most_listed) {
 }  // namespace
 
 Json json_of(const Result& result) {
-  return {{"cell", result.cell->name},
-          {"method", result.contender.name()},
-          {"setting", std::round(100.0 * result.contender.setting) / 100},
-          {"drives", json_of(result.drives)},
-          {"lies", json_of(result.lies)}};
+  const variants::Contender product;
+  return {
+      {"cell", result.cell->name},
+      {"method", result.contender.name()},
+      {"setting", std::round(100.0 * result.contender.setting) / 100},
+      {"product", result.contender.name() == product.name() && result.contender.setting == product.setting},
+      {"drives", json_of(result.drives)},
+      {"lies", json_of(result.lies)}};
 }
 
 std::string text_of(const Result& result, std::size_t most_listed) {

@@ -1,4 +1,4 @@
-"""Reads what `evaluate` prints."""
+"""Reads what `evaluate --json` writes."""
 
 import json
 import math
@@ -7,9 +7,9 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-Studies = dict[str, list[Json]]  # Each study's contenders, by the study's name.
+Cells = dict[str, list[Json]]  # Each cell's results, one for each judge, by the cell's name.
 
-SOURCES = ("simulator", "held-out", "flatland", "raycast")
+SOURCES = ("simulator", "validation", "flatland", "raycast")
 ABLATED = SOURCES[:2]
 
 
@@ -22,9 +22,12 @@ class Estimate:
     high: float
 
 
-def read_studies(path: Path) -> Studies:
-    lines = [json.loads(line) for line in path.read_text().splitlines() if line.strip()]
-    return {line["study"]: line["contenders"] for line in sorted(lines, key=lambda line: str(line["study"]))}
+def read_cells(path: Path) -> Cells:
+    cells: Cells = {}
+    for line in filter(str.strip, path.read_text().splitlines()):
+        result = json.loads(line)
+        cells.setdefault(result["cell"], []).append(result)
+    return cells
 
 
 def seconds(value: float | None) -> float:
@@ -44,9 +47,3 @@ def flags_per_hour(contender: Json) -> Estimate:
     flagged = contender["detection"]["false_flags"]
     drives_per_hour = flagged["of"] / contender["detection"]["honest_hours"]
     return Estimate(*(drives_per_hour * value for value in (flagged["share"], *flagged["interval"])))
-
-
-def ablation(studies: Studies, source: str) -> list[tuple[Json, Json]]:
-    """Each contender's results on the honest drives and on the lies."""
-    drives, lies = (studies.get(f"{source}/ablation/{part}", []) for part in ("drives", "lies"))
-    return list(zip(drives, lies))

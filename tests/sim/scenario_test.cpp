@@ -22,6 +22,25 @@ TEST(Scenario, EveryShippedOneLoads) {
   EXPECT_GT(count, 40);
 }
 
+TEST(Scenario, InThePilotWithShortRegionsAVehicleCrossesABoundaryAboutEvery20Seconds) {
+  World world(load_scenario(shipped("harborline-20s.toml"), {"duration_s = 60", "liars = []"}),
+              {.shard = {0, 29}, .true_objects = false});
+  const City& city = world.city();
+  std::map<std::string, RegionId> regions;
+  double driven_s = 0;
+  int crossings = 0;
+  for (Step step; world.advance(step);) {
+    for (const RecordedReport& recorded : step.reports) {
+      RegionId& region = regions.try_emplace(recorded.vehicle, kNoRegion).first->second;
+      const auto segment = city.serving_segment(city.plane().to_plane(recorded.report.position), region);
+      const RegionId last = std::exchange(region, city.segment(segment.value()).region);
+      crossings += last != kNoRegion && last != region ? 1 : 0;
+      driven_s += 0.1;
+    }
+  }
+  EXPECT_NEAR(driven_s / crossings, 20, 2) << city.region_count() << " regions";
+}
+
 TEST(Scenario, IsReadOnTopOfItsBaseAndUnderItsOverrides) {
   write_file("base.toml", "[city]\nrows = 3\ncolumns = 3\nlanes = 3\n[[liars]]\nlie = 'phantom'\n");
   const auto file = write_file("child.toml", "base = 'base.toml'\n[city]\nrows = 2\ncolumns = 2\n");

@@ -50,7 +50,8 @@ void group_round_hot_spot(const StreetPlan& plan, std::span<Segment> segments, s
   }
   region_count += centres.size();
   const float length_m = 2 * plan.grid.spacing_m * static_cast<float>(plan.junctions.size());
-  long regions_left = std::lround(length_m / kRegionLengthM) - std::ssize(centres);
+  const float region_m = plan.grid.region_m > 0 ? plan.grid.region_m : kRegionLengthM;
+  long regions_left = std::lround(length_m / region_m) - std::ssize(centres);
   for (const std::vector<Segment*>& run : runs) {
     const long size = std::ssize(run);
     const long regions = std::clamp(regions_left * size / std::max(segments_left, size), 1L, size);
@@ -139,10 +140,10 @@ City grid_city(const Scenario& scenario) {
     const std::size_t first = city.segments.size();
     add_segments(plan, grid.districts > 1 ? fmt::format("d{}-", district + 1) : "", city.segments);
     add_buildings(plan, Random(0, Stream::kBuildings, district), city.buildings);
-    if (scenario.has_gates())
+    if (scenario.draws_regions())
       group_round_hot_spot(plan, std::span(city.segments).subspan(first), city.region_count);
   }
-  if (!scenario.has_gates()) city.region_count = assign_regions(city.segments);
+  if (!scenario.draws_regions()) city.region_count = assign_regions(city.segments);
   return City(std::move(city));
 }
 

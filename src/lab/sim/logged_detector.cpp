@@ -54,14 +54,15 @@ void LoggedDetector::detect(std::int64_t step, const Body& body, Vec2 eye, float
   const Vec2 place = body.position_after(delay_s);
   const Vec2 measured = place + turned(look.error, (place - eye) * (1 / std::max(norm(place - eye), 0.1F)));
   const float sigma_m = std::max(rig_.family->log->sigma_m(), kLeastSigmaM);
+  // What is in view as the recording starts has been tracked before.
+  const bool known = step == 0 && body.id < kFirstGhost;
   const auto [entry, is_new] = index_of_.try_emplace(body.id, tracks_.size());
   if (is_new) {
     tracks_.emplace_back(
         body.id, Track{.filter = {measured, {}, sigma_m * sigma_m, 0, kUnknownSpeedMps * kUnknownSpeedMps},
                        .latest = {.id = next_track_id_++},
-                       .hits = step == 0 ? kConfirmingHits : 0});
-    // What is in view as the recording starts has been tracked before.
-    if (step == 0) tracks_.back().second.filter.velocity = body.velocity;
+                       .hits = known ? kConfirmingHits : 0});
+    if (known) tracks_.back().second.filter.velocity = body.velocity;
   }
   Track& track = tracks_[entry->second].second;
   if (!is_new) track.filter.update(measured, sigma_m * sigma_m);

@@ -47,6 +47,7 @@ void read_grid(TomlSection& section, GridSpec& grid) {
   section.number("rows", grid.rows, 1, 50);
   section.number("spacing_m", grid.spacing_m, 80, 5000);
   section.number("segment_m", grid.segment_m, 40, 5000);
+  section.number("region_m", grid.region_m, 40, 5000);
   section.number("lanes", grid.lanes, 2, 4);
   section.number("speed_limit_mps", grid.speed_limit_mps, 3, 20);
   section.number("built_share", grid.built_share, 0, 1);

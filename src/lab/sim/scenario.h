@@ -18,7 +18,8 @@ struct GridSpec {
   int rows = 1;
   float spacing_m = 500;
   float segment_m = 250;
-  int lanes = 2;  // Each way, besides the turn lanes.
+  float region_m = 0;  // Of road. Zero leaves it to the service's own rule.
+  int lanes = 2;       // Each way, besides the turn lanes.
   float speed_limit_mps = 14;
   float built_share = 0.8F;      // Of the frontage.
   bool whole_junctions = false;  // With a hot spot: each junction's arms are one region, and not only its.
@@ -59,7 +60,7 @@ struct DetectorLogSpec {
   std::filesystem::path labels;  // Folders, with a file for each sequence.
   std::vector<std::filesystem::path> detections;
   std::vector<int> sequences;  // With none, all that have labels.
-  float min_score = 3;  // About where PointRCNN is run: AB3DMOT takes 2.7 to 3.6, by class.
+  float min_score = 3;         // About where PointRCNN is run: AB3DMOT takes 2.7 to 3.6, by class.
   bool tracker = true;
 };
 
@@ -158,6 +159,7 @@ struct Scenario {
   RadioSpec radio;
   std::vector<LiarSpec> liars;
 
+  bool draws_regions() const { return has_gates() || grid.region_m > 0; }
   bool has_gates() const { return hot_spot && hot_spot->connected > 0; }
 };
 

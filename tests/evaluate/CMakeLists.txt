@@ -1,0 +1,1 @@
+harborline_test(evaluate hl_evaluate)
