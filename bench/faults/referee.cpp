@@ -1,7 +1,5 @@
 #include "bench/faults/referee.h"
 
-#include "region/frame_number.h"
-
 namespace harborline::faults {
 namespace {
 
@@ -11,11 +9,12 @@ constexpr Duration kOldWeightWithin = 300ms;
 constexpr Duration kConfirmedWithin = 250ms;
 constexpr int kFewestWitnesses = 2;
 
-// A belief this strong, in a truck that the last leader saw this lately, must not be back near the prior
-// under the next.
+// A belief this strong, in a truck that the last leader saw or showed this lately, must not be back near the
+// prior under the next.
 constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
 constexpr Duration kInheritWithin = 350ms;
+constexpr Duration kInheritShownWithin = 250ms;
 // A track may leave a segment's area this far ahead of its truck.
 constexpr float kTrackErrorM = 0.5F;
 
@@ -27,10 +26,6 @@ auto remember(std::map<FrameNumber, Value>& frames, FrameNumber frame, Value val
   if (frames.size() > kFramesKept) frames.erase(frames.begin());
   return frames.try_emplace(frame, value);
 }
-
-Epoch leader_of(FrameNumber frame) { return static_cast<Epoch>(raw(frame) >> region::kCounterBits); }
-// One process cuts all of a block's frames.
-std::uint64_t block_of(FrameNumber frame) { return raw(frame) >> region::kBlockBits; }
 
 }  // namespace
 
@@ -77,28 +72,30 @@ void Referee::on_flag(const FlagRecord& flag) {
 
 void Referee::on_scene(int machine, const SceneRecord& record) {
   const Scene& scene = record.scene;
-  Reel& reel = reels_[scene.segment];
-  const auto [entry, added] = remember(reel.published, scene.frame, Publication{world_.now(), machine});
+  Stream& stream = streams_[scene.segment];
+  const auto [entry, added] = remember(stream.published, scene.frame, Publication{world_.now(), machine});
   const auto next = std::next(entry);
   require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
-  require(scene.frame > std::exchange(reel.last_by_machine[machine], scene.frame) &&
-              (next == reel.published.end() || block_of(next->first) != block_of(scene.frame)),
+  require(scene.frame > std::exchange(stream.last_by_machine[machine], scene.frame) &&
+              (next == stream.published.end() || block_of(next->first) != block_of(scene.frame)),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
   const Duration unconfirmed =
       world_.now() - ledger_.confirmed_at(city_.segment(scene.segment).region, leader_of(scene.frame));
   require(scene.degraded || unconfirmed < kConfirmedWithin,
           "no weight unjudged: segment {} is not degraded, {} ms after its last commit", raw(scene.segment),
           unconfirmed / 1ms);
-  check_objects(scene, reel);
-  glimpses.on_scene(scene, machine, leader_of(scene.frame));
+  check_objects(scene, stream);
+  tracers.on_scene(scene, machine);
+  worst_misdating_ =
+      std::max(worst_misdating_, std::chrono::abs(scene.time - (Clocks::kStart + world_.now())));
   for (const Contributor& contributor : record.vehicles) {
     if (!contributor.stamp) continue;
-    check_stamp(contributor.vehicle, *contributor.stamp, scene, reel);
+    check_stamp(contributor.vehicle, *contributor.stamp, scene, stream);
     last_weighed_[contributor.vehicle] = world_.now();
   }
 }
 
-void Referee::check_objects(const Scene& scene, Reel& reel) {
+void Referee::check_objects(const Scene& scene, Stream& stream) {
   Truck truck{scene.frame};
   for (const SceneObject& object : scene.objects) {
     require(object.status == Status::kUnverified || (!scene.degraded && object.witnesses >= kFewestWitnesses),
@@ -107,19 +104,20 @@ void Referee::check_objects(const Scene& scene, Reel& reel) {
     require(object.kind != Convoy::kPhantomClass || object.status != Status::kVerified,
             "unverified: segment {} shows the phantom as verified", raw(scene.segment));
     if (object.kind == ObjectClass::kTruck && object.existence > truck.existence)
-      truck = {scene.frame, world_.now() - from_seconds(object.age_s), object.existence};
+      truck = {scene.frame, world_.now() - from_seconds(object.age_s), object.existence, world_.now()};
   }
   if (scene.degraded) return;
   // It has driven out of the segment's area under this leader, and only an echo of it may be left there.
-  if (truck.existence == 0 && reel.truck && leader_of(reel.truck->frame) == leader_of(scene.frame) &&
+  if (truck.existence == 0 && stream.truck && leader_of(stream.truck->frame) == leader_of(scene.frame) &&
       !city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM)))
-    reel.truck.reset();
-  if (truck.existence > 0) check_belief(scene.segment, truck, reel.truck);
+    stream.truck.reset();
+  if (truck.existence > 0) check_belief(scene.segment, truck, stream.truck);
 }
 
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
   if (last && truck.frame < last->frame) return;
-  if (last && last->existence >= kStrongBelief && world_.now() - last->seen <= kInheritWithin &&
+  if (last && last->existence >= kStrongBelief &&
+      (world_.now() - last->seen <= kInheritWithin || world_.now() - last->shown <= kInheritShownWithin) &&
       leader_of(last->frame) != leader_of(truck.frame)) {
     world_.tally.count(Event::kBeliefInherited);
     require(truck.existence > kNearPrior,
@@ -129,7 +127,7 @@ void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>&
   last = truck;
 }
 
-void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const {
+void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Stream& stream) const {
   const auto name = raw(vehicle);
   const auto segment = raw(scene.segment);
   const Ledger::Record* record = ledger_.find(vehicle);
@@ -143,7 +141,7 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
   require(stamp.flags == 0 || stamp.down_weighted(), "flags stay: v{} is flagged, and has trust {}", name,
           stamp.trust);
 
-  auto& versions = reel.versions[vehicle];
+  auto& versions = stream.versions[vehicle];
   const auto entry = remember(versions, scene.frame, stamp.version).first;
   require((entry == versions.begin() || std::prev(entry)->second <= stamp.version) &&
               (std::next(entry) == versions.end() || std::next(entry)->second >= stamp.version),
@@ -160,8 +158,8 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
 }
 
 void Referee::on_read(const wire::FrameHead& frame, bool stale) {
-  Reel& reel = reels_[frame.segment];
-  require(remember(reel.digests, frame.number, frame.digest).first->second == frame.digest,
+  Stream& stream = streams_[frame.segment];
+  require(remember(stream.digests, frame.number, frame.digest).first->second == frame.digest,
           "frame numbers: segment {} gave {} to two scenes", raw(frame.segment), raw(frame.number));
   world_.tally.count(stale            ? Event::kStaleScene
                      : frame.degraded ? Event::kDegradedScene
@@ -169,13 +167,13 @@ void Referee::on_read(const wire::FrameHead& frame, bool stale) {
   if (stale) return;
   // The feed dates the frame without the client's help: it was cut no later than its machine's next published
   // one.
-  const auto in_block = std::ranges::find(reel.published, block_of(frame.number),
+  const auto in_block = std::ranges::find(stream.published, block_of(frame.number),
                                           [](const auto& entry) { return block_of(entry.first); });
-  if (in_block == reel.published.end()) return;
+  if (in_block == stream.published.end()) return;
   const auto later =
-      std::find_if(reel.published.lower_bound(frame.number), reel.published.end(),
+      std::find_if(stream.published.lower_bound(frame.number), stream.published.end(),
                    [&](const auto& entry) { return entry.second.machine == in_block->second.machine; });
-  if (later == reel.published.end()) return;
+  if (later == stream.published.end()) return;
   const Duration age = world_.now() - later->second.time;
   require(age <= kFreshWithin, "freshness: a frame cut over {} ms ago was read as fresh", age / 1ms);
 }

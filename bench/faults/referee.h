@@ -1,8 +1,8 @@
 #pragma once
 
 #include "bench/faults/convoy.h"
-#include "bench/faults/glimpses.h"
 #include "bench/faults/ledger.h"
+#include "bench/faults/tracers.h"
 #include "city/city.h"
 #include "host/operator_messages.h"
 #include "wire/frame.h"
@@ -14,7 +14,7 @@ namespace harborline::faults {
 class Referee {
  public:
   Referee(World& world, const City& city, const Ledger& ledger, const Convoy& convoy, VehicleId liar)
-      : glimpses(world, city), world_(world), city_(city), ledger_(ledger), convoy_(convoy), liar_(liar) {}
+      : tracers(world, city), world_(world), city_(city), ledger_(ledger), convoy_(convoy), liar_(liar) {}
 
   void on_reply(int machine, ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
@@ -26,14 +26,17 @@ class Referee {
   Duration last_weighed(VehicleId vehicle) const;
   // When a flag of the liar's was first published.
   std::optional<Duration> caught_at() const { return caught_at_; }
+  // The furthest that any scene's time has been from the truth, since the last call.
+  Duration take_worst_misdating() { return std::exchange(worst_misdating_, {}); }
 
-  Glimpses glimpses;
+  Tracers tracers;
 
  private:
   struct Truck {
     FrameNumber frame{};
     Duration seen{};
     float existence = 0;
+    Duration shown{};
   };
 
   struct Publication {
@@ -41,7 +44,7 @@ class Referee {
     int machine = 0;
   };
 
-  struct Reel {
+  struct Stream {
     std::map<FrameNumber, Publication> published;
     std::map<int, FrameNumber> last_by_machine;
     std::map<FrameNumber, std::uint32_t> digests;
@@ -57,19 +60,20 @@ class Referee {
   void on_scene(int machine, const SceneRecord& record);
   void on_flag(const FlagRecord& flag);
   void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
-  void check_objects(const Scene& scene, Reel& reel);
+  void check_objects(const Scene& scene, Stream& stream);
   void check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last);
-  void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Reel& reel) const;
+  void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Stream& stream) const;
 
   World& world_;
   const City& city_;
   const Ledger& ledger_;
   const Convoy& convoy_;
   VehicleId liar_;
-  std::map<SegmentId, Reel> reels_;
+  std::map<SegmentId, Stream> streams_;
   std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
+  Duration worst_misdating_{};
   std::vector<VehicleId> asked_about_;
 };
 

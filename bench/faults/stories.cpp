@@ -20,6 +20,7 @@ constexpr Duration kStandInWithin = 1s;
 // Of lying in a calm, and of lying while handed off or losing its leader every second.
 constexpr Duration kCatchWithin = 3s;
 constexpr Duration kCatchHuntedWithin = 8s;
+constexpr Duration kDatedWithin = 10ms;
 
 std::optional<std::string> lapse(Testbed& testbed) {
   if (auto flaw = testbed.flaw()) return flaw;
@@ -179,6 +180,11 @@ void play(World& world, const Town& town) {
   }
   const Duration recovery =
       demand_recovery(testbed, nemesis, story == Story::kLoss ? kReplaceWithin : kRecoverWithin);
+  const Duration misdating = testbed.referee.take_worst_misdating();
+  const auto& faults = world.tally.faults;
+  require(misdating <= kDatedWithin ||
+              faults.at(raw(Fault::kClockJump)) + faults.at(raw(Fault::kVehicleClockJump)) > 0,
+          "time: a scene was dated {} ms wrong, though every clock was right", misdating / 1ms);
   if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();

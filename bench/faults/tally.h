@@ -52,10 +52,11 @@ enum class Event : std::uint8_t {
   kFreshScene,
   kStaleScene,
   kDegradedScene,
+  kWholeScene,
   kTruncatedScene,
-  kGlimpseOwed,
+  kTracerOwed,
 };
-inline constexpr std::array<std::string_view, raw(Event::kGlimpseOwed) + 1> kEventNames{
+inline constexpr std::array<std::string_view, raw(Event::kTracerOwed) + 1> kEventNames{
     "commits",
     "takeovers",
     "changes of members",
@@ -67,8 +68,9 @@ inline constexpr std::array<std::string_view, raw(Event::kGlimpseOwed) + 1> kEve
     "fresh scenes",
     "stale scenes",
     "degraded scenes",
+    "whole scenes on the feed",
     "truncated scenes on the feed",
-    "glimpses found in a scene"};
+    "tracers found in a scene"};
 
 struct Tally {
   void count(Fault fault) { ++faults.at(raw(fault)); }

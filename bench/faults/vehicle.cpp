@@ -35,7 +35,7 @@ void Vehicle::report() {
   const Now now = clocks_.read(ties_.world);
   Report report = ties_.convoy.report(car_);
   report.measured = now.wall;
-  ties_.referee.glimpses.add_to(report, id_);
+  ties_.referee.tracers.add_to(report, id_);
   const auto fault = core_->submit(report, now.mono, now);
   require(!fault, "client: it refused a good report: {}", fault.value_or(""));
   set_alarm();
@@ -74,7 +74,7 @@ void Vehicle::deliver(const client::Delivered& scene) {
 }
 
 void Vehicle::settle(const DeliveryRecord& record) {
-  ties_.referee.glimpses.on_delivery(record);
+  ties_.referee.tracers.on_delivery(record);
   ++(!record.latency || record.stale ? outcomes_.missed
      : record.degraded               ? outcomes_.degraded
                                      : outcomes_.fresh);

@@ -35,7 +35,7 @@ TEST(LargeCity, LinksDoNotGrowWithTheCity) {
   EXPECT_LT(links_after_a_start(240, 3, 2s), links_after_a_start(120, 3, 2s) + 6);
 }
 
-TEST(LargeCity, AnHeirDialsNoHomeUntilItHasTakenOverAndThenAFewAtATime) {
+TEST(LargeCity, AnHeirDialsNoHome) {
   LongRoad road(120);
   for (int car = 0; car < 100; ++car) road.add_car(kRegion);
   road.world.run_for(5s);
@@ -43,15 +43,11 @@ TEST(LargeCity, AnHeirDialsNoHomeUntilItHasTakenOverAndThenAFewAtATime) {
   const std::size_t before = heir.links.size();
   road.dial = 500ms;
   road.preferred_node(kRegion, 0).alive = false;
-  road.world.run_for(350ms);
-  EXPECT_LE(heir.links.size(), before + 6) << "the members of the two regions beside it";
-  const std::size_t taken_over = heir.links.size();
-  road.world.run_for(250ms);
-  EXPECT_GT(heir.links.size(), taken_over);
-  EXPECT_LE(heir.links.size(), taken_over + 4);
-  road.dial = 5ms;
   road.world.run_for(5s);
-  EXPECT_GT(heir.links.size(), 60);
+  EXPECT_LE(heir.links.size(), before + 6) << "the members of the two regions beside it";
+  for (LongRoad::Car& car : road.cars) car.fresh = 0;
+  road.world.run_for(1s);
+  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.fresh, 9);
 }
 
 TEST(LargeCity, ATakeoverNeedsNoPathThatHasNeverBeenUsed) {

@@ -7,12 +7,13 @@ namespace {
 
 class FleetClockTest : public testing::Test {
  protected:
-  // Each entry is one group's clock error. Reports take 20 ms to arrive.
+  // Each entry is one group's clock error. A request echoes a frame that was cut 90 ms and one delay before
+  // it left.
   void run(Duration span, const std::vector<Duration>& errors) {
     for (const Instant end = mono + span; mono < end; mono += 50ms) {
-      const Now now = read();
+      read();
       for (std::size_t group = 0; group < errors.size(); ++group) {
-        clock.observe(GroupId{group}, truth() - 20ms + errors[group], now);
+        clock.observe(GroupId{group}, truth() - delay + errors[group], mono - 2 * delay - 90ms, mono);
       }
     }
   }
@@ -23,6 +24,7 @@ class FleetClockTest : public testing::Test {
   FleetClock clock;
   Instant mono{1h};
   Duration node_error{};
+  Duration delay = 20ms;
   const std::vector<Duration> honest{0ms, 0ms, 0ms, 0ms};
 };
 
@@ -38,14 +40,51 @@ TEST_F(FleetClockTest, ANodeThatIsAnHourOutFollowsTheFleet) {
   EXPECT_EQ(clock.offset(), -1h);
 }
 
-TEST_F(FleetClockTest, ABurstFromAStalledLinkDoesNotMoveItAndAClockAsFarAheadDoes) {
-  const std::vector<Duration> late(4, -1200ms);
-  run(1s, honest);
-  run(200ms, late);
-  run(1s, {});
+TEST_F(FleetClockTest, ANodeThatIsAFractionOfASecondOutFollowsTheFleet) {
+  for (const Duration error : {350ms, 200ms, -100ms, -350ms}) {
+    clock = {};
+    node_error = error;
+    run(400ms, honest);
+    EXPECT_EQ(read().wall, truth()) << error / 1ms;
+  }
+}
+
+TEST_F(FleetClockTest, NoDelayOfVehiclesOrLeadersMovesARightClock) {
+  for (delay = 50ms; delay < 1500ms; delay += 100ms) {
+    for (int second = 0; second < 8; ++second) {
+      clock.hear_leader(truth() - delay, std::nullopt, read().mono);
+      run(1s, second < 4 ? honest : std::vector<Duration>{});
+      ASSERT_EQ(clock.offset(), 0ms) << delay / 1ms;
+    }
+  }
+}
+
+TEST_F(FleetClockTest, AMajorityOfLiarsCannotMoveItPastAThirdWhoAgreeWithTheNode) {
+  run(2s, {1h, 1h, 1h, 1h, 0ms, 0ms});
   EXPECT_EQ(clock.offset(), 0ms);
-  run(650ms, late);
-  EXPECT_EQ(clock.offset(), -1200ms);
+}
+
+TEST_F(FleetClockTest, ALeaderThatEchoesItsClockCorrectsAFractionOfASecond) {
+  node_error = 350ms;
+  clock.hear_leader(truth(), mono - 2ms, read().mono);
+  run(400ms, {});
+  EXPECT_EQ(read().wall, truth());
+}
+
+TEST_F(FleetClockTest, VehiclesThatAreNotInGoodStandingCannotMoveIt) {
+  for (int step = 0; step < 20; ++step, run(50ms, {})) {
+    for (int vehicle = 0; vehicle < 5; ++vehicle)
+      clock.observe(std::nullopt, truth() + 1h, mono - 100ms, mono);
+  }
+  EXPECT_EQ(clock.offset(), 0ms);
+}
+
+TEST_F(FleetClockTest, AChallengeIsKnownForAWhile) {
+  const std::uint32_t first = clock.challenge(6, mono);
+  EXPECT_EQ(clock.challenged_at(first), mono);
+  EXPECT_FALSE(clock.challenged_at(0));
+  for (std::uint64_t later = 10; later < 30; ++later) clock.challenge(later, mono += 100ms);
+  EXPECT_FALSE(clock.challenged_at(first));
 }
 
 TEST_F(FleetClockTest, AJumpOfTheNodesClockDoesNotReachTheTimeLine) {
@@ -58,7 +97,7 @@ TEST_F(FleetClockTest, AJumpOfTheNodesClockDoesNotReachTheTimeLine) {
 }
 
 TEST_F(FleetClockTest, OneVehicleThatAgreesWithTheNodeEndsACorrection) {
-  run(1s, {-1h, -1h, 0ms});
+  run(1s, {-1h, -1h, -1h});
   ASSERT_EQ(clock.offset(), -1h);
   run(400ms, {0ms});
   EXPECT_EQ(clock.offset(), 0ms);
@@ -69,7 +108,7 @@ TEST_F(FleetClockTest, AFollowerWithNoVehiclesGoesByItsLeader) {
     clock = {};
     node_error = error;
     for (int second = 0; second < 20; ++second) {
-      clock.hear_leader(truth(), read());
+      clock.hear_leader(truth(), std::nullopt, read().mono);
       run(1s, {});
     }
     EXPECT_EQ(read().wall, truth());
@@ -79,7 +118,7 @@ TEST_F(FleetClockTest, AFollowerWithNoVehiclesGoesByItsLeader) {
 
 TEST_F(FleetClockTest, ALeadersWordDoesNotOutweighAVehicleThatAgreesWithTheNode) {
   for (int second = 0; second < 5; ++second) {
-    clock.hear_leader(truth() + 1h, read());
+    clock.hear_leader(truth() + 1h, std::nullopt, read().mono);
     run(1s, {0ms});
   }
   EXPECT_EQ(clock.offset(), 0ms);

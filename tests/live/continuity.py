@@ -11,21 +11,21 @@ from itertools import pairwise
 from pathlib import Path
 
 from platoons import Platoons
-from promises import DOWN_WEIGHTED, SHOWN_WITHIN_M, Lie, Record, grouped
+from promises import DOWN_WEIGHTED, SHOWN_WITHIN_M, Lie, Record, grouped, has_answered
 
 # An answered report is owed to the scenes from this long after its answer, until this long after it was sent.
 OWED_AFTER_S, OWED_UNTIL_S = 0.1, 0.25
-# The feed has a scene every 100 ms. With a longer hole, the one that showed a glimpse may be missing.
+# The feed has a scene every 100 ms. With a longer hole, the one that showed a tracer may be missing.
 FEED_HOLE_S = 0.15
-GLIMPSE_SHARE = 0.1
+TRACER_SHARE = 0.1
 # A frame's number is its leader's epoch, and then this many bits.
 COUNTER_BITS = 28
 INHERITED_WITHIN_S = 2
 MOST_RISE_PER_S = 0.3
 
 
-class Glimpsing(Platoons):
-    """Now and then a report has a motorcycle, well off the road, that no other report has."""
+class WithTracers(Platoons):
+    """Now and then a report has a tracer: a motorcycle, well off the road, that no other report has."""
 
     def __init__(self, folder: Path, seconds: int, **options: float) -> None:
         self._draw = random.Random(2)
@@ -33,10 +33,10 @@ class Glimpsing(Platoons):
 
     def _driver(self, platoon: int, role: str, second: float) -> dict:
         report = super()._driver(platoon, role, second)
-        if self._draw.random() < GLIMPSE_SHARE:
+        if self._draw.random() < TRACER_SHARE:
             east, north = self._draw.uniform(-50, 50), self._draw.choice([-1, 1]) * self._draw.uniform(40, 50)
-            glimpse = {"class": "motorcycle", "east": east, "north": north, "v_east": 0, "v_north": 0}
-            report["objects"].append(glimpse)
+            tracer = {"class": "motorcycle", "east": east, "north": north, "v_east": 0, "v_north": 0}
+            report["objects"].append(tracer)
         return report
 
 
@@ -44,11 +44,11 @@ def epoch(scene: dict) -> int:
     return scene["frame"] >> COUNTER_BITS
 
 
-def no_glimpse_is_dropped_unmarked(record: Record, looked: Counter) -> Iterator[str]:
+def no_tracer_is_dropped(record: Record, looked: Counter) -> Iterator[str]:
     """Unlike `no_object_is_dropped`, it holds though the scene has never heard of the vehicle."""
     answers = {(one["vehicle"], round(one["t"] * 1e4)): one for one in record.deliveries}
-    reels = grouped(record.scenes, lambda scene: scene["segment"])
-    times = {segment: [scene["t"] for scene in scenes] for segment, scenes in reels.items()}
+    by_segment = grouped(record.scenes, lambda scene: scene["segment"])
+    times = {segment: [scene["t"] for scene in scenes] for segment, scenes in by_segment.items()}
     for report in record.reports:
         item, answer = report["objects"][-1], answers[report["vehicle"], round(report["t"] * 1e4)]
         if item["class"] != "motorcycle" or answer["latency_ms"] is None:
@@ -56,18 +56,19 @@ def no_glimpse_is_dropped_unmarked(record: Record, looked: Counter) -> Iterator[
         place = record.place(report) + complex(item["east"], item["north"])
         segment, sent = record.segment_of(place), report["t"]
         first, last = (bisect(times.get(segment, []), sent + wait) for wait in (0, OWED_UNTIL_S))
-        scenes = reels[segment][first:last]
-        if not scenes or scenes[-1].get("truncated"):
+        scenes = by_segment[segment][first:last]
+        # The mark excuses only what was reported to someone else.
+        if not scenes or (scenes[-1].get("truncated") and not has_answered(scenes[-1], answer)):
             continue
         steps = pairwise([sent, *(scene["t"] for scene in scenes)])
         owed_from = sent + answer["latency_ms"] / 1000 + OWED_AFTER_S
         if scenes[-1]["t"] < owed_from or any(later - earlier > FEED_HOLE_S for earlier, later in steps):
             continue
-        looked["glimpses at home" if answer["segment"] == segment else "glimpses next door"] += 1
+        looked["tracers at home" if answer["segment"] == segment else "tracers next door"] += 1
         shown = (record.place(one) for scene in scenes if epoch(scene) == epoch(scenes[-1])
                  for one in scene["objects"])
         if not any(abs(other - place) < SHOWN_WITHIN_M for other in shown):
-            yield f"{segment} at {scenes[-1]['t']} is unmarked, and lacks the glimpse of {answer}"
+            yield f"{segment} at {scenes[-1]['t']} lacks the tracer of {answer}"
 
 
 def every_belief_is_inherited(record: Record, looked: Counter) -> Iterator[str]:
@@ -110,7 +111,7 @@ def trust_rises_only_as_it_is_earned(record: Record, lies: list[Lie], looked: Co
 def assert_continuous(record: Record, lies: list[Lie]) -> Counter:
     looked: Counter = Counter()
     found = {
-        "glimpses": list(no_glimpse_is_dropped_unmarked(record, looked)),
+        "tracers": list(no_tracer_is_dropped(record, looked)),
         "beliefs": list(every_belief_is_inherited(record, looked)),
         "trust": list(trust_rises_only_as_it_is_earned(record, lies, looked)),
     }

@@ -24,6 +24,8 @@ SHOWN_WITHIN_S, SHOWN_WITHIN_M = 0.3, 4
 # Any sooner, a scene may list the vehicle only for an earlier report.
 STILL_LISTED_S = 0.2
 REPORTS_SAMPLED = 500
+# One process cuts all the frames whose numbers agree above this many bits.
+BLOCK_BITS = 22
 
 
 class Lie(NamedTuple):
@@ -222,10 +224,16 @@ def thin_cover_is_unverified(record):
             yield f"{scene['segment']} at {scene['t']} is degraded, and gives weight"
 
 
-def have_heard(scenes, report):
-    """Whether the report is sure to be behind a segment's next scenes, and they claim to be whole."""
+def has_answered(scene: dict, delivery: dict) -> bool:
+    """Whether the scene comes from the very leader that answered the report."""
+    same_block = scene["frame"] >> BLOCK_BITS == delivery["frame"] >> BLOCK_BITS
+    return bool(same_block and scene["segment"] == delivery["segment"])
+
+
+def have_heard(scenes, report, delivery):
+    """Whether the report is sure to be behind a segment's next scenes, and no mark excuses them."""
     return scenes[-1]["t"] > report["t"] + STILL_LISTED_S and all(
-        not scene.get("truncated")
+        (not scene.get("truncated") or has_answered(scene, delivery))
         and any(entry["vehicle"] == report["vehicle"] for entry in scene["vehicles"])
         for scene in scenes
     )
@@ -234,13 +242,14 @@ def have_heard(scenes, report):
 def no_object_is_dropped(record):
     """Each object of an answered report is in its segment's next scenes."""
     answered = {
-        (one["vehicle"], round(one["t"] * 1e4))
+        (one["vehicle"], round(one["t"] * 1e4)): one
         for one in record.deliveries
         if one["latency_ms"] and one["latency_ms"] <= DEADLINE_MS
     }
     times = [scene["t"] for scene in record.scenes]
     for report in record.reports[:: len(record.reports) // REPORTS_SAMPLED | 1]:
-        if (report["vehicle"], round(report["t"] * 1e4)) not in answered:
+        delivery = answered.get((report["vehicle"], round(report["t"] * 1e4)))
+        if delivery is None:
             continue
         following = record.scenes[bisect(times, report["t"]):bisect(times, report["t"] + SHOWN_WITHIN_S)]
         places = {
@@ -250,7 +259,7 @@ def no_object_is_dropped(record):
                 for item in scene["objects"]
             ]
             for segment, scenes in grouped(following, lambda scene: scene["segment"]).items()
-            if have_heard(scenes, report)
+            if have_heard(scenes, report, delivery)
         }
         for item in report["objects"]:
             place = record.place(report) + complex(item["east"], item["north"])

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from continuity import Glimpsing, assert_continuous
+from continuity import WithTracers, assert_continuous
 from convoy import START
 from network import VEHICLES, WiredCluster
 from test_campaign import COUNT, FIRST, Nemesis
@@ -17,13 +17,13 @@ SEEDS = range(FIRST, FIRST + max(1, COUNT // 3))
 def assert_marks_end(trial: Trial) -> None:
     """Or a service that marked every scene would pass."""
     calm = [scene for scene in trial.record.scenes if scene["t"] > START + trial.calm_from + HEALS_IN_S]
-    assert sum(scene.get("truncated", False) for scene in calm) < len(calm) / 2
+    assert sum(scene.get("truncated", False) for scene in calm) <= len(calm) / 1000
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_link_between_two_leaders_is_cut_for_a_moment_again_and_again(tmp_path: Path, seed: int) -> None:
     """Most cuts are too short for a takeover, so only the neighbours' own word can tell of them."""
-    traffic, draw = Glimpsing(tmp_path, 20, count=6, region_m=60), random.Random(seed)
+    traffic, draw = WithTracers(tmp_path, 20, count=6, region_m=60), random.Random(seed)
     with WiredCluster(tmp_path, traffic.city, nodes=6) as cluster:
         with Trial(cluster, traffic) as trial:
             trial.at(1.5)
@@ -33,14 +33,14 @@ def test_a_link_between_two_leaders_is_cut_for_a_moment_again_and_again(tmp_path
                     time.sleep(draw.choice([0.02, 0.06, 0.12, 0.3, 0.7]))
                 time.sleep(draw.choice([0.1, 0.4]))
         trial.assert_promises_kept()
-    assert assert_continuous(trial.record, traffic.lies)["glimpses next door"] > 50
+    assert assert_continuous(trial.record, traffic.lies)["tracers next door"] > 50
     assert_marks_end(trial)
 
 
 @campaign_only
 @pytest.mark.parametrize("seed", SEEDS)
 def test_liars_change_region_and_lose_their_leaders_every_second(tmp_path: Path, seed: int) -> None:
-    traffic, draw = Glimpsing(tmp_path, 30, count=8, speed=15, region_m=15), random.Random(seed)
+    traffic, draw = WithTracers(tmp_path, 30, count=8, speed=15, region_m=15), random.Random(seed)
     with WiredCluster(tmp_path, traffic.city, nodes=4) as cluster:
         with Trial(cluster, traffic) as trial:
             trial.at(1.5)
@@ -63,7 +63,7 @@ def test_liars_change_region_and_lose_their_leaders_every_second(tmp_path: Path,
 @campaign_only
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_faults_lose_nothing_that_should_carry_over(tmp_path: Path, seed: int) -> None:
-    traffic = Glimpsing(tmp_path, 40, count=8, region_m=100)
+    traffic = WithTracers(tmp_path, 40, count=8, region_m=100)
     with WiredCluster(tmp_path, traffic.city, nodes=3 + seed % 4) as cluster:
         with Trial(cluster, traffic) as trial:
             nemesis = Nemesis(cluster, seed)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import network
 import pytest
-from continuity import Glimpsing, assert_continuous
+from continuity import WithTracers, assert_continuous
 from rig import PROGRAM, Cluster
 from test_campaign import COUNT, FIRST, Nemesis
 from test_crowd import OneCoreCluster, busiest_receivers
@@ -38,7 +38,7 @@ def test_a_crowd_of_old_vehicles_gains_fronts_as_its_nodes_are_upgraded(tmp_path
 
 
 def test_marks_beliefs_and_evidence_carry_over_a_rolling_upgrade(tmp_path: Path, version: str) -> None:
-    traffic = Glimpsing(tmp_path, 26, count=8, region_m=60)
+    traffic = WithTracers(tmp_path, 26, count=8, region_m=60)
     with Cluster(tmp_path, traffic.city, nodes=4, program=RELEASED[version]) as cluster:
         with Trial(cluster, traffic) as trial:
             cluster.program = PROGRAM
@@ -55,7 +55,7 @@ def test_nodes_come_back_from_random_faults_as_either_version(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str, seed: int
 ) -> None:
     """The release's detector is its own, so only what holds of any traffic is checked."""
-    traffic, draw = Glimpsing(tmp_path, 35, count=8, region_m=60), random.Random(seed)
+    traffic, draw = WithTracers(tmp_path, 35, count=8, region_m=60), random.Random(seed)
     with network.WiredCluster(tmp_path, traffic.city, nodes=4) as cluster:
         with Trial(cluster, traffic) as trial:
             nemesis = Nemesis(cluster, seed)

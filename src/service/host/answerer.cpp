@@ -12,6 +12,7 @@ constexpr Duration kReintroduceFor = 300ms;
 
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
                                         const Caller& caller, Now now) {
+  observe_time(region, request, caller.arrived);
   const region::Ticket ticket{++tickets_issued_};
   const region::Reception reception =
       region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, now);
@@ -25,20 +26,41 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.sequence,
                         request.route_digest,
                         accepted != nullptr ? accepted->next : id_,
-                        request.acknowledged};
+                        request.acknowledged,
+                        accepted != nullptr ? accepted->held : std::nullopt};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     crowd_.count(pending.vehicle);
     pending_[ticket] = pending;
   } else {
-    // A node learns that its clock is wrong only from vehicles that are steered to its region.
+    const Refusal refusal = std::get<Refusal>(reception);
     arrange(region, now.mono);
     services_.door.answer(request.sender.vehicle, caller.path,
                           {.sequence = request.sequence,
-                           .refusal = std::get<Refusal>(reception),
-                           .steering = steering_for(pending, now.mono)});
+                           .refusal = refusal,
+                           .steering = refusal == Refusal::kLate ? challenge(pending, now.mono)
+                                                                 : steering_for(pending, now.mono)});
   }
   return std::nullopt;
+}
+
+// Only a request that echoes a frame or a challenge of this node's is known to be fresh.
+void Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived) {
+  const auto& frame = request.acknowledged;
+  const auto after = std::max(frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt,
+                              services_.clock.challenged_at(request.route_digest));
+  if (!after) return;
+  const bool in_good_standing = !request.sender.on_trial && !region.is_down_weighted(request.sender.vehicle);
+  services_.clock.observe(in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent,
+                          *after, arrived);
+}
+
+// The report may only seem late, to a wrong clock. Its vehicle will echo the digest of any steering.
+std::optional<wire::Steering> Answerer::challenge(Pending pending, Instant now) {
+  pending.route_digest = 0;
+  auto steering = steering_for(pending, now);
+  if (steering) steering->digest = services_.clock.challenge(services_.context.driver.random(), now);
+  return steering;
 }
 
 void Answerer::answer(const region::Region& region, const Scene& scene,
@@ -53,6 +75,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     wire::Answer answer{.sequence = pending.sequence,
                         .stale = now.mono - waiter.arrived > kDeadline,
                         .steering = steering_for(pending, now.mono)};
+    answer.held = pending.flag_held;
     // A node that only relays now and then would lack the frames that its vehicles hold.
     if (caller.from_front && crowd_.is_front(caller.path.node)) {
       peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();

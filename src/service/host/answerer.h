@@ -5,6 +5,7 @@
 #include "host/crowd.h"
 #include "host/door.h"
 #include "host/feed.h"
+#include "host/fleet_clock.h"
 #include "region/region.h"
 
 namespace harborline::host {
@@ -16,6 +17,7 @@ struct Services {
   Router& router;
   Door& door;
   Feed& feed;
+  FleetClock& clock;
 };
 
 // Takes vehicles' requests to one region, and its frames back to them with their steering.
@@ -44,6 +46,7 @@ class Answerer {
     std::uint32_t route_digest = 0;
     RegionId next{};
     std::optional<wire::Acknowledged> acknowledged;
+    std::optional<bool> flag_held;
   };
 
   // The answers that go through one front, as one frame.
@@ -53,6 +56,8 @@ class Answerer {
     peer::Message message;
   };
 
+  void observe_time(const region::Region& region, const wire::Request& request, Instant arrived);
+  std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   Bundle& bundle_of(const Caller& caller, SegmentId segment);
 

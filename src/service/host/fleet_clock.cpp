@@ -9,89 +9,117 @@ namespace {
 
 // Every vehicle reports within one window.
 constexpr Duration kWindow = 150ms;
-// Fewer groups than this could be one liar and an accomplice.
+// It takes this many groups, and three quarters of those heard, to move the clock.
 constexpr std::size_t kQuorum = 3;
 constexpr std::size_t kMostVotes = 256;
-// The median report's age on arrival, with a right clock. Outside this, it is set to the typical age.
-constexpr Duration kLeastAge = -20ms;
-constexpr Duration kMostAge = 400ms;  // A slow radio network must not pass for a wrong clock.
-constexpr Duration kTypicalAge = 20ms;
-// A link that stalls and drains delivers one burst of old reports, which may straddle two windows. A clock
-// that is ahead makes them look old in every window. More is slower to correct such a clock.
-constexpr int kLateWindowsToGoBack = 3;
-constexpr Duration kLongestStall = 60s;  // Anything older is a wrong clock at once.
+// A request that echoes something older bounds too little to count.
+constexpr Duration kOldestEcho = 2s;
+// A clock is left only when it is this far outside the bounds, and the node's own is resumed only within the
+// second, so that one on the edge is not left and resumed in turn.
+constexpr Duration kLeaveBeyond = 50ms;
+constexpr Duration kResumeWithin = 20ms;
+// What a request is taken to have spent on the way, when the clock is set.
+constexpr Duration kTypicalDelay = 20ms;
+// A leader's bulletin echoes nothing, so it shows a clock to be ahead only by more than a working link could
+// delay it, and for longer than one could stall.
+constexpr Duration kLongestLinkDelay = 1500ms;
+constexpr Duration kLongestStall = 1500ms;
 // The two clocks are read one after the other, so their difference wavers by less than this.
 constexpr Duration kJump = 20ms;
 // With nothing to bear a correction out for this long, the node's own clock is the best there is.
 constexpr Duration kHoldover = 5s;
-
-bool plausible(Duration age) { return age >= kLeastAge && age <= kMostAge; }
+// Between challenges. Longer loosens the bounds that they give.
+constexpr Duration kChallengeGap = 100ms;
 
 }  // namespace
 
 Now FleetClock::correct(Now node) {
   const Duration origin = node.wall.time_since_epoch() - node.mono.time_since_epoch();
-  const Duration jump = origin - node_origin_.value_or(origin);
-  if (std::chrono::abs(jump) > kJump) offset_ -= jump;
+  if (const Duration jump = origin - node_origin_.value_or(origin); std::chrono::abs(jump) > kJump) {
+    offset_ -= jump;
+    votes_.clear();
+    leaders_.reset();
+  }
   node_origin_ = origin;
   if (node.mono >= next_decision_) decide(node.mono);
   return {node.mono, node.wall + offset_};
 }
 
-void FleetClock::observe(GroupId group, WallTime sent, Now arrived) {
-  if (ages_.size() < kMostVotes) ages_[group] = arrived.wall - sent;
+// If the fleet's clock read `date` at that instant.
+Duration FleetClock::offset_if(WallTime date, Instant instant) const {
+  return date.time_since_epoch() - instant.time_since_epoch() - node_origin_.value_or(Duration{});
 }
 
-void FleetClock::hear_leader(WallTime sent, Now arrived) {
-  leaders_age_ = std::min(leaders_age_.value_or(Duration::max()), arrived.wall - sent + kTypicalAge);
+void FleetClock::observe(std::optional<GroupId> group, WallTime sent, Instant after, Instant arrived) {
+  if (arrived - after >= kOldestEcho) return;
+  const Bounds bounds{offset_if(sent, arrived), offset_if(sent, after)};
+  if (group && votes_.size() < kMostVotes) votes_[*group] = bounds;
+  if (!group && bounds.allow(offset_, {})) last_verdict_ = last_borne_out_ = arrived;
+}
+
+void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived) {
+  const Bounds heard{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
+  if (!leaders_ || heard.least > leaders_->least) leaders_ = heard;
 }
 
 std::optional<WallTime> FleetClock::attested(Now now) const {
-  const bool settled = now.mono - last_borne_out_ < 2 * kWindow && late_windows_ == 0;
-  return settled ? std::optional(now.wall) : std::nullopt;
+  return now.mono - last_borne_out_ < 2 * kWindow ? std::optional(now.wall) : std::nullopt;
+}
+
+std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {
+  if (challenges_.front().first == 0 || now - challenges_.front().second >= kChallengeGap) {
+    std::shift_right(challenges_.begin(), challenges_.end(), 1);
+    challenges_.front() = {static_cast<std::uint32_t>(random) | 1U, now};
+  }
+  return challenges_.front().first;
+}
+
+std::optional<Instant> FleetClock::challenged_at(std::uint32_t echo) const {
+  const auto* found = std::ranges::find(challenges_, echo, &std::pair<std::uint32_t, Instant>::first);
+  return echo != 0 && found != challenges_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 void FleetClock::decide(Instant now) {
   next_decision_ = now + kWindow;
-  std::vector<Duration> ages;
-  ages.reserve(ages_.size());
-  for (const auto& [group, age] : ages_) ages.push_back(age);
-  ages_.clear();
-  const auto leaders_age = std::exchange(leaders_age_, std::nullopt);
-  if (ages.size() < kQuorum) return decide_without_quorum(ages, leaders_age, now);
-  last_borne_out_ = now;
-  const auto median = ages.begin() + std::ssize(ages) / 2;
-  std::nth_element(ages.begin(), median, ages.end());
-  follow(*median, late_windows_, now);
+  if (!votes_.empty()) follow_vehicles(now);
+  votes_.clear();
+  const auto leaders = std::exchange(leaders_, std::nullopt);
+  if (leaders && !attested({now})) follow_leaders(*leaders, now);
+  if (now - last_verdict_ > kHoldover) offset_ = {};
 }
 
-void FleetClock::decide_without_quorum(std::span<const Duration> ages, std::optional<Duration> leaders_age,
-                                       Instant now) {
-  late_windows_ = 0;
-  // Too few to move the clock may still bear out the node's own.
-  const auto fits_node = [this](Duration age) { return plausible(age - offset_); };
-  const bool borne_out = !ages.empty() && std::ranges::all_of(ages, fits_node);
-  // Or they may keep a correction going.
-  if (!ages.empty() && std::ranges::all_of(ages, plausible)) last_verdict_ = last_borne_out_ = now;
-  if (leaders_age && !borne_out) {
-    follow(*leaders_age, late_bulletins_, now);
-  } else if (borne_out || now - last_verdict_ > kHoldover) {
+void FleetClock::follow_vehicles(Instant now) {
+  const auto is_borne_out = [this](Duration offset, Duration slack) {
+    const auto agrees = [&](const auto& vote) { return vote.second.allow(offset, slack); };
+    return 4 * std::ranges::count_if(votes_, agrees) > std::ssize(votes_);
+  };
+  if (is_borne_out({}, kResumeWithin)) {
     offset_ = {};
-    late_bulletins_ = 0;
+  } else if (!is_borne_out(offset_, kLeaveBeyond)) {
+    if (votes_.size() < kQuorum) return;
+    std::vector<Duration> least;
+    least.reserve(votes_.size());
+    for (const auto& [group, bounds] : votes_) least.push_back(bounds.least);
+    const auto median = least.begin() + std::ssize(least) / 2;
+    std::ranges::nth_element(least, median);
+    offset_ = *median + kTypicalDelay;
   }
+  last_verdict_ = last_borne_out_ = now;
+  ahead_of_leaders_since_.reset();
 }
 
-void FleetClock::follow(Duration age, int& late, Instant now) {
+void FleetClock::follow_leaders(Bounds bounds, Instant now) {
   last_verdict_ = now;
-  const int late_before = std::exchange(late, 0);
-  // Going back to the node's clock takes a margin, or one on the edge of plausible would be left and resumed
-  // in turn.
-  if (const Duration own = age - offset_; plausible(own) && plausible(own + kLeastAge)) {
+  if (offset_ - bounds.least <= kLongestLinkDelay) {
+    ahead_of_leaders_since_.reset();
+  } else if (!ahead_of_leaders_since_) {
+    ahead_of_leaders_since_ = now;
+  }
+  const bool long_ahead = ahead_of_leaders_since_ && now - *ahead_of_leaders_since_ > kLongestStall;
+  if (std::chrono::abs(bounds.least) <= kResumeWithin) {
     offset_ = {};
-  } else if (age > kMostAge && age < kLongestStall && late_before + 1 < kLateWindowsToGoBack) {
-    late = late_before + 1;
-  } else if (!plausible(age)) {
-    offset_ += kTypicalAge - age;
+  } else if (long_ahead || !bounds.allow(offset_, kLeaveBeyond)) {
+    offset_ = bounds.least;
   }
 }
 

@@ -2,48 +2,66 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
-#include <span>
 
 #include "base/ids.h"
 #include "base/time.h"
 
 namespace harborline::host {
 
-// The time of day on the reports' time line. It is the node's own, unless most of the vehicles disagree with
-// that, so a node with a wrong clock raises an alarm and goes on serving.
+// The time of day on the reports' time line. It is the node's own, unless the vehicles prove that wrong, so a
+// node with a wrong clock raises an alarm and goes on serving.
+//
+// A report's date alone proves nothing, since a slow network or a replay makes it look just as a fast clock
+// does. But a report that echoes something which this node sent was made after that, and before it arrived.
+// That bounds the difference between the two clocks on both sides, whatever has delayed it.
 class FleetClock {
  public:
   // The node's reading, with the fleet's time of day.
   Now correct(Now node);
-  // When a vehicle says that it sent a report, and the corrected time of its arrival.
-  void observe(GroupId group, WallTime sent, Now arrived);
-  // The fleet's time as another node's leader has it. A lane with too few vehicles of its own goes by that,
-  // so that it is right before it takes a region over.
-  void hear_leader(WallTime sent, Now arrived);
+  // A vehicle dated `sent` a request that it made between the two instants. Only one in good standing has a
+  // group here, and a vote. The others can at most bear out the clock as it is.
+  void observe(std::optional<GroupId> group, WallTime sent, Instant after, Instant arrived);
+  // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
+  // with too few vehicles of its own goes by that.
+  void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
   // The corrected time, if this lane's own vehicles have lately borne it out.
   std::optional<WallTime> attested(Now now) const;
+
+  // A number for a vehicle to echo, if its reports seem too old to be given a frame. It is never zero.
+  std::uint32_t challenge(std::uint64_t random, Instant now);
+  std::optional<Instant> challenged_at(std::uint32_t echo) const;
 
   // The fleet's time of day, less the node's.
   Duration offset() const { return offset_; }
 
  private:
+  // Of the offset.
+  struct Bounds {
+    Duration least{};
+    Duration most{};
+
+    bool allow(Duration offset, Duration slack) const {
+      return offset + slack >= least && offset - slack <= most;
+    }
+  };
+
+  Duration offset_if(WallTime date, Instant instant) const;
   void decide(Instant now);
-  void decide_without_quorum(std::span<const Duration> ages, std::optional<Duration> leaders_age,
-                             Instant now);
-  // `late` counts the verdicts in a row that found the node's clock a little ahead.
-  void follow(Duration age, int& late, Instant now);
+  void follow_vehicles(Instant now);
+  void follow_leaders(Bounds bounds, Instant now);
 
   Duration offset_{};
   // The node's time of day less its monotonic time, which a jump changes.
   std::optional<Duration> node_origin_;
-  absl::flat_hash_map<GroupId, Duration> ages_;  // One vote a group, so that sending more buys no more say.
+  absl::flat_hash_map<GroupId, Bounds> votes_;  // One a group, so that sending more buys no more say.
+  std::optional<Bounds> leaders_;               // From the message of this window that was delayed least.
+  std::optional<Instant> ahead_of_leaders_since_;
   Instant next_decision_;
-  int late_windows_ = 0;  // In a row, in which most reports came too long after they were sent.
-  std::optional<Duration> leaders_age_;  // The least in this window, so that a link's stall counts least.
-  int late_bulletins_ = 0;
   Instant last_verdict_{-1h};
-  Instant last_borne_out_{-1h};  // By this lane's own vehicles.
+  Instant last_borne_out_{-1h};                                    // By this lane's own vehicles.
+  std::array<std::pair<std::uint32_t, Instant>, 8> challenges_{};  // The newest first.
 };
 
 }  // namespace harborline::host

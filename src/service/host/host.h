@@ -56,12 +56,11 @@ class Host : private replica::Environment {
   void follow_register(RegionId region, Now now);
   void announce_serving(RegionId region, Epoch epoch);
   void sweep(Now now);
-  Services services() { return {context_, registers_, router_, door_, feed_}; }
+  Services services() { return {context_, registers_, router_, door_, feed_, clock_}; }
   Leadership* leadership_of(RegionId region);
 
   // host_traffic.cpp
   bool is_too_late_to_open(ByteView datagram, Duration waited, Instant now);
-  void observe_time(const PendingReport& report, Now now);
   bool has_replica(RegionId region) const;
   // For a report that names none of this lane's regions. Only a member or a spare of the region that its
   // vehicle is in relays it. Any other node tells the vehicle where to send.

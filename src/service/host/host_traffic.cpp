@@ -39,7 +39,6 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   const wire::Request& request = *std::get<const wire::Request*>(opened);
   PendingReport report{
       request, request.region, {{context_.self, context_.lane.address(), from}, now.mono - waited}};
-  observe_time(report, now);
   if (has_replica(request.region) || relay_.fronts_for(request.region, now.mono)) {
     enqueue(std::move(report));
   } else {
@@ -56,12 +55,6 @@ bool Host::is_too_late_to_open(ByteView datagram, Duration waited, Instant now) 
   if (header == nullptr) return true;
   const VehicleId vehicle = header->certificate.identity.vehicle;
   return waited > queue_.longest_wait(vehicle, now) || (!queue_.has_served(vehicle) && random() % 2 == 0);
-}
-
-void Host::observe_time(const PendingReport& report, Now now) {
-  const auto& [request, region, caller] = report;
-  if (request.resent || caller.hops > 1) return;
-  clock_.observe(request.sender.group, request.sent, {now.mono, now.wall - (now.mono - caller.arrived)});
 }
 
 bool Host::has_replica(RegionId region) const {
@@ -212,7 +205,6 @@ void Host::take_report(const peer::Report& message, RegionId region, Now now) {
     ++context_.counters.malformed_messages;
     return;
   }
-  observe_time(*report, now);
   enqueue(std::move(*report));
 }
 
@@ -223,8 +215,10 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
   if (from_leader) router_.heard(origin, Epoch{mail.epoch()}, from);
   if (Leadership* leadership = leadership_of(region)) {
     // An operator's inquiry comes from no region, and starts as the receiver's own.
-    return leadership->region().receive(origin == kNoRegion ? region : origin, schema::bytes_in(mail.body()),
-                                        now);
+    const region::Departure departure = leadership->region().receive(origin == kNoRegion ? region : origin,
+                                                                     schema::bytes_in(mail.body()), now);
+    if (mail.time_attested()) clock_.hear_leader(departure.time_of_day, departure.earliest, now.mono);
+    return;
   }
   const Route route = router_.route(region);
   if (mail.forwarded() || !route.leader || route.leader == context_.self) return;
@@ -243,7 +237,8 @@ void Host::on_serving(NodeId leader, RegionId region, Epoch epoch, Instant now) 
 }
 
 void Host::on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bulletin, Now now) {
-  if (bulletin.has_fleet_time()) clock_.hear_leader(schema::time_of(bulletin.fleet_time()), now);
+  if (bulletin.has_fleet_time())
+    clock_.hear_leader(schema::time_of(bulletin.fleet_time()), std::nullopt, now.mono);
   stand_ins_.borrow(leader, region, {Epoch{bulletin.epoch()}, static_cast<std::uint8_t>(bulletin.block())});
 }
 

@@ -29,7 +29,9 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   const bool is_repeated = kind == region::MessageKind::kCustody || kind == region::MessageKind::kStray;
   if (is_repeated && !services_.router.may_send_unhurried(to, now.mono)) return;
   const Delivery delivery = kind == region::MessageKind::kCustody ? Delivery::kOrdered : Delivery::kFleeting;
-  services_.router.send(to, mail_message(id_, epoch(), message), delivery, now.mono);
+  peer::Message mail = mail_message(id_, epoch(), message);
+  mail.mutable_mail()->set_time_attested(services_.clock.attested(now).has_value());
+  services_.router.send(to, mail, delivery, now.mono);
 }
 
 void Leadership::settle(region::Finding finding) {

@@ -36,7 +36,6 @@ void Post::send(RegionId to, MessageKind kind, pb::Envelope& envelope, Now now) 
 }
 
 Departure Post::read(RegionId from, const pb::Postmark& postmark, Now now) {
-  const Instant by_time_of_day = now.mono - (now.wall - schema::time_of(postmark.time_of_day_us()));
   if (!postmark.has_on_senders_clock()) return {.likeliest = now.mono};
   const Instant sent = instant_of(postmark.on_senders_clock());
   const ClockLead lead{Epoch{postmark.on_senders_clock().epoch()}, sent - now.mono, now.mono};
@@ -47,7 +46,10 @@ Departure Post::read(RegionId from, const pb::Postmark& postmark, Now now) {
   }
   const Instant latest = best.epoch == lead.epoch ? sent - best.at_least : now.mono;
 
-  Departure departure{lead.epoch, std::min(by_time_of_day, latest)};
+  const WallTime time_of_day = schema::time_of(postmark.time_of_day_us());
+  Departure departure{.epoch = lead.epoch,
+                      .likeliest = std::min(now.mono - (now.wall - time_of_day), latest),
+                      .time_of_day = time_of_day};
   if (const pb::LeaderTime& ours = postmark.earliest_on_receivers_clock(); Epoch{ours.epoch()} == epoch_) {
     departure.earliest = std::min(instant_of(ours), latest);
     departure.likeliest = std::max(departure.likeliest, *departure.earliest);

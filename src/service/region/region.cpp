@@ -79,9 +79,9 @@ std::size_t Region::dossiers_behind() const {
                                [](const auto& entry) { return !entry.second.is_believed(); });
 }
 
-void Region::receive(RegionId from, ByteView message, Now now) {
+Departure Region::receive(RegionId from, ByteView message, Now now) {
   auto envelope = schema::parse<pb::Envelope>(message);
-  if (!envelope || raw(from) >= setup_.city.region_count()) return;
+  if (!envelope || raw(from) >= setup_.city.region_count()) return {};
   const Departure departure = post_.read(from, envelope->postmark(), now);
   if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
@@ -90,6 +90,7 @@ void Region::receive(RegionId from, ByteView message, Now now) {
     stray.set_age_us((schema::duration_of(stray.age_us()) + (now.mono - departure.likeliest)).count());
   }
   if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
+  return departure;
 }
 
 Instant Region::work(Now now) {

@@ -52,7 +52,8 @@ class Region {
   void count_refusal(Refusal cause);
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
-  void receive(RegionId from, ByteView message, Now now);
+  // Returns when the message left.
+  Departure receive(RegionId from, ByteView message, Now now);
 
   // Does what is due, and returns when more will be, commits aside.
   Instant work(Now now);

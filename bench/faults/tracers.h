@@ -7,42 +7,42 @@
 #include "city/city.h"
 #include "model/records.h"
 #include "model/report.h"
+#include "region/frame_number.h"
 
 namespace harborline::faults {
 
+inline Epoch leader_of(FrameNumber frame) { return static_cast<Epoch>(raw(frame) >> region::kCounterBits); }
+// One process cuts all of a block's frames.
+inline std::uint64_t block_of(FrameNumber frame) { return raw(frame) >> region::kBlockBits; }
+
 // Checks that no report is silently dropped. What the convoy always sees would stay in the scene without any
-// one report, so now and then a car glimpses a cyclist that no other report has.
-class Glimpses {
+// one report, so now and then a car reports a tracer: a cyclist that no other report has.
+class Tracers {
  public:
-  Glimpses(World& world, const City& city) : world_(world), city_(city) {}
+  Tracers(World& world, const City& city) : world_(world), city_(city) {}
 
   // May add one to a dated report.
   void add_to(Report& report, VehicleId vehicle);
   void on_delivery(const DeliveryRecord& delivery);
-  void on_scene(const Scene& scene, int machine, Epoch epoch);
+  void on_scene(const Scene& scene, int machine);
 
  private:
-  struct Glimpse {
+  struct Tracer {
     VehicleId vehicle{};
     WallTime measured;
     Vec2 place;
     Duration sent{};
     std::optional<Duration> answered;
+    RegionId region{};  // That answered.
+    std::uint64_t block = 0;
     std::set<std::tuple<SegmentId, int, Epoch>> shown;
-  };
-
-  struct Dated {
-    VehicleId vehicle{};
-    WallTime measured;
-    Duration sent{};
   };
 
   bool is_well_inside(Vec2 place, SegmentId segment) const;
 
   World& world_;
   const City& city_;
-  std::deque<Glimpse> recent_;
-  std::vector<Dated> reports_;
+  std::deque<Tracer> recent_;
 };
 
 }  // namespace harborline::faults

@@ -1,4 +1,4 @@
-#include "bench/faults/glimpses.h"
+#include "bench/faults/tracers.h"
 
 #include "bench/faults/town.h"
 
@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kOwedAfter = 100ms;
 constexpr Duration kOwedUntil = 250ms;
 constexpr float kShownWithinM = 4;
-// A report that is dated before one sent within this time may be answered without being accepted.
-constexpr Duration kDatesCountFor = 1s;
 
 // As an honest sensor's ghosts might be, and clear of the convoy.
 constexpr double kShareOfReports = 0.15;
@@ -21,10 +19,8 @@ constexpr double kWidestAngleDeg = 35;
 
 }  // namespace
 
-void Glimpses::add_to(Report& report, VehicleId vehicle) {
+void Tracers::add_to(Report& report, VehicleId vehicle) {
   while (!recent_.empty() && world_.now() - recent_.front().sent > kOwedUntil) recent_.pop_front();
-  std::erase_if(reports_, [&](const Dated& one) { return world_.now() - one.sent > kDatesCountFor; });
-  reports_.push_back({vehicle, report.measured, world_.now()});
   if (!world_.chance(kShareOfReports)) return;
   const Vec2 own = city_.plane().to_plane(report.position);
   const auto bearing_deg = heading_of(own) + static_cast<float>(world_.between(-1, 1) * kWidestAngleDeg);
@@ -34,40 +30,41 @@ void Glimpses::add_to(Report& report, VehicleId vehicle) {
   recent_.push_back({vehicle, report.measured, place, world_.now()});
 }
 
-void Glimpses::on_delivery(const DeliveryRecord& delivery) {
-  for (Glimpse& glimpse : recent_) {
-    if (!delivery.latency || glimpse.vehicle != delivery.vehicle || glimpse.measured != delivery.time)
-      continue;
-    const Duration answered = glimpse.sent + *delivery.latency;
-    const auto overtakes = [&](const Dated& one) {
-      return one.vehicle == glimpse.vehicle && one.measured > glimpse.measured && one.sent <= answered;
-    };
-    if (std::ranges::none_of(reports_, overtakes)) glimpse.answered = answered;
+void Tracers::on_delivery(const DeliveryRecord& delivery) {
+  for (Tracer& tracer : recent_) {
+    if (!delivery.latency || tracer.vehicle != delivery.vehicle || tracer.measured != delivery.time) continue;
+    tracer.answered = tracer.sent + *delivery.latency;
+    tracer.region = city_.segment(delivery.segment).region;
+    tracer.block = block_of(delivery.frame);
   }
 }
 
-bool Glimpses::is_well_inside(Vec2 place, SegmentId segment) const {
+bool Tracers::is_well_inside(Vec2 place, SegmentId segment) const {
   constexpr std::array<Vec2, 5> kAround{{{0, 0}, {-1, -1}, {-1, 1}, {1, -1}, {1, 1}}};
   return std::ranges::all_of(
       kAround, [&](Vec2 step) { return city_.scene_area(segment).contains(place + step * kShownWithinM); });
 }
 
-void Glimpses::on_scene(const Scene& scene, int machine, Epoch epoch) {
-  if (scene.truncated) world_.tally.count(Event::kTruncatedScene);
-  for (Glimpse& glimpse : recent_) {
+void Tracers::on_scene(const Scene& scene, int machine) {
+  const Epoch epoch = leader_of(scene.frame);
+  world_.tally.count(scene.truncated ? Event::kTruncatedScene : Event::kWholeScene);
+  for (Tracer& tracer : recent_) {
     const auto near = [&](const SceneObject& object) {
-      return norm(object.position - glimpse.place) <= kShownWithinM;
+      return norm(object.position - tracer.place) <= kShownWithinM;
     };
-    if (std::ranges::any_of(scene.objects, near)) glimpse.shown.emplace(scene.segment, machine, epoch);
+    if (std::ranges::any_of(scene.objects, near)) tracer.shown.emplace(scene.segment, machine, epoch);
     const Duration now = world_.now();
-    if (scene.truncated || !glimpse.answered || now - *glimpse.answered <= kOwedAfter ||
-        now - glimpse.sent > kOwedUntil || !is_well_inside(glimpse.place, scene.segment))
+    // The mark excuses only what was reported to someone else.
+    const bool own =
+        tracer.region == city_.segment(scene.segment).region && tracer.block == block_of(scene.frame);
+    if ((scene.truncated && !own) || !tracer.answered || now - *tracer.answered <= kOwedAfter ||
+        now - tracer.sent > kOwedUntil || !is_well_inside(tracer.place, scene.segment))
       continue;
-    world_.tally.count(Event::kGlimpseOwed);
-    require(glimpse.shown.contains({scene.segment, machine, epoch}),
+    world_.tally.count(Event::kTracerOwed);
+    require(tracer.shown.contains({scene.segment, machine, epoch}),
             "nothing is dropped: segment {} lacks what v{} reported {} ms ago and had answered in {} ms",
-            raw(scene.segment), raw(glimpse.vehicle), (now - glimpse.sent) / 1ms,
-            (*glimpse.answered - glimpse.sent) / 1ms);
+            raw(scene.segment), raw(tracer.vehicle), (now - tracer.sent) / 1ms,
+            (*tracer.answered - tracer.sent) / 1ms);
   }
 }
 

@@ -1,0 +1,93 @@
+// Scenes keep the right time, whatever a node's clock says and whatever delays or repeats reports.
+#include <gtest/gtest.h>
+
+#include "bench/faults/testbed.h"
+
+namespace harborline::faults {
+namespace {
+
+// Someone with no key, who has recorded a vehicle's first datagram and sends it to every machine.
+class Recording final : Station, client::Driver {
+ public:
+  Recording(Testbed& testbed, const wire::Credentials& credentials, Duration age)
+      : testbed_(testbed), station_(testbed.network.attach(*this)) {
+    Now then = Clocks{}.read(testbed.world);
+    then.wall -= age;
+    Report report = testbed.convoy.report(1);
+    report.measured = then.wall;
+    wire::Credentials for_one = credentials;
+    for (const cluster::Node& node : testbed.cluster->nodes) {
+      for_one.seeds = {node.contact()};
+      client::Core(for_one, *this).submit(report, then.mono, then);
+    }
+  }
+
+ private:
+  void on_datagram(int /*from*/, Bytes /*datagram*/) override {}
+  void send(const Endpoint& to, ByteView datagram) override {
+    testbed_.network.send_datagram(station_, station_at(to), datagram);
+  }
+  std::uint64_t random() override { return testbed_.world.random(); }
+  void deliver(const client::Delivered& /*scene*/) override {}
+  void settle(const DeliveryRecord& /*record*/) override {}
+  void refused(Refusal /*cause*/) override {}
+
+  Testbed& testbed_;
+  int station_;
+};
+
+class Time : public testing::TestWithParam<int> {
+ protected:
+  static const Town& town() {
+    static const Town built;
+    return built;
+  }
+  int fresh_answers_in(Duration span) {
+    for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
+    world.run_for(span);
+    int fresh = 0;
+    for (Vehicle& vehicle : testbed.vehicles) fresh += vehicle.take_outcomes().fresh;
+    return fresh;
+  }
+
+  World world{static_cast<std::uint64_t>(GetParam()), false};
+  Testbed testbed{world, town(), Map::kQuarters, 0};
+};
+
+TEST_P(Time, ReplayedFirstDatagramsDoNotMoveIt) {
+  world.run_for(2s);
+  std::deque<Recording> recordings;
+  for (int vehicle = Convoy::kCars; vehicle < Town::kEnrolled; ++vehicle) {
+    recordings.emplace_back(testbed, town().credentials(vehicle), 67s);
+    world.run_for(GetParam() % 8 * 5ms);
+  }
+  EXPECT_GE(fresh_answers_in(2s), 19 * Convoy::kCars);
+  EXPECT_LT(testbed.referee.take_worst_misdating(), 10ms);
+  for (int vehicle = Convoy::kCars; vehicle < Town::kEnrolled; ++vehicle)
+    EXPECT_EQ(testbed.ledger.find(static_cast<VehicleId>(vehicle)), nullptr);
+}
+
+TEST_P(Time, ASlowNetworkDoesNotMoveIt) {
+  world.run_for(2s);
+  testbed.network.weather.radio_delay = 100ms + GetParam() % 8 * 100ms;
+  testbed.network.weather.link_delay = GetParam() % 2 * 30ms + 1ms;
+  world.run_for(5s);
+  testbed.network.weather = {};
+  world.run_for(3s);
+  EXPECT_LT(testbed.referee.take_worst_misdating(), 10ms);
+}
+
+TEST_P(Time, ANodeThatStartsWithAWrongClockFollowsItsVehiclesOrItsNeighbours) {
+  constexpr std::array<Duration, 8> kErrors{350ms, -350ms, 700ms, -2s, 5s, 1h, -1h, 200ms};
+  const auto leader = testbed.cluster->preferred_nodes(static_cast<RegionId>(GetParam() % 4)).front();
+  testbed.machines.at(raw(leader)).set_clock_error(kErrors.at(GetParam() / 4 % kErrors.size()));
+  world.run_for(2s);
+  testbed.referee.take_worst_misdating();
+  EXPECT_GE(fresh_answers_in(2s), 19 * Convoy::kCars);
+  EXPECT_LT(testbed.referee.take_worst_misdating(), 60ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Time, testing::Range(0, 32));
+
+}  // namespace
+}  // namespace harborline::faults
