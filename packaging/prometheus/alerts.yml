@@ -32,6 +32,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is shedding reports"
 
+      - alert: HarborlineRecordsLost
+        expr: harborline_regions_rolled_back > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} leads a region that has lost records, so flags may be missing"
+
+      - alert: HarborlineNullTrust
+        expr: sum(rate(harborline_null_trust_reports_total[5m])) > 0.05 * sum(rate(harborline_reports_total[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 5% of reports have no weight in scenes"
+
       - alert: HarborlineManyFlags
         expr: sum(increase(harborline_flags_total[10m])) > 0.02 * sum(harborline_dossiers_held) + 5
         labels: {severity: page}
@@ -52,6 +65,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, failing or damaged"
+
+      - alert: HarborlineDiskNearlyFull
+        expr: harborline_disk_free_bytes < 1e9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has under 1 GB free"
 
       - alert: HarborlineDiskSlow
         expr: histogram_quantile(0.99, rate(harborline_sync_seconds_bucket[5m])) > 0.06
@@ -86,6 +106,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} lacks the newest cluster file, and may admit a revoked key"
+
+      - alert: HarborlineMixedVersions
+        expr: count(count by (version) (harborline_build_info)) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The nodes run more than one version of the software"
 
       - alert: HarborlineStrangers
         expr: >-

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/advice.h"
+#include "admin/survey_text.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::admin {
@@ -79,6 +80,14 @@ TEST_F(SurveyTest, ADeadNodeHasBeenSilentSinceAnyPeerLastHeardIt) {
   const Advice advice = advice_on(taken, taken.nodes[2]).value();
   EXPECT_THAT(advice.what, HasSubstr("12 s ago"));
   EXPECT_THAT(advice.next, HasSubstr("no spare"));
+}
+
+TEST_F(SurveyTest, ALostRecordRaisesAnAlarmThatNamesItsVehicleThoughAllIsServed) {
+  listing.vehicles[vehicle_id("bus-7")] = {.name = "bus-7"};
+  statuses[NodeId{0}].rollbacks = {{.region = RegionId{1}, .behind = {vehicle_id("bus-7")}}};
+  EXPECT_TRUE(alarms_of(survey(), RegionId{0}).empty());
+  EXPECT_THAT(status_text(survey()),
+              testing::AllOf(HasSubstr("ALARM: records were lost in r1"), HasSubstr("bus-7")));
 }
 
 TEST_F(SurveyTest, PromisesASpareOnlyWhileOneAnswers) {

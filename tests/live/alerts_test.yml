@@ -12,6 +12,8 @@ tests:
       - {series: 'harborline_takeovers_total{instance="a"}', values: 2 2 4x41}
       - {series: 'harborline_reports_total{instance="a"}', values: 0+5000x43}
       - {series: 'harborline_stale_answers_total{instance="a"}', values: 0 0 30x41}
+      - {series: 'harborline_null_trust_reports_total{instance="a"}', values: 0 0 5000x41}
+      - {series: 'harborline_regions_rolled_back{instance="a"}', values: 0x43}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
 
@@ -39,7 +41,12 @@ tests:
       - {series: 'harborline_clock_offset_seconds{instance="a"}', values: -2x60}
       - {series: 'harborline_cluster_version{instance="a"}', values: 3x60}
       - {series: 'harborline_cluster_version{instance="c"}', values: 4x60}
+      - {series: 'harborline_regions_rolled_back{instance="a"}', values: 1x60}
+      - {series: 'harborline_null_trust_reports_total{instance="a"}', values: 0+500x60}
+      - {series: 'harborline_disk_free_bytes{instance="a"}', values: 5000000x60}
+      - {series: 'harborline_build_info{instance="a", version="0.4.0"}', values: 1x60}
+      - {series: 'harborline_build_info{instance="c", version="0.4.1"}', values: 1x60}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 14m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 17}]

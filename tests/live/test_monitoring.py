@@ -40,6 +40,21 @@ def test_metrics_count_what_happened(trio):
     assert total(trio, "harborline_commit_seconds_count") > 0
 
 
+def test_metrics_and_status_give_the_version_each_makes_model_and_the_share_of_null_trust(trio, tmp_path):
+    trio.run("enrol", "bus-7", "--make", 'say "cheese"', "--out", tmp_path / "keys")
+    convoy.drive_honestly(trio, 4).finish()
+    page = get(trio, "n0", "/metrics")[1]
+    subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
+    assert f'harborline_build_info{{version="{trio.node("n0")["software"]}"}} 1' in page
+    assert r'harborline_sensor_model_info{make="say \"cheese\"",model="default",version="built-in"} 1' in page
+    assert [make["make"] for make in trio.status()["makes"]] == ["default", 'say "cheese"']
+
+    # A newcomer has no weight until its dossier is committed.
+    share = total(trio, "harborline_null_trust_reports_total") / total(trio, "harborline_reports_total")
+    assert 0 < share < 0.5
+    eventually(lambda: abs(trio.status()["null_trust"] - share) < 0.001)
+
+
 def test_health_fails_while_a_region_has_no_majority(trio):
     leader = trio.segment("road-0")["leader"]
     eventually(lambda: get(trio, leader, "/health") == (200, "ok\n"))

@@ -187,6 +187,7 @@ void Host::sweep(Now now) {
   }
   counters.regions_led = leaderships_.size();
   counters.clock_offset = clock_.offset();
+  counters.regions_rolled_back = rollbacks(now.wall).size();
   vitals_.count(counters.regions.reports, counters.regions.null_trust_reports, now.mono);
 }
 

@@ -81,7 +81,8 @@ class Host : private replica::Environment {
   void on_recruit(NodeId leader, RegionId region, const peer::Recruit& recruit, Instant now);
 
   // host_operators.cpp
-  void report_status(const Asker& asker, Instant now);
+  std::vector<Rollback> rollbacks(WallTime now) const;
+  void report_status(const Asker& asker, Now now);
   void report_flags(const Asker& asker, Instant now);
   void report_evidence(const Asker& asker, const AskEvidence& question);
   void inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEvent> clearance, Now now);

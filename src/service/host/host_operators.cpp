@@ -5,6 +5,12 @@
 #include "schema/stored_flags.h"
 
 namespace harborline::host {
+namespace {
+
+// A rollback that left nothing to mend is still shown for this long, so that every shift learns of it.
+constexpr Duration kAlarmLasts = 24h;
+
+}  // namespace
 
 void Host::on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
                       Now now) {
@@ -16,7 +22,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                    for (const auto& [region, leadership] : leaderships_)
                      leadership->publish_stored_flags(session);
                  },
-                 [&](const AskStatus&) { report_status(asker, now.mono); },
+                 [&](const AskStatus&) { report_status(asker, now); },
                  [&](const AskFlags&) { report_flags(asker, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, now); },
@@ -41,16 +47,32 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
 
 void Host::on_session_closed(SessionId session) { feed_.unsubscribe(session); }
 
-void Host::report_status(const Asker& asker, Instant now) {
-  StatusReply status{context_.cluster->version, registers_.status(now), {}, clock_.offset()};
-  vitals_.describe(status, now);
+std::vector<Rollback> Host::rollbacks(WallTime now) const {
+  std::vector<Rollback> found;
   for (const auto& [region, leadership] : leaderships_) {
-    if (leadership->region().trusted(now)) status.serving.push_back(region);
+    Rollback rollback{region, registers_.state(region).contains({Table::kLoss}),
+                      leadership->region().rollback_seen()};
+    if (rollback.seen && now - *rollback.seen > kAlarmLasts) rollback.seen.reset();
+    for (const auto& [vehicle, held] : leadership->region().holdings().all()) {
+      if (held.dossier.behind) rollback.behind.push_back(vehicle);
+    }
+    if (rollback.lacks_commits || rollback.seen || !rollback.behind.empty())
+      found.push_back(std::move(rollback));
+  }
+  return found;
+}
+
+void Host::report_status(const Asker& asker, Now now) {
+  StatusReply status{context_.cluster->version, registers_.status(now.mono), {}, clock_.offset()};
+  vitals_.describe(status, now.mono);
+  status.rollbacks = rollbacks(now.wall);
+  for (const auto& [region, leadership] : leaderships_) {
+    if (leadership->region().trusted(now.mono)) status.serving.push_back(region);
   }
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
       replica.trouble = cause->second;
-    if (stand_ins_.stands_in(replica.route.region, now))
+    if (stand_ins_.stands_in(replica.route.region, now.mono))
       replica.trouble += ". Meanwhile it serves degraded scenes";
   }
   feed_.reply(asker, std::move(status));

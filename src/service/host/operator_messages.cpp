@@ -102,7 +102,8 @@ void put(const StatusReply& status, operators::Status* out) {
     operators::Rollback* entry = out->add_rollbacks();
     entry->set_region(raw(rollback.region));
     if (rollback.seen) entry->set_seen_us(schema::microseconds_of(*rollback.seen));
-    entry->set_dossiers(rollback.dossiers);
+    put_ids(rollback.behind, entry->mutable_behind());
+    entry->set_lacks_commits(rollback.lacks_commits);
   }
 }
 
@@ -120,7 +121,8 @@ StatusReply status_in(const operators::Status& message) {
     status.heard_ago[static_cast<NodeId>(heard.node())] = schema::duration_of(heard.ago_us());
   for (const operators::Rollback& entry : message.rollbacks()) {
     const auto seen = entry.has_seen_us() ? std::optional(schema::time_of(entry.seen_us())) : std::nullopt;
-    status.rollbacks.push_back({region_in(entry), seen, entry.dossiers()});
+    status.rollbacks.push_back(
+        {region_in(entry), entry.lacks_commits(), seen, ids_in<VehicleId>(entry.behind())});
   }
   return status;
 }

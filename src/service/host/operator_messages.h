@@ -67,11 +67,12 @@ struct OperatorRequest {
   std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch> body;
 };
 
-// A home or a neighbour knew of a later state than a region's own, so its disks lost something.
+// Someone knew of a later state than a region had, so disks have lost records.
 struct Rollback {
   RegionId region{};
-  std::optional<WallTime> seen;
-  std::uint32_t dossiers = 0;  // Those held there that have no weight until an operator clears them.
+  bool lacks_commits = false;     // A member knew. None of its vehicles has weight until an operator vouches.
+  std::optional<WallTime> seen;   // A home or a neighbour knew, lately.
+  std::vector<VehicleId> behind;  // Those held there that have no weight until an operator clears them.
 };
 
 struct StatusReply {

@@ -46,6 +46,12 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"degraded_answers_total", "Scenes sent without trust.", FIELD(host.regions.degraded_answers)},
     LaneMetric{"truncated_answers_total", "Scenes sent that may lack objects.",
                FIELD(host.regions.truncated_answers)},
+    LaneMetric{"null_trust_reports_total", "Accepted reports that had no weight.",
+               FIELD(host.regions.null_trust_reports)},
+    LaneMetric{"rollbacks_total", "Signs that a region has lost synced records.",
+               FIELD(host.regions.rollbacks)},
+    LaneMetric{"regions_rolled_back", "Regions led here whose alarm for lost records is on.",
+               FIELD(host.regions_rolled_back)},
     LaneMetric{"flags_total", "Flags raised.", FIELD(host.regions.flags)},
     LaneMetric{"handoffs_total", "Dossiers handed to another region.", FIELD(host.regions.handoffs)},
     LaneMetric{"takeovers_total", "Times that this node began to lead a region.", FIELD(host.takeovers)},
@@ -174,6 +180,8 @@ std::string ailments_of(const NodeSnapshot& node) {
     if (count > 0) lines += fmt::format("{}: {}\n", what, count);
   };
   if (!node.disk.failure.empty()) lines += fmt::format("the disk has failed: {}\n", node.disk.failure);
+  add(total(node, [](auto& lane) { return lane.host.regions_rolled_back; }),
+      "regions that have lost records");
   add(node.stuck_lanes, "lanes that don't answer");
   add(total(node, [](auto& lane) { return lane.host.regions_degraded; }), "regions led without a majority");
   add(total(node, [](auto& lane) { return lane.host.replicas_recovering; }), "replicas still recovering");

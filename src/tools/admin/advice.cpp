@@ -1,5 +1,7 @@
 #include "admin/advice.h"
 
+#include "admin/columns.h"
+#include "admin/survey_text.h"
 #include "base/contains.h"
 #include "base/counted.h"
 #include "base/utc.h"
@@ -61,6 +63,20 @@ std::string outlook_without(const Survey& survey, NodeId node) {
   return fmt::to_string(fmt::join(parts, " "));
 }
 
+std::string advice_on_behind(const cluster::Cluster& cluster, const std::vector<VehicleId>& vehicles) {
+  std::vector<std::string> names;
+  for (const VehicleId vehicle : vehicles) {
+    const auto enrolled = cluster.vehicles.find(vehicle);
+    names.push_back(enrolled != cluster.vehicles.end() ? printable(enrolled->second.name)
+                                                       : fmt::format("{:016x}", raw(vehicle)));
+  }
+  std::ranges::sort(names);
+  return fmt::format(
+      "These vehicles have no weight, because a later record of each was lost: {}. Once you have checked "
+      "one, use `harborline dossier VEHICLE --restore REASON`.",
+      some_of(names));
+}
+
 }  // namespace
 
 std::optional<WallTime> last_heard(const Survey& survey, NodeId node) {
@@ -92,13 +108,18 @@ std::vector<std::string> alarms_of(const Survey& survey, RegionId region) {
     if (!view.status) continue;
     for (const host::Rollback& rollback : view.status->rollbacks) {
       if (rollback.region != region) continue;
-      alarms.push_back(fmt::format(
-          "Another region knew of later records than this one's{}, so disks were lost or restored from an "
-          "old "
-          "copy, and flags may be missing. No weight is given to {} here. Compare with your last audit "
-          "export, "
-          "and then restore each with `harborline dossier VEHICLE --restore REASON`.",
-          rollback.seen ? " at " + utc_text(*rollback.seen) : "", counted(rollback.dossiers, "vehicle")));
+      if (rollback.lacks_commits) {
+        alarms.emplace_back(
+            "A replica knew of commits that this region has lost, so flags may be missing, and its "
+            "vehicles have no weight. Compare with your last audit export, and then use `harborline vouch`.");
+      }
+      if (rollback.seen) {
+        alarms.push_back(fmt::format(
+            "At {}, this region and another disagreed on what had been committed. Disks were "
+            "lost or restored from old copies, so flags may be missing. Compare with your last audit export.",
+            utc_text(*rollback.seen)));
+      }
+      if (!rollback.behind.empty()) alarms.push_back(advice_on_behind(*survey.cluster, rollback.behind));
     }
   }
   return alarms;

@@ -140,8 +140,9 @@ std::string troubles_text(const Survey& survey) {
   std::string text;
   for (std::size_t index = 0; index < survey.regions.size(); ++index) {
     const auto region = static_cast<RegionId>(index);
-    for (const std::string& alarm : alarms_of(survey, region))
-      text += fmt::format("ALARM: records were lost in {}\n  {}\n", region_name(region), alarm);
+    if (const auto alarms = alarms_of(survey, region); !alarms.empty())
+      text += fmt::format("ALARM: records were lost in {}\n  {}\n", region_name(region),
+                          fmt::join(alarms, "\n  "));
   }
   text += nodes_advice(survey);
 

@@ -11,7 +11,7 @@ struct Arguments : OperatorOptions {
 
 console::HeldDossier restored(console::Desk& desk, const console::HeldDossier& held,
                               const std::string& reason) {
-  if (!held.dossier.behind) throw Error("its record is not known to have been rolled back");
+  if (!held.dossier.behind) throw Error("it needs no restoring: no later record of it is known to be lost");
   if (held.dossier.stamp().flags > 0) throw Error("it has open flags. Clearing them restores it too");
   return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason});
 }

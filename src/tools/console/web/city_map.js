@@ -121,9 +121,9 @@ export class CityMap {
 
   // What is well stays quiet, so that trouble draws the eye. Under the live scene, load is no trouble.
   #lineFor(tone, isChosen) {
-    const isTrouble = ["caution", "warning", "bad"].includes(tone);
+    const isTrouble = ["caution", "warning", "bad", "text"].includes(tone);
     if (!this.showsScenes) return isTrouble || isChosen ? {weight: 6, opacity: 1} : {weight: 3, opacity: 0.6};
-    if (isTrouble && this.#measure === "Health") return {weight: 4, opacity: 1};
+    if (tone === "text" || (isTrouble && this.#measure === "Health")) return {weight: 4, opacity: 1};
     return {weight: 2, opacity: isChosen ? 0.8 : 0.25};
   }
 

@@ -1,5 +1,5 @@
 // The panel's views of regions and nodes.
-import {amount, backButton, count, facts, html, link, percent, pill, update} from "./dom.js";
+import {amount, backButton, count, facts, html, link, percent, pill, prose, update} from "./dom.js";
 import {flagRow} from "./flag_words.js";
 import {MEASURES, bandOf} from "./measures.js";
 import {addressOf} from "./routes.js";
@@ -49,13 +49,13 @@ function nodeRow(node) {
 }
 
 const adviceCard = ({node, advice}) => html("div", {class: "receipt"}, html("b", {class: "bad"}, node),
-  facts([["What", advice.what], ["Next", advice.next], ["To do", advice.action]]));
+  facts([["What", advice.what], ["Next", advice.next], ["To do", prose(advice.action)]]));
 
 /** The worst come first. */
 export function nodesView() {
   const advice = html("div", {class: "pad"});
   const table = tableOf(["Node", "State", "Software", "Serves", "Null trust", "Clock"]);
-  const models = tableOf(["Make", "Sensor model", "Version", "Vehicles", "Trial"]);
+  const models = tableOf(["Make", "Sensor model", "Version", "Enrolled", "Trial"]);
   const rank = (node) => Object.keys(NODE_STATES).indexOf(node.state);
   const refresh = ({overview}) => {
     const nodes = overview.nodes.toSorted((a, b) => rank(a) - rank(b));
@@ -95,7 +95,7 @@ export function regionView(name, map) {
     update(details,
       html("div", {class: "bar"}, backButton(addressOf("regions")), html("h2", {class: "grow"}, `Region ${name}`),
         healthPill(region)),
-      ...region.alarms.map((alarm) => html("p", {class: "receipt bad"}, alarm)),
+      ...region.alarms.map((alarm) => html("p", {class: "receipt bad"}, prose(alarm))),
       ...region.troubles.map((trouble) => html("p", {class: "receipt caution"}, trouble)),
       regionFacts(region));
     update(flags, ...ledger.flags.filter((flag) => flag.region === name && flag.open).map(flagRow));

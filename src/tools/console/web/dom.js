@@ -28,6 +28,10 @@ export const button = (label, onclick, attributes = {}) =>
 /** @param {string} label @param {string} href */
 export const link = (label, href) => html("a", {class: "link", href}, label);
 
+/** The parts between backquotes are commands. @param {string} text @returns {HTMLElement} */
+export const prose = (text) =>
+  html("span", {}, ...text.split("`").map((part, index) => (index % 2 === 1 ? html("code", {}, part) : part)));
+
 /** @param {string} address */
 export const backButton = (address) => button("‹", () => location.assign(address), {"aria-label": "Back", title: "Esc"});
 

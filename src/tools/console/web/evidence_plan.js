@@ -21,7 +21,7 @@ function key(flag) {
     entry("suspect", hasView ? "▲ the vehicle, its field of view and its claim" : "● the vehicle and its claim"), " ",
     entry("witness", "● witnesses"), " ", entry("good", "■ what they saw"), " ",
     hasView && entry("warning", "■ traffic near its line of sight"),
-    " A line is dotted from one that reported nothing there.",
+    html("br"), "A line is dotted from one that reported nothing there.",
     !hasView && " Its view and the traffic around it were not kept with this flag.");
 }
 

@@ -39,7 +39,7 @@ export function figures({regions, nodes, open_flags: open, held_flags: held, nul
     share("Nodes up", nodes.filter(({state}) => !["silent", "out"].includes(state)).length, nodes.length),
     load("Vehicles", total("dossiers"), "", ""),
     load("Reports", total("reports"), "", "/s", sparkline(histories.reports, total("reports"))),
-    load("Slowest answer", slowest.slowest_answer_ms ?? 0, bandOf("Latency", slowest).tone, "ms",
+    load("Slowest answer", slowest.slowest_answer_ms ?? 0, isWhole ? bandOf("Latency", slowest).tone : "", "ms",
       sparkline(histories.slowest, slowest.slowest_answer_ms ?? 0)),
     load("Refused", total("refused"), total("refused") > 0 ? "caution" : "", "/s"),
     figure("Null trust", nullTrust === null ? "–" : percent(nullTrust), nullTrust > 0.01 ? "caution" : ""),

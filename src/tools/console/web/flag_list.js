@@ -37,7 +37,8 @@ export class FlagList {
   #news = button("", () => this.#rearrange(), {id: "news"});
   #vehicles = html("div", {class: "pad"});
   #list = html("div");
-  #body = html("div", {class: "body"}, this.#list, this.#vehicles);
+  #body = html("div", {class: "body"}, this.#list, this.#vehicles,
+    html("p", {class: "pad muted key"}, "Keys: j and k move, Enter opens, x chooses, / searches, r shows new flags, Esc goes back."));
   #notes = html("div", {class: "stack"});
   #exported = html("div");
   #form;

@@ -4,7 +4,7 @@ import {addressOf} from "./routes.js";
 
 // In the order in which they need an operator.
 export const STATES = {
-  held: {label: "Held", tone: "suspect", meaning: "It waits for an operator."},
+  held: {label: "Held", tone: "suspect", meaning: "It stays until an operator clears it."},
   open: {label: "Open", tone: "caution", meaning: "Ten minutes of witnessed agreement will work it off."},
   confirmed: {label: "Confirmed", tone: "bad", meaning: "It stays until an operator clears it."},
   worked_off: {label: "Worked off", tone: "muted", meaning: "The vehicle has since agreed with its witnesses."},

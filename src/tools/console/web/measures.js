@@ -6,7 +6,7 @@ const state = (health, label, tone) => ({label, tone, holds: (region) => region.
 const under = (field, limit, label, tone) => ({label, tone, holds: (region) => region[field] !== null && region[field] < limit});
 const UNKNOWN = {
   label: "Unknown",
-  tone: "muted",
+  tone: "text",
   holds: (region) => region.reports === null
 };
 const NO_TRAFFIC = {
