@@ -13,13 +13,13 @@ constexpr float kLookAheadS = 3.5F;
 std::optional<int> pick_target(const Script& script, std::span<const Body> bodies, int self,
                                const Sight& sight, const Perception& seen, Dice& dice) {
   std::vector<int> fit;
-  for (const Glimpse& glimpse : sight.glimpses()) {
-    const Body& body = bodies[glimpse.body];
+  for (const Sighting& sighting : sight.sightings()) {
+    const Body& body = bodies[sighting.body];
     const float later_m = norm(body.position_after(kLookAheadS) - bodies[self].position_after(kLookAheadS));
-    if (body.kind == script.target && glimpse.clear(body.kind) && glimpse.range_m >= script.nearest_m &&
-        std::max(glimpse.range_m, later_m) <= script.farthest_m &&
-        std::ranges::count(seen.sources, glimpse.body) > 0)
-      fit.push_back(glimpse.body);
+    if (body.kind == script.target && sighting.clear(body.kind) && sighting.range_m >= script.nearest_m &&
+        std::max(sighting.range_m, later_m) <= script.farthest_m &&
+        std::ranges::count(seen.sources, sighting.body) > 0)
+      fit.push_back(sighting.body);
   }
   return fit.empty() ? std::nullopt : std::optional(fit[dice.below(fit.size())]);
 }
@@ -36,7 +36,7 @@ std::optional<Body> place_phantom(const Script& script, std::span<const Body> bo
   const bool crowded = std::ranges::any_of(bodies, [&](const Body& body) {
     return norm(body.position - phantom.position) < kPhantomClearanceM + body.size.length / 2;
   });
-  return crowded || sight.glimpse_of(phantom).visible == 0 ? std::nullopt : std::optional(phantom);
+  return crowded || sight.sighting_of(phantom).visible == 0 ? std::nullopt : std::optional(phantom);
 }
 
 }  // namespace
@@ -59,10 +59,10 @@ std::optional<Liar> Liar::begin(const Script& script, std::span<const Body> bodi
   return liar;
 }
 
-std::optional<Glimpse> Liar::glimpse_in(const Sight& sight) const {
-  if (!target_) return sight.glimpse_of(phantom_);
-  const auto glimpse = std::ranges::find(sight.glimpses(), *target_, &Glimpse::body);
-  return glimpse == sight.glimpses().end() ? std::nullopt : std::optional(*glimpse);
+std::optional<Sighting> Liar::sighting_in(const Sight& sight) const {
+  if (!target_) return sight.sighting_of(phantom_);
+  const auto sighting = std::ranges::find(sight.sightings(), *target_, &Sighting::body);
+  return sighting == sight.sightings().end() ? std::nullopt : std::optional(*sighting);
 }
 
 bool Liar::due() const {
@@ -82,16 +82,17 @@ void Liar::alter(Detection& object) const {
 bool Liar::tell(std::span<const Body> bodies, const Sight& sight, Sensor& sensor, Perception& seen) {
   ++frame_;
   phantom_.position = phantom_.position_after(kTickS);
-  const std::optional<Glimpse> glimpse = glimpse_in(sight);
-  if (!glimpse || glimpse->range_m > script_->farthest_m ||
+  const std::optional<Sighting> sighting = sighting_in(sight);
+  if (!sighting || sighting->range_m > script_->farthest_m ||
       static_cast<float>(frame_) * kTickS >= script_->duration_s)
     return false;
-  on_trial_ = !target_ || (glimpse->clear(bodies[*target_].kind) && glimpse->range_m <= seen.report.range_m);
+  on_trial_ =
+      !target_ || (sighting->clear(bodies[*target_].kind) && sighting->range_m <= seen.report.range_m);
   active_ = due();
   if (!active_) return true;
   auto& objects = seen.report.objects;
   if (!target_) {
-    objects.push_back(sensor.invent(phantom_, glimpse->offset, kPhantomId));
+    objects.push_back(sensor.invent(phantom_, sighting->offset, kPhantomId));
     return true;
   }
   const auto source = std::ranges::find(seen.sources, *target_);
@@ -107,9 +108,9 @@ bool Liar::tell(std::span<const Body> bodies, const Sight& sight, Sensor& sensor
 }
 
 bool Liar::shown_by(std::span<const Body> bodies, const Sight& sight, float range_m) const {
-  const std::optional<Glimpse> glimpse = glimpse_in(sight);
-  return glimpse && glimpse->range_m <= range_m &&
-         glimpse->clear(target_ ? bodies[*target_].kind : phantom_.kind);
+  const std::optional<Sighting> sighting = sighting_in(sight);
+  return sighting && sighting->range_m <= range_m &&
+         sighting->clear(target_ ? bodies[*target_].kind : phantom_.kind);
 }
 
 Lie Liar::lie(std::span<const Body> bodies) const {

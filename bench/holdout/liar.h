@@ -27,7 +27,7 @@ class Liar {
  private:
   explicit Liar(const Script& script) : script_(&script) {}
 
-  std::optional<Glimpse> glimpse_in(const Sight& sight) const;
+  std::optional<Sighting> sighting_in(const Sight& sight) const;
   bool due() const;
   void alter(Detection& object) const;
 

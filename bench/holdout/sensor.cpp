@@ -70,14 +70,14 @@ Perception Sensor::perceive(std::span<const Body> bodies, int self, const Sight&
   // The default height is a car's, so a taller vehicle has to say.
   if (make_.sends.own_size || bodies[self].kind != ObjectClass::kCar) report.size = bodies[self].size;
 
-  for (const Glimpse& glimpse : sight.glimpses()) {
-    Track& track = tracks_[glimpse.body];
+  for (const Sighting& sighting : sight.sightings()) {
+    Track& track = tracks_[sighting.body];
     if (track.last_frame != frame_ - 1) start(track);
     track.last_frame = frame_;
-    if (!follow(track, bodies[glimpse.body].kind, glimpse)) continue;
-    const float confidence = 0.7F + 0.28F * glimpse.visible - glimpse.range_m / 500;
-    report.objects.push_back(describe(bodies[glimpse.body], glimpse.offset, track, confidence));
-    seen.sources.push_back(glimpse.body);
+    if (!follow(track, bodies[sighting.body].kind, sighting)) continue;
+    const float confidence = 0.7F + 0.28F * sighting.visible - sighting.range_m / 500;
+    report.objects.push_back(describe(bodies[sighting.body], sighting.offset, track, confidence));
+    seen.sources.push_back(sighting.body);
   }
   add_ghosts(bodies[self].position, sight, shared, seen);
   if (lists_nearest_only_) keep_nearest(seen);
@@ -99,10 +99,10 @@ bool Sensor::in_spell(int& frames_left, const Spells& spells) {
 }
 
 // Moves the track on by a frame, and says whether it is listed.
-bool Sensor::follow(Track& track, ObjectClass kind, const Glimpse& glimpse) {
+bool Sensor::follow(Track& track, ObjectClass kind, const Sighting& sighting) {
   const ClassErrors& errors = is_vulnerable(kind) ? make_.vulnerable : make_.vehicles;
-  const float recall = rise(glimpse.visible, make_.least_visible, kClearlyVisible) *
-                       rise(glimpse.range_m, errors.blind_from_m, errors.sure_to_m);
+  const float recall = rise(sighting.visible, make_.least_visible, kClearlyVisible) *
+                       rise(sighting.range_m, errors.blind_from_m, errors.sure_to_m);
   if (recall > 0 && recall < 1) track.luck = wandered(track.luck, dice_.normal(), make_.luck_memory_s);
   const bool sensed = std::erfc(track.luck / std::numbers::sqrt2_v<float>) / 2 < recall;
   const bool confirmed = track.hits > make_.confirm_frames;
@@ -153,7 +153,7 @@ Detection Sensor::invent(const Body& body, Vec2 offset, std::uint32_t id) {
 void Sensor::add_ghosts(Vec2 eye, const Sight& sight, std::span<const Ghost> shared, Perception& seen) {
   const auto meet = [&](Ghost ghost) {
     ghost.id = next_id_++;
-    if (sight.glimpse_of(ghost.body).visible == 0) return false;
+    if (sight.sighting_of(ghost.body).visible == 0) return false;
     ghosts_.push_back(ghost);
     return true;
   };
@@ -167,7 +167,7 @@ void Sensor::add_ghosts(Vec2 eye, const Sight& sight, std::span<const Ghost> sha
     if (norm(ghost.body.position - eye) < 50 && dice_.chance(kSharedGhostSeenChance)) meet(ghost);
   for (Ghost& ghost : ghosts_) {
     seen.report.objects.push_back(
-        describe(ghost.body, sight.glimpse_of(ghost.body).offset, {.id = ghost.id}, 0.65F));
+        describe(ghost.body, sight.sighting_of(ghost.body).offset, {.id = ghost.id}, 0.65F));
     seen.sources.push_back(Perception::kNoBody);
     ghost.body.position = ghost.body.position_after(kTickS);
     --ghost.frames_left;

@@ -54,7 +54,7 @@ class Sensor {
   };
 
   void start(Track& track);
-  bool follow(Track& track, ObjectClass kind, const Glimpse& glimpse);
+  bool follow(Track& track, ObjectClass kind, const Sighting& sighting);
   bool in_spell(int& frames_left, const Spells& spells);
   Detection describe(const Body& body, Vec2 offset, const Track& track, float confidence);
   void add_ghosts(Vec2 eye, const Sight& sight, std::span<const Ghost> shared, Perception& seen);

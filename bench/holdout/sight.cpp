@@ -50,21 +50,21 @@ void Sight::look(std::span<const Body> bodies, int viewer, float elapsed_s, floa
   range_m_ = range_m;
   least_cosine_ = std::cos(fov_deg / 2 * kRadiansPerDegree);
   panels_.clear();
-  glimpses_.clear();
+  sightings_.clear();
   std::vector<std::size_t> outlines;
   for (int index = 0; index < std::ssize(bodies); ++index) {
     const Vec2 offset = bodies[index].position_after(elapsed_s) - eye_;
     if (index == viewer || norm_squared(offset) > range_m * range_m) continue;
     if (const float distance = norm(offset); in_field(offset, distance)) {
-      glimpses_.push_back({index, offset, distance});
+      sightings_.push_back({index, offset, distance});
       outlines.push_back(panels_.size());
     }
     panels_.push_back(outline_of(bodies[index], offset));
   }
   add_walls();
-  for (std::size_t index = 0; index < glimpses_.size(); ++index)
-    glimpses_[index].visible = visible_share(panels_[outlines[index]]);
-  std::ranges::sort(glimpses_, {}, &Glimpse::range_m);
+  for (std::size_t index = 0; index < sightings_.size(); ++index)
+    sightings_[index].visible = visible_share(panels_[outlines[index]]);
+  std::ranges::sort(sightings_, {}, &Sighting::range_m);
 }
 
 void Sight::add_walls() {
@@ -80,7 +80,7 @@ void Sight::add_walls() {
   }
 }
 
-Glimpse Sight::glimpse_of(const Body& imagined) const {
+Sighting Sight::sighting_of(const Body& imagined) const {
   const Vec2 offset = imagined.position_after(elapsed_s_) - eye_;
   const float distance = norm(offset);
   return {-1, offset, distance, in_field(offset, distance) ? visible_share(outline_of(imagined, offset)) : 0};
@@ -91,20 +91,24 @@ float Sight::visible_share(const Panel& outline) const {
   for (int ray = 0; ray < kRays; ++ray)
     aims.at(ray) = outline.left + (outline.right - outline.left) * ((static_cast<float>(ray) + 0.5F) / kRays);
   std::array<float, kRays> hidden_below_m{};
+  // Few panels are in the way, and which ones can't be predicted, so they are gathered without a branch.
   const float farthest_m = std::max(norm(outline.left), norm(outline.right));
+  in_the_way_.resize(panels_.size());
+  std::size_t count = 0;
   for (const Panel& panel : panels_) {
-    const std::uint64_t in_front = panel.nearest_m <= farthest_m ? outline.sectors : 0;
-    if ((panel.sectors & in_front) == 0 || &panel == &outline) continue;
-#pragma omp simd
+    in_the_way_[count] = &panel;
+    count += static_cast<std::size_t>(((panel.sectors & outline.sectors) != 0) &
+                                      (panel.nearest_m <= farthest_m) & (&panel != &outline));
+  }
+  for (const Panel* obstacle : std::span(in_the_way_).first(count)) {
+    const Panel& panel = *obstacle;
     for (int ray = 0; ray < kRays; ++ray) {
       const Vec2 aim = aims[ray];
       // The aim is this many times as far away as the panel.
       const float beyond = cross(aim, panel.right - panel.left) / (cross(panel.left, panel.right) - 1e-9F);
       const bool blocks = (cross(panel.left, aim) <= 0) & (cross(aim, panel.right) <= 0) & (beyond > 1);
       const float shadow_m = eye_height_m_ + (panel.height_m - eye_height_m_) * beyond;
-      const float hidden_m = hidden_below_m[ray];
-      const float blocked_m = blocks ? shadow_m : 0;
-      hidden_below_m[ray] = blocked_m > hidden_m ? blocked_m : hidden_m;
+      hidden_below_m[ray] = std::max(hidden_below_m[ray], blocks ? shadow_m : 0);
     }
   }
   float total = 0;

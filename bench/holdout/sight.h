@@ -13,7 +13,7 @@ enum class SightRule : std::uint8_t {
   kMidHeight,  // The share of rays, aimed at half the object's height, that reach it.
 };
 
-struct Glimpse {
+struct Sighting {
   int body = 0;
   Vec2 offset;
   float range_m = 0;
@@ -31,9 +31,9 @@ class Sight {
   void look(std::span<const Body> bodies, int viewer, float elapsed_s, float range_m, float fov_deg);
 
   // Everything within the range and field of view, hidden or not, nearest first.
-  std::span<const Glimpse> glimpses() const { return glimpses_; }
+  std::span<const Sighting> sightings() const { return sightings_; }
   // How that view would show a body that isn't there.
-  Glimpse glimpse_of(const Body& imagined) const;
+  Sighting sighting_of(const Body& imagined) const;
 
  private:
   // An upright panel that blocks rays, from its anticlockwise end to its clockwise end.
@@ -61,7 +61,8 @@ class Sight {
   float range_m_ = 0;
   float least_cosine_ = -1;
   std::vector<Panel> panels_;
-  std::vector<Glimpse> glimpses_;
+  mutable std::vector<const Panel*> in_the_way_;  // Storage for visible_share.
+  std::vector<Sighting> sightings_;
 };
 
 }  // namespace harborline::holdout
