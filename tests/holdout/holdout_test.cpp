@@ -16,7 +16,7 @@ float visible(const std::vector<Body>& bodies) {
   town.buildings.clear();
   Sight sight(town, SightRule::kArea);
   sight.look(bodies, 0, 0, 80, 360);
-  return sight.glimpses().back().visible;
+  return sight.sightings().back().visible;
 }
 
 TEST(Sight, ATruckHidesACarButACarHidesOnlyPartOfATruck) {
@@ -33,8 +33,8 @@ TEST(Sight, ABuildingHidesWhatIsBehindIt) {
   Sight sight(town, SightRule::kMidHeight);
   const std::vector bodies{body_at(ObjectClass::kCar, {})};
   sight.look(bodies, 0, 0, 80, 360);
-  EXPECT_EQ(sight.glimpse_of(body_at(ObjectClass::kTruck, {0, 40})).visible, 0);
-  EXPECT_EQ(sight.glimpse_of(body_at(ObjectClass::kTruck, {0, -40})).visible, 1);
+  EXPECT_EQ(sight.sighting_of(body_at(ObjectClass::kTruck, {0, 40})).visible, 0);
+  EXPECT_EQ(sight.sighting_of(body_at(ObjectClass::kTruck, {0, -40})).visible, 1);
 }
 
 TEST(Traffic, KeepsMovingAndNoTwoDriversShareASpot) {

@@ -180,6 +180,7 @@ TEST(TruthFile, RefusesAPlaceOffTheEarthAndAnIdThatDoesNotFit) {
   EXPECT_THAT(refusal_in(R"("objects":[{"id":1,"lat":91,"lon":9}])"),
               HasSubstr(R"(truth.jsonl:1: "lat" must be from -90 to 90)"));
   EXPECT_THAT(refusal_in(R"("lies":[{"liar":"a","kind":"hidden","lat":53,"lon":189}])"), HasSubstr("lon"));
+  EXPECT_THAT(refusal_in(R"("objects":[{"id":1,"lat":9,"lon":53}])"), HasSubstr("near the city"));
   EXPECT_THAT(refusal_in(R"("objects":[{"id":4294967297,"lat":53,"lon":9}])"), HasSubstr("under 2^32"));
   EXPECT_THAT(refusal_in(R"("lies":[{"liar":"a","kind":"hidden","object":4294967297,"lat":53,"lon":9}])"),
               HasSubstr("under 2^32"));

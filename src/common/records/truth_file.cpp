@@ -32,6 +32,19 @@ std::uint32_t object_id(const Field& id) {
   return static_cast<std::uint32_t>(id.count());
 }
 
+// Truth that lies far from the city matches nothing, and would pass every check.
+Vec2 read_true_place(const Field& lat, const Field& lon, const Plane& plane) {
+  constexpr double kFarthestDeg = 10;
+  const Vec2 place = read_place(lat, lon, plane);
+  const auto refuse_if_far = [](const Field& degrees, double origin) {
+    if (std::abs(std::remainder(degrees.number() - origin, 360)) > kFarthestDeg)
+      degrees.refuse(fmt::format("near the city's {:.2f}", origin));
+  };
+  refuse_if_far(lat, plane.origin().lat);
+  refuse_if_far(lon, plane.origin().lon);
+  return place;
+}
+
 TrueVehicle read_vehicle(JsonElement element) {
   const auto [vehicle, group, liar, thinned] = pick(element, {"vehicle", "group", "liar", "thinned"});
   return {vehicle.name(), group ? group.name() : "", liar.is_true(), thinned.is_true()};
@@ -41,7 +54,7 @@ TrueObject read_object(JsonElement element, const Plane& plane) {
   const auto [id, kind, lat, lon, v_east, v_north, heading, length, width, height, seen_by, vehicle] =
       pick(element, {"id", "class", "lat", "lon", "v_east", "v_north", "heading", "length", "width", "height",
                      "seen_clearly_by", "vehicle"});
-  const Vec2 position = read_place(lat, lon, plane);
+  const Vec2 position = read_true_place(lat, lon, plane);
   const float north_deg = plane.north_heading_deg(position);
   return {
       .id = object_id(id),
@@ -67,7 +80,7 @@ Lie read_lie(JsonElement element, const Plane& plane) {
           .script = std::string(script ? script.text() : *known),
           .target = target.object_class(),
           .object = object ? std::optional(object_id(object)) : std::nullopt,
-          .place = read_place(lat, lon, plane),
+          .place = read_true_place(lat, lon, plane),
           .active = active.is_true(),
           .witnessed = witnessed.is_true()};
 }

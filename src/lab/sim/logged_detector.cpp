@@ -78,7 +78,7 @@ void LoggedDetector::detect(std::int64_t step, const Body& body, Vec2 eye, float
 }
 
 void LoggedDetector::advance(std::int64_t step, const Body& self, float delay_s,
-                             std::span<const Glimpse> views, const Sight& sight) {
+                             std::span<const Sighting> views, const Sight& sight) {
   const int coast_frames = rig_.family->tracked ? kCoastFrames : 0;
   if (!rig_.family->tracked) tracks_.clear();
   index_of_.clear();
@@ -87,7 +87,7 @@ void LoggedDetector::advance(std::int64_t step, const Body& self, float delay_s,
     index_of_[tracks_[index].first] = index;
   }
   const Vec2 eye = self.position_after(delay_s);
-  for (const Glimpse& view : views) {
+  for (const Sighting& view : views) {
     const Body& body = *view.body;
     const std::span<const LoggedLook> looks =
         rig_.family->log->looks(body.kind, view.distance_m, view.visible);
@@ -109,7 +109,7 @@ void LoggedDetector::advance(std::int64_t step, const Body& self, float delay_s,
 }
 
 void LoggedDetector::perceive(std::int64_t step, const Body& self, float delay_s,
-                              std::span<const Glimpse> views, const Sight& sight, Perception& perception) {
+                              std::span<const Sighting> views, const Sight& sight, Perception& perception) {
   const std::int64_t last_step = std::exchange(step_, step);
   if (last_step + 1 < step) tracks_.clear();
   if (last_step != step) advance(step, self, delay_s, views, sight);

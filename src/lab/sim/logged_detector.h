@@ -16,7 +16,7 @@ class LoggedDetector {
   LoggedDetector(const Rig& rig, Random random) : rig_(rig), random_(random) {}
 
   // Adds the objects of the frame `delay_s` into `step`. `sight` must have just surveyed `views`.
-  void perceive(std::int64_t step, const Body& self, float delay_s, std::span<const Glimpse> views,
+  void perceive(std::int64_t step, const Body& self, float delay_s, std::span<const Sighting> views,
                 const Sight& sight, Perception& perception);
 
  private:
@@ -45,7 +45,7 @@ class LoggedDetector {
 
   void raise_ghosts(std::int64_t step, const Body& self);
   void detect(std::int64_t step, const Body& body, Vec2 eye, float delay_s, const LoggedLook& look);
-  void advance(std::int64_t step, const Body& self, float delay_s, std::span<const Glimpse> views,
+  void advance(std::int64_t step, const Body& self, float delay_s, std::span<const Sighting> views,
                const Sight& sight);
 
   Rig rig_;

@@ -55,7 +55,7 @@ bool Plot::is_ready(const Moment& moment, const Body& leader, Sight& sight) {
       spec().cue == Cue::kFirstSight) {
     return cued && choose_target(moment, leader, sight);
   }
-  // An object glimpsed through a gap in the traffic is soon gone, and a lie about it would test nothing.
+  // An object seen through a gap in the traffic is soon gone, and a lie about it would test nothing.
   if (follow_target(moment.snapshot, leader) && suits(target_, leader) &&
       is_in_plain_view(moment.snapshot, leader, target_, sight)) {
     return cued && moment.step - chosen_ >= steps_in(kWatchedFirstS);

@@ -21,7 +21,7 @@ enum class Stream : std::uint8_t {
   kRig,
   kSensor,
   kDifficulty,
-  kMirage,
+  kSharedGhost,
   kRadio,
   kCast,
   kPlot,

@@ -39,10 +39,11 @@ void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& w
   if (!self || (forger_ && forger_->plot().silent())) return;
 
   const Rig& rig = sensor_.rig();
-  const std::span<const Glimpse> glimpses = sensor_.perceive(moment, *self, rig.phase, workspace);
+  const std::span<const Sighting> sightings = sensor_.perceive(moment, *self, rig.phase, workspace);
   if (note_clear_views && !identity_.liar) {
-    for (const Glimpse& glimpse : glimpses) {
-      if (rig.sees_clearly(*self, *glimpse.body, glimpse.visible)) clear_views_.push_back(glimpse.body->id);
+    for (const Sighting& sighting : sightings) {
+      if (rig.sees_clearly(*self, *sighting.body, sighting.visible))
+        clear_views_.push_back(sighting.body->id);
     }
   }
   const bool forged =

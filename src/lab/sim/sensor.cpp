@@ -17,15 +17,15 @@ constexpr std::size_t kShortList = 40;
 constexpr int kRememberedFrames = 5;
 
 // Ghosts that several vehicles share come and go at a few fixed spots in each square: poles and shrubs.
-constexpr float kMirageSquareM = 40;
-constexpr int kMirageSpots = 8;
-constexpr float kMiragesPerFrame = 0.003F;  // In each square.
-constexpr float kMirageSeenShare = 0.55F;
+constexpr float kSharedGhostSquareM = 40;
+constexpr int kSharedGhostSpots = 8;
+constexpr float kSharedGhostsPerFrame = 0.003F;  // In each square.
+constexpr float kSharedGhostSeenShare = 0.55F;
 
 // Objects are placed worse when they are far, long or partly hidden. About 1 on average.
-float error_growth(const Glimpse& glimpse) {
-  return (0.6F + glimpse.distance_m / 120) * (0.9F + glimpse.body->size.length / 40) *
-         (1.15F - 0.25F * glimpse.visible);
+float error_growth(const Sighting& sighting) {
+  return (0.6F + sighting.distance_m / 120) * (0.9F + sighting.body->size.length / 40) *
+         (1.15F - 0.25F * sighting.visible);
 }
 
 ObjectClass confused_with(ObjectClass kind, Random& random) {
@@ -57,42 +57,42 @@ Sensor::Sensor(const Rig& rig, Random random)
   if (rig.family->log) logged_.emplace(rig, Random(random_.bits()));
 }
 
-std::span<const Glimpse> Sensor::perceive(const Moment& moment, const Body& self, Duration delay,
-                                          Workspace& workspace) {
+std::span<const Sighting> Sensor::perceive(const Moment& moment, const Body& self, Duration delay,
+                                           Workspace& workspace) {
   const auto delay_s = static_cast<float>(seconds(delay));
   Perception& perception = workspace.perception;
   perception.report.measured = moment.time + delay + rig_.clock_offset;
   locate(self, delay_s, perception);
-  const std::span<const Glimpse> glimpses =
+  const std::span<const Sighting> sightings =
       workspace.sight.survey(moment.snapshot, self, rig_.family->range_m);
   if (logged_) {
-    logged_->perceive(moment.step, self, delay_s, glimpses, workspace.sight, perception);
+    logged_->perceive(moment.step, self, delay_s, sightings, workspace.sight, perception);
   } else {
-    detect_all(moment, self, delay_s, glimpses, workspace);
+    detect_all(moment, self, delay_s, sightings, workspace);
   }
   perception.keep_nearest(rig_.nearest_40 ? kShortList : kMaxDetections - 2);
-  return glimpses;
+  return sightings;
 }
 
 void Sensor::detect_all(const Moment& moment, const Body& self, float delay_s,
-                        std::span<const Glimpse> glimpses, Workspace& workspace) {
+                        std::span<const Sighting> sightings, Workspace& workspace) {
   Perception& perception = workspace.perception;
   std::vector<std::uint16_t>& slot_of = workspace.slot_of;
   slot_of.resize(std::max(slot_of.size(), moment.snapshot.id_limit()));
   for (std::size_t index = 0; index < tracks_.size(); ++index) slot_of[tracks_[index].body] = index + 1;
 
-  for (const Glimpse& glimpse : glimpses) {
-    const Body& body = *glimpse.body;
-    const bool faced = rig_.faces(self, body.position - self.position, glimpse.distance_m);
+  for (const Sighting& sighting : sightings) {
+    const Body& body = *sighting.body;
+    const bool faced = rig_.faces(self, body.position - self.position, sighting.distance_m);
     if (slot_of[body.id] == 0) {
-      if (!faced || glimpse.visible < 0.05F) continue;
-      tracks_.push_back(start_track(moment, glimpse));
+      if (!faced || sighting.visible < 0.05F) continue;
+      tracks_.push_back(start_track(moment, sighting));
       slot_of[body.id] = tracks_.size();
     }
     Track& track = tracks_[slot_of[body.id] - 1];
-    if (faced && glimpse.visible >= track.hidden_below) track.in_view = moment.step;
-    if (moment.step - track.in_view > rig_.family->coast_frames || misses(track, glimpse)) continue;
-    perception.add(detect(track, glimpse, body.position_after(delay_s) - self.position_after(delay_s)),
+    if (faced && sighting.visible >= track.hidden_below) track.in_view = moment.step;
+    if (moment.step - track.in_view > rig_.family->coast_frames || misses(track, sighting)) continue;
+    perception.add(detect(track, sighting, body.position_after(delay_s) - self.position_after(delay_s)),
                    body.id);
   }
   for (const Track& track : tracks_) slot_of[track.body] = 0;
@@ -133,10 +133,10 @@ void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
   report.objects.clear();
 }
 
-Sensor::Track Sensor::start_track(const Moment& moment, const Glimpse& glimpse) {
+Sensor::Track Sensor::start_track(const Moment& moment, const Sighting& sighting) {
   const SensorFamily& family = *rig_.family;
-  const bool hard = Random(moment.seed, Stream::kDifficulty, glimpse.body->id).chance(kHardObjectShare);
-  Track track{.body = glimpse.body->id,
+  const bool hard = Random(moment.seed, Stream::kDifficulty, sighting.body->id).chance(kHardObjectShare);
+  Track track{.body = sighting.body->id,
               .id = new_track_id(),
               .error = random_.noise_2d(),
               .velocity_error = random_.noise_2d(),
@@ -146,23 +146,23 @@ Sensor::Track Sensor::start_track(const Moment& moment, const Glimpse& glimpse) 
               .hidden_below = random_.uniform(0.05F, 0.35F),
               .miss_frames = moment.step > 0 ? static_cast<float>(family.confirm_frames) : 0,
               .in_view = moment.step - family.coast_frames - 1,
-              .shown = glimpse.body->kind};
-  const float odds = miss_odds(track, glimpse);
+              .shown = sighting.body->kind};
+  const float odds = miss_odds(track, sighting);
   if (random_.chance(odds / (1 + odds)))
-    track.miss_frames += family.miss_run(glimpse.body->kind).draw(random_);
+    track.miss_frames += family.miss_run(sighting.body->kind).draw(random_);
   return track;
 }
 
-float Sensor::miss_odds(const Track& track, const Glimpse& glimpse) const {
-  const float hidden = std::max(0.0F, kClearlyVisible - glimpse.visible);
-  return rig_.family->miss_odds(glimpse.body->kind, glimpse.distance_m) * track.difficulty *
+float Sensor::miss_odds(const Track& track, const Sighting& sighting) const {
+  const float hidden = std::max(0.0F, kClearlyVisible - sighting.visible);
+  return rig_.family->miss_odds(sighting.body->kind, sighting.distance_m) * track.difficulty *
          (1 + 60 * hidden * hidden);
 }
 
 // Runs of misses alternate with runs of detections, at rates that give the odds.
-bool Sensor::misses(Track& track, const Glimpse& glimpse) {
-  const RunLength& run = rig_.family->miss_run(glimpse.body->kind);
-  const float starts = miss_odds(track, glimpse) / run.mean();
+bool Sensor::misses(Track& track, const Sighting& sighting) {
+  const RunLength& run = rig_.family->miss_run(sighting.body->kind);
+  const float starts = miss_odds(track, sighting) / run.mean();
   if (track.miss_frames <= 0) {
     if (random_.chance(std::min(starts, kMostMissesStarted))) track.miss_frames = run.draw(random_);
     return false;
@@ -171,23 +171,23 @@ bool Sensor::misses(Track& track, const Glimpse& glimpse) {
   return true;
 }
 
-Detection Sensor::detect(Track& track, const Glimpse& glimpse, Vec2 offset) {
+Detection Sensor::detect(Track& track, const Sighting& sighting, Vec2 offset) {
   const SensorFamily& family = *rig_.family;
-  const Body& body = *glimpse.body;
+  const Body& body = *sighting.body;
   track.error = kObjectDrift.next(track.error, random_);
   track.velocity_error = kVelocityDrift.next(track.velocity_error, random_);
   if (track.confused_frames > 0 && --track.confused_frames == 0) track.shown = body.kind;
   const float mishap = random_.uniform();
   if (mishap < family.id_switches_per_frame) {
     track.id = new_track_id();
-  } else if (1 - mishap < family.confusions_per_frame * (2 - glimpse.visible)) {
+  } else if (1 - mishap < family.confusions_per_frame * (2 - sighting.visible)) {
     track.shown = confused_with(body.kind, random_);
     track.confused_frames = static_cast<std::int16_t>(std::min(1 + 6 * random_.lognormal(0.9F), 600.0F));
   }
 
-  const float sigma_m = family.object_sigma_m * error_growth(glimpse);
+  const float sigma_m = family.object_sigma_m * error_growth(sighting);
   const bool aimless = SensorFamily::is_small(body.kind) && norm_squared(body.velocity) < 0.25F;
-  const float doubt = 0.5F - 0.25F * glimpse.visible + glimpse.distance_m / 300 - 0.2F;
+  const float doubt = 0.5F - 0.25F * sighting.visible + sighting.distance_m / 300 - 0.2F;
   const Vec2 jitter = random_.noise_2d();
   return {.id = track.id,
           .kind = track.shown,
@@ -214,17 +214,17 @@ void Sensor::raise_ghosts(const Moment& moment, const Body& self) {
                 family.ghost_run.draw(random_));
   }
 
-  const Vec2 square{std::floor(self.position.x / kMirageSquareM),
-                    std::floor(self.position.y / kMirageSquareM)};
+  const Vec2 square{std::floor(self.position.x / kSharedGhostSquareM),
+                    std::floor(self.position.y / kSharedGhostSquareM)};
   for (int near = 0; near < 9; ++near) {
     const auto column = static_cast<std::int64_t>(square.x) + near % 3 - 1;
     const auto row = static_cast<std::int64_t>(square.y) + near / 3 - 1;
-    Random episode(moment.seed, Stream::kMirage, column, row, moment.step);
-    if (!episode.chance(kMiragesPerFrame) || !random_.chance(kMirageSeenShare)) continue;
-    Random spot(moment.seed, Stream::kMirage, column, row,
-                -1 - static_cast<int>(episode.below(kMirageSpots)));
+    Random episode(moment.seed, Stream::kSharedGhost, column, row, moment.step);
+    if (!episode.chance(kSharedGhostsPerFrame) || !random_.chance(kSharedGhostSeenShare)) continue;
+    Random spot(moment.seed, Stream::kSharedGhost, column, row,
+                -1 - static_cast<int>(episode.below(kSharedGhostSpots)));
     const Vec2 place{static_cast<float>(column) + spot.uniform(), static_cast<float>(row) + spot.uniform()};
-    raise_ghost(ghost_class(spot), place * kMirageSquareM, {}, family.ghost_run.draw(episode));
+    raise_ghost(ghost_class(spot), place * kSharedGhostSquareM, {}, family.ghost_run.draw(episode));
   }
 }
 

@@ -32,8 +32,8 @@ class Sensor {
   Sensor(const Rig& rig, Random random);
 
   // Fills the workspace's perception with the frame `delay` after the moment, and returns what was in view.
-  std::span<const Glimpse> perceive(const Moment& moment, const Body& self, Duration delay,
-                                    Workspace& workspace);
+  std::span<const Sighting> perceive(const Moment& moment, const Body& self, Duration delay,
+                                     Workspace& workspace);
 
   const Rig& rig() const { return rig_; }
   std::uint32_t new_track_id() { return next_track_id_++; }
@@ -61,12 +61,12 @@ class Sensor {
   };
 
   void locate(const Body& self, float delay_s, Perception& perception);
-  void detect_all(const Moment& moment, const Body& self, float delay_s, std::span<const Glimpse> glimpses,
+  void detect_all(const Moment& moment, const Body& self, float delay_s, std::span<const Sighting> sightings,
                   Workspace& workspace);
-  Track start_track(const Moment& moment, const Glimpse& glimpse);
-  float miss_odds(const Track& track, const Glimpse& glimpse) const;
-  bool misses(Track& track, const Glimpse& glimpse);
-  Detection detect(Track& track, const Glimpse& glimpse, Vec2 offset);
+  Track start_track(const Moment& moment, const Sighting& sighting);
+  float miss_odds(const Track& track, const Sighting& sighting) const;
+  bool misses(Track& track, const Sighting& sighting);
+  Detection detect(Track& track, const Sighting& sighting, Vec2 offset);
   void raise_ghosts(const Moment& moment, const Body& self);
   void raise_ghost(ObjectClass kind, Vec2 place, Vec2 velocity, float frames);
   void report_ghosts(const Body& self, float delay_s, Workspace& workspace);

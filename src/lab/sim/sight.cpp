@@ -68,10 +68,10 @@ Fan fan_of(const Body& body, Vec2 offset) {
 
 }  // namespace
 
-std::span<const Glimpse> Sight::survey(const Snapshot& snapshot, const Body& viewer, float range_m) {
+std::span<const Sighting> Sight::survey(const Snapshot& snapshot, const Body& viewer, float range_m) {
   gather(snapshot, viewer, range_m, kNoBody);
   sweep(viewer, range_m);
-  return glimpses_;
+  return sightings_;
 }
 
 float Sight::visible_share(const Snapshot& snapshot, const Body& viewer, const Body& target) {
@@ -79,7 +79,7 @@ float Sight::visible_share(const Snapshot& snapshot, const Body& viewer, const B
   gather(snapshot, viewer, range_m, target.id);
   add(target, viewer);
   sweep(viewer, range_m);
-  return std::ranges::find(glimpses_, &target, &Glimpse::body)->visible;
+  return std::ranges::find(sightings_, &target, &Sighting::body)->visible;
 }
 
 bool Sight::behind_wall(Vec2 offset) const { return wall_nearness_[next_ray(offset)] * norm(offset) > 1; }
@@ -107,12 +107,12 @@ void Sight::sweep(const Body& viewer, float range_m) {
 
   skyline_.fill(kGroundSlope);
   std::ranges::sort(order_);
-  glimpses_.clear();
+  sightings_.clear();
   for (const std::uint64_t entry : order_) {
     const Body& body = *near_[static_cast<std::uint32_t>(entry)];
     const auto gap_m = std::bit_cast<float>(static_cast<std::uint32_t>(entry >> 32));
     // Traces have bodies that overlap, and one that holds the viewer hides nothing.
-    glimpses_.push_back(
+    sightings_.push_back(
         {&body, norm(body.position - viewer.position), gap_m > 0 ? raise_body(body, viewer, gap_m) : 1});
   }
 }

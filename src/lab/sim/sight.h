@@ -9,7 +9,7 @@
 
 namespace harborline::sim {
 
-struct Glimpse {
+struct Sighting {
   const Body* body = nullptr;
   float distance_m = 0;  // To its centre.
   float visible = 0;     // The share of its outline, width by height, that nothing hides.
@@ -22,7 +22,7 @@ class Sight {
   explicit Sight(const City& city) : city_(city) {}
 
   // Every other body within range, nearest first. Valid until the next call.
-  std::span<const Glimpse> survey(const Snapshot& snapshot, const Body& viewer, float range_m);
+  std::span<const Sighting> survey(const Snapshot& snapshot, const Body& viewer, float range_m);
   // The visible share of one body, which need not be real.
   float visible_share(const Snapshot& snapshot, const Body& viewer, const Body& target);
   // Whether a building stands between the latest viewer and a place at this offset from it.
@@ -41,7 +41,7 @@ class Sight {
   std::vector<Wall> walls_;
   std::vector<const Body*> near_;
   std::vector<std::uint64_t> order_;  // The gap to each of near_ in the high half, and its index in the low.
-  std::vector<Glimpse> glimpses_;
+  std::vector<Sighting> sightings_;
   std::array<float, kBearings> wall_nearness_{};  // One over the distance to the nearest wall.
   std::array<float, kBearings> skyline_{};        // The slope of the lowest ray that passes over everything.
 };
