@@ -21,7 +21,8 @@ Sight::Panel Sight::panel_between(Vec2 one, Vec2 other, float height_m) {
   if (cross(one, other) > 0) std::swap(one, other);
   const int first = sector_of(one);
   const int span = (sector_of(other) - first + 64) % 64;
-  return {one, other, height_m, std::rotl(~std::uint64_t{0} >> (63 - span), first)};
+  return {one, other, height_m, std::rotl(~std::uint64_t{0} >> (63 - span), first),
+          (norm(one + other) - norm(one - other)) / 2};
 }
 
 Sight::Panel Sight::outline_of(const Body& body, Vec2 offset) {
@@ -49,21 +50,21 @@ void Sight::look(std::span<const Body> bodies, int viewer, float elapsed_s, floa
   range_m_ = range_m;
   least_cosine_ = std::cos(fov_deg / 2 * kRadiansPerDegree);
   panels_.clear();
-  glimpses_.clear();
+  sightings_.clear();
   std::vector<std::size_t> outlines;
   for (int index = 0; index < std::ssize(bodies); ++index) {
     const Vec2 offset = bodies[index].position_after(elapsed_s) - eye_;
     if (index == viewer || norm_squared(offset) > range_m * range_m) continue;
     if (const float distance = norm(offset); in_field(offset, distance)) {
-      glimpses_.push_back({index, offset, distance});
+      sightings_.push_back({index, offset, distance});
       outlines.push_back(panels_.size());
     }
     panels_.push_back(outline_of(bodies[index], offset));
   }
   add_walls();
-  for (std::size_t index = 0; index < glimpses_.size(); ++index)
-    glimpses_[index].visible = visible_share(panels_[outlines[index]]);
-  std::ranges::sort(glimpses_, {}, &Glimpse::range_m);
+  for (std::size_t index = 0; index < sightings_.size(); ++index)
+    sightings_[index].visible = visible_share(panels_[outlines[index]]);
+  std::ranges::sort(sightings_, {}, &Sighting::range_m);
 }
 
 void Sight::add_walls() {
@@ -79,7 +80,7 @@ void Sight::add_walls() {
   }
 }
 
-Glimpse Sight::glimpse_of(const Body& imagined) const {
+Sighting Sight::sighting_of(const Body& imagined) const {
   const Vec2 offset = imagined.position_after(elapsed_s_) - eye_;
   const float distance = norm(offset);
   return {-1, offset, distance, in_field(offset, distance) ? visible_share(outline_of(imagined, offset)) : 0};
@@ -90,8 +91,17 @@ float Sight::visible_share(const Panel& outline) const {
   for (int ray = 0; ray < kRays; ++ray)
     aims.at(ray) = outline.left + (outline.right - outline.left) * ((static_cast<float>(ray) + 0.5F) / kRays);
   std::array<float, kRays> hidden_below_m{};
+  // Few panels are in the way, and which ones can't be predicted, so they are gathered without a branch.
+  const float farthest_m = std::max(norm(outline.left), norm(outline.right));
+  in_the_way_.resize(panels_.size());
+  std::size_t count = 0;
   for (const Panel& panel : panels_) {
-    if ((panel.sectors & outline.sectors) == 0 || &panel == &outline) continue;
+    in_the_way_[count] = &panel;
+    count += static_cast<std::size_t>(((panel.sectors & outline.sectors) != 0) &
+                                      (panel.nearest_m <= farthest_m) & (&panel != &outline));
+  }
+  for (const Panel* obstacle : std::span(in_the_way_).first(count)) {
+    const Panel& panel = *obstacle;
     for (int ray = 0; ray < kRays; ++ray) {
       const Vec2 aim = aims[ray];
       // The aim is this many times as far away as the panel.

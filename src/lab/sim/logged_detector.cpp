@@ -54,14 +54,15 @@ void LoggedDetector::detect(std::int64_t step, const Body& body, Vec2 eye, float
   const Vec2 place = body.position_after(delay_s);
   const Vec2 measured = place + turned(look.error, (place - eye) * (1 / std::max(norm(place - eye), 0.1F)));
   const float sigma_m = std::max(rig_.family->log->sigma_m(), kLeastSigmaM);
+  // What is in view as the recording starts has been tracked before.
+  const bool known = step == 0 && body.id < kFirstGhost;
   const auto [entry, is_new] = index_of_.try_emplace(body.id, tracks_.size());
   if (is_new) {
     tracks_.emplace_back(
         body.id, Track{.filter = {measured, {}, sigma_m * sigma_m, 0, kUnknownSpeedMps * kUnknownSpeedMps},
                        .latest = {.id = next_track_id_++},
-                       .hits = step == 0 ? kConfirmingHits : 0});
-    // What is in view as the recording starts has been tracked before.
-    if (step == 0) tracks_.back().second.filter.velocity = body.velocity;
+                       .hits = known ? kConfirmingHits : 0});
+    if (known) tracks_.back().second.filter.velocity = body.velocity;
   }
   Track& track = tracks_[entry->second].second;
   if (!is_new) track.filter.update(measured, sigma_m * sigma_m);
@@ -77,7 +78,7 @@ void LoggedDetector::detect(std::int64_t step, const Body& body, Vec2 eye, float
 }
 
 void LoggedDetector::advance(std::int64_t step, const Body& self, float delay_s,
-                             std::span<const Glimpse> views, const Sight& sight) {
+                             std::span<const Sighting> views, const Sight& sight) {
   const int coast_frames = rig_.family->tracked ? kCoastFrames : 0;
   if (!rig_.family->tracked) tracks_.clear();
   index_of_.clear();
@@ -86,7 +87,7 @@ void LoggedDetector::advance(std::int64_t step, const Body& self, float delay_s,
     index_of_[tracks_[index].first] = index;
   }
   const Vec2 eye = self.position_after(delay_s);
-  for (const Glimpse& view : views) {
+  for (const Sighting& view : views) {
     const Body& body = *view.body;
     const std::span<const LoggedLook> looks =
         rig_.family->log->looks(body.kind, view.distance_m, view.visible);
@@ -108,7 +109,7 @@ void LoggedDetector::advance(std::int64_t step, const Body& self, float delay_s,
 }
 
 void LoggedDetector::perceive(std::int64_t step, const Body& self, float delay_s,
-                              std::span<const Glimpse> views, const Sight& sight, Perception& perception) {
+                              std::span<const Sighting> views, const Sight& sight, Perception& perception) {
   const std::int64_t last_step = std::exchange(step_, step);
   if (last_step + 1 < step) tracks_.clear();
   if (last_step != step) advance(step, self, delay_s, views, sight);

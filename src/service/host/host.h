@@ -56,12 +56,11 @@ class Host : private replica::Environment {
   void follow_register(RegionId region, Now now);
   void announce_serving(RegionId region, Epoch epoch);
   void sweep(Now now);
-  Services services() { return {context_, registers_, router_, door_, feed_}; }
+  Services services() { return {context_, registers_, router_, door_, feed_, clock_}; }
   Leadership* leadership_of(RegionId region);
 
   // host_traffic.cpp
   bool is_too_late_to_open(ByteView datagram, Duration waited, Instant now);
-  void observe_time(const PendingReport& report, Now now);
   bool has_replica(RegionId region) const;
   // For a report that names none of this lane's regions. Only a member or a spare of the region that its
   // vehicle is in relays it. Any other node tells the vehicle where to send.
@@ -82,8 +81,9 @@ class Host : private replica::Environment {
   void on_recruit(NodeId leader, RegionId region, const peer::Recruit& recruit, Instant now);
 
   // host_operators.cpp
-  void report_status(const Asker& asker, Instant now);
-  void report_flags(const Asker& asker);
+  std::vector<Rollback> rollbacks(WallTime now) const;
+  void report_status(const Asker& asker, Now now);
+  void report_flags(const Asker& asker, Instant now);
   void report_evidence(const Asker& asker, const AskEvidence& question);
   void inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEvent> clearance, Now now);
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);

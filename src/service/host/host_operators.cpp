@@ -7,13 +7,8 @@
 namespace harborline::host {
 namespace {
 
-constexpr std::size_t kLongestReason = 2000;
-
-std::optional<std::string> fault_in_reason(const std::string& reason) {
-  if (reason.find_first_not_of(" \t\r\n") == std::string::npos) return "a reason is required";
-  if (reason.size() > kLongestReason) return fmt::format("the reason is over {} bytes", kLongestReason);
-  return std::nullopt;
-}
+// A rollback that left nothing to mend is still shown for this long, so that every shift learns of it.
+constexpr Duration kAlarmLasts = 24h;
 
 }  // namespace
 
@@ -27,8 +22,8 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                    for (const auto& [region, leadership] : leaderships_)
                      leadership->publish_stored_flags(session);
                  },
-                 [&](const AskStatus&) { report_status(asker, now.mono); },
-                 [&](const AskFlags&) { report_flags(asker); },
+                 [&](const AskStatus&) { report_status(asker, now); },
+                 [&](const AskFlags&) { report_flags(asker, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, now); },
                  [&](const ClearFlags& order) {
@@ -52,29 +47,46 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
 
 void Host::on_session_closed(SessionId session) { feed_.unsubscribe(session); }
 
-void Host::report_status(const Asker& asker, Instant now) {
-  StatusReply status{context_.cluster->version, registers_.status(now), {}, clock_.offset()};
-  vitals_.describe(status, now);
+std::vector<Rollback> Host::rollbacks(WallTime now) const {
+  std::vector<Rollback> found;
   for (const auto& [region, leadership] : leaderships_) {
-    if (leadership->region().trusted(now)) status.serving.push_back(region);
+    Rollback rollback{region, registers_.state(region).contains({Table::kLoss}),
+                      leadership->region().rollback_seen()};
+    if (rollback.seen && now - *rollback.seen > kAlarmLasts) rollback.seen.reset();
+    for (const auto& [vehicle, held] : leadership->region().holdings().all()) {
+      if (held.dossier.behind) rollback.behind.push_back(vehicle);
+    }
+    if (rollback.lacks_commits || rollback.seen || !rollback.behind.empty())
+      found.push_back(std::move(rollback));
+  }
+  return found;
+}
+
+void Host::report_status(const Asker& asker, Now now) {
+  StatusReply status{context_.cluster->version, registers_.status(now.mono), {}, clock_.offset()};
+  vitals_.describe(status, now.mono);
+  status.rollbacks = rollbacks(now.wall);
+  for (const auto& [region, leadership] : leaderships_) {
+    if (leadership->region().trusted(now.mono)) status.serving.push_back(region);
   }
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
       replica.trouble = cause->second;
-    if (stand_ins_.stands_in(replica.route.region, now))
+    if (stand_ins_.stands_in(replica.route.region, now.mono))
       replica.trouble += ". Meanwhile it serves degraded scenes";
   }
   feed_.reply(asker, std::move(status));
 }
 
-void Host::report_flags(const Asker& asker) {
+void Host::report_flags(const Asker& asker, Instant now) {
   FlagsReply reply;
   for (const auto& [region, leadership] : leaderships_) {
     const region::Archive& archive = leadership->region().archive();
     RegionFlags& flags =
         reply.regions.emplace_back(RegionFlags{region,
                                                {archive.flags().begin(), archive.flags().end()},
-                                               {archive.clearances().begin(), archive.clearances().end()}});
+                                               {archive.events().begin(), archive.events().end()}});
+    flags.in_doubt = !leadership->region().trusted(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
          item != state.end() && item->first.table == Table::kVouch; ++item) {
@@ -107,8 +119,8 @@ void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEven
   if (const auto fault = clearance ? fault_in_reason(clearance->reason) : std::nullopt) {
     return feed_.reply(asker, Failed{*fault});
   }
-  region::Errand errand{.vehicle = vehicle, .purpose = region::Inquiry{encode(asker), std::move(clearance)}};
-  router_.send(home, mail_message(kNoRegion, {}, std::move(errand)), Delivery::kOrdered, now.mono);
+  router_.send(home, mail_message(kNoRegion, {}, region::inquiry(vehicle, encode(asker), clearance)),
+               Delivery::kOrdered, now.mono);
 }
 
 void Host::vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now) {

@@ -59,16 +59,20 @@ struct Vouch {
   std::string reason;
 };
 
+// Why an order may not give this reason, if it may not.
+std::optional<std::string> fault_in_reason(const std::string& reason);
+
 struct OperatorRequest {
   std::uint64_t id = 0;
   std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch> body;
 };
 
-// A home or a neighbour knew of a later state than a region's own, so its disks lost something.
+// Someone knew of a later state than a region had, so disks have lost records.
 struct Rollback {
   RegionId region{};
-  std::optional<WallTime> seen;
-  std::uint32_t dossiers = 0;  // Those held there that have no weight until an operator clears them.
+  bool lacks_commits = false;     // A member knew. None of its vehicles has weight until an operator vouches.
+  std::optional<WallTime> seen;   // A home or a neighbour knew, lately.
+  std::vector<VehicleId> behind;  // Those held there that have no weight until an operator clears them.
 };
 
 struct StatusReply {
@@ -90,6 +94,7 @@ struct RegionFlags {
   std::vector<FlagRecord> flags;
   std::vector<FlagEvent> events;
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
+  bool in_doubt = false;       // Its leader has lost its majority, so another may know more.
 };
 
 struct FlagsReply {
