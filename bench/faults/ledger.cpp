@@ -37,7 +37,7 @@ bool closed_on_record(const State& state, VehicleId vehicle, std::uint32_t seria
 
 float suspicion_in(const trust::Dossier& dossier) {
   float nats = dossier.slow_sum;
-  for (const trust::Pair& pair : dossier.pairs) nats += pair.against;
+  for (const trust::Pair& pair : dossier.pairs) nats += pair.sum;
   return nats;
 }
 

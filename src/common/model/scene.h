@@ -26,11 +26,15 @@ struct SceneObject {
   Size size;
   float existence = 0.5F;
   float age_s = 0;  // Since a vehicle last saw it.
+  float sigma_m = 0;  // Of the position, on each axis. Zero where a client did not ask for it.
 
   void fields(auto& io) {
-    io(id, kind, status, witnesses, position, velocity, heading_deg, size, existence, age_s);
+    io(id, kind, status, witnesses, position, velocity, heading_deg, size, existence, age_s, sigma_m);
   }
 };
+
+// A scene that would have more keeps the best witnessed, and is marked truncated.
+inline constexpr std::size_t kMaxSceneObjects = 6000;
 
 // One frame of one segment, as vehicles get it.
 struct Scene {

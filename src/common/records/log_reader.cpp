@@ -47,9 +47,9 @@ class RecordParser {
 
   SceneObject object(JsonElement element) const {
     const auto [id, kind, lat, lon, status, existence, witnesses, v_east, v_north, heading, length, width,
-                height, age] =
+                height, age, sigma] =
         pick(element, {"id", "class", "lat", "lon", "status", "existence", "witnesses", "v_east", "v_north",
-                       "heading", "length", "width", "height", "age"});
+                       "heading", "length", "width", "height", "age", "sigma"});
     const std::string name = id.name();
     const Vec2 position = place(lat, lon);
     const float north_deg = city_.plane().north_heading_deg(position);
@@ -63,7 +63,8 @@ class RecordParser {
             .heading_deg = heading.real_or(0) + north_deg,
             .size = {length.real_or(0), width.real_or(0), height.real_or(0)},
             .existence = existence.real(),
-            .age_s = age.real_or(0)};
+            .age_s = age.real_or(0),
+.sigma_m = sigma.real_or(0)};
   }
 
   Contributor contributor(JsonElement element) const {

@@ -8,8 +8,7 @@
 
 namespace harborline::wire {
 
-// A scene with more is marked truncated.
-inline constexpr std::size_t kMaxSceneObjects = 6000;
+using harborline::kMaxSceneObjects;
 
 // Finer steps cost about a bit an object in every delta, for each halving.
 inline constexpr float kPositionStepsPerM = 20;
@@ -18,6 +17,7 @@ inline constexpr float kHeadingStepsPerDegree = 256.0F / 360;  // It wraps as a 
 inline constexpr float kSizeStepsPerM = 10;
 inline constexpr float kExistenceSteps = 50;
 inline constexpr float kAgeStepsPerS = 20;  // Rounded up, so that no object looks newer than it is.
+inline constexpr float kSigmaStepsPerM = 50;  // From one step to 255.
 
 // Velocity comes before position, which is predicted from it.
 enum Column : std::uint8_t {
@@ -92,6 +92,7 @@ struct Frame {
   FrameHead head;
   std::vector<std::uint32_t> ids;  // Rising.
   Columns columns;
+  std::vector<std::uint8_t> sigmas;  // One for each row, or none. No delta or digest covers them.
 };
 
 // Reuses the frame's memory.

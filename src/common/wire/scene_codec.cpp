@@ -31,7 +31,9 @@ bool read_frame(ByteView bytes, Setting& setting, Frame& frame, const auto& find
     if (base == nullptr) return false;
   }
   read_delta(*base, reader, frame);
-  return reader.ok() && reader.rest().empty() && digest_of(frame) == frame.head.digest;
+  frame.sigmas.assign(reader.rest().begin(), reader.rest().end());
+  return reader.ok() && (frame.sigmas.empty() || frame.sigmas.size() == frame.ids.size()) &&
+         digest_of(frame) == frame.head.digest;
 }
 
 }  // namespace
@@ -87,15 +89,18 @@ Frame SceneEncoder::make_room(WallTime time) {
   return frame;
 }
 
-ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged) {
+ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas) {
   invariant(!frames_.empty(), "a scene is pushed before it is encoded");
   const Frame& latest = frames_.back();
   const Frame* held =
       acknowledged && acknowledged->segment == latest.head.segment ? find(acknowledged->frame) : nullptr;
   const Frame* base = held != nullptr ? held : &kEmptyFrame;
   const bool reads_runs = acknowledged && acknowledged->reads_runs;
+  const auto as_asked = [&](const Encoding& encoding) {
+    return ByteView(encoding.bytes).first(with_sigmas ? encoding.bytes.size() : encoding.plain_size);
+  };
   for (const Encoding& encoding : std::span(encodings_).first(encodings_used_)) {
-    if (encoding.base == base && encoding.may_have_runs == reads_runs) return encoding.bytes;
+    if (encoding.base == base && encoding.may_have_runs == reads_runs) return as_asked(encoding);
   }
 
   if (encodings_used_ == encodings_.size()) encodings_.emplace_back();
@@ -105,7 +110,9 @@ ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged) {
   encoding.bytes.clear();
   Writer{encoding.bytes}(latest.head, base == &kEmptyFrame ? Basis{setting_} : Basis{base->head.number});
   write_delta(*base, latest, encoding.bytes, reads_runs ? kRunsAboveBytes : SIZE_MAX);
-  return encoding.bytes;
+  encoding.plain_size = encoding.bytes.size();
+  encoding.bytes.insert(encoding.bytes.end(), latest.sigmas.begin(), latest.sigmas.end());
+  return as_asked(encoding);
 }
 
 std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base) {

@@ -23,12 +23,13 @@ class SceneEncoder {
   std::optional<Acknowledged> latest() const;
   // The latest frame, against `acknowledged` if that is a recent one of this segment, and else whole. Valid
   // until the next push.
-  ByteView encode(const std::optional<Acknowledged>& acknowledged);
+  ByteView encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas = false);
 
  private:
   struct Encoding {
     const Frame* base = nullptr;
     bool may_have_runs = false;
+    std::size_t plain_size = 0;  // The sigmas follow.
     Bytes bytes;
   };
 

@@ -114,8 +114,7 @@ void Engine::expire_by(VehicleId vehicle, Instant latest) {
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   tracker_.voters().expire(now);
-  cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
-  return !tracker_.overflows(now);
+  return cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects) && !tracker_.overflows(now);
 }
 
 void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) {

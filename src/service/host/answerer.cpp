@@ -27,7 +27,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.route_digest,
                         accepted != nullptr ? accepted->next : id_,
                         request.acknowledged,
-                        accepted != nullptr ? accepted->held : std::nullopt};
+                        accepted != nullptr ? accepted->held : std::nullopt,
+                        request.wants_uncertainty};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     crowd_.count(pending.vehicle);
@@ -80,9 +81,10 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     if (caller.from_front && crowd_.is_front(caller.path.node)) {
       peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();
       auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
+      recipient.set_wants_uncertainty(pending.wants_uncertainty);
       if (pending.acknowledged) recipient.set_acknowledged(schema::field_of(encode(*pending.acknowledged)));
     } else {
-      answer.scene = encoder.encode(pending.acknowledged);
+      answer.scene = encoder.encode(pending.acknowledged, pending.wants_uncertainty);
       services_.door.answer(pending.vehicle, caller.path, answer);
     }
   }
@@ -90,7 +92,9 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     peer::Answers& answers = *bundle.message.mutable_answers();
     answers.mutable_shared()->set_region(raw(id_));
     answers.mutable_shared()->set_segment(raw(scene.segment));
-    answers.set_scene(schema::field_of(encoder.encode(bundle.held)));
+    const bool with_sigmas =
+        std::ranges::any_of(answers.recipients(), &peer::Answers::Recipient::wants_uncertainty);
+    answers.set_scene(schema::field_of(encoder.encode(bundle.held, with_sigmas)));
     services_.context.send(bundle.path.node, bundle.path.lane, bundle.message, Delivery::kFleeting);
   }
 }

@@ -47,6 +47,7 @@ class Answerer {
     RegionId next{};
     std::optional<wire::Acknowledged> acknowledged;
     std::optional<bool> flag_held;
+    bool wants_uncertainty = false;
   };
 
   // The answers that go through one front, as one frame.

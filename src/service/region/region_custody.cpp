@@ -118,7 +118,7 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* h
   Finding finding{.return_address = {address.begin(), address.end()}};
   if (held != nullptr) held->last_report = now;
   if (inquiry.has_order()) {
-    finding.refusal = held != nullptr ? carry_out(schema::from_message(inquiry.order()), *held, now)
+    finding.refusal = held != nullptr ? carry_out(schema::from_message(inquiry.order()), *held)
                                       : "the vehicle has no open flag";
   }
   open_inquiries_.push_back({vehicle, std::move(finding)});
@@ -126,7 +126,7 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* h
 }
 
 // Returns why not, if it isn't.
-std::string Region::carry_out(FlagEvent order, Held& held, Instant now) {
+std::string Region::carry_out(FlagEvent order, Held& held) {
   if (order.kind == FlagEventKind::kWorkedOff) return "only evidence works a flag off";
   if (order.kind == FlagEventKind::kCleared) {
     if (order.serial != held.dossier.flags_raised) {

@@ -149,6 +149,9 @@ inline constexpr float kOneSpotM = 0.7F;
 // more objects twice.
 inline constexpr float kShownWithinM = 2.9F;
 inline constexpr float kStaysWithinM = 3.6F;
+// An object's sigma allows for an error that all its witnesses share. The most is what a client can be told.
+inline constexpr float kSharedSigmaM = 0.1F;
+inline constexpr float kMostSigmaM = 5;
 // Two ends of rounds have a whole round between them, and so a scene on the feed.
 inline constexpr std::uint8_t kRoundsToShow = 2;
 // How long an object stays after its last sighting, if it was believed and if it wasn't. More bridges

@@ -58,7 +58,7 @@ bool shows(const Track& track, Instant now) {
   return (track.tally.reporters > 0) | (track.rounds_to_show > 0) | (now - track.seen <= linger);
 }
 
-void cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
+bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                std::vector<SceneObject>& objects) {
   const Marks& inside = tracks.inside(area, now);
   objects.clear();
@@ -75,8 +75,17 @@ void cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                        .heading_deg = degrees_of(track.heading),
                        .size = track.size,
                        .existence = track.belief.committed,
-                       .age_s = std::max(in_seconds(now - track.seen), 0.0F)});
+                       .age_s = std::max(in_seconds(now - track.seen), 0.0F),
+                       .sigma_m = std::min(std::sqrt(track.variance_at(now) + square(kSharedSigmaM)), kMostSigmaM)});
   }
+  if (objects.size() <= kMaxSceneObjects) return true;
+  const auto worth = [](const SceneObject& object) {
+    return std::tuple(object.status == Status::kVerified, object.existence, -object.age_s, object.id);
+  };
+  std::ranges::nth_element(objects, objects.begin() + kMaxSceneObjects, std::greater{}, worth);
+  objects.resize(kMaxSceneObjects);
+  std::ranges::sort(objects, {}, &SceneObject::id);
+  return false;
 }
 
 void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, Instant now,

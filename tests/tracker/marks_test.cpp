@@ -1,13 +1,13 @@
-#include "fusion/slots.h"
+#include "tracker/marks.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-namespace harborline::fusion {
+namespace harborline::tracker {
 namespace {
 
-TEST(Slots, ListsExactlyTheMarkedOnesWhateverTheirCountAndDensity) {
+TEST(Marks, ListsExactlyTheMarkedOnesWhateverTheirCountAndDensity) {
   std::mt19937 random(1);
   Marks marks;
   std::vector<Slot> listed;
@@ -26,4 +26,4 @@ TEST(Slots, ListsExactlyTheMarkedOnesWhateverTheirCountAndDensity) {
 }
 
 }  // namespace
-}  // namespace harborline::fusion
+}  // namespace harborline::tracker

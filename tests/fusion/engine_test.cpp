@@ -3,9 +3,9 @@
 #include <random>
 
 #include "base/codec.h"
-#include "tests/trust/junction.h"
+#include "tests/fusion/junction.h"
 
-namespace harborline::trust {
+namespace harborline::fusion {
 namespace {
 
 using testing::Field;
@@ -85,7 +85,7 @@ TEST_F(EngineTest, AHiddenTruckStaysVerifiedAndItsHiderIsFlaggedWithEvidence) {
   hide_truck();
   EXPECT_THAT(time_to_catch(), in_time());
   EXPECT_THAT(object_at(kTruck), has_status(Status::kVerified));
-  EXPECT_LE(liar().dossier.trust, kFlaggedTrust);
+  EXPECT_LE(liar().dossier.trust, trust::kFlaggedTrust);
   ASSERT_EQ(flags.size(), 1);
   EXPECT_EQ(flags[0].flag.kind, FlagKind::kHidden);
   EXPECT_THAT(flags[0].flag.witnessed_by,
@@ -329,7 +329,7 @@ TEST_F(EngineTest, AFailoverEveryHalfSecondSlowsNoCatch) {
     run(500ms);
     fail_over();
   }
-  EXPECT_EQ(liar().dossier.flags, 1);
+  EXPECT_EQ(liar().dossier.stamp().flags, 1);
 }
 
 TEST_F(EngineTest, AFailoverKeepsIdsAndCommittedExistence) {
@@ -384,14 +384,14 @@ TEST_F(EngineTest, ADossierStaysBoundedUnderAStormOfPhantoms) {
   };
   for (int round = 0; round < 40; ++round) {
     run(100ms);
-    ASSERT_LE(liar().dossier.pairs.size(), kMaxSums + kMaxSecondTier);
+    ASSERT_LE(liar().dossier.pairs.size(), trust::kMaxPairs);
   }
 }
 
 TEST_F(EngineTest, ANeighbourShowsTheObjectsOfAView) {
   Bytes view;
   ASSERT_TRUE(engine->write_last_view(city.tracked_area(RegionId{0}), view));
-  Engine neighbour(city, RegionId{0}, {});
+  Engine neighbour(city, RegionId{0}, model);
   ASSERT_TRUE(neighbour.fuse_view(vehicle_id("liar"), GroupId{1}, view, now, Stamp{1, 0.9F, 0}, now));
   std::vector<SceneObject> objects;
   EXPECT_TRUE(neighbour.cut(SegmentId{0}, now, false, objects));
@@ -407,4 +407,4 @@ TEST(EngineWithBuildings, ATruckBehindAWallMayBeMissed) {
 }
 
 }  // namespace
-}  // namespace harborline::trust
+}  // namespace harborline::fusion

@@ -4,14 +4,17 @@
 
 #include <functional>
 #include <map>
+#include <random>
 
-#include "trust/engine.h"
+#include "fusion/engine.h"
 
-namespace harborline::trust {
+namespace harborline::fusion {
 
 struct Thing {
   ObjectClass kind{};
   Vec2 place;
+  Vec2 velocity;
+  Size size;  // Typical, if zero.
 };
 
 struct Driver {
@@ -19,8 +22,10 @@ struct Driver {
   std::string group;
   // Changes its report in each round, given the round's number since the test began.
   std::function<void(Report&, int)> tamper;
-  Dossier dossier;
+  trust::Dossier dossier;
   std::optional<Stamp> weight;  // What its last report carried.
+  int every = 1;                // It reports once in so many rounds.
+  Identity identity;            // The junction fills in its vehicle and group.
 };
 
 class Junction {
@@ -32,13 +37,16 @@ class Junction {
   explicit Junction(std::vector<Building> buildings = {});
 
   void run(Duration span);
+  void send(const std::string& name, Driver& driver);
   // Runs until the liar is down-weighted. Nothing if it isn't by `most`.
   std::optional<Duration> time_to_catch(Duration most = 6s);
   // A new leader takes over from the last commit, on a machine whose clock started at another time.
-  void fail_over();
+  // By the time of day, which may be wrong, `seems` has passed.
+  void fail_over(Duration outage = {}, Duration seems = {});
 
   std::vector<SceneObject> scene(bool degraded = false);
   std::optional<SceneObject> object_at(Vec2 place);
+  std::vector<SceneObject> objects_near(Vec2 place, float within_m);
   // The detection at a place, in the liar's report.
   Detection& at(Report& report, Vec2 place);
   void hide(Report& report, Vec2 place);
@@ -48,18 +56,20 @@ class Junction {
   std::map<std::string, Driver, std::less<>> drivers;
   std::vector<Thing> things;
   std::vector<FlagEvidence> flags;
+  float noise_m = 0;  // Of each detection, on each axis.
   City city;
+  trust::SensorModel model;
   std::unique_ptr<Engine> engine;
   Instant now{1h};
 
  private:
+  void pass(Duration span);
   Report report_of(const Driver& driver) const;
-  void send(const std::string& name, Driver& driver);
 
   WallTime wall_ = from_unix_seconds(1'800'000'000);
   int round_ = 0;
   Bytes saved_;
-  Bytes saved_ladders_;
+  std::mt19937 random_{1};
 };
 
-}  // namespace harborline::trust
+}  // namespace harborline::fusion

@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "tests/trust/junction.h"
+#include "tests/fusion/junction.h"
 
-namespace harborline::trust {
+namespace harborline::fusion {
 namespace {
 
 constexpr Vec2 kEmptyPlace = Junction::kEmptyPlace;
@@ -71,4 +71,4 @@ TEST_F(SceneTest, AnObjectWithNoHeadingOrMotionLiesAlongItsReportersRoad) {
 }
 
 }  // namespace
-}  // namespace harborline::trust
+}  // namespace harborline::fusion

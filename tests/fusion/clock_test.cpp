@@ -1,9 +1,9 @@
 // Vehicles in a moving convoy, whose reports are late or misdated.
 #include <gtest/gtest.h>
 
-#include "trust/engine.h"
+#include "fusion/engine.h"
 
-namespace harborline::trust {
+namespace harborline::fusion {
 namespace {
 
 constexpr std::array<Vec2, 5> kStations{{{-16, 0}, {17, 0}, {-11, 6}, {12, 6}, {1, 12}}};
@@ -13,7 +13,7 @@ constexpr Duration kTurn = 20ms;
 class Convoy {
  public:
   struct Car {
-    Dossier dossier;
+    trust::Dossier dossier;
     Duration radio_delay{};
     Duration clock_behind{};
     bool hides_truck = false;
@@ -69,7 +69,8 @@ class Convoy {
 
   Vec2 velocity_;
   City city_{{53.54, 9.98}, {{"quay", {{0, 0}, {300, 0}}}}, {}};
-  Engine engine_{city_, RegionId{0}, SensorModel{}};
+  trust::SensorModel model_;
+  Engine engine_{city_, RegionId{0}, model_};
   Instant now_{2s};
 };
 
@@ -128,22 +129,22 @@ TEST(ClockTest, ASlowClockIsFoundWithoutVelocities) {
     convoy.cars[2].clock_behind = lag;
     expect_at_one(convoy);
     // At one speed, a shift along the road stands in for part of a lead.
-    const fusion::Alignment& found = convoy.cars[2].dossier.bearings.alignment;
+    const trust::Alignment& found = convoy.cars[2].dossier.bearings.alignment;
     EXPECT_NEAR(found.lead_s + found.shift.x / 14, -seconds(lag), 0.08);
   }
 }
 
-// What a wrong lead moves far is also shown as reported. Those echoes are in the right place, so the others'
-// sightings settle on them.
-TEST(ClockTest, ATruckWhoseTrackBeganAsAnEchoCannotBeHidden) {
+// What a wrong lead moves far is also shown as reported. That is the right place, so the others' sightings
+// settle there.
+TEST(ClockTest, ATruckWhoseTrackBeganOnlyToBeShownCannotBeHidden) {
   Convoy convoy(14);
   convoy.cars[0].radio_delay = 400ms;
   convoy.cars[0].dossier.bearings.alignment.lead_s = -0.4F;
   convoy.run(2s);
   convoy.cars[1].hides_truck = true;
   convoy.run(3s);
-  EXPECT_EQ(convoy.cars[1].dossier.flags, 1U);
+  EXPECT_EQ(convoy.cars[1].dossier.stamp().flags, 1U);
 }
 
 }  // namespace
-}  // namespace harborline::trust
+}  // namespace harborline::fusion

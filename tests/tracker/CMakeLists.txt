@@ -1,0 +1,1 @@
+harborline_test(tracker hl_tracker)

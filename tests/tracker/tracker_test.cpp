@@ -1,0 +1,246 @@
+#include "tracker/tracker.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "city/city.h"
+#include "tracker/scene.h"
+
+namespace harborline::tracker {
+namespace {
+
+Claim claim_of(ObjectClass kind, Vec2 place, Vec2 velocity = {}) {
+  return {.position = place,
+          .velocity = velocity,
+          .size = typical_size(kind),
+          .variance = 0.3F,
+          .kind = kind,
+          .heading = heading_from_degrees(90),
+          .has_velocity = true,
+          .has_heading = true,
+          .sure = true};
+}
+
+Claim car(Vec2 place, Vec2 velocity = {}) { return claim_of(ObjectClass::kCar, place, velocity); }
+Claim person(Vec2 place) { return claim_of(ObjectClass::kPedestrian, place); }
+
+// Views come already aligned, from vehicles that are no objects.
+class TrackerTest : public testing::Test {
+ protected:
+  // Returns the claims' tracks.
+  std::vector<Slot> send(std::uint64_t vehicle, std::vector<Claim> claims, std::vector<Miss> misses = {}) {
+    View view{.sender = {VehicleId{vehicle}, GroupId{vehicle % 1000}},
+              .measured = now,
+              .claims = std::move(claims),
+              .misses = std::move(misses)};
+    tracker.locate_aligned(view, now);
+    tracker.update(view, Stamp{1, 0.9F}, now);
+    std::vector<Slot> slots;
+    slots.reserve(view.claims.size());
+    for (const Claim& claim : view.claims) slots.push_back(claim.slot);
+    return slots;
+  }
+  // A track of its own, however near another, that new vehicles see.
+  Slot add(Claim claim, int witnesses = 3) {
+    const Slot slot = tracks.spawn(claim, 0, now);
+    claim.object = tracks[slot].id;
+    for (int witness = 0; witness < witnesses; ++witness) send(next_vehicle++, {claim});
+    return slot;
+  }
+  void end_round() {
+    tracker.end_round(now += 100ms);
+    weigh_existence(tracks, 1);
+    commit_existence(tracks);
+  }
+  Status status() {
+    std::vector<SceneObject> objects;
+    cut_scene(tracks, city.scene_area(SegmentId{0}), now, false, objects);
+    return objects.at(0).status;
+  }
+
+  City city{{53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}};
+  Tracker tracker{RegionId{0}, 1};
+  Tracks& tracks = tracker.tracks();
+  Instant now{1h};
+  std::uint64_t next_vehicle = 100;
+};
+
+TEST(Compass, BearingsAreWithinATenthOfADegree) {
+  for (int degrees = -179; degrees < 180; ++degrees) {
+    const Vec2 direction = direction_of(static_cast<float>(degrees));
+    EXPECT_NEAR(360 * turns_of(direction.x, direction.y), degrees, 0.1);
+  }
+}
+
+TEST(IdSource, RegionsNeverGiveOneIdAndALaterOneIsNewerThoughCountsWrap) {
+  IdSource one(RegionId{1}, 120);
+  IdSource other(RegionId{2}, 120);
+  for (IdSource* source : {&one, &other}) source->resume_after(ObjectId{0xFFF70000});
+  for (int turn = 0; turn < 2000; ++turn) {
+    const ObjectId first = one.next();
+    other.hear(first);
+    const ObjectId second = other.next();
+    one.hear(second);
+    ASSERT_TRUE(IdSource::is_older(first, second));
+    ASSERT_EQ(std::pair(raw(first) % 128, raw(second) % 128), std::pair(1U, 2U));
+  }
+  EXPECT_LT(raw(one.last()), 0xFFF70000);
+}
+
+TEST_F(TrackerTest, ASightingPrefersTheWellSupportedTrackToANearerDuplicate) {
+  const Slot supported = add(car({20, 0}));
+  const Slot duplicate = add(car({21.5F, 0}), 0);
+  EXPECT_EQ(send(1, {car({21.4F, 0})})[0], supported);
+  EXPECT_TRUE(tracker.matches().is_excused(duplicate));
+}
+
+TEST_F(TrackerTest, TwoWellSeenTracksOfOneBusMergeIntoTheStronger) {
+  const Slot stronger = add(claim_of(ObjectClass::kBus, {20, 0}), 9);
+  add(claim_of(ObjectClass::kBus, {21.5F, 0}), 8);
+  send(1, {claim_of(ObjectClass::kBus, {20.1F, 0})});
+  end_round();
+  EXPECT_THAT(tracks.in_id_order(), testing::ElementsAre(stronger));
+}
+
+TEST_F(TrackerTest, TwoPeopleWhomOneReportListsSideBySideStayTwoForThoseWhoSeeOnlyOne) {
+  add(person({20, 0}), 9);
+  const Slot weaker = add(person({20.5F, 0}), 3);
+  send(1, {person({20, 0}), person({20.5F, 0})});
+  EXPECT_EQ(send(2, {person({20.5F, 0})})[0], weaker);
+  end_round();
+  EXPECT_EQ(tracks.in_id_order().size(), 2);
+}
+
+TEST_F(TrackerTest, BetweenTwoPeopleASightingKeepsToTheTrackThatItsVehicleLastChose) {
+  const Slot chosen = add(person({20, 0}));
+  add(person({21, 0}));
+  send(1, {person({20.45F, 0})});
+  EXPECT_EQ(send(1, {person({20.6F, 0})})[0], chosen);
+}
+
+TEST_F(TrackerTest, ASightingWithNoClassFindsItsTruck) {
+  const Slot truck = add(claim_of(ObjectClass::kTruck, {20, 0}));
+  Claim unnamed = claim_of(ObjectClass::kTruck, {22.3F, 0});
+  unnamed.kind = ObjectClass::kUnknown;
+  EXPECT_EQ(send(1, {unnamed})[0], truck);
+}
+
+TEST_F(TrackerTest, ATrackThatBecomesATruckDropsACarsBoxThatNobodyStillGives) {
+  const Slot slot = add(car({20, 0}), 0);
+  Claim truck = claim_of(ObjectClass::kTruck, {20, 0});
+  truck.size = {};
+  send(1, {truck});
+  EXPECT_EQ(tracks[slot].size, typical_size(ObjectClass::kTruck));
+}
+
+TEST_F(TrackerTest, TwoCarsThatOneVehicleTookForATruckComeApart) {
+  for (int round = 0; round < 10; ++round) {
+    send(1, {claim_of(ObjectClass::kTruck, {20, 0})});
+    for (const int vehicle : {2, 3, 4}) send(vehicle, {car({17.3F, 0}), car({22.7F, 0})});
+    end_round();
+  }
+  const std::vector<Slot> cars = send(2, {car({17.3F, 0}), car({22.7F, 0})});
+  ASSERT_EQ(cars.size(), 2);
+  EXPECT_NEAR(tracks.position(cars[0], now).x, 17.3, 0.3);
+  EXPECT_NEAR(tracks.position(cars[1], now).x, 22.7, 0.3);
+}
+
+TEST_F(TrackerTest, WhatAsManyMissInAFairViewAsSeeIsNotVerified) {
+  const Slot slot = add(person({20, 0}));
+  for (int round = 0; round < kRoundsToBeHeard; ++round) end_round();
+  std::vector<Status> statuses;
+  for (int doubter = 1; doubter <= 3; ++doubter) {
+    send(doubter, {}, {{.object = tracks[slot].id, .nats = 1}});
+    statuses.push_back(status());
+  }
+  EXPECT_THAT(statuses, testing::ElementsAre(Status::kVerified, Status::kVerified, Status::kUnverified));
+}
+
+TEST_F(TrackerTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubts) {
+  const auto status_after_a_round = [&] {
+    send(1, {person({20, 0})});
+    send(2, {}, {{.position = {20, 0}, .nats = 1}});
+    end_round();
+    return status();
+  };
+  for (int round = 0; round < 10; ++round) ASSERT_EQ(status_after_a_round(), Status::kUnverified);
+  for (const int other : {3, 4}) send(other, {person({20, 0})});
+  EXPECT_EQ(status_after_a_round(), Status::kUnverified);
+  EXPECT_EQ(status_after_a_round(), Status::kVerified);
+}
+
+TEST_F(TrackerTest, AGroupSpeaksThroughAMemberThatSeesAndIsNoWitnessOfItsOwn) {
+  const Slot slot = add(car({20, 0}), 2);
+  send(1001, {}, {{.object = tracks[slot].id, .nats = 3, .covered = true}});
+  send(2001, {car({20, 0})});
+  send(3001, {car({20, 0})});
+  const Ballot& ballot = tracks[slot].tally.ballot;
+  EXPECT_EQ(std::pair(+ballot.seen, +ballot.missed), std::pair(3, 0));
+  send(4001, {});
+  EXPECT_EQ(tracker.voters().others(tracker.voter(), slot).ballot.seen, 2);
+  tracker.voters().expire(now + 1s);
+  EXPECT_EQ(std::pair(+ballot.seen, +ballot.missed), std::pair(0, 0));
+}
+
+TEST_F(TrackerTest, OneNoisyVelocityDoesNotTurnAParkedCar) {
+  const Slot slot = send(1, {car({20, 0}, {0, 2.5F})})[0];
+  end_round();
+  EXPECT_EQ(tracks[slot].heading, heading_from_degrees(90));
+}
+
+TEST_F(TrackerTest, AVelocityIsDerivedFromSightingsThatGiveNone) {
+  Claim claim = car({0, 0});
+  claim.has_velocity = false;
+  for (int round = 0; round < 5; ++round, claim.position.x += 2) {
+    send(1, {claim});
+    end_round();
+  }
+  ASSERT_EQ(tracks.in_id_order().size(), 1);
+  EXPECT_NEAR(tracks.velocity(tracks.in_id_order()[0]).x, 20, 0.5);
+}
+
+TEST_F(TrackerTest, APedestrianBesideACarIsNotThatCar) {
+  const Slot slot = add(car({20, 0}));
+  EXPECT_NE(send(1, {person({20, 1.3F})})[0], slot);
+}
+
+TEST_F(TrackerTest, EachSightingOfALongReportFindsItsOwnTrackHoweverFar) {
+  std::vector<Claim> claims;
+  std::vector<Slot> slots;
+  for (int index = 0; index < 255; ++index) {
+    const Vec2 place{static_cast<float>(4 * index - 500), static_cast<float>(index % 7 * 60 - 200)};
+    slots.push_back(add(car(place)));
+    claims.push_back(car(place + Vec2{0.9F, -0.9F}));
+  }
+  EXPECT_EQ(send(1, claims), slots);
+}
+
+TEST_F(TrackerTest, AFullTableSaysSoAndASceneKeepsWhatIsVerified) {
+  for (std::size_t index = 1; index < kMaxTracks; ++index) add(car({100, 0}), 0);
+  const ObjectId last = tracks[add(car({40, 0}))].id;
+  EXPECT_FALSE(tracker.overflows(now));
+  send(1, {car({20, 0})});
+  EXPECT_TRUE(tracker.overflows(now));
+  for (int round = 0; round < kRoundsToBeHeard; ++round) end_round();
+  std::vector<SceneObject> objects;
+  EXPECT_FALSE(cut_scene(tracks, city.scene_area(SegmentId{0}), now, false, objects));
+  EXPECT_EQ(objects.size(), kMaxSceneObjects);
+  EXPECT_EQ(objects.back().id, last);
+}
+
+TEST_F(TrackerTest, VotesLeaveTheSumsAsTheyFoundThemThoughRoundsPass) {
+  std::mt19937 random(1);
+  std::normal_distribution<float> noise(0, 0.2F);
+  const auto jitter = [&] { return Vec2{noise(random), noise(random)}; };
+  for (const Instant end = now + 1h; now < end; end_round()) {
+    send(1, {car({20, 5})});
+    send(2, {car(Vec2{20, 5} + jitter(), jitter())});
+  }
+  send(2, {});
+  const Slot slot = send(1, {car({20, 5})})[0];
+  EXPECT_LT(norm(tracks.position(slot, now) - Vec2{20, 5}), 0.002F);
+}
+
+}  // namespace
+}  // namespace harborline::tracker
