@@ -15,7 +15,7 @@ struct Arguments {
   double seconds = 40;
   float research_share = 0.15F;
   std::size_t samples = 10'000;
-  calibrate::Boosting boosting{.trees = 48, .rate = 0.3F, .least_blind = 40};
+  calibrate::Boosting boosting{.trees = 48, .rate = 0.3F, .least_blind = 16};
   Cache cache;
   std::string out;
   std::string rows;

@@ -1,68 +1,90 @@
-#include "calibrate/calibrate.h"
-
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "base/error.h"
+#include "calibrate/boosting.h"
+#include "calibrate/limits.h"
+#include "calibrate/summary.h"
 #include "sim/world.h"
 
 namespace harborline::calibrate {
 namespace {
 
-using testing::DoubleNear;
-using testing::Optional;
+using trust::Lie;
 
-// Of 200 vehicles with 500 runs each, one run in all is expected beyond e^4.265 = 71 reports.
-std::vector<RunCounts> log_normal_fleet() {
+float limit_s(const trust::MakeModel& model, Lie lie, Family family) {
+  return model.limits_s[raw(lie)][raw(family)];
+}
+
+// In a drive, ghosts of cars reach a length of t seconds (2 / t)^4 times, so 11.2 s once in a thousand.
+float fitted_ghost_limit_s(std::size_t liars) {
   std::mt19937 random(1);
-  std::lognormal_distribution<double> length(0, 1);
-  std::vector<RunCounts> fleet(200);
-  for (RunCounts& runs : fleet) {
-    for (int run = 0; run < 500; ++run) ++runs[std::max(static_cast<int>(std::lround(length(random))), 1)];
+  MakeRecord record{.driven_s = 400 * 600};
+  for (std::uint64_t vehicle = 0; vehicle < 400; ++vehicle) {
+    const double honest_s = 2 / std::pow(std::exponential_distribution<>()(random), 0.25);
+    record.drives[{VehicleId{vehicle}, 0}][raw(Lie::kPhantom)][raw(Family::kCar)] =
+        vehicle < liars ? 500 : static_cast<float>(honest_s);
   }
-  return fleet;
+  trust::MakeModel model = trust::built_in_model();
+  fit_limits(record, model);
+  EXPECT_EQ(model.limits_s[raw(Lie::kHidden)], trust::built_in_model().limits_s[raw(Lie::kHidden)]);
+  return limit_s(model, Lie::kPhantom, Family::kCar);
 }
 
-TEST(RareLength, ExtrapolatesAKnownTail) {
-  EXPECT_THAT(rare_length(log_normal_fleet(), 1), Optional(DoubleNear(71, 18)));
-}
+TEST(Limits, FollowAKnownTail) { EXPECT_NEAR(fitted_ghost_limit_s(0), 11.2, 3); }
 
-TEST(RareLength, IsNotMovedByAFewLiars) {
-  std::vector<RunCounts> fleet = log_normal_fleet();
-  for (std::size_t liar = 0; liar < 6; ++liar) fleet[liar][300] = 50;
-  EXPECT_THAT(rare_length(fleet, 1), Optional(DoubleNear(71, 18)));
-}
+TEST(Limits, AreLittleMovedByAFewLiars) { EXPECT_LT(fitted_ghost_limit_s(8), 1.4 * fitted_ghost_limit_s(0)); }
 
-TEST(RareLength, SaysNothingFromAFewRuns) {
-  EXPECT_EQ(rare_length({{{1, 5}, {9, 1}}, {{2, 3}}}, 0.01), std::nullopt);
-  EXPECT_EQ(rare_length({}, 0.01), std::nullopt);
-}
-
-trust::SensorModel fitted(float grade, double duration_s) {
-  sim::World world({.duration_s = duration_s,
-                    .grid = {.spacing_m = 520, .segment_m = 130, .lanes = 3},
-                    .traffic = {.connected = 70, .unconnected = 25},
-                    .sensors = {.best_grade = grade, .worst_grade = grade},
-                    .liars = {{.count = 2, .lie = LieKind::kPhantom, .target = ObjectClass::kPedestrian}}});
-  Calibration calibration(world.city());
-  for (sim::Step step; world.advance(step);) {
-    for (RecordedReport& report : step.reports) calibration.feed(std::move(report));
+TEST(Boosting, LearnsWhichViewsAreBlind) {
+  std::vector<Sample> samples(20000);
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    samples[index].view[sight::kFlat] = static_cast<float>(index % 2);
+    samples[index].blind = index % 2 == 0 ? index % 4 == 0 : index % 200 == 1;
   }
-  return calibration.finish();
+  const sight::Forest forest = boost({}, samples, {.trees = 40, .rate = 0.5F, .least_blind = 1});
+  EXPECT_NEAR(odds_of_seeing_nats(forest, samples[0].view), 0, 0.05);
+  EXPECT_NEAR(odds_of_seeing_nats(forest, samples[1].view), std::log(99), 0.05);
 }
 
-TEST(Calibration, KeepsTimelyLimitsForProductionSensorsWithLiarsAmongThem) {
-  EXPECT_LE(fitted(0, 25).of(fusion::Family::kPedestrian).ghost_limit_s, trust::kTimelyLimitS);
+// Every third vehicle is of a research-grade make.
+Calibration of_mixed_town(double duration_s) {
+  const sim::Scenario scenario{
+      .duration_s = duration_s,
+      .grid = {.spacing_m = 520, .segment_m = 130, .lanes = 3},
+      .traffic = {.connected = 90, .unconnected = 25},
+      .sensors = {.make = "good"},
+      .makes = {{.share = 0.35F, .sensors = {.best_grade = 1, .worst_grade = 1, .make = "poor"}}},
+      .liars = {{.count = 2, .lie = LieKind::kPhantom, .target = ObjectClass::kPedestrian}}};
+  const sim::World town(scenario);
+  return calibrate(town.city(), [&](const auto& take) {
+    sim::World world(scenario);
+    for (sim::Step step; world.advance(step);) std::ranges::for_each(step.reports, take);
+  });
 }
 
-TEST(Calibration, GrowsCautiousForResearchSensors) {
-  const trust::FamilyModel pedestrians = fitted(1, 25).of(fusion::Family::kPedestrian);
-  EXPECT_GT(pedestrians.ghost_limit_s, 4);
-  EXPECT_GT(pedestrians.miss_rate[1], 0.15);
+TEST(Calibration, IsCautiousWithAPoorMakeAndStaysQuickOnAGoodOneAmongLiars) {
+  const Calibration calibration = of_mixed_town(30);
+  const trust::MakeModel& good = calibration.model.of(make_id("good"));
+  const trust::MakeModel& poor = calibration.model.of(make_id("poor"));
+  EXPECT_LT(limit_s(good, Lie::kPhantom, Family::kPedestrian), 3);
+  EXPECT_LT(limit_s(good, Lie::kHidden, Family::kLarge), 3);
+  EXPECT_GT(limit_s(poor, Lie::kPhantom, Family::kPedestrian), 4);
+  EXPECT_GT(poor.least[trust::kMissOpenSmall], 2 * good.least[trust::kMissOpenSmall]);
+  EXPECT_THAT(summary_of(calibration), testing::ContainsRegex("poor: [0-9]+ minutes.*phantom +[0-9.]+ s"));
+  EXPECT_THAT(toothless_makes(calibration.model), testing::IsEmpty());
 }
 
-TEST(Calibration, RefusesTooShortARecording) { EXPECT_THROW(fitted(0, 2), Error); }
+TEST(Calibration, NamesAMakeWhoseModelCatchesNothing) {
+  trust::MakeModel make = trust::built_in_model();
+  make.name = "blind";
+  for (auto& limits_s : make.limits_s) limits_s.fill(60);
+  trust::SensorModel model;
+  model.put(make);
+  EXPECT_THAT(toothless_makes(model), testing::ElementsAre("blind"));
+}
+
+TEST(Calibration, RefusesTooShortARecording) { EXPECT_THROW(of_mixed_town(2), Error); }
 
 }  // namespace
 }  // namespace harborline::calibrate

@@ -1,49 +1,72 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
-
 #include "base/error.h"
-#include "trust/logarithm.h"
 #include "trust/sensor_model_file.h"
-#include "trust/weighing.h"
 
 namespace harborline::trust {
 namespace {
 
-SensorModel read_text(const std::string& text) {
-  const auto path = std::filesystem::path(testing::TempDir()) /
-                    testing::UnitTest::GetInstance()->current_test_info()->name();
-  std::ofstream(path) << text;
-  return read_sensor_model(path);
+SensorModel parse(std::string_view text) { return parse_sensor_model(text, "model.json"); }
+
+auto refuses(std::string_view cause) { return testing::ThrowsMessage<Error>(testing::HasSubstr(cause)); }
+
+float limit_s(const MakeModel& model, Lie lie, Family family) {
+  return model.limits_s[raw(lie)][raw(family)];
 }
 
 TEST(SensorModelFile, ReadsBackWhatItWrote) {
+  MakeModel make = built_in_model();
+  make.name = "acme \"2\"";
+  make.limits_s[1][2] = 7.5F;
+  make.forest.resize(3);
   SensorModel model;
-  model.families[2].miss_limit_s[1] = 7.5F;
-  EXPECT_EQ(read_text(to_json(model)), model);
+  model.put(make);
+  const SensorModel read = parse(to_json(model));
+  EXPECT_EQ(to_json(read), to_json(model));
+  EXPECT_EQ(read.of(make_id(make.name)).limits_s, make.limits_s);
+  sight::View view{};
+  for (const float value : {0.0F, 0.6F, 1.0F, 30.0F}) {
+    view.fill(value);
+    EXPECT_EQ(odds_of_seeing_nats(read.of(make_id(make.name)).forest, view),
+              odds_of_seeing_nats(make.forest, view));
+  }
 }
 
-TEST(SensorModelFile, KeepsDefaultsAndIgnoresAByteOrderMarkAndOtherFields) {
-  EXPECT_EQ(read_text("\xEF\xBB\xBF{\"format\": 1,\r\n \"note\": \"mine\", \"moved_limit_s\": 4}"),
-            SensorModel{.moved_limit_s = 4});
+TEST(SensorModelFile, GivesAMakeWithNoModelTheDefaultMakesOrElseTheBuiltInOne) {
+  const char* named = R"({"make": "acme", "limits_s": {"phantom": {"car": 9}}})";
+  EXPECT_EQ(&parse(fmt::format(R"({{"format": 2, "makes": [{}]}})", named)).of(make_id("other")),
+            &built_in_model());
+  const SensorModel both =
+      parse(fmt::format(R"({{"format": 2, "makes": [{}, {{"clear_nats": {{"car": 3}}}}]}})", named));
+  EXPECT_EQ(both.of(make_id("other")).clear_nats[raw(Family::kCar)], 3);
+  EXPECT_EQ(limit_s(both.of(make_id("acme")), Lie::kPhantom, Family::kCar), 9);
+  EXPECT_NE(both.of(make_id("acme")).version, both.of(kDefaultMake).version);
 }
 
-TEST(SensorModelFile, NamesAValueOutOfRange) {
-  EXPECT_THAT([] { read_text(R"({"format": 1, "car": {"miss_rate": [0.1, 2]}})"); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("/car/miss_rate/1")));
+TEST(SensorModelFile, ScalesTodaysLimitsByThoseOfFormatOne) {
+  const SensorModel model = parse(
+      "\xEF\xBB\xBF{\"format\": 1,\r\n \"moved_limit_s\": 3.6, \"large\": {\"miss_limit_s\": [6, 6, 7, 7]}}");
+  for (const auto& [lie, family, factor] : {std::tuple(Lie::kMoved, Family::kCar, 2),
+                                            {Lie::kHidden, Family::kLarge, 3},
+                                            {Lie::kHidden, Family::kCar, 1}})
+    EXPECT_FLOAT_EQ(limit_s(model.of(kDefaultMake), lie, family),
+                    factor * limit_s(built_in_model(), lie, family));
+  EXPECT_TRUE(parse(R"({"format": 1, "moved_limit_s": 1.8})").makes.empty());
 }
 
-TEST(SensorModelFile, RefusesOtherJson) { EXPECT_THROW(read_text("[1]"), Error); }
-
-TEST(Logarithm, AgreesWithTheLibrary) {
-  for (const float value : {1e-4F, 0.3F, 1.0F, 1.99F, 850.0F}) EXPECT_NEAR(ln(value), std::log(value), 1e-5);
-}
-
-TEST(RunSurprise, IsNothingWithinTheGraceAndConvictsAtTheLimit) {
-  const Weighed weighed{.limit_s = 4, .grace_s = 0.3F};
-  EXPECT_EQ(run_surprise(0.3F, weighed), 0);
-  EXPECT_NEAR(run_surprise(4, weighed), kConvictionNats, 1e-3);
-  EXPECT_GT(run_surprise(2.15F, weighed), kConvictionNats / 2);
+TEST(SensorModelFile, NamesWhatIsWrong) {
+  EXPECT_THAT([] { parse(R"({"format": 1, "car": {"miss_rate": [0.1, 200]}})"); },
+              refuses("model.json: /car/miss_rate"));
+  EXPECT_THAT([] { parse(R"({"format": 1, "moved_limit": 4})"); }, refuses("/moved_limit is not a field"));
+  EXPECT_THAT([] { parse(R"({"format": 2, "makes": [{"limits_s": {"hiden": {}}}]})"); },
+              refuses("/makes/0/limits_s/hiden"));
+  EXPECT_THAT([] { parse(R"({"format": 2, "makes": [{"trees": [["colour", 1, 0, 0]]}]})"); },
+              refuses("colour"));
+  EXPECT_THAT([] { parse(R"({"format": 2, "makes": [{"make": "a"}, {"make": "a"}]})"); },
+              refuses("two models"));
+  EXPECT_THAT([] { parse(R"({"format": 3})"); }, refuses("must be 1 or 2"));
+  EXPECT_THAT([] { parse(std::string(100000, '[')); }, refuses("nests"));
+  EXPECT_THROW(parse("[1]"), Error);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ constexpr float kMostWidening = 20 * kBearingsPerDegree;
 constexpr float kMostRound = 70 * kBearingsPerDegree;
 // A box is tall if it has this share of the object's height.
 constexpr float kTallShare = 0.75F;
+constexpr float kTallerM = 0.8F;
 // The heights of the rows of rays, as shares of the object's.
 constexpr float kLowerRow = 0.33F;
 constexpr float kMiddleRow = 0.55F;
@@ -162,6 +163,7 @@ bool Shadows::expose(std::size_t box, Exposure& exposure) {
     hide(kMiddleWider, wider, level > kMiddleRow);
     hide(kTop, exact, level > kTopRow);
     hide(kTopWider, wider, level > kTopRow);
+    hide(kIfTaller, wide, level + kTallerM * end_m / (std::max(met_m, 0.3F) * object.height_m) > kMiddleRow);
     hide(kPeople, exact, true);
     hide(kWallsWider, wider, chord.matter == Matter::kWall);
   };
@@ -184,6 +186,7 @@ bool Shadows::expose(std::size_t box, Exposure& exposure) {
   };
   exposure.flat_centre = share_of_centre(kFlatWide);
   exposure.tall_centre = share_of_centre(kTallWider);
+  exposure.people_centre = share_of_centre(kPeople);
   exposure.span_deg = static_cast<float>(object.span) / kBearingsPerDegree;
   return true;
 }

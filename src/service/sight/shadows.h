@@ -34,6 +34,7 @@ enum Rule : std::uint8_t {
   kMiddleWider,  //
   kTop,          //
   kTopWider,     //
+  kIfTaller,     // What would block the middle if it were a van, taller than it seems.
   kPeople,       // Any vehicle, wall or person.
   kDoubtful,     // Any doubtful object.
   kWallsWider,   //
@@ -44,6 +45,7 @@ struct Exposure {
   std::array<float, kRuleCount> shares{};  // Of its outline that shows, by each rule.
   float flat_centre = 0;                   // The same for the rays near its centre, by kFlatWide.
   float tall_centre = 0;                   // And by kTallWider.
+  float people_centre = 0;                 // And by kPeople.
   float span_deg = 0;
 };
 

@@ -12,6 +12,7 @@ namespace harborline::sight {
 enum Feature : std::uint8_t {
   kFlatCentre = kRuleCount,
   kTallCentre,
+  kPeopleCentre,
   kSpanDeg,
   kRangeM,
   kInsideRangeM,  // From the object to the end of the vehicle's range.
@@ -35,13 +36,14 @@ struct FeatureTraits {
 };
 
 inline constexpr std::array<FeatureTraits, kFeatureCount> kFeatures{{
-    {"flat", -1},          {"flat_wide", -1},        {"flat_wider", -1},    {"round", -1},
-    {"tall", -1},          {"tall_wider", -1},       {"above_sensor", -1},  {"lower_third", -1},
-    {"middle", -1},        {"middle_wider", -1},     {"top", -1},           {"top_wider", -1},
-    {"people", -1},        {"doubtful", -1},         {"walls_wider", -1},   {"flat_centre", -1},
-    {"tall_centre", -1},   {"span_deg", 0},          {"range_m", 1},        {"inside_range_m", -1},
-    {"inside_list_m", -1}, {"inside_field_deg", -1}, {"list_length", 1},    {"family", 0},
-    {"measured", 0},       {"missed_like_this", 1},  {"missed_in_open", 1}, {"missed_in_part", 1},
+    {"flat", -1},          {"flat_wide", -1},      {"flat_wider", -1},    {"round", -1},
+    {"tall", -1},          {"tall_wider", -1},     {"above_sensor", -1},  {"lower_third", -1},
+    {"middle", -1},        {"middle_wider", -1},   {"top", -1},           {"top_wider", -1},
+    {"if_taller", -1},     {"people", -1},         {"doubtful", -1},      {"walls_wider", -1},
+    {"flat_centre", -1},   {"tall_centre", -1},    {"people_centre", -1}, {"span_deg", 0},
+    {"range_m", 1},        {"inside_range_m", -1}, {"inside_list_m", -1}, {"inside_field_deg", -1},
+    {"list_length", 1},    {"family", 0},          {"measured", 0},       {"missed_like_this", 1},
+    {"missed_in_open", 1}, {"missed_in_part", 1},
 }};
 
 }  // namespace harborline::sight

@@ -40,8 +40,27 @@ Vec2 error_of(const Figure& claim, const Look& look) {
   return error - axis * std::clamp(dot(error, axis), -slack_m, slack_m);
 }
 
+// Whether one's centre lies so far within the other's box that they can't be two objects.
+bool overlap(const Figure& claim, const Figure& reference) {
+  const Vec2 apart = claim.position - reference.position;
+  const Size size = size_or_typical(reference.size, reference.kind);
+  if (reference.axis == Vec2{}) return norm(apart) < std::max(size.length / 2, kCrowdM);
+  return std::abs(dot(apart, reference.axis)) < std::max(0.75F * size.length, kCrowdM) &&
+         std::abs(cross(apart, reference.axis)) < kCrowdM;
+}
+
+// The strength with which the others say that nothing is there.
+float refusal_of(const Look& look) {
+  const Ballot& others = look.others;
+  if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
+  const float nats = others.miss_nats - kSharedNats * others.missed;
+  return is_refuted(others) ? std::clamp(nats / (kRefusalNats + kSeconderNats * others.seen), kLoneRefusal,
+                                         kStrongestRefusal)
+                            : kLoneRefusal;
+}
+
 // Far and long objects are placed worse. It is 1 for a car at 30 m.
-float error_growth(float range_m, float length_m) { return (0.7F + range_m / 100) * (0.82F + length_m / 25); }
+float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.82F + length_m / 25); }
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
 float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival) {
@@ -74,38 +93,40 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       lone_.push_back(index);
     } else if (look.listing == Listing::kNone && look.before == Before::kListed && look.others.seen == 0 &&
                look.age_s < kLatestLookS) {
-      find_phantom(looks, look);
+      find_phantom(examination, look);
     }
   }
   find_moves(examination, rates);
   for (const std::uint16_t index : missed_) find_miss(looks, index, model);
-  for (const std::uint16_t index : lone_) find_phantom(looks, looks[index]);
+  for (const std::uint16_t index : lone_) find_phantom(examination, looks[index]);
   return findings_;
 }
 
 // A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
 void Finder::find_moves(const Examination& examination, const Rates& rates) {
   const std::span<const Look> looks = examination.looks;
-  std::erase_if(lone_, [&](std::uint16_t lone) {
-    const Figure& claim = looks[lone].claim;
-    if (looks[lone].others.seen >= 2) return false;
+  std::erase_if(lone_, [&](std::uint16_t index) {
+    const Look& lone = looks[index];
+    if (lone.others.seen >= 2) return false;
     auto nearest = missed_.end();
-    float nearest_m = is_small(claim) ? 2 * kCrowdM : kFarthestMoveM;
+    float nearest_m = is_small(lone.claim) ? 2 * kCrowdM : kFarthestMoveM;
+    float nearest_sureness = 0;
     for (auto missed = missed_.begin(); missed != missed_.end(); ++missed) {
       const Look& look = looks[*missed];
-      if (norm_squared(look.reference.position - claim.position) > 4 * kFarthestMoveM * kFarthestMoveM)
-        continue;
-      // Unless it is right on the object, it may be of another that only this vehicle sees.
-      const float apart_m = norm(error_of(claim, look));
-      const bool same = apart_m < kCrowdM ||
-                        (confusable(claim, look.reference) &&
-                         (apart_m < 2 * kCrowdM || look.miss_nats > 0 || looks[lone].others.missed > 0));
-      if (!same || apart_m >= nearest_m) continue;
-      nearest = missed;
-      nearest_m = apart_m;
+      if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
+      const float apart_m = norm(error_of(lone.claim, look));
+      if (apart_m >= nearest_m || (apart_m > kCrowdM && !confusable(lone.claim, look.reference))) continue;
+      // If there is room for both, the sighting may be of another object that only this vehicle sees.
+      const float sureness = overlap(lone.claim, look.reference)
+                                 ? 1
+                                 : std::min(refusal_of(lone), 1.0F) * ramp(look.miss_nats, 0, kCoveredNats);
+      if (sureness < 0.5F && apart_m > 2 * kCrowdM) continue;
+      std::tie(nearest, nearest_m, nearest_sureness) = std::tuple(missed, apart_m, sureness);
     }
     if (nearest == missed_.end()) return false;
-    find_alterations(examination, looks[*nearest], claim, rates, nullptr);
+    const std::size_t first = findings_.against.size();
+    find_alterations(examination, looks[*nearest], lone.claim, rates, nullptr);
+    for (Finding& finding : std::span(findings_.against).subspan(first)) finding.strength *= nearest_sureness;
     missed_.erase(nearest);
     return true;
   });
@@ -129,22 +150,22 @@ void Finder::find_miss(std::span<const Look> looks, std::size_t index, const Mak
                                    ramp(survey_.miss_rate(index), kSteadyMissRates[0], kSteadyMissRates[1])});
 }
 
-void Finder::find_phantom(std::span<const Look> looks, const Look& look) {
-  const Ballot& others = look.others;
-  if (others.missed == 0 || others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return;
+void Finder::find_phantom(const Examination& examination, const Look& look) {
+  const float refusal = refusal_of(look);
+  if (refusal == 0) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
-  const float refusal =
-      std::min(others.miss_nats / (kRefusalNats + kSeconderNats * others.seen), kStrongestRefusal);
-  const float strength =
-      (is_refuted(others) ? refusal : kLoneRefusal) *
-      apartness(looks, look, claim, [](const Look& other) { return other.others.seen >= 2; });
+  const float strength = refusal * apartness(examination.looks, look, claim,
+                                             [](const Look& other) { return other.others.seen >= 2; });
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
+  const float pace = std::lerp(
+      1.0F, kFarPace, ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
   findings_.against.push_back({Lie::kPhantom, claim.kind, *family, look.object,
-                               claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s});
+                               claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s, 0,
+                               pace});
 }
 
 void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,

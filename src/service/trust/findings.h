@@ -17,6 +17,7 @@ struct Finding {
   float ago_s = 0;     // The sighting was this long before the report, and witnesses have only now looked.
   // From 0 to 1: how far honest sensors hold such an object without flicker, so that a short miss counts.
   float steadiness = 0;
+  float pace = 1;  // The share of its time that counts.
 };
 
 struct Findings {
@@ -37,7 +38,7 @@ class Finder {
  private:
   void find_moves(const Examination& examination, const Rates& rates);
   void find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model);
-  void find_phantom(std::span<const Look> looks, const Look& look);
+  void find_phantom(const Examination& examination, const Look& look);
   void find_alterations(const Examination& examination, const Look& look, const Figure& claim,
                         const Rates& rates, Tallies* tallies);
 

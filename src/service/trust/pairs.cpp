@@ -117,7 +117,7 @@ class Update {
     pair.position = finding.position + finding.velocity * finding.ago_s;
     pair.velocity = finding.velocity;
     pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
-    lengthen(pair, finding.strength, std::max(span_s, 0.0F));
+    lengthen(pair, finding.strength, std::max(span_s, 0.0F) * finding.pace);
     pair.quiet_s = finding.ago_s;
     if (pair.serial != 0 && finding.strength >= 1) dossier_.lied_s += scales_.step_s;
   }

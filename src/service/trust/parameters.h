@@ -27,6 +27,8 @@ inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
 inline constexpr float kJudgedRangeM = 52;     // Nobody answers for what is farther off.
+inline constexpr float kRangeMarginM = 1;      // Nor for the very edge of a range or a field of view,
+inline constexpr float kFieldMarginDeg = 4;    // where an error of pose decides what is seen.
 inline constexpr float kMastM = 0.1F;          // Of the sensor above the roof.
 inline constexpr float kLeastVoteNats = 1.2F;  // A less surprising miss casts no vote.
 inline constexpr float kCoveredNats = 3.5F;    // From here, a miss counts among a scene's witnesses.
@@ -43,13 +45,17 @@ inline constexpr float kFarthestMoveM =
     6.5F;  // A sighting farther from a missed object is a phantom, and no move.
 
 // The strength of a look. At 1, a run convicts when it has lasted its horizon.
-inline constexpr float kHorizon = 1.27F;            // In limits. More lets weaker looks convict, later.
-inline constexpr float kStrongestMiss = 1.5F;       // More lets a moment's good view make up for a poor one.
-inline constexpr float kWeakestMiss = 0.4F;         // A weaker look neither lengthens a run nor ends it.
-inline constexpr float kStrongestRefusal = 2.5F;    // The same for a phantom.
-inline constexpr float kRefusalNats = 7;            // Of the witnesses' misses together, for a strength of 1.
-inline constexpr float kSeconderNats = 4;           // More, for each that sees it too.
-inline constexpr float kMovedSigmas[]{3.5F, 5.5F};  // Where strength begins, and is full.
+inline constexpr float kHorizon = 1.27F;          // In limits. More lets weaker looks convict, later.
+inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
+inline constexpr float kWeakestMiss = 0.4F;       // A weaker look neither lengthens a run nor ends it.
+inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
+inline constexpr float kRefusalNats = 5;          // Of the witnesses' misses together, for a strength of 1.
+inline constexpr float kSharedNats =
+    1.5F;  // Taken off each miss, since one cause may blind all the witnesses.
+inline constexpr float kFarPhantomM[]{46, 58};  // Far sightings are misplaced for long, so their runs count
+inline constexpr float kFarPace = 0.15F;        // at this pace.
+inline constexpr float kSeconderNats = 4;       // More, for each that sees it too.
+inline constexpr float kMovedSigmas[]{5.5F, 8.5F};  // Where strength begins, and is full.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
 inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //

@@ -113,14 +113,15 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const Figure& figure = examination.looks[index].reference;
   const Vec2 offset = figure.position - examination.position;
   const float range_m = norm(offset);
-  if (range_m > std::min(reach_.range_m, kJudgedRangeM) || range_m < 1) return false;
+  if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < 1) return false;
   const float inside_deg = reach_.inside_deg(offset);
   Exposure exposure;
-  if (inside_deg <= 0 || !shadows_.expose(index, exposure)) return false;
+  if (inside_deg <= kFieldMarginDeg || !shadows_.expose(index, exposure)) return false;
   if (levels_ && !levels_->is_surely(levels_of(figure))) return false;
   std::ranges::copy(exposure.shares, view.begin());
   view[kFlatCentre] = exposure.flat_centre;
   view[kTallCentre] = exposure.tall_centre;
+  view[kPeopleCentre] = exposure.people_centre;
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
   view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
