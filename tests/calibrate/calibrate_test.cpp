@@ -54,7 +54,7 @@ Calibration of_mixed_town(double duration_s) {
       .grid = {.spacing_m = 520, .segment_m = 130, .lanes = 3},
       .traffic = {.connected = 90, .unconnected = 25},
       .sensors = {.make = "good"},
-      .makes = {{.share = 0.35F, .sensors = {.best_grade = 1, .worst_grade = 1, .make = "poor"}}},
+      .makes = {{.make = "poor", .share = 0.35F, .best_grade = 1, .worst_grade = 1}},
       .liars = {{.count = 2, .lie = LieKind::kPhantom, .target = ObjectClass::kPedestrian}}};
   const sim::World town(scenario);
   return calibrate(town.city(), [&](const auto& take) {

@@ -55,7 +55,7 @@ struct Look {
   float age_s = 0;    // Since any vehicle listed it.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
-  Figure claim;          // With kListed and kOwnBody.
+  Figure claim;          // With kListed and kOwnBody, and where a thinned list listed it earlier.
   float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.

@@ -109,6 +109,7 @@ class Update {
     // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
     // sighting.
     float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
+    if (pair.lie != Lie::kPhantom && !begins && pair.quiet_s < kReportS - 0.01F) span_s += pair.quiet_s;
     if (pair.lie == Lie::kPhantom)
       span_s += begins ? (finding.ago_s == 0 ? kReportS : 0)
                        : std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
@@ -158,7 +159,7 @@ class Update {
     }
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
-                             : pair.lie == Lie::kHidden ? 0
+                             : pair.lie == Lie::kHidden ? kShortestTruthS
                                                         : kLongestBlipS;
     if (pair.quiet_s > patience_s) {
       if (listed && pair.length_s > 0)

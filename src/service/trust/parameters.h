@@ -69,8 +69,10 @@ inline constexpr float kPromotion =
 inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
 inline constexpr float kLongestBlipS = 0.35F;   // The same for an alteration.
-inline constexpr float kPairMemoryS = 4;        // Of reports that say nothing against it.
-inline constexpr float kFlaggedMemoryS = 30;    //
+inline constexpr float kShortestTruthS =
+    0.07F;  // And for a miss, so that true reports between false ones end nothing.
+inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.
+inline constexpr float kFlaggedMemoryS = 30;  //
 
 // The accounts for lies told in pieces, in convictions. Each flags at 1.
 inline constexpr float kReturnShare =

@@ -12,7 +12,11 @@ constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.3F, 2.5F};
 // A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
 constexpr int kSightingsOfTheSighted = 6;
 
-bool lists(const Look& look) { return look.listing == Listing::kListed; }
+// A thinned list's earlier sightings still stand.
+bool lists(const Look& look) {
+  return look.listing == Listing::kListed ||
+         (look.listing == Listing::kExcused && look.claim.position != Vec2{});
+}
 
 // A refuted box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
 Matter matter_of(const Look& look, Family family) {

@@ -1,0 +1,1 @@
+harborline_test(sight hl_sight)

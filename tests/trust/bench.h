@@ -1,0 +1,68 @@
+// One vehicle before a judge, among eight cars that it lists as three witnesses do.
+#pragma once
+
+#include "trust/judge.h"
+
+namespace harborline::trust {
+
+inline Look agreed(ObjectClass kind, Vec2 place, std::uint32_t id) {
+  const Figure figure{place, {}, {1, 0}, typical_size(kind), kind, true};
+  return {.object = ObjectId{id},
+          .listing = Listing::kListed,
+          .before = Before::kListed,
+          .others = {3, 3, 3, 0, 2.7F},
+          .reference = figure,
+          .sigma_m = 0.15F,
+          .claim = figure};
+}
+
+inline Look truck() { return agreed(ObjectClass::kTruck, {0, 20}, 100); }
+
+inline Look hidden(Look look = truck()) {
+  look.listing = Listing::kNone;
+  return look;
+}
+
+inline Look phantom(Vec2 place = {0, 15}) {
+  Look look = agreed(ObjectClass::kPedestrian, place, 101);
+  look.others = {.missed = 3, .missed_weight = 2.7F, .miss_nats = 20};
+  look.since_witnessed_s = 100;
+  return look;
+}
+
+struct Bench {
+  // Reports with these looks besides, ten times a second, for this long.
+  void play(double duration_s, const std::vector<Look>& more = {}) {
+    for (long report = 0; report < std::lround(duration_s / step_s); ++report) judge_one(more, step_s);
+  }
+
+  void judge_one(std::vector<Look> looks, float elapsed_s) {
+    for (std::uint32_t car = 0; car < cars; ++car)
+      looks.push_back(
+          agreed(ObjectClass::kCar, direction_of(75 + 30 * static_cast<float>(car)) * 45, car + 1));
+    const Verdict verdict = judge.judge({sender, {}, {}, {1, 0}, elapsed_s, fit, looks}, dossier);
+    events.insert(events.end(), verdict.events.begin(), verdict.events.end());
+    judge.end_round();
+  }
+
+  // The seconds until it is down-weighted, if `looks_at` gives each report's looks. Infinite after the limit.
+  double seconds_to_catch(const auto& looks_at, double limit_s = 30) {
+    for (int report = 0; report * step_s < limit_s; ++report) {
+      judge_one(looks_at(report), step_s);
+      if (dossier.stamp().down_weighted()) return (report + 1) * step_s;
+    }
+    return INFINITY;
+  }
+
+  City city{{53.54, 9.97}, {{.name = "road", .line = {{-200, 0}, {200, 0}}}}};
+  SensorModel model;
+  Judge judge{city, model};
+  Identity sender{VehicleId{1}, GroupId{1}};
+  Dossier dossier;
+  Fit fit{8, 0};
+  float step_s = 0.1F;
+  std::uint32_t cars = 8;
+  std::vector<FlagEvent> events;
+};
+
+}  // namespace harborline::trust

@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include "tests/trust/bench.h"
+
+namespace harborline::trust {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+
+auto event(FlagEventKind kind) { return Field(&FlagEvent::kind, kind); }
+
+HoldCause hold_of(const Bench& bench) { return bench.dossier.open_flags.at(0).hold; }
+
+TEST(Flags, AShortEpisodeIsWorkedOffByTenMinutesOfWitnessedAgreement) {
+  Bench bench;
+  bench.play(4, {hidden()});
+  bench.play(595, {truck()});
+  bench.cars = 0;
+  bench.play(100);
+  EXPECT_EQ(bench.dossier.stamp().flags, 1);
+  EXPECT_LE(bench.dossier.stamp().trust, kFlaggedTrust);
+  bench.cars = 8;
+  bench.play(20);
+  EXPECT_THAT(bench.events, ElementsAre(event(FlagEventKind::kWorkedOff)));
+  EXPECT_EQ(bench.dossier.stamp().flags, 0);
+  EXPECT_GE(bench.dossier.stamp().trust, 0.9F);
+  EXPECT_EQ(bench.dossier.flags_raised, 1);
+}
+
+TEST(Flags, TenSecondsOfLyingOverPausesAreHeld) {
+  Bench bench;
+  for (int burst = 0; burst < 4; ++burst) {
+    EXPECT_FALSE(bench.dossier.stamp().held);
+    bench.play(3, {hidden()});
+    bench.play(5, {truck()});
+  }
+  bench.play(700);
+  EXPECT_EQ(hold_of(bench), HoldCause::kDuration);
+  EXPECT_THAT(bench.events, ElementsAre(event(FlagEventKind::kHeld)));
+}
+
+TEST(Flags, AnEpisodeThatAFaultCutsShortIsHeld) {
+  Bench bench;
+  bench.play(3, {phantom()});
+  bench.judge_one({}, 4);
+  EXPECT_EQ(hold_of(bench), HoldCause::kInterrupted);
+}
+
+TEST(Flags, FourSecondsOnceAnHourAreHeldByTheThirdTime) {
+  Bench bench;
+  for (int hour = 0; hour < 3; ++hour) {
+    bench.step_s = 0.5F;
+    bench.play(3600);
+    EXPECT_EQ(bench.dossier.stamp().flags, 0);
+    bench.step_s = 0.1F;
+    bench.play(4, {phantom()});
+  }
+  EXPECT_EQ(hold_of(bench), HoldCause::kHistory);
+}
+
+TEST(Flags, ASettingOrAnOperatorHoldsOneUntilItIsCleared) {
+  Bench strict;
+  strict.model.hold_all_flags = true;
+  strict.play(3, {hidden()});
+  EXPECT_EQ(hold_of(strict), HoldCause::kSetting);
+
+  Bench bench;
+  bench.play(3, {hidden()});
+  const Stamp flagged = bench.dossier.stamp();
+  EXPECT_FALSE(bench.dossier.hold_flags(2, 9));
+  EXPECT_TRUE(bench.dossier.hold_flags(1, 1));
+  EXPECT_GT(bench.dossier.version, flagged.version);
+  bench.play(700, {truck()});
+  EXPECT_TRUE(bench.dossier.stamp().held);
+  bench.dossier.clear_flags();
+  EXPECT_EQ(bench.dossier.stamp().flags, 0);
+}
+
+TEST(Flags, MergingTakesARivalsNewFlagsOnceAndRevivesNoClosedOne) {
+  Bench rival;
+  rival.play(3, {hidden()});
+  Dossier clean;
+  clean.merge_flags(rival.dossier);
+  const Stamp merged = clean.stamp();
+  EXPECT_TRUE(merged.flags == 1 && merged.held && merged.down_weighted() &&
+              merged.version > rival.dossier.version);
+  clean.merge_flags(rival.dossier);
+  EXPECT_EQ(clean.stamp(), merged);
+  clean.clear_flags();
+  clean.merge_flags(rival.dossier);
+  EXPECT_EQ(clean.stamp().flags, 0);
+}
+
+TEST(StoredDossier, DamagedBytesGiveASoundDossierOrNone) {
+  Bench bench;
+  bench.play(3, {hidden(), phantom({-9, 12})});
+  const Bytes whole = stored(bench.dossier);
+  EXPECT_EQ(stored(read_dossier(whole).value()), whole);
+  for (std::size_t index = 0; index < whole.size(); ++index) {
+    Bytes damaged = whole;
+    damaged[index] = 0xFF;
+    const auto dossier = read_dossier(damaged);
+    if (!dossier) continue;
+    bench.dossier = *dossier;
+    bench.play(0.3, {hidden()});
+    EXPECT_TRUE(bench.dossier.trust >= 0 && bench.dossier.trust <= 1) << index;
+  }
+}
+
+}  // namespace
+}  // namespace harborline::trust

@@ -1,0 +1,178 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tests/trust/bench.h"
+
+namespace harborline::trust {
+namespace {
+
+auto always(const Look& look) {
+  return [look](int /*report*/) { return std::vector{look}; };
+}
+
+Look altered(auto change) {
+  Look look = agreed(ObjectClass::kCar, {0, 20}, 100);
+  change(look.claim);
+  return look;
+}
+
+TEST(Judge, CatchesEachHarmfulLieInThreeSecondsAtAnyRate) {
+  const std::vector lies{std::pair(hidden(), FlagKind::kHidden),
+                         {phantom(), FlagKind::kPhantom},
+                         {altered([](Figure& claim) { claim.position.y += 3.2F; }), FlagKind::kAltered},
+                         {altered([](Figure& claim) { claim.velocity.x = 15; }), FlagKind::kAltered}};
+  for (const auto& [lie, kind] : lies) {
+    for (const float step_s : {0.02F, 0.1F, 0.2F, 0.5F}) {
+      Bench bench;
+      bench.step_s = step_s;
+      bench.play(2, {truck()});
+      const double seconds = bench.seconds_to_catch(always(lie));
+      EXPECT_TRUE(seconds > 1.5 && seconds <= 3.01)
+          << name_of(kind) << " took " << seconds << " s at steps of " << step_s;
+      ASSERT_EQ(bench.dossier.open_flags.size(), 1);
+      EXPECT_EQ(bench.dossier.open_flags[0].kind, kind);
+    }
+  }
+}
+
+TEST(Judge, CatchesAWrongBoxClassOrHeadingInTime) {
+  for (const Look& lie :
+       {altered([](Figure& claim) { claim.size.length *= 2; }),
+        altered([](Figure& claim) { claim.kind = ObjectClass::kPedestrian; }), altered([](Figure& claim) {
+          claim.axis = {0, 1};
+        })})
+    EXPECT_LT(Bench().seconds_to_catch(always(lie)), 10);
+}
+
+TEST(Judge, BlamesNobodyOnOneWitnessOrAnEvenSplit) {
+  Look alone = hidden();
+  alone.others = {1, 1, 1, 0, 0.9F};
+  Look split = hidden();
+  split.others = {2, 2, 2, 2, 1.8F, 1.8F, 14};
+  Look unrefuted = phantom();
+  unrefuted.others = {.missed = 1, .missed_weight = 0.9F, .miss_nats = 10};
+  for (const Look& look : {alone, split, unrefuted})
+    EXPECT_EQ(Bench().seconds_to_catch(always(look)), INFINITY);
+}
+
+TEST(Judge, GivesOneAccompliceNoVeto) {
+  Look seconded = phantom();
+  seconded.others.seen = seconded.others.sure = 1;
+  seconded.others.seen_weight = 0.9F;
+  EXPECT_LE(Bench().seconds_to_catch(always(seconded)), 3);
+}
+
+TEST(Judge, ExcusesAMissBehindARealBoxAndNotBehindARefutedOne) {
+  const Look car = hidden(agreed(ObjectClass::kCar, {0, 25}, 100));
+  Look screen = agreed(ObjectClass::kTruck, {0, 12}, 102);
+  EXPECT_EQ(Bench().seconds_to_catch([&](int) { return std::vector{car, screen}; }), INFINITY);
+  screen.others = phantom().others;
+  std::vector looks{car, screen};
+  Bench bench;
+  bench.judge.judge({bench.sender, {}, {}, {1, 0}, 0.1F, {}, looks}, bench.dossier);
+  EXPECT_GT(looks[0].miss_nats, kLeastVoteNats);
+}
+
+TEST(Judge, ForgivesALapseOrAGhostOfASecondEveryMinute) {
+  Bench bench;
+  for (int minute = 0; minute < 10; ++minute) {
+    bench.play(1, {hidden()});
+    bench.play(29, {truck()});
+    bench.play(1, {phantom()});
+    bench.play(29);
+  }
+  EXPECT_EQ(bench.dossier.flags_raised, 0);
+  EXPECT_GE(bench.dossier.stamp().trust, 0.9F);
+}
+
+TEST(Judge, CatchesLiesThatAreToldInPieces) {
+  for (const int period : {1, 5, 10}) {
+    const auto on_off = [&](int report) {
+      return std::vector{report / period % 2 == 0 ? hidden() : truck()};
+    };
+    EXPECT_LT(Bench().seconds_to_catch(on_off), 12) << period;
+  }
+  EXPECT_LT(Bench().seconds_to_catch(
+                [](int report) { return std::vector<Look>(report % 10 == 0 ? 1 : 0, phantom()); }),
+            3.5);
+  const auto hopping = [](int report) {
+    return std::vector{phantom({static_cast<float>(report / 10 % 6) * 5 - 12, 15})};
+  };
+  EXPECT_LT(Bench().seconds_to_catch(hopping), 12);
+}
+
+TEST(Judge, CountsLiesBetweenTrueReportsOfAFlood) {
+  Bench bench;
+  bench.step_s = 0.025F;
+  EXPECT_LE(
+      bench.seconds_to_catch([](int report) { return std::vector{report % 2 == 0 ? hidden() : truck()}; }),
+      3);
+}
+
+TEST(Judge, RaisesTrustOnlyWithWitnessedAgreement) {
+  Bench bench;
+  bench.play(1.8, {hidden()});
+  const Stamp suspect = bench.dossier.stamp();
+  ASSERT_LT(suspect.trust, 0.7F);
+  bench.cars = 0;
+  bench.play(60);
+  bench.judge_one({}, 5);
+  EXPECT_LE(bench.dossier.stamp().trust, suspect.trust);
+  bench.cars = 8;
+  bench.play(60);
+  EXPECT_GE(bench.dossier.stamp().trust, 0.9F);
+}
+
+TEST(Judge, GivesALostVehicleNoWeightAndLowersItIfItStaysLost) {
+  Bench bench;
+  bench.play(5);
+  bench.fit = {1, 6};
+  bench.play(5, {phantom()});
+  EXPECT_TRUE(bench.dossier.bearings.lost());
+  EXPECT_TRUE(bench.dossier.pairs.empty());
+  EXPECT_GE(bench.dossier.stamp().trust, 0.9F);
+  EXPECT_LT(bench.seconds_to_catch(always(phantom())), 30);
+}
+
+// A new leader or holder has only the stored dossier, and numbers its tracks afresh.
+TEST(Judge, ComesToTheSameTrustThroughTakeoversAtAnyReports) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937 random(seed);
+    Bench calm;
+    auto faulty = std::make_unique<Bench>();
+    std::vector<Look> looks;
+    for (int report = 0; report < 200; ++report) {
+      if (random() % 12 == 0)
+        looks = {random() % 2 == 0 ? hidden() : truck(), random() % 2 == 0 ? phantom({-9, 12}) : truck()};
+      if (!looks.empty() && looks.back().object == truck().object) looks.resize(1);
+      calm.judge_one(looks, 0.1F);
+      std::vector<Look> renumbered = looks;
+      if (random() % 4 == 0) {
+        const Bytes bytes = stored(faulty->dossier);
+        faulty = std::make_unique<Bench>();
+        faulty->dossier = read_dossier(bytes).value();
+        for (Look& look : renumbered)
+          std::tie(look.object, look.before) = std::pair(ObjectId{500}, Before::kUnknown);
+      }
+      faulty->judge_one(renumbered, 0.1F);
+      ASSERT_EQ(faulty->dossier.stamp(), calm.dossier.stamp()) << "seed " << seed << ", report " << report;
+    }
+  }
+}
+
+TEST(Judge, KeepsADossierBoundedAndAStrongPairAmongJunk) {
+  Bench bench;
+  const auto among_junk = [](int report) {
+    std::vector looks{hidden()};
+    for (int junk = 0; junk < 2; ++junk)
+      looks.push_back(phantom(direction_of(static_cast<float>(100 + (report * 2 + junk) * 37 % 160)) * 30));
+    return looks;
+  };
+  EXPECT_LE(bench.seconds_to_catch(among_junk), 3);
+  EXPECT_LE(bench.dossier.pairs.size(), kMaxPairs);
+  EXPECT_LT(stored(bench.dossier).size(), 1200);
+}
+
+}  // namespace
+}  // namespace harborline::trust
