@@ -12,7 +12,11 @@ constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.3F, 2.5F};
 // A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
 constexpr int kSightingsOfTheSighted = 6;
 
-bool lists(const Look& look) { return look.listing == Listing::kListed; }
+// A thinned list's earlier sightings still stand.
+bool lists(const Look& look) {
+  return look.listing == Listing::kListed ||
+         (look.listing == Listing::kExcused && look.claim.position != Vec2{});
+}
 
 // A refuted box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
 Matter matter_of(const Look& look, Family family) {
@@ -113,14 +117,15 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const Figure& figure = examination.looks[index].reference;
   const Vec2 offset = figure.position - examination.position;
   const float range_m = norm(offset);
-  if (range_m > std::min(reach_.range_m, kJudgedRangeM) || range_m < 1) return false;
+  if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < 1) return false;
   const float inside_deg = reach_.inside_deg(offset);
   Exposure exposure;
-  if (inside_deg <= 0 || !shadows_.expose(index, exposure)) return false;
+  if (inside_deg <= kFieldMarginDeg || !shadows_.expose(index, exposure)) return false;
   if (levels_ && !levels_->is_surely(levels_of(figure))) return false;
   std::ranges::copy(exposure.shares, view.begin());
   view[kFlatCentre] = exposure.flat_centre;
   view[kTallCentre] = exposure.tall_centre;
+  view[kPeopleCentre] = exposure.people_centre;
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
   view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
