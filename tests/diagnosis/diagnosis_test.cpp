@@ -17,15 +17,16 @@ using testing::StartsWith;
 
 using Spoil = std::function<void(RecordedReport&)>;
 
-// Traffic on a ring road of two lanes, with noisy sensors.
+// Traffic on a ring road of two lanes, with people standing beside it, and noisy sensors.
 class Ring {
  public:
-  explicit Ring(int connected) : connected_(connected) {}
+  explicit Ring(int connected, int tenths_apart = 1, bool first_is_a_pole = false)
+      : connected_(connected), tenths_apart_(tenths_apart), first_is_a_pole_(first_is_a_pole) {}
 
   // What is said of the fleet when vehicle 0 is spoilt, as "vehicle check: fault".
   std::vector<std::string> faults(const Spoil& spoil) {
     std::vector<RecordedReport> recording;
-    for (int step = 0; step < 400; ++step) {
+    for (int step = 0; step < 400; step += tenths_apart_) {
       for (int car = 0; car < connected_; ++car) {
         recording.push_back(report_of(car, static_cast<float>(step) / 10 + static_cast<float>(car) / 100));
         if (car == 0) spoil(recording.back());
@@ -46,12 +47,15 @@ class Ring {
  private:
   static constexpr int kCars = 14;
 
-  static Vec2 place_of(int car, float time_s) {
+  static constexpr int kPeople = 12;
+
+  Vec2 place_of(int car, float time_s) const {
+    if (car == 0 && first_is_a_pole_) return {5, 55};
     const auto index = static_cast<float>(car);
     return direction_of(index * 97 + time_s * (car % 2 == 0 ? 9.0F : -11.0F)) *
            (car % 2 == 0 ? 60.0F : 64.0F);
   }
-  static Vec2 velocity_of(int car, float time_s) {
+  Vec2 velocity_of(int car, float time_s) const {
     return (place_of(car, time_s + 0.05F) - place_of(car, time_s - 0.05F)) * 10;
   }
 
@@ -64,15 +68,22 @@ class Ring {
                   norm(velocity)};
     for (int other = 0; other < kCars; ++other) {
       const Vec2 offset = place_of(other, time_s) - place_of(car, time_s);
-      if (other == car || norm(offset) > report.range_m) continue;
+      if (other == car || (other == 0 && first_is_a_pole_) || norm(offset) > report.range_m) continue;
       const Vec2 motion = velocity_of(other, time_s);
       report.objects.push_back(
           {other, ObjectClass::kCar, offset + noise(), motion + noise(), heading_of(motion)});
+    }
+    for (int person = 0; person < kPeople; ++person) {
+      const Vec2 offset = direction_of(static_cast<float>(person) * 30) * 72 - place_of(car, time_s);
+      if (norm(offset) < 50)
+        report.objects.push_back({kCars + person, ObjectClass::kPedestrian, offset + noise(), noise()});
     }
     return {"v" + std::to_string(car), "", time, report};
   }
 
   int connected_;
+  int tenths_apart_;
+  bool first_is_a_pole_;
   Plane plane_{{53.54, 9.97}};
   std::mt19937 random_{5};
   std::normal_distribution<float> error_{0, 0.25F};
@@ -84,6 +95,13 @@ Spoil axes(const std::function<Vec2(Vec2, float heading_deg)>& change) {
       object.offset = change(object.offset, recorded.report.heading_deg);
       object.velocity = change(object.velocity.value_or(Vec2{}), recorded.report.heading_deg);
     }
+  };
+}
+
+Spoil offsets(const std::function<Vec2(const Detection&, Vec2 forward)>& change) {
+  return [change](RecordedReport& recorded) {
+    for (Detection& object : recorded.report.objects)
+      object.offset = change(object, direction_of(recorded.report.heading_deg));
   };
 }
 
@@ -132,7 +150,7 @@ TEST(Diagnosis, OneWildTimeDoesNotMoveAClocksOffset) {
   ClockCheck clock;
   clock.add_delay(WallTime{1799150000s}.time_since_epoch());
   for (int report = 0; report < 6000; ++report) clock.add_delay(-18s);
-  EXPECT_EQ(clock.verdict().fault, "its times are 18.00 s ahead of their arrival: GPS time, perhaps");
+  EXPECT_EQ(clock.by_arrivals().fault, "its times are 18.00 s ahead of their arrival: GPS time, perhaps");
 }
 
 TEST(Diagnosis, WithNoArrivalTimesAClockOffsetShowsInWhereOthersSeeIt) {
@@ -151,6 +169,105 @@ TEST(Diagnosis, WrongUnitsAndRelativeVelocitiesAreNamed) {
     }
   };
   EXPECT_THAT(Ring(8).faults(relative), ElementsAre(HasSubstr("relative to the vehicle")));
+}
+
+TEST(Diagnosis, ARangeScaleIsNamedWithItsSize) {
+  EXPECT_THAT(Ring(8).faults(offsets([](const Detection& object, Vec2) { return object.offset * 1.06F; })),
+              ElementsAre("v0 ranges: they are 6% too long"));
+  EXPECT_THAT(Ring(8).faults(offsets([](const Detection& object, Vec2) { return object.offset * 0.9F; })),
+              ElementsAre("v0 ranges: they are 10% too short"));
+}
+
+void move_to_the_bumper(RecordedReport& recorded) {
+  recorded.report.position =
+      Plane(recorded.report.position).to_lat_lon(direction_of(recorded.report.heading_deg) * 2.25F);
+}
+
+TEST(Diagnosis, TheFrontBumperIsNamedAndTheClockIsNot) {
+  const auto named =
+      ElementsAre(testing::ContainsRegex("v0 reference point: its position is 2.. m ahead.*front bumper"));
+  EXPECT_THAT(Ring(8).faults(move_to_the_bumper), named);
+  const Spoil from_the_bumper =
+      offsets([](const Detection& object, Vec2 forward) { return object.offset - forward * 2.25F; });
+  EXPECT_THAT(Ring(8).faults([&](RecordedReport& r) { move_to_the_bumper(r), from_the_bumper(r); }), named);
+}
+
+TEST(Diagnosis, ObjectsMeasuredFromOrToTheWrongPointAreNamed) {
+  EXPECT_THAT(Ring(8).faults(
+                  offsets([](const Detection& object, Vec2 forward) { return object.offset - forward * 2; })),
+              ElementsAre(testing::ContainsRegex(
+                  "v0 reference point: its objects are all (1.9|2.0|2.1) m too far back")));
+  EXPECT_THAT(Ring(8).faults(offsets([](const Detection& object, Vec2) {
+    return object.offset + direction_of(object.heading_deg.value_or(0)) * 2.25F;
+  })),
+              ElementsAre("v0 reference point: it gives the front of each object. Send its centre"));
+}
+
+TEST(Diagnosis, ABlockedSectorIsNamedUnlessItIsDeclared) {
+  const auto blind_behind = [](RecordedReport& r) {
+    std::erase_if(r.report.objects, [&](const Detection& object) {
+      return std::abs(signed_deg(heading_of(object.offset) - r.report.heading_deg)) > 120;
+    });
+  };
+  EXPECT_THAT(Ring(8).faults(blind_behind),
+              ElementsAre(StartsWith("v0 blind sector: it lists nothing from 1")));
+  EXPECT_THAT(Ring(8).faults([&](RecordedReport& r) { blind_behind(r), r.report.fov_deg = 240; }), IsEmpty());
+}
+
+TEST(Diagnosis, AClassThatIsNeverListedIsNamed) {
+  const auto no_people = [](RecordedReport& r) {
+    std::erase_if(r.report.objects,
+                  [](const Detection& object) { return object.kind == ObjectClass::kPedestrian; });
+  };
+  EXPECT_THAT(Ring(8).faults(no_people), ElementsAre(StartsWith("v0 classes: it never lists a pedestrian")));
+  EXPECT_THAT(Ring(8, 5).faults(no_people),
+              ElementsAre(StartsWith("v0 classes: it never lists a pedestrian")));
+}
+
+TEST(Diagnosis, AShortReachIsNamed) {
+  const auto short_sighted = [](RecordedReport& r) {
+    std::erase_if(r.report.objects, [](const Detection& object) { return norm(object.offset) > 25; });
+  };
+  EXPECT_THAT(Ring(8).faults(short_sighted),
+              ElementsAre(StartsWith("v0 reach: it lists nothing beyond 25 m")));
+}
+
+TEST(Diagnosis, AJumpingHeadingIsNamedAndAnUnknownOneIsNoFault) {
+  int count = 0;
+  EXPECT_THAT(
+      Ring(8).faults([&](RecordedReport& r) { r.report.heading_deg -= static_cast<float>(++count % 3 * 9); }),
+      ElementsAre(StartsWith("v0 heading: it is unreliable")));
+  EXPECT_THAT(Ring(8).faults([](RecordedReport& r) { r.report.heading_deg = kUnknownHeadingDeg; }),
+              IsEmpty());
+}
+
+TEST(Diagnosis, AThinnedListIsAFaultOnlyIfItIsNotEnrolledSo) {
+  for (const bool thinned : {true, false}) {
+    std::uint32_t count = 0;
+    const auto faults = Ring(8).faults([&](RecordedReport& r) {
+      r.thinned = thinned;
+      ++count;
+      std::erase_if(r.report.objects,
+                    [&](const Detection& object) { return (object.id.value_or(0) + count) % 4 != 0; });
+    });
+    EXPECT_THAT(faults,
+                testing::Conditional(thinned, IsEmpty(), ElementsAre(HasSubstr("enrol it as thinned"))));
+  }
+}
+
+TEST(Diagnosis, ARoadsideSensorIsAFaultOnlyIfItIsNotEnrolledSo) {
+  for (const Station station : {Station::kRoadside, Station::kVehicle}) {
+    const auto faults = Ring(14, 1, true).faults([&](RecordedReport& r) { r.station = station; });
+    EXPECT_THAT(faults, testing::Conditional(station == Station::kRoadside, IsEmpty(),
+                                             ElementsAre(HasSubstr("enrolled as roadside"))));
+  }
+}
+
+TEST(Diagnosis, AFleetAtOneReportASecondIsCheckedToo) {
+  EXPECT_THAT(Ring(8, 10).faults([](RecordedReport&) {}), IsEmpty());
+  EXPECT_THAT(Ring(8, 10).faults(kSwap), ElementsAre("v0 axes: east and north are swapped"));
+  EXPECT_THAT(Ring(8, 10).faults([](RecordedReport& r) { r.report.speed_mps *= 3.6F; }),
+              ElementsAre(HasSubstr("km/h")));
 }
 
 TEST(Diagnosis, OneReportIsTooLittleToPassAnyCheck) {

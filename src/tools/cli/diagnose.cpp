@@ -34,7 +34,7 @@ int diagnose(const std::string& path, bool as_json) {
   for (const auto& [vehicle, checks] : results) {
     for (const auto& [name, verdict] : checks) {
       checked[name] += verdict.checked ? 1 : 0;
-      if (!verdict.fault.empty())
+      if (verdict.is_fault())
         faults.push_back({{"vehicle", vehicle}, {"check", name}, {"fault", verdict.fault}});
     }
   }

@@ -11,8 +11,8 @@ namespace {
 // Honest bearings scatter about this much. A smaller turn is not reported.
 constexpr int kToleranceDeg = 4;
 constexpr float kLeastVotes = 10;
-// Of all votes. Chance gives a few percent, and more along a street.
-constexpr float kLeastShare = 0.25F;
+// Of the things voted on. Chance gives a few percent, and more along a street or in a crowd.
+constexpr float kLeastShare = 0.5F;
 
 constexpr std::size_t kMirrored = 1;
 constexpr std::size_t kTurnsWithVehicle = 2;
@@ -34,21 +34,24 @@ constexpr std::array<Mistake, 7> kKnown{{
 
 }  // namespace
 
-void AxesCheck::add(float stated_deg, float true_deg, float heading_deg) {
-  for (std::size_t family = 0; family < turns_deg_.size(); ++family) {
-    turns_deg_[family].add(true_deg - ((family & kMirrored) != 0 ? -stated_deg : stated_deg) -
-                           ((family & kTurnsWithVehicle) != 0 ? heading_deg : 0));
+void AxesCheck::add(std::span<const float> stated_deg, float true_deg, float heading_deg) {
+  things_ += stated_deg.empty() ? 0 : 1;
+  for (const float stated : stated_deg) {
+    for (std::size_t family = 0; family < turns_deg_.size(); ++family) {
+      turns_deg_[family].add(true_deg - ((family & kMirrored) != 0 ? -stated : stated) -
+                             ((family & kTurnsWithVehicle) != 0 ? heading_deg : 0));
+    }
   }
 }
 
 Verdict AxesCheck::verdict() const {
   const auto votes_for = [&](const Mistake& mistake) {
-    return turns_deg_[mistake.family].near(mistake.turn_deg, kToleranceDeg);
+    return turns_deg_[mistake.family].near(static_cast<float>(mistake.turn_deg), kToleranceDeg);
   };
   const Votes& plain = turns_deg_[0];
   const Votes::Peak turn = plain.peak(kToleranceDeg);
   const float best = std::max(turn.votes, votes_for(std::ranges::max(kKnown, {}, votes_for)));
-  if (best < std::max(kLeastVotes, plain.total() * kLeastShare)) return Verdict::unknown();
+  if (best < std::max(kLeastVotes, things_ * kLeastShare)) return Verdict::unknown();
   if (plain.near(0, kToleranceDeg) >= best * 0.6F) return Verdict::sound();
 
   // On one straight road, several mistakes fit alike.

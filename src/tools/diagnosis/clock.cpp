@@ -11,8 +11,7 @@ namespace {
 constexpr Duration kEarliest = -50ms;
 constexpr Duration kLatest = 2 * kDeadline;
 constexpr std::size_t kMostDelays = 512;
-// One step of the votes, the farthest that they reach, and the steps that honest sightings scatter over.
-constexpr float kStepS = 0.02F;
+// The farthest that the votes reach, and the steps that honest sightings scatter over.
 constexpr float kLongestLeadS = 2;
 constexpr int kToleranceSteps = 6;
 constexpr float kLeastVotes = 20;
@@ -42,26 +41,25 @@ void ClockCheck::add_delay(Duration arrival_less_measured) {
 }
 
 void ClockCheck::add_sighting(float lead_s) {
-  if (std::abs(lead_s) <= kLongestLeadS) leads_.add(lead_s / kStepS);
+  if (std::abs(lead_s) <= kLongestLeadS) leads_s_.add(lead_s);
 }
 
 // The vehicles before and behind make peaks too, so a fault shows as none at zero.
 Verdict ClockCheck::by_sightings() const {
-  const Votes::Peak peak = leads_.peak(kToleranceSteps);
+  const Votes::Peak peak = leads_s_.peak(kToleranceSteps);
   if (peak.votes < kLeastVotes) return Verdict::unknown();
-  if (std::abs(peak.value * kStepS) < kLeastLeadS || leads_.near(0, kToleranceSteps) >= peak.votes / 4)
+  if (std::abs(peak.value) < kLeastLeadS || leads_s_.near(0, kToleranceSteps) >= peak.votes / 4)
     return Verdict::sound();
-  return offset_of(peak.value * kStepS, "the other vehicles'");
+  return offset_of(peak.value, "the other vehicles'");
 }
 
-Verdict ClockCheck::verdict() const {
-  if (delays_.empty()) return by_sightings();
+Verdict ClockCheck::by_arrivals() const {
+  if (delays_.empty()) return Verdict::unknown();
   std::vector<Duration> delays = delays_;
   const auto median = delays.begin() + std::ssize(delays) / 2;
   std::ranges::nth_element(delays, median);
   if (*median < kEarliest || *median > kLatest) return offset_of(-seconds(*median), "their arrival");
-  const Verdict seen = by_sightings();
-  return seen.checked ? seen : Verdict::sound();
+  return Verdict::sound();
 }
 
 }  // namespace harborline::diagnosis

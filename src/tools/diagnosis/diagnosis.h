@@ -1,6 +1,9 @@
 // Names the usual integration faults in a recording, before they get a vehicle flagged.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <map>
 
 #include "city/plane.h"
@@ -8,6 +11,7 @@
 
 namespace harborline::diagnosis {
 
+// A report costs the same however many vehicles the recording has, since it meets only those near it now.
 class Diagnosis {
  public:
   // In the recording's order.
@@ -17,10 +21,16 @@ class Diagnosis {
   std::map<std::string, std::vector<Check>> results() const;
 
  private:
+  using Cell = std::pair<int, int>;
+
+  std::vector<const Sender*> neighbours_of(const Sender& sender) const;
+  void forget_the_silent(WallTime now);
+
   std::optional<Plane> plane_;  // About the first report.
-  std::map<std::string, std::size_t> indices_;
-  std::vector<Vec2> positions_;  // Apart from the rest, so that the search for neighbours stays in the cache.
-  std::vector<Examination> examinations_;
+  std::deque<Examination> examinations_;
+  absl::flat_hash_map<std::string, Examination*> by_name_;
+  absl::flat_hash_map<Cell, std::vector<Examination*>> by_place_;  // Those with a recent report.
+  std::size_t until_sweep_ = 0;
 };
 
 }  // namespace harborline::diagnosis

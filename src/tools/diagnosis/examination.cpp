@@ -1,57 +1,27 @@
 #include "diagnosis/examination.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-
-#include "city/plane.h"
 
 namespace harborline::diagnosis {
 namespace {
 
-// Longer averages out more noise, and blurs more of a turn.
-constexpr Duration kStretch = 500ms;
-// Reports farther apart than this say nothing of each other.
-constexpr Duration kLongestGap = 350ms;
-// Slower than this, a direction of travel is mostly noise.
-constexpr float kMovingMps = 4;
+// A sender is looked at no oftener, which bounds what is kept of it.
+constexpr Duration kLeastGap = 20ms;
 // Nearer, an error of position is a large angle. Farther, detections thin out.
-constexpr float kNearestNeighbourM = 12;
-constexpr float kFarthestNeighbourM = 60;
-// Two honest vehicles place one object within this.
-constexpr float kSamePlaceM = 1.2F;
-// How far an object with no id may move between reports, and still be taken for the same.
-constexpr float kSameObjectM = 3;
-// Ratios are voted on in steps of this.
-constexpr float kRatioStep = 0.05F;
-constexpr float kLeastRatios = 4;
+constexpr float kNearestM = 12;
+constexpr float kFarthestM = 60;
+constexpr float kAtRestMps = 1;
+constexpr std::size_t kLeastObjectsAtRest = 6;
 
-const Detection* same_object(const Detection& object, const Report& earlier) {
-  const auto distance = [&](const Detection& other) {
-    if (object.id && other.id == object.id) return 0.0F;
-    return object.id || other.kind != object.kind ? kSameObjectM : norm(other.offset - object.offset);
-  };
-  const auto nearest = std::ranges::min_element(earlier.objects, {}, distance);
-  return nearest != earlier.objects.end() && distance(*nearest) < kSameObjectM ? &*nearest : nullptr;
+// The first fault, or else the first that was checked.
+Verdict first_of(std::initializer_list<Verdict> verdicts) {
+  const auto* found = std::ranges::find_if(verdicts, &Verdict::is_fault);
+  if (found == verdicts.end()) found = std::ranges::find_if(verdicts, &Verdict::checked);
+  return found == verdicts.end() ? Verdict::unknown() : *found;
 }
 
-float median_of(std::vector<float>& values) {
-  const auto middle = values.begin() + static_cast<std::ptrdiff_t>(values.size() / 2);
-  std::nth_element(values.begin(), middle, values.end());
-  return *middle;
-}
-
-void vote_on_ratio(float ratio, Votes& votes) { votes.add(std::min(ratio / kRatioStep, 170.0F)); }
-
-// Nothing unless most votes agree.
-std::optional<float> agreed_ratio(const Votes& votes) {
-  const Votes::Peak peak = votes.peak(4);
-  return peak.votes >= std::max(kLeastRatios, votes.total() / 2) ? std::optional(peak.value * kRatioStep)
-                                                                 : std::nullopt;
-}
-
-bool is_road_vehicle(const Detection& object) {
-  return object.kind != ObjectClass::kPedestrian && object.kind != ObjectClass::kCyclist;
+Verdict unless(bool is_spoilt, Verdict verdict) {
+  return is_spoilt ? Verdict::unknown() : std::move(verdict);
 }
 
 }  // namespace
@@ -59,116 +29,83 @@ bool is_road_vehicle(const Detection& object) {
 bool Examination::add(const RecordedReport& recorded, Vec2 position, float north_deg) {
   const Report& report = recorded.report;
   if (recorded.arrives != report.measured) clock_.add_delay(recorded.arrives - report.measured);
-  const Duration gap = report.measured - fix_.time;
-  if (stretch_ && gap <= 0s && gap > -kLongestGap) return false;
-
-  const bool continues = stretch_ && gap > 0s && gap <= kLongestGap;
-  if (continues) follow_objects(report);
-  fix_ = {report.measured, position, continues ? fix_.velocity : Vec2{}, north_deg};
-  latest_ = report;
-  const bool closes = continues && fix_.time - stretch_->start.time >= kStretch;
-  if (closes) close_stretch();
-  if (!continues || closes) stretch_ = Stretch{fix_};
-  return closes;
-}
-
-// An object's velocity over the ground, less the change in its offset, is the vehicle's own velocity in
-// whatever axes it uses for objects.
-void Examination::follow_objects(const Report& next) {
-  const auto span_s = static_cast<float>(seconds(next.measured - latest_.measured));
-  std::vector<float> east;
-  std::vector<float> north;
-  for (const Detection& object : next.objects) {
-    const Detection* before = object.velocity ? same_object(object, latest_) : nullptr;
-    if (before == nullptr) continue;
-    const Vec2 moved = object.velocity.value_or(Vec2{}) * span_s - (object.offset - before->offset);
-    east.push_back(moved.x);
-    north.push_back(moved.y);
+  sender_.arrived = recorded.arrives;
+  if (!sender_.recent.empty()) {
+    const Duration gap = report.measured - sender_.latest().report.measured;
+    if (gap < kLeastGap && gap > -kMemory) return false;
   }
-  if (east.empty() || !stretch_) return;
-  stretch_->seen_motion += {median_of(east), median_of(north)};
-  stretch_->seen_s += span_s;
+  std::erase_if(sender_.recent, [&](const Fix& fix) {
+    return fix.report.measured > report.measured || report.measured - fix.report.measured > kMemory;
+  });
+  sender_.recent.push_back({report, position, north_deg});
+  return motion_.add(sender_);
 }
 
-void Examination::close_stretch() {
-  for (const Detection& object : latest_.objects) {
-    if (object.heading_deg && object.velocity && norm(*object.velocity) > kMovingMps) {
-      object_headings_.add(*object.heading_deg, heading_of(*object.velocity));
+bool Examination::forget_if_silent(WallTime now) {
+  if (abs(now - sender_.arrived) <= 2 * kMemory) return false;
+  sender_.recent = std::vector<Fix>();
+  return true;
+}
+
+void Examination::compare_with(std::span<const Sender* const> neighbours) {
+  const std::vector<Reference> references = surroundings_of(sender_, neighbours);
+  body_.add(sender_, references, clock_);
+  placement_.add(sender_, references);
+  coverage_.add(sender_, references);
+  // At a standstill, a few chance matches would be counted again at every report.
+  if (norm(sender_.velocity) < kAtRestMps && sender_.latest().report.objects.size() < kLeastObjectsAtRest) return;
+  // No turn or mirroring changes a range, so what it reports at a reference's range may be that reference.
+  std::vector<float> bearings_deg;
+  for (const Reference& reference : references) {
+    const float range_m = norm(reference.object.offset);
+    if ((reference.body_of == 0 && reference.support() < 2) || range_m < kNearestM || range_m > kFarthestM)
+      continue;
+    bearings_deg.clear();
+    for (const Detection& object : sender_.latest().report.objects) {
+      if (is_road_vehicle(object) == is_road_vehicle(reference.object) &&
+          std::abs(norm(object.offset) - range_m) < kSamePlaceM)
+        bearings_deg.push_back(heading_of(object.offset));
     }
+    axes_.add(bearings_deg, heading_of(reference.object.offset), sender_.course_deg.value_or(0));
   }
-  const Stretch stretch = stretch_.value_or(Stretch{});
-  fix_.velocity = (fix_.position - stretch.start.position) *
-                  static_cast<float>(1 / seconds(fix_.time - stretch.start.time));
-  const float speed_mps = norm(fix_.velocity);
-  if (speed_mps < kMovingMps) {
-    course_deg_ = latest_.heading_deg;
-    return;
-  }
-  course_deg_ = heading_of(fix_.velocity) - fix_.north_deg;
-  heading_.add(latest_.heading_deg, course_deg_);
-  vote_on_ratio(std::abs(latest_.speed_mps) / speed_mps, speed_ratios_);
-  if (stretch.seen_s == 0) return;
-  const float seen_ratio = norm(stretch.seen_motion) / stretch.seen_s / speed_mps;
-  vote_on_ratio(seen_ratio, seen_speed_ratios_);
-  if (seen_ratio > 0.5F) axes_by_motion_.add(heading_of(stretch.seen_motion), course_deg_, course_deg_);
-}
-
-void Examination::compare_with(const Examination& neighbour) {
-  const Fix& other = neighbour.fix_;
-  if (abs(fix_.time - other.time) > kLongestGap) return;
-  const auto since_s = static_cast<float>(seconds(fix_.time - other.time));
-  const Vec2 towards = other.position + other.velocity * since_s - fix_.position;
-  const float range_m = norm(towards);
-  if (range_m > kFarthestNeighbourM) return;
-
-  // No turn or mirroring changes a range, so what it reports at the neighbour's range may be the neighbour.
-  for (const Detection& object : latest_.objects) {
-    if (range_m >= kNearestNeighbourM && is_road_vehicle(object) &&
-        std::abs(norm(object.offset) - range_m) < kSamePlaceM) {
-      axes_by_neighbours_.add(heading_of(object.offset), heading_of(towards) - fix_.north_deg, course_deg_);
-    }
-  }
-  const float speed_mps = norm(fix_.velocity);
-  if (speed_mps < kMovingMps) return;
-  for (const Detection& object : neighbour.latest_.objects) {
-    const Vec2 ahead = other.position + turned_clockwise(object.offset, other.north_deg) - fix_.position;
-    if (is_road_vehicle(object) && std::abs(cross(fix_.velocity, ahead)) < kSamePlaceM * speed_mps) {
-      clock_.add_sighting(dot(fix_.velocity, ahead) / (speed_mps * speed_mps) + since_s);
-    }
-  }
-}
-
-Verdict Examination::speed() const {
-  const std::optional<float> ratio = agreed_ratio(speed_ratios_);
-  if (!ratio) return Verdict::unknown();
-  const auto is_near = [&](float known) { return std::abs(*ratio / known - 1) < 0.1F; };
-  if (*ratio > 0.7F && *ratio < 1.4F) return Verdict::sound();
-  return Verdict::faulty(fmt::format("it is {:.1f} times what the positions show{}. Send metres a second",
-                                     *ratio,
-                                     is_near(3.6F)    ? ", as in km/h"
-                                     : is_near(2.24F) ? ", as in mph"
-                                                      : ""));
-}
-
-Verdict Examination::object_velocities() const {
-  const std::optional<float> ratio = agreed_ratio(seen_speed_ratios_);
-  if (!ratio) return Verdict::unknown();
-  return *ratio < 0.3F ? Verdict::faulty("they are relative to the vehicle. Send them over the ground")
-                       : Verdict::sound();
 }
 
 std::vector<Check> Examination::checks() const {
-  const Verdict clock = clock_.verdict();
-  // Neighbours tell more mistakes apart than its own motion does, but not where its clock misplaces them.
-  const Verdict by_motion = axes_by_motion_.verdict();
-  const Verdict by_neighbours = clock.fault.empty() ? axes_by_neighbours_.verdict() : Verdict::unknown();
-  const Verdict axes = by_neighbours.checked ? by_neighbours : by_motion;
+  const PlacementCheck::Verdicts placement = placement_.verdicts();
+  // A moving vehicle is seen away from its stated position if either its clock or its reference point is
+  // wrong. Only a clock misplaces moving objects too, and shows in arrivals.
+  const Verdict arrivals = clock_.by_arrivals();
+  const bool is_clock_cleared = placement_.is_timely() || placement.shift.is_fault() ||
+                                (body_.reference_point().is_fault() && !placement.lag.is_fault() &&
+                                 (arrivals.checked || body_.is_at_a_bumper()));
+  const Verdict clock =
+      first_of({arrivals, is_clock_cleared ? Verdict::sound() : clock_.by_sightings(), placement.lag});
+  const Verdict reference_point =
+      unless(clock.is_fault(), first_of({body_.reference_point(), placement.shift, placement.anchors}));
+
+  // Neighbours tell more mistakes of axes apart than its own motion does, if nothing else misplaces them.
+  const bool is_distorted = clock.is_fault() || placement.ranges.is_fault() || placement.shift.is_fault() ||
+                            placement.anchors.is_fault();
+  const Verdict by_neighbours =
+      placement.fits_as_it_is ? Verdict::sound() : unless(is_distorted, axes_.verdict());
+  const Verdict axes = by_neighbours.checked ? by_neighbours : motion_.axes();
+  const Verdict heading = first_of({motion_.heading(), body_.heading_at_rest()});
+  const bool is_misplaced = is_distorted || axes.is_fault();
+  const Verdict sectors = unless(is_misplaced || heading.is_fault(), coverage_.sectors());
+  const Verdict classes = unless(is_misplaced, coverage_.classes());
   return {{"axes", axes},
-          {"heading", heading_.verdict()},
+          {"heading", heading},
           {"clock", clock},
-          {"speed", speed()},
-          {"object headings", axes.fault.empty() ? object_headings_.verdict() : Verdict::unknown()},
-          {"object velocities", object_velocities()}};
+          {"speed", motion_.speed()},
+          {"reference point", reference_point},
+          {"ranges", placement.ranges},
+          {"blind sector", sectors},
+          {"classes", classes},
+          {"reach", unless(is_misplaced || sectors.is_fault() || classes.is_fault(), coverage_.reach())},
+          {"enrolment", unless(is_misplaced || reference_point.is_fault(),
+                               first_of({body_.station(), coverage_.thinning()}))},
+          {"object headings", unless(axes.is_fault(), motion_.object_headings())},
+          {"object velocities", unless(placement.ranges.is_fault(), motion_.object_velocities())}};
 }
 
 }  // namespace harborline::diagnosis

@@ -10,6 +10,8 @@ struct Verdict {
   bool checked = false;  // False: the recording holds too little to say.
   std::string fault;     // Empty if none was found.
 
+  bool is_fault() const { return !fault.empty(); }
+
   static Verdict unknown() { return {}; }
   static Verdict sound() { return {true, ""}; }
   static Verdict faulty(std::string what) { return {true, std::move(what)}; }

@@ -1,49 +1,41 @@
 #pragma once
 
-#include <array>
 #include <cmath>
+#include <cstdint>
+#include <optional>
+#include <vector>
 
 namespace harborline::diagnosis {
 
-// Votes for a value from -180 to 180, which wraps round. Wrong votes scatter and right ones pile up, so the
-// peak tells the value even when most are wrong.
+// Votes for a value from -180 to 180 steps, which wraps round. Wrong votes scatter and right ones pile up, so
+// the peak tells the value even when most are wrong. A reach is in steps.
 class Votes {
  public:
-  void add(float value) {
-    ++bins_[bin_of(static_cast<int>(std::lround(std::remainder(value, kBins))))];
-    ++total_;
-  }
+  explicit Votes(float step = 1) : step_(step) {}
+
+  void add(float value);
+  // Leaves out a value that would wrap round.
+  void add_if_in_range(float value);
 
   float total() const { return total_; }
-
-  // Those within `reach` of the value.
-  float near(int value, int reach) const {
-    float votes = 0;
-    for (int step = -reach; step <= reach; ++step) votes += bins_[bin_of(value + step)];
-    return votes;
-  }
+  float near(float value, int reach) const;
 
   struct Peak {
     float value = 0;  // The mean of its votes.
     float votes = 0;
   };
-  Peak peak(int reach) const {
-    int best = 0;
-    for (int value = -kBins / 2; value < kBins / 2; ++value) {
-      if (near(value, reach) > near(best, reach)) best = value;
-    }
-    const float votes = near(best, reach);
-    float moment = 0;
-    for (int step = -reach; step <= reach; ++step)
-      moment += static_cast<float>(step) * bins_[bin_of(best + step)];
-    return {static_cast<float>(best) + (votes > 0 ? moment / votes : 0), votes};
-  }
+  Peak peak(int reach) const;
+  // The peak's value, if it has half of the votes and at least `least`.
+  std::optional<float> agreed(int reach, float least) const;
 
  private:
-  static constexpr int kBins = 360;
-  static std::size_t bin_of(int value) { return static_cast<std::size_t>((value % kBins + kBins) % kBins); }
+  struct Bin {
+    std::int16_t step = 0;
+    std::uint16_t votes = 0;
+  };
 
-  std::array<float, kBins> bins_{};
+  std::vector<Bin> bins_;  // Only those with votes, in order. All are halved when one is full.
+  float step_;
   float total_ = 0;
 };
 

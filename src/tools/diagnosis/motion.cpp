@@ -1,0 +1,154 @@
+#include "diagnosis/motion.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "city/plane.h"
+
+namespace harborline::diagnosis {
+namespace {
+
+// Longer averages out more noise, and blurs more of a turn.
+constexpr Duration kStretch = 480ms;
+// Slower than this, a direction of travel is mostly noise.
+constexpr float kMovingMps = 4;
+constexpr float kAtRestMps = 0.3F;
+// How far an object with no id may move between close reports, and still be taken for the same.
+constexpr float kSameObjectM = 3;
+constexpr Duration kClose = 350ms;
+constexpr int kRatioSteps = 4;
+constexpr float kLargestRatio = 8.5F;
+constexpr float kLeastRatios = 4;
+// No vehicle's turn changes by this from one report to the next.
+constexpr float kJumpDeg = 12;
+constexpr float kLeastTurns = 10;
+constexpr float kMostJumps = 0.3F;
+
+const Detection* same_object(const Detection& object, const Report& earlier) {
+  const auto distance = [&](const Detection& other) {
+    if (object.id && other.id == object.id) return 0.0F;
+    return object.id || other.kind != object.kind ? kSameObjectM : norm(other.offset - object.offset);
+  };
+  const auto nearest = std::ranges::min_element(earlier.objects, {}, distance);
+  return nearest != earlier.objects.end() && distance(*nearest) < kSameObjectM ? &*nearest : nullptr;
+}
+
+float median_of(std::vector<float>& values) {
+  const auto middle = values.begin() + static_cast<std::ptrdiff_t>(values.size() / 2);
+  std::nth_element(values.begin(), middle, values.end());
+  return *middle;
+}
+
+}  // namespace
+
+bool MotionCheck::add(Sender& sender) {
+  const Fix& fix = sender.latest();
+  const bool is_first = sender.recent.size() == 1;
+  if (is_first) {
+    sender.course_deg = fix.report.heading();
+    sender.velocity = direction_of(sender.course_deg.value_or(0)) *
+                      (sender.course_deg ? fix.report.speed().value_or(0) : 0);
+  } else {
+    follow_objects(sender.recent[sender.recent.size() - 2].report, fix.report);
+    follow_heading(sender);
+  }
+  const bool closes = !is_first && fix.report.measured - stretch_.start >= kStretch;
+  if (closes) close_stretch(sender);
+  if (is_first || closes) stretch_ = {fix.report.measured, fix.position};
+  return closes;
+}
+
+// An object's velocity over the ground, less the change in its offset, is the vehicle's own velocity in
+// whatever axes it uses for objects.
+void MotionCheck::follow_objects(const Report& before, const Report& next) {
+  const Duration span = next.measured - before.measured;
+  const auto span_s = static_cast<float>(seconds(span));
+  std::vector<float> east;
+  std::vector<float> north;
+  for (const Detection& object : next.objects) {
+    const Detection* earlier =
+        object.velocity && (object.id || span <= kClose) ? same_object(object, before) : nullptr;
+    if (earlier == nullptr) continue;
+    const Vec2 moved = object.velocity.value_or(Vec2{}) * span_s - (object.offset - earlier->offset);
+    east.push_back(moved.x);
+    north.push_back(moved.y);
+  }
+  if (east.empty()) return;
+  stretch_.seen_motion += {median_of(east), median_of(north)};
+  stretch_.seen_s += span_s;
+}
+
+void MotionCheck::follow_heading(const Sender& sender) {
+  const auto report = [&](std::size_t back) -> const Report& {
+    return sender.recent[sender.recent.size() - 1 - back].report;
+  };
+  const bool lacks_heading = !report(0).heading() && report(0).fov_deg < 360;
+  without_heading_ += ((lacks_heading ? 1.0F : 0.0F) - without_heading_) / 20;
+  if (!report(0).heading() || !report(1).heading()) return;
+  const bool is_at_rest = std::abs(report(0).speed_mps) + std::abs(report(1).speed_mps) < 2 * kAtRestMps;
+  float jump_deg = signed_deg(report(0).heading_deg - report(1).heading_deg);
+  if (!is_at_rest) {
+    if (sender.recent.size() < 3 || !report(2).heading() ||
+        report(0).measured - report(2).measured > 2 * kClose)
+      return;
+    jump_deg -= signed_deg(report(1).heading_deg - report(2).heading_deg);
+  }
+  ++turns_[is_at_rest ? 1 : 0];
+  jumps_[is_at_rest ? 1 : 0] += std::abs(jump_deg) > kJumpDeg ? 1 : 0;
+}
+
+void MotionCheck::close_stretch(Sender& sender) {
+  const Fix& fix = sender.latest();
+  const Report& report = fix.report;
+  for (const Detection& object : report.objects) {
+    if (object.heading_deg && object.velocity && norm(*object.velocity) > kMovingMps)
+      object_headings_.add(*object.heading_deg, heading_of(*object.velocity));
+  }
+  sender.velocity = turned_clockwise(fix.position - stretch_.position, -fix.north_deg) *
+                    static_cast<float>(1 / seconds(report.measured - stretch_.start));
+  const float speed_mps = norm(sender.velocity);
+  sender.course_deg = report.heading();
+  if (speed_mps < kMovingMps) return;
+  const float course_deg = heading_of(sender.velocity);
+  sender.course_deg = course_deg;
+  if (report.heading()) heading_.add(report.heading_deg, course_deg);
+  if (report.speed()) speed_ratios_.add(std::min(std::abs(report.speed_mps) / speed_mps, kLargestRatio));
+  if (stretch_.seen_s == 0) return;
+  const float seen_ratio = norm(stretch_.seen_motion) / stretch_.seen_s / speed_mps;
+  seen_speed_ratios_.add(std::min(seen_ratio, kLargestRatio));
+  if (seen_ratio > 0.5F) axes_.add(std::array{heading_of(stretch_.seen_motion)}, course_deg, course_deg);
+}
+
+Verdict MotionCheck::heading() const {
+  if (without_heading_ > 0.5F)
+    return Verdict::faulty("it is unknown, so its fov under 360 degrees points nowhere");
+  for (const std::size_t at_rest : {0, 1}) {
+    if (turns_[at_rest] < kLeastTurns || jumps_[at_rest] < kMostJumps * turns_[at_rest]) continue;
+    return Verdict::faulty(fmt::format(
+        "it is unreliable: it jumps by over {} degrees in {:.0f}% of reports{}. Send 3601 when it is unknown",
+        kJumpDeg, 100 * jumps_[at_rest] / turns_[at_rest], at_rest == 1 ? " at a standstill" : ""));
+  }
+  return heading_.verdict();
+}
+
+Verdict MotionCheck::speed() const {
+  const std::optional<float> ratio = speed_ratios_.agreed(kRatioSteps, kLeastRatios);
+  if (!ratio) return Verdict::unknown();
+  const auto is_near = [&](float known) { return std::abs(*ratio / known - 1) < 0.1F; };
+  if (*ratio > 0.7F && *ratio < 1.4F) return Verdict::sound();
+  return Verdict::faulty(fmt::format("it is {:.1f} times what the positions show{}. Send metres a second",
+                                     *ratio,
+                                     is_near(3.6F)    ? ", as in km/h"
+                                     : is_near(2.24F) ? ", as in mph"
+                                                      : ""));
+}
+
+Verdict MotionCheck::object_velocities() const {
+  const std::optional<float> ratio = seen_speed_ratios_.agreed(kRatioSteps, kLeastRatios);
+  if (!ratio) return Verdict::unknown();
+  return *ratio < 0.3F ? Verdict::faulty("they are relative to the vehicle. Send them over the ground")
+                       : Verdict::sound();
+}
+
+}  // namespace harborline::diagnosis

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "model/report.h"
+
+namespace harborline::diagnosis {
+
+// A sender at 1 Hz is still followed, and a thinned list names each object again within this.
+inline constexpr Duration kMemory = 1250ms;
+
+// One report, placed on the plane.
+struct Fix {
+  Report report;
+  Vec2 position;
+  float north_deg = 0;  // True north on the plane.
+};
+
+// What a vehicle or a roadside sensor has said lately.
+struct Sender {
+  const Fix& latest() const { return recent.back(); }
+
+  std::vector<Fix> recent;  // Oldest first, over kMemory. Empty once it has fallen silent.
+  WallTime arrived;
+  // By true north. Where it moves, these come from its positions, as its heading and speed may be wrong.
+  Vec2 velocity;
+  std::optional<float> course_deg;
+  Station station = Station::kVehicle;
+  bool thinned = false;
+};
+
+}  // namespace harborline::diagnosis

@@ -1,0 +1,74 @@
+#include "diagnosis/surroundings.h"
+
+#include <algorithm>
+
+#include "city/plane.h"
+
+namespace harborline::diagnosis {
+namespace {
+
+// An object with no velocity can't be moved to another time, so it is used only while this fresh.
+constexpr float kFreshS = 0.11F;
+// Farther objects are too seldom seen by both to be worth matching.
+constexpr float kFarthestM = 75;
+
+float seconds_between(const Fix& then, const Fix& now) {
+  return static_cast<float>(seconds(now.report.measured - then.report.measured));
+}
+
+Vec2 offset_of(const Fix& other, const Fix& from) {
+  return turned_clockwise(other.position - from.position, -from.north_deg);
+}
+
+void merge(const Reference& next, std::vector<Reference>& references) {
+  const auto same = std::ranges::find_if(references, [&](const Reference& other) {
+    return is_within(kSamePlaceM, other.object.offset, next.object.offset);
+  });
+  if (same == references.end()) return references.push_back(next);
+  const Vec2 mean = same->object.offset + (next.object.offset - same->object.offset) *
+                                              (1 / static_cast<float>(same->support() + 1));
+  if (same->listed_by == 0) same->object = next.object;
+  same->object.offset = mean;
+  same->listed_by |= next.listed_by;
+  same->body_of |= next.body_of;
+}
+
+}  // namespace
+
+void append_as_seen_from(const Fix& now, const Fix& then, std::vector<Detection>& out) {
+  const float age_s = seconds_between(then, now);
+  const Vec2 origin = offset_of(then, now);
+  for (Detection object : then.report.objects) {
+    object.offset += origin + object.velocity.value_or(Vec2{}) * age_s;
+    if ((object.velocity || std::abs(age_s) <= kFreshS) && is_within(kFarthestM, object.offset, {}))
+      out.push_back(object);
+  }
+}
+
+std::vector<Reference> surroundings_of(const Sender& sender, std::span<const Sender* const> neighbours) {
+  const Fix& now = sender.latest();
+  std::vector<Reference> references;
+  std::vector<Detection> listed;
+  for (std::size_t index = 0; index < neighbours.size(); ++index) {
+    const Sender& neighbour = *neighbours[index];
+    const Fix& fix = neighbour.latest();
+    if (neighbour.station == Station::kVehicle) {
+      const Vec2 offset = offset_of(fix, now) + neighbour.velocity * seconds_between(fix, now);
+      merge({{.offset = offset,
+              .velocity = neighbour.velocity,
+              .heading_deg = neighbour.course_deg,
+              .size = size_or_typical(fix.report.size, ObjectClass::kCar)},
+             0,
+             1U << index},
+            references);
+    }
+    listed.clear();
+    for (const Fix& earlier :
+         std::span(neighbour.recent).last(neighbour.thinned ? neighbour.recent.size() : 1))
+      append_as_seen_from(now, earlier, listed);
+    for (const Detection& object : listed) merge({object, 1U << index}, references);
+  }
+  return references;
+}
+
+}  // namespace harborline::diagnosis
