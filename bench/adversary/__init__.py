@@ -1,0 +1,1 @@
+"""A seeded search for what one vehicle can do to a scene. docs/adversary.md is its manual."""
