@@ -14,16 +14,41 @@ class LongRoad {
  public:
   static constexpr float kRegionM = 400;
 
+  // A node's processor time. With none, it does everything at once.
+  struct Costs {
+    Duration datagram{};  // Each way, as for a message and each further packet of one.
+    Duration report{};
+    Duration certificate{};
+    Duration handshake{};
+  };
+
   class Node final : public host::Driver {
    public:
-    Node(LongRoad& road, int number) : road_(road), number_(number), host_(start()) { wake({}); }
-
-    void give(const std::function<void(host::Host&, Now)>& input) {
-      if (!alive) return;
-      input(host_, road_.now());
+    Node(LongRoad& road, int number) : road_(road), number_(number), host_(start()) {
+      started_ = true;
       wake({});
     }
 
+    void give(std::function<void(host::Host&, Now)> input) {
+      if (!alive) return;
+      inbox_.push_back(std::move(input));
+      take_input();
+      wake({});
+    }
+    void revive() {
+      alive = true;
+      wakes_at_ = Duration::max();
+      wake({});
+    }
+    void receive(int car, Bytes datagram) {
+      give([this, car, datagram = std::move(datagram), came = road_.now().mono](host::Host& host, Now at) {
+        ++datagrams_received;
+        spend(road_.costs.datagram + (known_cars_.insert(car).second ? road_.costs.certificate : Duration{}));
+        host.on_datagram(endpoint_of(car), datagram, at.mono - came, at);
+      });
+    }
+
+    const host::Host& host() const { return host_; }
     int number() const { return number_; }
 
     bool alive = true;
@@ -32,6 +57,7 @@ class LongRoad {
     bool mute = false;          // To the cars.
     int datagrams_received = 0;
     int datagrams_sent = 0;
+    std::size_t message_bytes_sent = 0;
     std::map<int, Duration> links;  // When each is ready.
 
    private:
@@ -42,43 +68,72 @@ class LongRoad {
         disk.push_back(replica::genesis(region, road_.cluster->members_of(region)));
       return {road_.cluster, id, key_of(0, number_), {}, std::move(disk), *this, road_.now()};
     }
+    // Returns how long the node is busy for.
+    Duration spend(Duration time) {
+      const std::uint64_t reports = started_ ? host_.counters().regions.reports : 0;
+      time += road_.costs.report * (reports - std::exchange(reports_paid_for_, reports));
+      busy_until_ = std::max(busy_until_, road_.world.now()) + time;
+      return busy_until_ - road_.world.now();
+    }
+    Now own_now() {
+      const Duration ahead = spend({});
+      return {road_.now().mono + ahead, road_.now().wall + ahead};
+    }
+    void take_input() {
+      if (spend({}) > Duration{}) return;
+      for (int taken = 0; taken < kInputsATurn && !inbox_.empty(); ++taken) {
+        inbox_.front()(host_, own_now());
+        inbox_.pop_front();
+      }
+    }
     void wake(Duration wait) {
-      const Duration due = road_.world.now() + std::max<Duration>(wait, 100us);
+      const Duration due = road_.world.now() + std::max({wait, Duration{100us}, spend({})});
       if (wakes_at_ <= due) return;
       wakes_at_ = due;
       road_.world.after(due - road_.world.now(), [this, due] {
         if (!alive || wakes_at_ != due) return;
         wakes_at_ = Duration::max();
-        wake(host_.work(road_.now()) - road_.now().mono);
+        take_input();
+        const Instant next = host_.work(own_now());
+        wake(inbox_.empty() ? next - road_.now().mono : Duration{});
       });
     }
 
     void send_datagrams(const Endpoint& to, ByteView datagrams) override {
       wire::for_each_datagram(datagrams, [&](ByteView datagram) {
         ++datagrams_sent;
-        if (out_of_range || mute) return;
-        road_.world.after(kRadioDelay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
-          road_.cars.at(station_at(to)).hear(bytes);
-        });
+        const Duration busy = spend(road_.costs.datagram);
+        if (out_of_range || mute || road_.radio_loses()) return;
+        road_.world.after(busy + road_.radio_delay,
+                          [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
+                            road_.cars.at(station_at(to)).hear(bytes);
+                          });
       });
     }
     void send_message(NodeId to, RegionId region, ByteView message, host::Delivery /*delivery*/) override {
       Node& peer = road_.nodes.at(raw(to));
       if (&peer != this && (cut_off || peer.cut_off)) return;
       const Duration now = road_.world.now();
+      message_bytes_sent += message.size();
+      const bool dials = &peer != this && !links.contains(raw(to));
+      const Duration cost = road_.costs.datagram * (1 + message.size() / kPacketBytes) +
+                            (dials ? road_.costs.handshake : Duration{});
+      const Duration sent = now + spend(cost);
       const Duration ready = &peer == this ? now : links.try_emplace(raw(to), now + road_.dial).first->second;
       if (&peer != this) peer.links.try_emplace(number_, ready);
-      road_.world.after(std::max(ready, now) - now + kLinkDelay,
-                        [&peer, from = number_, region, bytes = Bytes(message.begin(), message.end())] {
-                          peer.give([&](host::Host& host, Now at) {
+      road_.world.after(std::max(ready, sent) - now + kLinkDelay,
+                        [&peer, from = number_, region, cost, bytes = Bytes(message.begin(), message.end())] {
+                          peer.give([=, &peer](host::Host& host, Now at) {
+                            peer.spend(cost);
                             host.on_message(static_cast<NodeId>(from), region, bytes, at);
                           });
                         });
     }
     void send_reply(host::SessionId /*session*/, ByteView /*reply*/, host::Delivery /*delivery*/) override {}
     void write(replica::DiskWrite write) override {
-      road_.world.after(
-          1ms, [this, id = write.id] { give([id](host::Host& host, Now now) { host.on_synced(id, now); }); });
+      road_.world.after(spend({}) + 1ms, [this, id = write.id] {
+        give([id](host::Host& host, Now now) { host.on_synced(id, now); });
+      });
     }
     std::uint64_t random() override { return road_.world.random(); }
     void log(std::string_view /*event*/) override {}
@@ -91,10 +146,15 @@ class LongRoad {
     LongRoad& road_;
     int number_;
     Duration wakes_at_ = Duration::max();
+    Duration busy_until_{};
+    std::uint64_t reports_paid_for_ = 0;
+    bool started_ = false;
+    std::set<int> known_cars_;
+    std::deque<std::function<void(host::Host&, Now)>> inbox_;
     host::Host host_;
   };
 
-  // It stands in the middle of a region, and sees nothing.
+  // It stands near the middle of a region, and sees nothing.
   class Car final : public client::Driver {
    public:
     Car(LongRoad& road, int its_region)
@@ -114,11 +174,14 @@ class LongRoad {
     int fresh = 0;
     int degraded = 0;
     int missed = 0;
+    Duration longest_gap{};
 
    private:
     void report() {
       const Now now = road_.now();
-      const Vec2 place{(static_cast<float>(region) + 0.5F) * kRegionM, 0};
+      const float offset_m = road_.spacing_m * static_cast<float>(number_ / kLanes % kRows - kRows / 2);
+      const float lane_m = road_.spacing_m * static_cast<float>(number_ % kLanes - kLanes / 2);
+      const Vec2 place{(static_cast<float>(region) + 0.5F) * kRegionM + offset_m, lane_m};
       core_.submit(
           {now.wall, road_.cluster->city->plane().to_lat_lon(place), 90, 0, 0.4F, {4, 2, 2}, 80, 120},
           now.mono, now);
@@ -137,28 +200,29 @@ class LongRoad {
     }
 
     void send(const Endpoint& to, ByteView datagram) override {
-      road_.world.after(kRadioDelay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
+      if (road_.radio_loses()) return;
+      road_.world.after(road_.radio_delay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
         Node& node = road_.nodes.at(station_at(to));
-        if (node.out_of_range) return;
-        node.give([&](host::Host& host, Now now) {
-          ++node.datagrams_received;
-          host.on_datagram(endpoint_of(number_), bytes, {}, now);
-        });
+        if (!node.out_of_range) node.receive(number_, bytes);
       });
     }
     std::uint64_t random() override { return road_.world.random(); }
     void settle(const DeliveryRecord& record) override {
       ++(!record.latency || record.stale ? missed : record.degraded ? degraded : fresh);
+      if (!record.is_fresh()) return;
+      if (last_fresh_) longest_gap = std::max(longest_gap, road_.world.now() - *last_fresh_);
+      last_fresh_ = road_.world.now();
     }
 
     LongRoad& road_;
     int number_;
     client::Core core_;
     Instant alarm_ = Instant::max();
+    std::optional<Duration> last_fresh_;
   };
 
   // Every region has its leader by the time that this returns.
-  explicit LongRoad(int size) : cluster(found(size)) {
+  explicit LongRoad(int size, std::uint64_t seed = 1) : world(seed, false), cluster(found(size)) {
     for (int number = 0; number < size; ++number) nodes.emplace_back(*this, number);
     world.run_for(1s);
   }
@@ -169,14 +233,21 @@ class LongRoad {
     return nodes.at(raw(cluster->preferred_nodes(static_cast<RegionId>(region)).at(place)));
   }
 
-  World world{1, false};
+  World world;
+  Costs costs;
+  float spacing_m = 0;  // Between cars, which stand in rows.
+  Duration radio_delay = 2ms;
+  double radio_loss = 0;
   Duration dial{};  // What the first message between two nodes waits.
   std::shared_ptr<const cluster::Cluster> cluster;
   std::deque<Node> nodes;
   std::deque<Car> cars;
 
  private:
-  static constexpr Duration kRadioDelay = 2ms;
+  static constexpr int kInputsATurn = 128;
+  static constexpr std::size_t kPacketBytes = 1400;
+  static constexpr int kLanes = 8;
+  static constexpr int kRows = 50;
   static constexpr Duration kLinkDelay = 200us;
   static constexpr int kSeeds = 8;
 
@@ -205,6 +276,7 @@ class LongRoad {
     return wire::make_credentials(samples::authority(), {vehicle_id(name), group_id("", name)},
                                   key_of(1, car), std::move(seeds));
   }
+  bool radio_loses() { return radio_loss > 0 && world.chance(radio_loss); }
   Now now() const { return Clocks{Instant{1h}}.read(world); }
 };
 

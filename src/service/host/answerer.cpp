@@ -1,5 +1,6 @@
 #include "host/answerer.h"
 
+#include "region/frame_number.h"
 #include "schema/message.h"
 
 namespace harborline::host {
@@ -90,9 +91,20 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     peer::Answers& answers = *bundle.message.mutable_answers();
     answers.mutable_shared()->set_region(raw(id_));
     answers.mutable_shared()->set_segment(raw(scene.segment));
-    answers.set_scene(schema::field_of(encoder.encode(bundle.held)));
+    answers.set_scene(schema::field_of(encoder.encode(base_for(bundle, scene, now.mono))));
     services_.context.send(bundle.path.node, bundle.path.lane, bundle.message, Delivery::kFleeting);
   }
+}
+
+// The reports that waited through a takeover name the last leader's frames. The front is sent one whole
+// frame, and the next build on that without waiting for its word. If it was lost, another follows in a round.
+std::optional<wire::Acknowledged> Answerer::base_for(const Bundle& bundle, const Scene& scene, Instant now) {
+  const auto epoch_of = [](FrameNumber frame) { return raw(frame) >> region::kCounterBits; };
+  if (bundle.held && epoch_of(bundle.held->frame) == epoch_of(scene.frame)) return bundle.held;
+  WholeFrame& whole = whole_frames_[{bundle.path.node, scene.segment}];
+  if (now - whole.sent < region::kRound) return wire::Acknowledged{scene.segment, whole.frame};
+  whole = {scene.frame, now};
+  return std::nullopt;
 }
 
 Answerer::Bundle& Answerer::bundle_of(const Caller& caller, SegmentId segment) {

@@ -33,6 +33,7 @@ class Answerer {
               Now now);
   // Decides where vehicles are steered, and tells the spares if they are needed. Each answer does so too.
   void arrange(const region::Region& region, Instant now);
+  std::size_t vehicles() const { return crowd_.vehicles(); }
   bool has_crowd() const { return crowd_.gathered(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { crowd_.on_enlisted(spare, has_room, now); }
   // A member has restarted, and forgotten the vehicles' keys. Checking them all would slow its takeover.
@@ -58,7 +59,13 @@ class Answerer {
 
   void observe_time(const region::Region& region, const wire::Request& request, Instant arrived);
   std::optional<wire::Steering> challenge(Pending pending, Instant now);
+  struct WholeFrame {
+    FrameNumber frame{};
+    Instant sent;
+  };
+
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
+  std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);
   Bundle& bundle_of(const Caller& caller, SegmentId segment);
 
   Services services_;
@@ -66,6 +73,7 @@ class Answerer {
   const City& city_;
   Crowd crowd_;
   std::vector<Bundle> bundles_;
+  std::map<std::pair<NodeId, SegmentId>, WholeFrame> whole_frames_;  // The last to each front.
   absl::flat_hash_map<region::Ticket, Pending> pending_;
   std::uint64_t tickets_issued_ = 0;
   Instant reintroducing_until_;

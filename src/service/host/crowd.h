@@ -30,6 +30,7 @@ class Crowd {
   // Its `leader` is the node to send to, and its members are those to try after that.
   const Route& route_of(VehicleId vehicle) const;
   bool is_front(NodeId node) const;
+  std::size_t vehicles() const { return vehicles_; }
   bool gathered() const { return gathered_; }
 
  private:
@@ -46,6 +47,7 @@ class Crowd {
 
   Context& context_;
   Server server_;
+  std::size_t vehicles_ = 0;
   bool gathered_ = false;
   absl::flat_hash_set<VehicleId> in_this_round_;
   std::size_t in_last_round_ = 0;

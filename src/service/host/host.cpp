@@ -10,6 +10,11 @@ namespace {
 
 // More saves packets, and risks a network that forgets a quiet path.
 constexpr std::uint64_t kSweepsPerGreeting = 10;
+// A relayed report waits for three lanes in turn, so they wake more often than frames are cut. Longer saves a
+// crowd's nodes CPU, and adds twice as much to its latency.
+constexpr Duration kRelayBeat = region::kFrameGap / 4;
+// What one thread of a server can lead with a fifth of its time to spare. Fewer move more regions about.
+constexpr std::size_t kVehiclesPerLane = 800;
 
 std::vector<RegionId> expected_regions(const Context& context) {
   std::vector<RegionId> regions = context.cluster->regions_of(context.self);
@@ -44,7 +49,8 @@ void Host::write(replica::DiskWrite write) { context_.driver.write(std::move(wri
 std::uint64_t Host::random() { return context_.driver.random(); }
 
 std::vector<NodeId> Host::preferred_nodes(RegionId region) {
-  return context_.cluster->preferred_nodes(region);
+  const cluster::Cluster& cluster = *context_.cluster;
+  return balancer_.order(region, cluster.preferred_nodes(region), cluster.members_of(region).size());
 }
 
 std::string Host::node_name(NodeId node) {
@@ -83,7 +89,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
                                 encode(cluster->sensor_model) != encode(context_.cluster->sensor_model);
   context_.cluster = std::move(cluster);
   door_.gateway().revocations_changed();
-  registers_.placement_changed(expected_regions(context_), now.mono);
+  follow_placement(now.mono);
   if (new_map_or_model) {
     // A new epoch starts the region afresh from its committed state, on the new map and model.
     for (const auto& [region, leadership] : leaderships_) {
@@ -91,6 +97,16 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
     }
   }
   follow_registers(clock_.correct(now));
+}
+
+void Host::follow_placement(Instant now) { registers_.placement_changed(expected_regions(context_), now); }
+
+Duration Host::beat(Instant now) const {
+  return now - relay_.last_used() < region::kRound || leads_a_crowd() ? kRelayBeat : region::kFrameGap;
+}
+
+bool Host::leads_a_crowd() const {
+  return std::ranges::any_of(leaderships_, [](const auto& led) { return led.second->has_crowd(); });
 }
 
 Instant Host::work(Now now) {
@@ -161,8 +177,36 @@ void Host::announce_serving(RegionId region, Epoch epoch) {
   }
 }
 
+void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
+  std::vector<Balancer::Seat> seats;
+  const std::vector<RegionId> fronted = relay_.crowds(now);
+  for (const RegionId region : fronted) seats.push_back({.region = region, .serves_crowd = true});
+  for (const replica::ReplicaStatus& status : replicas) {
+    const RegionId region = status.route.region;
+    if (!context_.has_region(region) || contains(fronted, region)) continue;
+    const Leadership* led = leadership_of(region);
+    const peer::Bulletin& bulletin = bulletins_[region];
+    const bool is_heir = contains(without_standbys(status.route).members, context_.self);
+    seats.push_back(
+        {.region = region,
+         .vehicles = led != nullptr ? led->vehicles() : bulletin.vehicles(),
+         .leads = led != nullptr,
+         .is_home = replica::rank_of(context_.self, context_.cluster->preferred_nodes(region)) == 0,
+         .serves_crowd = led != nullptr ? led->has_crowd() : is_heir && bulletin.has_crowd()});
+  }
+  // A small machine has room for about twice as many as make a crowd, if they are spread over its regions.
+  const std::size_t capacity = 2 * std::min(kVehiclesPerLane / 2, context_.driver.crowd_limit());
+  peer::Message declined;
+  declined.mutable_declined();
+  for (const RegionId region : balancer_.decide(std::move(seats), capacity)) {
+    for (const NodeId member : context_.cluster->members_of(region))
+      context_.send(member, region, declined, Delivery::kFleeting);
+  }
+  if (balancer_.forget_old(now)) follow_placement(now);
+}
+
 void Host::sweep(Now now) {
-  next_sweep_ = region::next_beat(now.mono, 1s);
+  next_sweep_ = region::next_beat(now.mono, Balancer::kInterval);
   ++sweeps_;
   door_.sweep(now.mono);
   relay_.drop_old(now.mono);
@@ -171,7 +215,9 @@ void Host::sweep(Now now) {
   Counters& counters = context_.counters;
   counters.replicas_recovering = counters.regions_degraded = counters.dossiers_held =
       counters.second_tier_pairs = 0;
-  for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
+  const std::vector<replica::ReplicaStatus> replicas = registers_.status(now.mono);
+  balance(replicas, now.mono);
+  for (const replica::ReplicaStatus& status : replicas) {
     counters.replicas_recovering += status.role == replica::Role::kRecovering ? 1 : 0;
     if (status.role == replica::Role::kFollower &&
         (sweeps_ + raw(status.route.region)) % kSweepsPerGreeting == 0)

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "host/balancer.h"
 #include "host/fleet_clock.h"
 #include "host/leadership.h"
 #include "host/relay.h"
@@ -38,6 +39,9 @@ class Host : private replica::Environment {
   // input, and by the instant that it returns.
   Instant work(Now now);
 
+  // How long input may gather before the next call, while it keeps coming.
+  Duration beat(Instant now) const;
+
   // The process is about to stop: hands over every leadership.
   void retire(Now now);
   bool leads_any() const { return !leaderships_.empty(); }
@@ -56,6 +60,9 @@ class Host : private replica::Environment {
   void follow_register(RegionId region, Now now);
   void announce_serving(RegionId region, Epoch epoch);
   void sweep(Now now);
+  void balance(std::span<const replica::ReplicaStatus> replicas, Instant now);
+  bool leads_a_crowd() const;
+  void follow_placement(Instant now);
   Services services() { return {context_, registers_, router_, door_, feed_, clock_}; }
   Leadership* leadership_of(RegionId region);
 
@@ -89,6 +96,7 @@ class Host : private replica::Environment {
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);
 
   Context context_;
+  Balancer balancer_;
   replica::Registers registers_;
   Router router_;
   Door door_;
@@ -97,6 +105,7 @@ class Host : private replica::Environment {
   Relay relay_;
   ReportQueue queue_;
   FleetClock clock_;
+  std::map<RegionId, peer::Bulletin> bulletins_;  // The latest of each region that is led elsewhere.
   Vitals vitals_;
   Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;

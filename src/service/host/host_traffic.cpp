@@ -194,6 +194,9 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
       return;
     case peer::Message::kUnanswered:
       return registers_.suspect_leader(region, now.mono);
+    case peer::Message::kDeclined:
+      if (balancer_.note_declined(from, region, now.mono)) follow_placement(now.mono);
+      return;
     default:
       ++context_.counters.malformed_messages;
   }
@@ -239,14 +242,14 @@ void Host::on_serving(NodeId leader, RegionId region, Epoch epoch, Instant now) 
 void Host::on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bulletin, Now now) {
   if (bulletin.has_fleet_time())
     clock_.hear_leader(schema::time_of(bulletin.fleet_time()), std::nullopt, now.mono);
+  bulletins_[region] = bulletin;
   stand_ins_.borrow(leader, region, {Epoch{bulletin.epoch()}, static_cast<std::uint8_t>(bulletin.block())});
 }
 
 void Host::on_recruit(NodeId leader, RegionId region, const peer::Recruit& recruit, Instant now) {
   if (recruit.route().region() != raw(region) || recruit.route().leader() != raw(leader)) return;
   peer::Message answer;
-  answer.mutable_enlisted()->set_has_room(
-      std::ranges::none_of(leaderships_, [](const auto& led) { return led.second->has_crowd(); }));
+  answer.mutable_enlisted()->set_has_room(!leads_a_crowd());
   context_.send(leader, region, answer, Delivery::kFleeting);
   relay_.on_recruit(leader, recruit, now);
   release_to_known_leader(region, now);

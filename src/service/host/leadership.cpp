@@ -92,8 +92,12 @@ void Leadership::send_bulletin(std::optional<WallTime> fleet_time) {
   bulletin.set_epoch(raw(block_.epoch));
   bulletin.set_block(block_.index);
   if (fleet_time) bulletin.set_fleet_time(fleet_time->time_since_epoch().count());
-  for (const replica::Peer& follower : services_.registers.peers(id_))
-    services_.context.send(follower.node, id_, message, Delivery::kFleeting);
+  bulletin.set_vehicles(vehicles());
+  bulletin.set_has_crowd(has_crowd());
+  const Route route = services_.registers.route(id_).value_or(Route{});
+  for (const NodeId member : route.members) {
+    if (member != services_.context.self) services_.context.send(member, id_, message, Delivery::kFleeting);
+  }
 }
 
 void Leadership::on_borrow(NodeId from, const peer::Borrow& borrow, Instant now) {

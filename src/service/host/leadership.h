@@ -22,6 +22,7 @@ class Leadership : private region::Outlet {
   void publish_stored_flags(std::optional<SessionId> only);
 
   void send_bulletin(std::optional<WallTime> fleet_time);
+  std::size_t vehicles() const { return answerer_.vehicles(); }
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
   void on_borrow(NodeId from, const peer::Borrow& borrow, Instant now);

@@ -84,6 +84,7 @@ void Relay::on_answers(const peer::Answers& answers, Instant now) {
 }
 
 void Relay::keep(Kept kept) {
+  last_used_ = std::max(last_used_, kept.report.caller.arrived);
   if (kept_.size() == kMostKept) kept_.pop_front();
   kept_.push_back(std::move(kept));
 }
@@ -135,6 +136,14 @@ void Relay::on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now)
 bool Relay::fronts_for(RegionId region, Instant now) const {
   const auto front = fronts_.find(region);
   return front != fronts_.end() && now - front->second.heard < replica::kStranded && !is_member(region);
+}
+
+std::vector<RegionId> Relay::crowds(Instant now) const {
+  std::vector<RegionId> regions;
+  for (const auto& [region, front] : fronts_) {
+    if (!front.in_reserve && fronts_for(region, now)) regions.push_back(region);
+  }
+  return regions;
 }
 
 bool Relay::is_member(RegionId region) const {

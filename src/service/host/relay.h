@@ -25,6 +25,9 @@ class Relay {
 
   void on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now);
   bool fronts_for(RegionId region, Instant now) const;
+  // Those that it fronts for, and is not only in reserve for.
+  std::vector<RegionId> crowds(Instant now) const;
+  Instant last_used() const { return last_used_; }
 
  private:
   struct Kept {
@@ -55,6 +58,7 @@ class Relay {
   replica::Registers& registers_;
   Router& router_;
   Door& door_;
+  Instant last_used_;
   std::deque<Kept> kept_;
   std::map<RegionId, Front> fronts_;
 };
