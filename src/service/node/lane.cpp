@@ -14,13 +14,10 @@ namespace {
 constexpr std::size_t kMaxBatchesOfDatagrams = 2;
 constexpr std::size_t kMaxHandlers = 64;
 constexpr int kMaxRoundsOfOwnMail = 4;
-// A busy lane sleeps until the next of these beats and takes what has gathered, since waking costs as much as
-// a report does. Longer saves CPU, and delays quiet segments' answers and each step of a commit.
-constexpr Duration kNap = region::kFrameGap / 2;
 // A takeover is a chain of steps that each wait for the last, so after a sign of one the lane takes no naps.
 constexpr Duration kVigil = 100ms;
 // A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
-constexpr Duration kFeedBatchGap = 4 * kNap;
+constexpr Duration kFeedBatchGap = 50ms;
 
 }  // namespace
 
@@ -63,12 +60,14 @@ void Lane::run(const std::stop_token& stop) {
     const Instant ended = read_clocks().mono;
     counters_.turn_time.add(ended - began);
     if (intake.more_waiting || due <= ended) continue;
+    // Waking costs as much as a report does, so while input keeps coming the lane takes it on a beat.
+    const Duration beat = host_->beat(ended);
     if (busy && intake.count > 0 && ended >= awake_until_) {
-      std::this_thread::sleep_until(std::min(region::next_beat(began, kNap), due));
+      nap_until(std::min(region::next_beat(began, beat), due));
     } else {
       flush_replies(ended);
       wait_for_input(due);
-      busy = read_clocks().mono - ended < kNap / 2;
+      busy = read_clocks().mono - ended < beat;
     }
   }
 }
@@ -113,6 +112,11 @@ void Lane::flush_replies(Instant now) {
   feed_due_ = now + kFeedBatchGap;
 }
 
+void Lane::nap_until(Instant end) {
+  std::unique_lock lock(nap_mutex_);
+  nap_ended_.wait_for(lock, end - BootClock::now(), [this] { return std::exchange(roused_, false); });
+}
+
 void Lane::wait_for_input(Instant due) {
   // An alarm that rings early costs one idle turn, and moving it would cost as much.
   if (!alarm_due_ || due < *alarm_due_) {
@@ -128,6 +132,11 @@ void Lane::wait_for_input(Instant due) {
 
 void Lane::with_host(std::function<void(host::Host&, Now)> action) {
   asio::post(io_, [this, action = std::move(action)] { action(*host_, read_clocks()); });
+  {
+    const std::lock_guard lock(nap_mutex_);
+    roused_ = true;
+  }
+  nap_ended_.notify_one();
 }
 
 void Lane::admit(NodeId from, link::Admitted caller) {

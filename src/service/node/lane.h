@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <condition_variable>
 #include <future>
 #include <thread>
 
@@ -64,6 +65,8 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   Instant work();
   void flush();
   void flush_replies(Instant now);
+  // Deaf to the network, but not to with_host.
+  void nap_until(Instant end);
   void wait_for_input(Instant due);
   void pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery);
 
@@ -87,6 +90,9 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   asio::io_context io_{1};
   asio::steady_timer alarm_{io_};
   std::optional<Instant> alarm_due_;
+  std::mutex nap_mutex_;
+  std::condition_variable nap_ended_;
+  bool roused_ = false;
   Instant awake_until_;
   Instant feed_due_;
   VehicleSocket socket_;
