@@ -29,20 +29,6 @@ TEST(ReportQueue, AStallAfterAQuietSpellIsNoOverload) {
   EXPECT_FALSE(queue.take(kStart + 1100ms).dropped);
 }
 
-TEST(ReportQueue, ServesTheNearestDeadlineFirst) {
-  ReportQueue queue;
-  const Instant now = kStart + 60ms;
-  queue.add(report_of(3, 30ms));
-  queue.add(report_of(2, 10ms));
-  queue.add(report_of(1, 20ms, true));
-  for (const std::uint64_t vehicle : {1, 2, 3}) {
-    const ReportQueue::Turn turn = queue.take(now);
-    EXPECT_EQ(turn.report.request.sender.vehicle, VehicleId{vehicle});
-    EXPECT_FALSE(turn.dropped);
-  }
-  EXPECT_TRUE(queue.empty());
-}
-
 TEST(ReportQueue, AnswersACopyOnlyIfItCameAfterTheAnswerLeft) {
   ReportQueue queue;
   queue.note_served(report_of(1, 0ms).request, kStart + 40ms);
@@ -51,33 +37,6 @@ TEST(ReportQueue, AnswersACopyOnlyIfItCameAfterTheAnswerLeft) {
   queue.add(report_of(1, 70ms, true));
   EXPECT_EQ(queue.take(now).dropped, Refusal::kRepeated);
   EXPECT_FALSE(queue.take(now).dropped);
-}
-
-TEST(ReportQueue, AnswersTheOriginalInThePlaceOfACopyThatOvertookIt) {
-  ReportQueue queue;
-  const Instant now = kStart + 60ms;
-  queue.add(report_of(2, 10ms));
-  queue.add(report_of(1, 20ms));
-  queue.add(report_of(1, 25ms, true));
-  const ReportQueue::Turn first = queue.take(now);
-  EXPECT_EQ(first.report.request.sender.vehicle, VehicleId{1});
-  EXPECT_FALSE(first.report.request.resent || first.dropped);
-  queue.note_served(first.report.request, now);
-  EXPECT_EQ(queue.take(now).report.request.sender.vehicle, VehicleId{2});
-  EXPECT_EQ(queue.take(now).dropped, Refusal::kRepeated);
-}
-
-TEST(ReportQueue, ACopyThatItsNextReportShowsToBeLateGivesWayToIt) {
-  ReportQueue queue;
-  const Instant now = kStart + 140ms;
-  PendingReport next = report_of(1, 100ms);
-  next.request.report.measured += 100ms;
-  ++next.request.sequence;
-  queue.add(report_of(1, 95ms, true));
-  queue.add(report_of(2, 80ms));
-  queue.add(next);
-  EXPECT_EQ(queue.take(now).dropped, Refusal::kOverloaded);
-  EXPECT_EQ(queue.take(now).report.request.sequence, next.request.sequence);
 }
 
 TEST(ReportQueue, AVehiclesNextReportIsNoCopy) {
@@ -101,28 +60,13 @@ TEST(ReportQueue, DropsWhatCanNoLongerBeFresh) {
   EXPECT_FALSE(queue.take(now).dropped);
 }
 
-TEST(ReportQueue, AVehicleThatMissedAnAnswerIsServedNext) {
-  ReportQueue queue;
-  const Instant now = kStart + 140ms;
-  PendingReport next = report_of(1, 100ms);
-  next.request.report.measured += 100ms;
-  queue.add(report_of(1, 0ms));
-  queue.add(report_of(2, 50ms));
-  queue.add(next);
-  EXPECT_EQ(queue.take(now).dropped, Refusal::kOverloaded);
-  const ReportQueue::Turn turn = queue.take(now);
-  EXPECT_EQ(turn.report.caller.arrived, next.caller.arrived);
-  EXPECT_FALSE(turn.dropped);
-  EXPECT_EQ(queue.take(now).report.request.sender.vehicle, VehicleId{2});
-}
-
 TEST(ReportQueue, AStandingQueueIsCutShortAndVehiclesTakeTurns) {
   ReportQueue queue;
+  queue.add(report_of(3, 300ms));
   for (const auto& [vehicle, served] : {std::pair{1, 300ms}, {2, 50ms}}) {
     queue.note_served(report_of(vehicle, 0ms).request, kStart + served);
     queue.add(report_of(vehicle, 350ms));
   }
-  queue.add(report_of(3, 300ms));
   for (Duration time = 0ms; time < 400ms; time += 20ms) queue.note_wait(20ms, kStart + time);
   EXPECT_EQ(queue.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "too old even for a newcomer";
   EXPECT_EQ(queue.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "served a report ago";

@@ -57,13 +57,13 @@ class Answerer {
     peer::Message message;
   };
 
-  void observe_time(const region::Region& region, const wire::Request& request, Instant arrived);
-  std::optional<wire::Steering> challenge(Pending pending, Instant now);
   struct WholeFrame {
     FrameNumber frame{};
     Instant sent;
   };
 
+  void observe_time(const region::Region& region, const wire::Request& request, Instant arrived);
+  std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);
   Bundle& bundle_of(const Caller& caller, SegmentId segment);

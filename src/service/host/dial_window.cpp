@@ -1,36 +1,41 @@
 #include "host/dial_window.h"
 
 #include <algorithm>
+#include <array>
 
 #include "replica/timing.h"
 
 namespace harborline::host {
 namespace {
 
-// More gives new vehicles their trust sooner, and loads a slow network more.
-constexpr std::ptrdiff_t kMostDialling = 4;
-// A node that stays silent gives up its place. Sooner gets past dead ones faster, and dials more.
-constexpr Duration kAwaitFor = 1s;
-// It then needs no place for this long, or a few dead nodes would keep them all.
+struct Limit {
+  // More gives new vehicles their trust, and finds dead leaders' heirs, sooner. It loads a slow network more.
+  std::ptrdiff_t dials = 0;
+  // A node that stays silent this long gives up its place. Sooner gets past dead ones faster, and dials more.
+  Duration awaited{};
+};
+constexpr std::array<Limit, 3> kLimits{{{4, 1s}, {6, 4s}, {12, 4s}}};  // By purpose.
+// A silent node needs no place for this long, or a few dead ones would keep them all.
 constexpr Duration kRememberFor = 60s;
 
 }  // namespace
 
-bool DialWindow::admit(NodeId node, Instant now) {
+bool DialWindow::admit(NodeId node, Purpose purpose, Instant now) {
   if (driver_.has_link(node)) return true;
   const auto known = dialled_.find(node);
   if (known != dialled_.end() && now - known->second < kRememberFor) return true;
-  if (now < closed_until_) return false;
+  if (purpose == Purpose::kHome && now < homes_wait_until_) return false;
   absl::erase_if(dialled_, [&](const auto& dial) {
     return now - dial.second >= kRememberFor || driver_.has_link(dial.first);
   });
-  if (std::ranges::count_if(dialled_, [&](const auto& dial) { return now - dial.second < kAwaitFor; }) >=
-      kMostDialling)
+  const Limit& limit = kLimits.at(raw(purpose));
+  if (std::ranges::count_if(dialled_, [&](const auto& dial) { return now - dial.second < limit.awaited; }) >=
+      limit.dials)
     return false;
   dialled_[node] = now;
   return true;
 }
 
-void DialWindow::make_way(Instant now) { closed_until_ = now + replica::kWarmUp; }
+void DialWindow::make_way(Instant now) { homes_wait_until_ = now + replica::kWarmUp; }
 
 }  // namespace harborline::host

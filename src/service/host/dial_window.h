@@ -7,22 +7,27 @@
 
 namespace harborline::host {
 
-// Paces the links to vehicles' homes, which lie all over the city. A region needs one for nearly each vehicle
-// that appears, and a new leader for each that it holds. Made all at once, they take a small machine's core
-// from its reports, and jam a large network.
+// Bounds the dials that can wait their turn. Made all at once, they take a small machine's core from its
+// reports, and jam a large network just when it is slow.
 class DialWindow {
  public:
+  enum class Purpose : std::uint8_t {
+    kHome,    // Homes lie all over the city, and a region needs one for nearly each vehicle that appears.
+    kSpare,   // To ask after a silent leader. Spares seldom know, so they must leave room for members.
+    kMember,  // Likewise.
+  };
+
   explicit DialWindow(const Driver& driver) : driver_(driver) {}
 
   // Whether the node may be sent to now, which dials it if it has no link.
-  bool admit(NodeId node, Instant now);
-  // Admits no new dial for a while, so that a takeover has the machine to itself.
+  bool admit(NodeId node, Purpose purpose, Instant now);
+  // Dials no home for a while, so that a takeover has the machine to itself.
   void make_way(Instant now);
 
  private:
   const Driver& driver_;
   absl::btree_map<NodeId, Instant> dialled_;
-  Instant closed_until_;
+  Instant homes_wait_until_;
 };
 
 }  // namespace harborline::host

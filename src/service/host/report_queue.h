@@ -2,15 +2,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <deque>
 
 #include "host/peer_messages.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
 
-// Every report of a lane waits here, however it came. They leave in order of deadline. A lane that is behind,
-// as after a takeover, serves each once however many copies its vehicle sent, and drops what is late.
+// Every report of a lane waits here, however it came. They leave in the order that they came. A lane that is
+// behind, as after a takeover, serves each once however many copies its vehicle sent, and drops what is late.
 class ReportQueue {
  public:
   struct Turn {
@@ -24,7 +24,7 @@ class ReportQueue {
   // False if there is no room.
   bool add(PendingReport report);
   bool empty() const { return waiting_.empty(); }
-  // Removes the most urgent. There must be one.
+  // Removes the first. There must be one.
   Turn take(Instant now);
 
   // After a stall, a report may wait for as long as it can still be answered in time. In lasting overload a
@@ -45,16 +45,9 @@ class ReportQueue {
     bool resent = false;
   };
 
-  using Queue = std::multimap<Instant, PendingReport>;
-
   bool crossed_its_answer(const PendingReport& report) const;
-  bool better_left_to_next(const PendingReport& report, Instant now) const;
-  void put_original_first();
-  void bring_forward_next_report(const wire::Request& missed, Instant place);
 
-  Queue waiting_;  // By when the vehicle's deadline began.
-  absl::flat_hash_map<VehicleId, Queue::iterator> newest_;
-  absl::flat_hash_map<std::pair<VehicleId, std::uint32_t>, Queue::iterator> originals_;  // By sequence.
+  std::deque<PendingReport> waiting_;
   absl::flat_hash_map<VehicleId, Served> served_;
   Instant standing_since_;  // Every wait has been long since then.
   Instant last_wait_noted_;

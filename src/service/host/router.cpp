@@ -59,7 +59,7 @@ void Router::send(RegionId region, const peer::Message& message, Delivery delive
 
 bool Router::may_send_unhurried(RegionId region, Instant now) {
   const auto to = likeliest_leader(route(region));
-  return to && dials_.admit(*to, now);
+  return to && dials_.admit(*to, DialWindow::Purpose::kHome, now);
 }
 
 void Router::relay(RegionId region, const peer::Message& report, Instant now) {
@@ -82,11 +82,6 @@ void Router::heard(RegionId region, Epoch epoch, NodeId leader) {
   entry.route.epoch = epoch;
   entry.route.leader = leader;
   answered(entry);
-}
-
-void Router::heard_node(NodeId node) {
-  window_.heard(node);
-  stopped_.erase(node);
 }
 
 void Router::learn(NodeId from, const Route& route) {
@@ -141,14 +136,14 @@ void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant 
   // The leader alone at first, since most silences are only mail that needed no answer.
   std::vector<NodeId> asked;
   if (const auto first = likeliest_leader(best)) asked.push_back(*first);
-  const auto widen = [&](const std::vector<NodeId>& nodes, SearchWindow::Rank rank) {
+  const auto widen = [&](const std::vector<NodeId>& nodes, DialWindow::Purpose purpose) {
     for (const NodeId node : nodes) {
-      if (!contains(asked, node) && window_.admit(node, rank, now)) asked.push_back(node);
+      if (!contains(asked, node) && dials_.admit(node, purpose, now)) asked.push_back(node);
     }
   };
-  if (unanswered_probes > 0 || !best.leader) widen(best.members, SearchWindow::Rank::kMember);
+  if (unanswered_probes > 0 || !best.leader) widen(best.members, DialWindow::Purpose::kMember);
   if (unanswered_probes >= kProbesOfTheMembers)
-    widen(context_.cluster->preferred_nodes(best.region), SearchWindow::Rank::kSpare);
+    widen(context_.cluster->preferred_nodes(best.region), DialWindow::Purpose::kSpare);
   for (const NodeId node : asked)
     context_.send(node, best.region, locate_message(context_.lane), Delivery::kFleeting);
 }

@@ -5,7 +5,6 @@
 
 #include "host/context.h"
 #include "host/dial_window.h"
-#include "host/search_window.h"
 #include "replica/registers.h"
 
 namespace harborline::host {
@@ -31,7 +30,7 @@ class Router {
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
-  void heard_node(NodeId node);
+  void heard_node(NodeId node) { stopped_.erase(node); }
   void note_stopped(NodeId node) { stopped_.insert(node); }
   // Whether the node's process is known to have ended since it last said anything.
   bool has_stopped(NodeId node) const { return stopped_.contains(node); }
@@ -63,7 +62,6 @@ class Router {
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
   absl::btree_set<NodeId> stopped_;
-  SearchWindow window_;
   DialWindow dials_;
   Instant next_look_;
 };
