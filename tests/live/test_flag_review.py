@@ -61,7 +61,8 @@ def as_bo(cluster, command, *arguments):
 
 
 def flags(cluster, *filters):
-    return {flag["id"]: flag for flag in json.loads(cluster.run("flags list", "--json", *filters).stdout)["flags"]}
+    answer = json.loads(cluster.run("flags list", "--json", *filters).stdout)
+    return {flag["id"]: flag for flag in answer["flags"]}
 
 
 def listed(page):
@@ -133,7 +134,7 @@ def test_a_long_reason_is_refused_in_words_and_never_cut(cluster, page):
     page.find("textarea").click()
     page.browser.execute_cdp_cmd("Input.insertText", {"text": "é" * 1001})
     page.shows("panel", "Too long: 2,002 of 2,000 bytes")
-    assert not page.find("form .primary").is_enabled()
+    assert not page.find("[name=cleared]").is_enabled()
     refusal = cluster.run("flags hold", "a-hider-1", "--reason", "é" * 1001, check=False)
     assert refusal.returncode == 2 and "2002 bytes" in refusal.stderr
 
@@ -145,8 +146,9 @@ def test_the_command_line_counts_holds_and_confirms_by_make_and_place(cluster):
 
     cluster.run("flags hold", "--make", "Borealis", "--reason", "new firmware")
     cluster.run("flags confirm", "--segment", "road-3", "--kind", "hidden", "--reason", "on camera")
+    cluster.run("flags clear", "--segment", "road-3", "--kind", "hidden", "--reason", "a sweep")
     states = {name: flag["state"] for name, flag in flags(cluster, "--make", "borealis").items()}
-    assert states == {"c-hider-1": "held", "c-inventor-1": "held", "d-inventor-1": "held", "d-hider-1": "confirmed"}
+    assert states.pop("d-hider-1") == "confirmed" and list(states.values()) == ["held"] * 3
     assert json.loads(cluster.run("dossier", "d-hider", "--json").stdout)["held"]
     assert "held" in cluster.run("flags list").stdout.splitlines()[1]
     rows = csv.DictReader(io.StringIO(cluster.run("audit").stdout))
@@ -172,7 +174,7 @@ def test_the_second_operator_to_clear_a_flag_is_told_who_was_first(cluster, addr
     page.shows("panel", "IT CLAIMED")
     page.find("textarea").send_keys("mud")
     page.browser.execute_cdp_cmd("Network.enable", {})
-    page.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/api/flags*"]})  # It has not heard yet.
+    page.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/api/flags*"]})  # So it can't hear.
     assert as_bo(cluster, "flags clear", "b-hider-1", "--reason", "frost").returncode == 0
     page.click("Clear")
     page.shows("panel", "already cleared by bo")

@@ -117,7 +117,7 @@ def test_the_browser_opens_evidence_and_clears_a_flag_and_text_stays_text(cluste
     page.click("Phantom pedestrian")
     for text in (MARKUP, "Pedestrian, 0.6", "Nothing there", "Cumulative sum", "Pair score"):
         page.shows("panel", text)
-    assert not page.browser.find_element(By.CSS_SELECTOR, "form .primary").is_enabled()
+    assert not page.browser.find_element(By.CSS_SELECTOR, "[name=cleared]").is_enabled()
 
     page.browser.find_element(By.TAG_NAME, "textarea").send_keys("<b>a reflection</b> & all")
     page.click("Clear")

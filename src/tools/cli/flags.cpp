@@ -70,7 +70,10 @@ int decide(Arguments& arguments, console::Desk& desk) {
   if (decision.flags.empty()) {
     arguments.filter.open_only = true;
     answer = chosen_flags(arguments, desk);
-    for (const Json& flag : answer["flags"]) decision.flags.push_back(flag["id"]);
+    for (const Json& flag : answer["flags"]) {
+      // A confirmed lie is cleared only by its id, never among many.
+      if (flag["state"] != "confirmed") decision.flags.push_back(flag["id"]);
+    }
     answer.erase("flags");
   }
   answer.update(console::outcomes_of(decision.kind, console::decide(desk, decision)));

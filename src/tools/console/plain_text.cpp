@@ -109,7 +109,8 @@ std::string outcomes_table(const Json& outcomes) {
                                      ? decision
                                      : fmt::format("not {}: {}", decision, plain(outcome["failure"]))});
   }
-  return (rows.empty() ? "No open flags match.\n" : columns(std::move(rows))) + silence_note(outcomes);
+  return (rows.empty() ? "No held or open flags match.\n" : columns(std::move(rows))) +
+         silence_note(outcomes);
 }
 
 std::string evidence_report(const Json& evidence) {

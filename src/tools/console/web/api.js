@@ -1,10 +1,13 @@
 // Talks to `harborline console`.
 
 // Deciding on many flags waits for each one's region.
-const TIMEOUT_MS = {GET: 15000, POST: 180000};
+const TIMEOUT_MS = {
+  GET: 15000,
+  POST: 180000
+};
 
-// The secret comes in the address's fragment, and is moved out of sight and out of the history. It is kept for
-// other tabs, so that a flag's address opens in any.
+// The secret comes in the address's fragment, and is moved out of sight and out of the history. It is kept
+// for other tabs, so that a flag's address opens in any.
 function takeSecret() {
   if (!/^#[0-9a-f]+$/.test(location.hash)) return;
   localStorage.setItem("secret", location.hash.slice(1));
@@ -30,7 +33,7 @@ export async function request(path, query = {}, body = undefined) {
   });
   if (response.ok) return response;
   const {error} = await response.json().catch(() => ({error: response.statusText}));
-  throw [401, 403].includes(response.status) ? new Refused(error) : new Error(error);
+  throw[401, 403].includes(response.status) ? new Refused(error) : new Error(error);
 }
 
 /** @param {string} path @param {object} query */

@@ -9,6 +9,8 @@ const SCENE_ZOOM = 16;
 // Farther out, buildings are specks, and a city's worth would make the map slow to drag.
 const BUILDING_ZOOM = 14.5;
 const STREET_ZOOM = 18.5;
+// Each pin is an element, and thousands would make every move of the map slow.
+const MOST_PINS = 300;
 const PIN = L.divIcon({className: "pin", iconSize: [12, 16], iconAnchor: [1, 16]});
 
 export class CityMap {
@@ -19,6 +21,7 @@ export class CityMap {
   #buildings = L.featureGroup();
   /** @type {Map<string, L.Marker>} */
   #pins = new Map();
+  #pinned = [];
   #asphalt = L.featureGroup();
   /** @type {Map<number, L.FeatureGroup>} */
   #regions = new Map();
@@ -26,6 +29,8 @@ export class CityMap {
   #measure = "Health";
   /** A region's index or a flag's id, which stands out. */
   #chosen = null;
+  /** The flag that was last shown, which has a pin while it is chosen. */
+  #shown = null;
 
   /** @param {HTMLElement} element */
   constructor(element) {
@@ -127,9 +132,16 @@ export class CityMap {
     return {weight: 2, opacity: isChosen ? 0.8 : 0.25};
   }
 
-  /** @param {object[]} flags */
+  /** Pins the newest open flags, held ones first. @param {object[]} flags */
   setFlags(flags) {
-    const open = new Map(flags.filter((flag) => flag.open).map((flag) => [flag.id, flag]));
+    const open = flags.filter((flag) => flag.open);
+    this.#pinned = open.sort((a, b) => (b.state === "held") - (a.state === "held")).slice(0, MOST_PINS);
+    this.#placePins();
+  }
+
+  #placePins() {
+    const flags = this.#chosen === this.#shown?.id ? [...this.#pinned, this.#shown] : this.#pinned;
+    const open = new Map(flags.map((flag) => [flag.id, flag]));
     for (const [id, pin] of this.#pins) {
       if (open.delete(id)) continue;
       pin.remove();
@@ -172,6 +184,7 @@ export class CityMap {
 
   /** @param {{id: string, lat: number, lon: number}} flag */
   showFlag(flag) {
+    this.#shown = flag;
     this.choose(flag.id);
     this.leaflet.setView(this.#onMap(flag), STREET_ZOOM);
   }
@@ -180,6 +193,7 @@ export class CityMap {
   choose(chosen) {
     const changed = [this.#chosen, chosen];
     this.#chosen = chosen;
+    this.#placePins();
     for (const each of changed) {
       if (this.#regions.has(each)) this.#styleRoads(each);
       this.#pins.get(each)?.getElement().classList.toggle("chosen", each === chosen);

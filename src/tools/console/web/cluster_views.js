@@ -26,10 +26,9 @@ function tableOf(headings) {
   return {element: html("table", {}, head, body), fill};
 }
 
-const regionRow = (region) => [
-  link(region.region, addressOf("region", {name: region.region})), healthPill(region), region.leader ?? "–",
-  count(region.reports), html("span", {class: bandOf("Latency", region).tone}, amount(region.slowest_answer_ms, "ms"))
-];
+const regionRow = (region) => [link(region.region, addressOf("region", {name: region.region})),
+  healthPill(region), region.leader ?? "–", count(region.reports),
+  html("span", {class: bandOf("Latency", region).tone}, amount(region.slowest_answer_ms, "ms"))];
 
 /** The worst come first, by the measure that colours the map. */
 export function regionsView() {
@@ -44,8 +43,10 @@ export function regionsView() {
 function nodeRow(node) {
   const state = pill(...NODE_STATES[node.state]);
   if (node.state === "silent") return [node.node, state, "–", "–", "–", "–"];
-  return [node.node, state, node.software, node.serving, percent(node.null_trust).replace("unknown", "–"),
-    amount(node.clock_offset_ms, "ms")];
+  return [
+    node.node, state, node.software, node.serving, percent(node.null_trust).replace("unknown", "–"),
+    amount(node.clock_offset_ms, "ms")
+  ];
 }
 
 const adviceCard = ({node, advice}) => html("div", {class: "receipt"}, html("b", {class: "bad"}, node),
@@ -61,8 +62,8 @@ export function nodesView() {
     const nodes = overview.nodes.toSorted((a, b) => rank(a) - rank(b));
     update(advice, ...nodes.filter((node) => node.advice).map(adviceCard));
     table.fill(nodes.map(nodeRow));
-    models.fill(overview.makes.map(
-      ({make, model, version, vehicles, on_trial: onTrial}) => [make, model, version, count(vehicles), onTrial ? "yes" : "no"]));
+    models.fill(overview.makes.map(({make, model, version, vehicles, on_trial: onTrial}) => [make, model,
+                                     version, count(vehicles), onTrial ? "yes" : "no"]));
   };
   return {element: html("div", {class: "body"}, advice, table.element, models.element), refresh};
 }
@@ -93,8 +94,8 @@ export function regionView(name, map) {
     isOnMap = true;
     const region = overview.regions[index];
     update(details,
-      html("div", {class: "bar"}, backButton(addressOf("regions")), html("h2", {class: "grow"}, `Region ${name}`),
-        healthPill(region)),
+      html("div", {class: "bar"}, backButton(addressOf("regions")),
+        html("h2", {class: "grow"}, `Region ${name}`), healthPill(region)),
       ...region.alarms.map((alarm) => html("p", {class: "receipt bad"}, prose(alarm))),
       ...region.troubles.map((trouble) => html("p", {class: "receipt caution"}, trouble)),
       regionFacts(region));

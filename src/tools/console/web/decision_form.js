@@ -13,9 +13,10 @@ export class DecisionForm {
   #reason = html("textarea", {rows: 2, "aria-label": "Reason", oninput: () => this.#show()});
   #length = html("span", {class: "grow muted"});
   #outcome = html("div", {class: "outcome"});
-  #buttons = Object.entries(DECISIONS).map(([kind, [label, title]]) =>
-    button(label, () => this.#decide(kind), {title, name: kind, class: kind === "cleared" ? "primary" : ""}));
-  #fields = html("div", {class: "stack"}, this.#reason, html("div", {class: "bar"}, this.#length, ...this.#buttons));
+  #buttons = Object.entries(DECISIONS).map(
+    ([kind, [label, title]]) => button(label, () => this.#decide(kind), {title, name: kind}));
+  #fields =
+    html("div", {class: "stack"}, this.#reason, html("div", {class: "bar"}, this.#length, ...this.#buttons));
   element = html("form", {onsubmit: (event) => event.preventDefault()}, this.#outcome, this.#fields);
   #offer = {};
   #operator = "";
@@ -28,7 +29,9 @@ export class DecisionForm {
     this.#show();
   }
 
-  /** @param {Record<string, string[]>} offer The ids that each decision would take. @param {string} operator */
+  /**
+   * @param {Record<string, string[]>} offer The ids that each decision would take. @param {string} operator
+   */
   offer(offer, operator) {
     this.#offer = offer;
     this.#operator = operator;
@@ -46,8 +49,8 @@ export class DecisionForm {
     this.#length.classList.toggle("bad", isTooLong);
     this.#length.classList.toggle("muted", !isTooLong);
     this.#length.textContent = isTooLong ? `Too long: ${count(bytes)} of ${count(LONGEST_REASON_BYTES)} bytes`
-      : this.#busy                       ? "Recording…"
-                                         : "";
+      : this.#busy ? "Recording…"
+                   : "";
     for (const each of this.#buttons) {
       const total = this.#offer[each.name]?.length ?? 0;
       const label = DECISIONS[each.name][0] + (total > 1 ? ` ${count(total)}` : "");
@@ -66,9 +69,9 @@ export class DecisionForm {
       const decided = outcomes.filter(({failure}) => !failure).map(({flag}) => flag);
       const failures = outcomes.filter(({failure}) => failure);
       this.#outcome.replaceChildren(
-        ...(decided.length > 0
-            ? [html("p", {class: "good", role: "status"}, `${capitalised(kind)} ${counted(decided.length, "flag")}.`)]
-            : []),
+        ...(decided.length > 0 ? [html("p", {class: "good", role: "status"},
+                                   `${capitalised(kind)} ${counted(decided.length, "flag")}.`)]
+                               : []),
         ...failures.map(({flag, failure}) => problem(`Not ${kind}: ${flag}: ${failure}`)));
       if (failures.length === 0) this.#reason.value = "";
       await this.#onDone(decided).catch(() => {});  // The page itself says when it is not live.
@@ -80,8 +83,12 @@ export class DecisionForm {
   }
 }
 
-/** What each decision would take of these flags. @param {object[]} flags @returns {Record<string, string[]>} */
+// A confirmed lie is cleared only from its own page, never among many.
+export const isUndecided = ({state}) => state === "held" || state === "open";
+
+/** The ids that each decision would take. @param {object[]} flags @returns {Record<string, string[]>} */
 export function offerFor(flags) {
-  const idsIn = (...states) => flags.filter(({state}) => states.includes(state)).map(({id}) => id);
-  return {confirmed: idsIn("held", "open"), held: idsIn("open"), cleared: idsIn("held", "open", "confirmed")};
+  const idsOf = (some) => some.map(({id}) => id);
+  const undecided = idsOf(flags.filter(isUndecided));
+  return {confirmed: undecided, held: idsOf(flags.filter(({state}) => state === "open")), cleared: undecided};
 }

@@ -29,11 +29,12 @@ export const button = (label, onclick, attributes = {}) =>
 export const link = (label, href) => html("a", {class: "link", href}, label);
 
 /** The parts between backquotes are commands. @param {string} text @returns {HTMLElement} */
-export const prose = (text) =>
-  html("span", {}, ...text.split("`").map((part, index) => (index % 2 === 1 ? html("code", {}, part) : part)));
+export const prose = (text) => html(
+  "span", {}, ...text.split("`").map((part, index) => (index % 2 === 1 ? html("code", {}, part) : part)));
 
 /** @param {string} address */
-export const backButton = (address) => button("‹", () => location.assign(address), {"aria-label": "Back", title: "Esc"});
+export const backButton = (address) =>
+  button("‹", () => location.assign(address), {"aria-label": "Back", title: "Esc"});
 
 /** @param {string} text */
 export const problem = (text) =>
@@ -107,11 +108,13 @@ export const percent = (share) => (share === null ? "unknown" : `${(100 * share)
 /** @param {string} text */
 export const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
 
+// Making a format costs many times as much as using one.
+const TIME = new Intl.DateTimeFormat("en-GB", {timeStyle: "medium"});
+const DATE = new Intl.DateTimeFormat("en-GB", {dateStyle: "medium"});
+
 /** The time of day, with the date unless it is today. @param {number} unixSeconds */
 export function when(unixSeconds) {
   const date = new Date(unixSeconds * 1000);
-  const time = date.toLocaleTimeString("en-GB");
-  return date.toDateString() === new Date().toDateString()
-    ? time
-    : `${date.toLocaleDateString("en-GB", {dateStyle: "medium"})} ${time}`;
+  const time = TIME.format(date);
+  return date.toDateString() === new Date().toDateString() ? time : `${DATE.format(date)} ${time}`;
 }

@@ -8,14 +8,16 @@ const SERIES = [
     field: "sum",
     label: "Cumulative sum",
     tone: "caution",
-    meaning: "Each look that disagrees with the witnesses adds evidence, in nats (right axis): more if honest sensors " +
+    meaning:
+      "Each look that disagrees with the witnesses adds evidence, in nats (right axis): more if honest sensors " +
       "of this make rarely err so in such a view. A high sum only puts the pair under watch."
   },
   {
     field: "pair_score",
     label: "Pair score",
     tone: "witness",
-    meaning: "The mean of the watched pair's Beta. That evidence pulls it down, and at a half (the dashed line) the " +
+    meaning:
+      "The mean of the watched pair's Beta. That evidence pulls it down, and at a half (the dashed line) the " +
       "pair is flagged."
   },
   {
@@ -58,11 +60,10 @@ export function evidenceChart(samples) {
     text(RIGHT, HEIGHT - 4, "end", "flagged"));
   const point = (sample) => {
     for (const end of ["x1", "x2"]) cursor.setAttribute(end, x(sample));
-    readings.replaceChildren(
-      ...SERIES
-        .map(({field, label, tone}) => html("span", {class: tone}, `${label} ${sample[field].toFixed(2)}`)));
+    readings.replaceChildren(...SERIES.map(
+      ({field, label, tone}) => html("span", {class: tone}, `${label} ${sample[field].toFixed(2)}`)));
   };
-  const meanings = SERIES.map(
-    ({label, tone, meaning}) => html("p", {class: "muted key"}, html("span", {class: tone}, `${label}. `), meaning));
+  const meanings = SERIES.map(({label, tone, meaning}) => html("p", {class: "muted key"},
+                                html("span", {class: tone}, `${label}. `), meaning));
   return {element: html("div", {}, readings, chart, ...meanings), point};
 }

@@ -25,7 +25,10 @@ function accountsOf(flag, {claimed, reference, witnesses, standpoint}) {
   ];
 }
 
-/** @param {HTMLElement} parent On the page. @param {object} flag With its evidence. @param {object} city GeoJSON */
+/**
+ * @param {HTMLElement} parent On the page. @param {object} flag With its evidence. @param {object} city
+ *   GeoJSON
+ */
 export function showClip(parent, flag, city) {
   const samples = flag.evidence;
   if (samples.length === 0)
@@ -59,6 +62,7 @@ export function showClip(parent, flag, city) {
     }
     play.disabled = false;
   });
-  parent.replaceChildren(accounts, plan.element, html("div", {class: "bar"}, play, slider, moment), chart.element);
+  parent.replaceChildren(
+    accounts, plan.element, html("div", {class: "bar"}, play, slider, moment), chart.element);
   show();
 }

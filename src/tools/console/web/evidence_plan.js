@@ -1,4 +1,5 @@
-// One moment of a flag's evidence from above: who stood where, who saw what, and what might have been in the way.
+// One moment of a flag's evidence from above: who stood where, who saw what, and what might have been in the
+// way.
 import {colour, freshContext, html} from "./dom.js";
 import {ROAD_WIDTH_M, drawDisc, drawLabel, isRoad, offsetOf} from "./symbols.js";
 
@@ -18,10 +19,11 @@ function key(flag) {
   const entry = (tone, text) => html("span", {class: tone}, text);
   const hasView = flag.evidence.some((sample) => sample.range !== null);
   return html("p", {class: "muted key"},
-    entry("suspect", hasView ? "▲ the vehicle, its field of view and its claim" : "● the vehicle and its claim"), " ",
-    entry("witness", "● witnesses"), " ", entry("good", "■ what they saw"), " ",
-    hasView && entry("warning", "■ traffic near its line of sight"),
-    html("br"), "A line is dotted from one that reported nothing there.",
+    entry(
+      "suspect", hasView ? "▲ the vehicle, its field of view and its claim" : "● the vehicle and its claim"),
+    " ", entry("witness", "● witnesses"), " ", entry("good", "■ what they saw"), " ",
+    hasView && entry("warning", "■ traffic near its line of sight"), html("br"),
+    "A line is dotted from one that reported nothing there.",
     !hasView && " Its view and the traffic around it were not kept with this flag.");
 }
 
@@ -48,8 +50,8 @@ export class EvidencePlan {
                        kind: isRoad(feature) ? "road" : feature.geometry.type,
                        points: outlineOf(feature).map(([lon, lat]) => offsetOf({lat, lon}, flag))
                      }))
-                     .filter(({kind, points}) =>
-                               kind === "road" || points.some((point) => Math.hypot(...point) < SURROUNDINGS_M));
+                     .filter(({kind, points}) => kind === "road" ||
+                         points.some((point) => Math.hypot(...point) < SURROUNDINGS_M));
   }
 
   /** @param {object} sample */
@@ -68,12 +70,15 @@ export class EvidencePlan {
 
     const target = at(sample.reference ?? sample.claimed ?? this.#flag);
     for (const box of sample.occluders) drawBox(context, at(box), box, scale, "warning");
-    for (const {standpoint, saw} of sample.witnesses) drawSightLine(context, at(standpoint), target, saw, "witness");
-    drawSightLine(context, suspect, sample.claimed ? at(sample.claimed) : target, sample.claimed !== null, "suspect");
+    for (const {standpoint, saw} of sample.witnesses)
+      drawSightLine(context, at(standpoint), target, saw, "witness");
+    drawSightLine(
+      context, suspect, sample.claimed ? at(sample.claimed) : target, sample.claimed !== null, "suspect");
     if (sample.reference) drawBox(context, target, sample.reference, scale, "good");
     if (sample.claimed) drawBox(context, at(sample.claimed), sample.claimed, scale, "suspect");
 
-    const label = ({x, y}, name, tone) => drawLabel(context, {x, y: y + (y > target.y ? 19 : -11)}, name, tone);
+    const label = ({x, y}, name, tone) =>
+      drawLabel(context, {x, y: y + (y > target.y ? 19 : -11)}, name, tone);
     for (const {standpoint, vehicle} of sample.witnesses) {
       drawDisc(context, at(standpoint), 4.5, {fill: "witness", stroke: "ground"});
       label(at(standpoint), vehicle, "witness");
@@ -103,7 +108,8 @@ export class EvidencePlan {
 
 // Fills the path faintly, and outlines it.
 function tint(context, tone, fillAlpha, strokeAlpha) {
-  Object.assign(context, {fillStyle: colour(tone), strokeStyle: colour(tone), lineWidth: 1.25, globalAlpha: fillAlpha});
+  Object.assign(
+    context, {fillStyle: colour(tone), strokeStyle: colour(tone), lineWidth: 1.25, globalAlpha: fillAlpha});
   context.fill();
   context.globalAlpha = strokeAlpha;
   context.stroke();
@@ -155,7 +161,8 @@ function drawScale(context, [width, height], scale) {
   const metres = [200, 100, 50, 20, 10, 5, 2].find((length) => length * scale <= LONGEST_SCALE_PX) ?? 1;
   const [left, right, bottom] = [10, 10 + metres * scale, height - 8];
   context.beginPath();
-  for (const [x, y] of [[left, bottom - 4], [left, bottom], [right, bottom], [right, bottom - 4]]) context.lineTo(x, y);
+  for (const [x, y] of [[left, bottom - 4], [left, bottom], [right, bottom], [right, bottom - 4]])
+    context.lineTo(x, y);
   tint(context, "text", 0, 1);
   drawLabel(context, {x: (left + right) / 2, y: bottom - 5}, `${metres} m`, "text");
   drawLabel(context, {x: width - 18, y: 16}, "N ↑", "muted");

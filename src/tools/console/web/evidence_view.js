@@ -12,7 +12,8 @@ const RETRY_MS = 2000;
 const forms = new Map();
 
 const receipt = ({event, by, t, reason}) => html("div", {class: "receipt"},
-  html("h3", {}, `${STATES[event].label}${by ? ` by ${by}` : ""} at ${when(t)}`), reason && html("p", {}, reason));
+  html("h3", {}, `${STATES[event].label}${by ? ` by ${by}` : ""} at ${when(t)}`),
+  reason && html("p", {}, reason));
 
 const standing = (flag) => html("p", {class: "muted"},
   flag.open && flag.held_because ? `Held because ${flag.held_because}. ` : "", STATES[flag.state].meaning);
@@ -23,17 +24,20 @@ function heading(flag) {
     link(flag.vehicle, addressOf("vehicle", {name: flag.vehicle})), `flag ${flag.serial}`, when(flag.t),
     flag.make !== "default" && matching(flag.make), matching(flag.segment ?? flag.region)
   ];
-  return html("div", {}, html("div", {class: "bar"}, html("h2", {class: "grow"}, titleOf(flag)), statePill(flag)),
+  return html("div", {},
+    html("div", {class: "bar"}, html("h2", {class: "grow"}, titleOf(flag)), statePill(flag)),
     html("span", {class: "muted"}, ...parts.filter(Boolean).flatMap((part) => [" · ", part]).slice(1)));
 }
 
 /** Clearing takes all of a vehicle's flags, so it is offered on the latest. */
 function offerOn(flag, flags) {
-  const open = flags.filter((other) => other.vehicle === flag.vehicle && other.open).sort((a, b) => b.serial - a.serial);
+  const open =
+    flags.filter((other) => other.vehicle === flag.vehicle && other.open).sort((a, b) => b.serial - a.serial);
   const later = flag.open && open[0]?.serial > flag.serial ? open[0] : null;
   const earlier = open.filter(({serial}) => serial < flag.serial).map(({id}) => id);
   const cleared = flag.open && !later ? [flag.id, ...earlier] : [];
-  const remark = later ? ["To clear it, review the later flag ", link(later.id, addressOf("flag", {id: later.id})), "."]
+  const remark = later
+    ? ["To clear it, review the later flag ", link(later.id, addressOf("flag", {id: later.id})), "."]
     : cleared.length > 1 ? [`Clearing it also clears ${earlier.join(", ")}.`]
                          : [];
   return {offer: {...offerFor([flag]), cleared}, remark};
@@ -92,11 +96,6 @@ export function evidenceView(id, {queue, map, reload}) {
       html("div", {class: "foot"}, remarks, form.element)),
     refresh,
     leave: () => form.dismissOutcome(),
-    keys: {
-      j: () => step(1),
-      k: () => step(-1),
-      r: () => form.element.querySelector("textarea").focus(),
-      Escape: () => location.assign(listAddress)
-    },
+    keys: {j: () => step(1), k: () => step(-1), Escape: () => location.assign(listAddress)},
   };
 }

@@ -1,6 +1,6 @@
 // The panel's list of flags. It is made once, and so keeps its search, its choice and its place.
 import {get, request} from "./api.js";
-import {DecisionForm, offerFor} from "./decision_form.js";
+import {DecisionForm, isUndecided, offerFor} from "./decision_form.js";
 import {button, choices, count, counted, html, link, press, problem, update} from "./dom.js";
 import {FILTERS, GROUPINGS} from "./flag_queue.js";
 import {flagLink} from "./flag_words.js";
@@ -9,8 +9,11 @@ import {addressOf} from "./routes.js";
 // Rows are drawn this many at a time, since thousands would make each refresh slow.
 const PAGE = 200;
 
+const groupingName = (by) => (by ? `By ${by}` : "Not grouped");
+
 function checkbox(label, ids, onChange) {
-  const box = html("input", {type: "checkbox", "aria-label": label, onchange: () => onChange(box.ids, box.checked)});
+  const box =
+    html("input", {type: "checkbox", "aria-label": label, onchange: () => onChange(box.ids, box.checked)});
   return Object.assign(box, {ids});
 }
 
@@ -30,15 +33,17 @@ export class FlagList {
     oninput: () => this.#ask({search: this.#search.value})
   });
   #filters = choices(Object.keys(FILTERS), "Open", (show) => this.#ask({show}));
-  #grouping = html("select", {"aria-label": "Group by", onchange: () => this.#ask({by: this.#grouping.value})},
-    ...Object.keys(GROUPINGS).map((by) => html("option", {value: by}, by ? `By ${by}` : "Not grouped")));
+  #grouping =
+    html("select", {"aria-label": "Group by", onchange: () => this.#ask({by: this.#grouping.value})},
+      ...Object.keys(GROUPINGS).map((by) => html("option", {value: by}, groupingName(by))));
   #all = checkbox("Choose all", [], (ids, on) => this.#choose(ids, on));
   #total = html("span", {class: "muted"});
   #news = button("", () => this.#rearrange(), {id: "news"});
   #vehicles = html("div", {class: "pad"});
   #list = html("div");
   #body = html("div", {class: "body"}, this.#list, this.#vehicles,
-    html("p", {class: "pad muted key"}, "Keys: j and k move, Enter opens, x chooses, / searches, r shows new flags, Esc goes back."));
+    html("p", {class: "pad muted key"},
+      "Keys: j and k move, Enter opens, x chooses, / searches, r shows new flags, Esc goes back."));
   #notes = html("div", {class: "stack"});
   #exported = html("div");
   #form;
@@ -54,7 +59,8 @@ export class FlagList {
     this.element = html("div", {class: "view"},
       html("div", {class: "pad"},
         html("div", {class: "bar"}, this.#search, html("div", {class: "switch"}, ...this.#filters)),
-        html("div", {class: "bar"}, this.#all, this.#total, html("span", {class: "grow"}, this.#news), this.#grouping,
+        html("div", {class: "bar"}, this.#all, this.#total, html("span", {class: "grow"}, this.#news),
+          this.#grouping,
           button("Export", () => this.#export(), {title: "Download the audit trail as CSV"}))),
       this.#body, html("div", {class: "foot"}, this.#notes, this.#exported, this.#form.element));
   }
@@ -144,8 +150,9 @@ export class FlagList {
       const address = URL.createObjectURL(await response.blob());
       html("a", {href: address, download: `harborline-audit${silent ? "-incomplete" : ""}.csv`}).click();
       URL.revokeObjectURL(address);
-      this.#exported.replaceChildren(
-        silent ? problem(`That export is incomplete, and its first rows say so. No answer from ${silent}`) : "");
+      this.#exported.replaceChildren(silent
+          ? problem(`That export is incomplete, and its first rows say so. No answer from ${silent}`)
+          : "");
     } catch (error) {
       this.#exported.replaceChildren(problem(error.message));
     }
@@ -158,11 +165,12 @@ export class FlagList {
     for (const [id, row] of this.#rows) {
       const flag = flags.get(id);
       row.className = `row ${flag.state}${id === current ? " current" : ""}`;
-      update(row.lastChild, ...flagLink(flag).children);
+      if (row.flag !== flag) update(row.lastChild, ...flagLink(flag).children);
+      row.flag = flag;
     }
     this.#all.ids = ids;
     for (const box of this.element.querySelectorAll("[type=checkbox]")) {
-      const open = box.ids.filter((id) => flags.get(id).open);
+      const open = box.ids.filter((id) => isUndecided(flags.get(id)));
       const ticked = open.filter((id) => chosen.has(id)).length;
       box.disabled = open.length === 0;
       box.checked = ticked > 0 && ticked === open.length;
@@ -180,15 +188,18 @@ export class FlagList {
     const {groups, flags, ids, query} = this.#queue;
     this.#drawn = {groups, limit: this.#limit};
     const choose = (some, on) => this.#choose(some, on);
-    this.#rows = new Map(ids.slice(0, this.#limit).map((id) => [id,
-      html("div", {onfocusin: () => (this.#queue.current = id)}, checkbox(`Choose ${id}`, [id], choose),
-        flagLink(flags.get(id)))]));
-    const heading = (group) => html("label", {class: "heading bar"}, checkbox(`Choose ${group.name}`, group.ids, choose),
-      html("b", {class: "grow"}, group.name),
-      html("span", {class: "muted"}, `${counted(group.ids.length, "flag")} of ${
-        counted(new Set(group.ids.map((id) => flags.get(id).vehicle)).size, "vehicle")}`));
-    const parts = groups.filter((group) => this.#rows.has(group.ids[0]))
-                    .flatMap((group) => [query.by && heading(group), ...group.ids.map((id) => this.#rows.get(id))]);
+    this.#rows = new Map(ids.slice(0, this.#limit)
+                           .map((id) => [id,
+                                  html("div", {onfocusin: () => (this.#queue.current = id)},
+                                    checkbox(`Choose ${id}`, [id], choose), flagLink(flags.get(id)))]));
+    const heading = (group) => html("label", {class: "heading bar"},
+      checkbox(`Choose ${group.name}`, group.ids, choose), html("b", {class: "grow"}, group.name),
+      html("span", {class: "muted"},
+        `${counted(group.ids.length, "flag")} of ${
+          counted(new Set(group.ids.map((id) => flags.get(id).vehicle)).size, "vehicle")}`));
+    const parts =
+      groups.filter((group) => this.#rows.has(group.ids[0]))
+        .flatMap((group) => [query.by && heading(group), ...group.ids.map((id) => this.#rows.get(id))]);
     const showMore = () => {
       this.#limit += PAGE;
       this.#draw();
@@ -213,7 +224,10 @@ export class FlagList {
     const {silent_regions: silent, unlisted} = this.#state.ledger;
     const note = (text) => html("p", {class: "caution"}, text);
     update(this.#notes,
-      ...(silent.length > 0 ? [note(`This list may be incomplete. No answer from ${silent.join(", ")}.`)] : []),
-      ...(unlisted > 0 ? [note(`${counted(unlisted, "older flag")} not shown. "harborline flags list" has all.`)] : []));
+      ...(
+        silent.length > 0 ? [note(`This list may be incomplete. No answer from ${silent.join(", ")}.`)] : []),
+      ...(unlisted > 0
+          ? [note(`${counted(unlisted, "older flag")} not shown. "harborline flags list" has all.`)]
+          : []));
   }
 }

@@ -17,6 +17,8 @@ const rankOf = (flag) => (flag.open ? Object.keys(STATES).indexOf(flag.state) : 
 const byNeed = (a, b) => (rankOf(a) === rankOf(b) ? b.t - a.t : rankOf(a) - rankOf(b));
 const heldIn = (flags) => flags.filter(FILTERS.Held).length;
 const plain = (text) => text.normalize().toLowerCase();
+const searchTextOf = (flag) =>
+  plain([flag.id, flag.make, flag.group, flag.segment, flag.region, titleOf(flag)].join(" "));
 
 export class FlagQueue {
   query = {search: "", show: "Open", by: ""};
@@ -28,6 +30,7 @@ export class FlagQueue {
   chosen = new Set();
   /** The id of the flag that was last opened, or reached by keyboard. */
   current = null;
+  #heard = [];
 
   get ids() {
     return this.groups.flatMap(({ids}) => ids);
@@ -35,6 +38,7 @@ export class FlagQueue {
 
   /** @param {object[]} flags */
   hear(flags) {
+    this.#heard = flags.map((flag) => ({flag, text: searchTextOf(flag)}));
     this.#followNames(flags);
     const listed = this.ids.map((id) => [id, this.flags.get(id)]);
     this.flags = new Map([...listed, ...flags.map((flag) => [flag.id, flag])]);
@@ -43,7 +47,11 @@ export class FlagQueue {
 
   /** @param {object} query What is left out has its default. */
   ask({search = "", show, by}) {
-    const query = {search, show: Object.hasOwn(FILTERS, show) ? show : "Open", by: Object.hasOwn(GROUPINGS, by) ? by : ""};
+    const query = {
+      search,
+      show: Object.hasOwn(FILTERS, show) ? show : "Open",
+      by: Object.hasOwn(GROUPINGS, by) ? by : ""
+    };
     if (JSON.stringify(query) === JSON.stringify(this.query)) return;
     this.query = query;
     this.arrange();
@@ -82,9 +90,8 @@ export class FlagQueue {
 
   #matches() {
     const words = plain(this.query.search).split(/\s+/);
-    return [...this.flags.values()].filter((flag) => {
-      const text = plain([flag.id, flag.make, flag.group, flag.segment, flag.region, titleOf(flag)].join(" "));
-      return FILTERS[this.query.show](flag) && words.every((word) => text.includes(word));
-    });
+    return this.#heard
+      .filter(({flag, text}) => FILTERS[this.query.show](flag) && words.every((word) => text.includes(word)))
+      .map(({flag}) => flag);
   }
 }

@@ -7,7 +7,8 @@ export const STATES = {
   held: {label: "Held", tone: "suspect", meaning: "It stays until an operator clears it."},
   open: {label: "Open", tone: "caution", meaning: "Ten minutes of witnessed agreement will work it off."},
   confirmed: {label: "Confirmed", tone: "bad", meaning: "It stays until an operator clears it."},
-  worked_off: {label: "Worked off", tone: "muted", meaning: "The vehicle has since agreed with its witnesses."},
+  worked_off:
+    {label: "Worked off", tone: "muted", meaning: "The vehicle has since agreed with its witnesses."},
   cleared: {label: "Cleared", tone: "muted", meaning: ""},
 };
 
@@ -21,9 +22,8 @@ export const statePill = (flag) => pill(STATES[flag.state].label, STATES[flag.st
 export const flagLink = (flag) => html("a", {class: "flag grow", href: addressOf("flag", {id: flag.id})},
   html("span", {class: "bar"}, html("b", {class: "grow"}, titleOf(flag)),
     html("span", {class: "muted"}, when(flag.t)), statePill(flag)),
-  html("span", {class: "muted"},
-    [flag.id, flag.make !== "default" && flag.make, flag.segment ?? "off the map", flag.region]
-      .filter(Boolean)
-      .join(" · ")));
+  html("span", {class: "muted"}, [
+    flag.id, flag.make !== "default" && flag.make, flag.segment ?? "off the map", flag.region
+  ].filter(Boolean).join(" · ")));
 
 export const flagRow = (flag) => html("div", {class: `row ${flag.state}`}, flagLink(flag));

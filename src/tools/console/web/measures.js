@@ -3,7 +3,8 @@
 /** @typedef {{label: string, tone: string, holds: (region: object) => boolean}} Band */
 
 const state = (health, label, tone) => ({label, tone, holds: (region) => region.health === health});
-const under = (field, limit, label, tone) => ({label, tone, holds: (region) => region[field] !== null && region[field] < limit});
+const under = (field, limit, label, tone) =>
+  ({label, tone, holds: (region) => region[field] !== null && region[field] < limit});
 const UNKNOWN = {
   label: "Unknown",
   tone: "text",

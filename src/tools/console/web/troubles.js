@@ -15,7 +15,8 @@ function trouble(tone, title, links) {
 
 /** @returns {HTMLElement[]} */
 export function troubles({regions, nodes}) {
-  const regionsThat = (holds) => regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
+  const regionsThat = (holds) =>
+    regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
   const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
   return [
     ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),

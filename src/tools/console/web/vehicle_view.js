@@ -46,7 +46,8 @@ export function vehicleView(vehicle, listAddress) {
     update(details, await get("dossier", {vehicle}).then(dossierFacts, (error) => problem(error.message)));
     asking = false;
   };
-  const head = html("div", {class: "bar"}, backButton(listAddress), html("h2", {class: "grow"}, `Vehicle ${vehicle}`));
+  const head =
+    html("div", {class: "bar"}, backButton(listAddress), html("h2", {class: "grow"}, `Vehicle ${vehicle}`));
   return {
     element: html("div", {class: "body"}, html("div", {class: "pad"}, head, details), list),
     refresh,
