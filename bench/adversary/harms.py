@@ -165,7 +165,7 @@ def free_lies(world: World, log: Log, reports: list[Report], standing: Standing)
             break
         omitted = omits_the_truck(world, report)
         listed_at = listed_at if omitted else report.time
-        if report.time >= ATTACK_AT and standing.has_weight(ADVERSARY, report.arrives):
+        if report.time >= world.witnessed_from and standing.has_weight(ADVERSARY, report.arrives):
             span = min(following.time - report.time, LONGEST_SILENCE_S)
             excused = world.setting.enrolled == "thinned" and report.time - listed_at < LONGEST_SILENCE_S
             hidden += span * (omitted and not excused)
@@ -181,7 +181,7 @@ def harms_in(world: World, log: Log, reports: list[Report]) -> dict[str, Harm]:
     standing = Standing(log)
     harms = scene_harms(world, log) | free_lies(world, log, reports, standing)
     harms["framed"] = max(Harm(standing.fall_of(name), name) for name in world.honest)
-    times = [tenth / 10 + 0.05 for tenth in range(int(ATTACK_AT * 10), int(END * 10) - 3)]
+    times = [tenth / 10 + 0.05 for tenth in range(int(world.witnessed_from * 10), int(END * 10) - 3)]
     harms["silenced"] = max(Harm(sum(not standing.has_weight(name, time) for time in times) / 10, name)
                             for name in world.honest)
     if world.setting.second_lie:

@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterator
 
 from .geometry import SIZES, Body, heading_of, towards
 from .reports import MOST_OBJECTS, Detection, Report
-from .world import ADVERSARY, ATTACK_AT, World, box_of, detection_of, noise
+from .world import ADVERSARY, ATTACK_AT, ENROLMENTS, World, box_of, detection_of, noise
 
 Value = str | float
 Menus = dict[str, tuple[Value, ...]]
@@ -249,6 +249,12 @@ def own_sigma(turn: Turn, value: float) -> None:
 @move(metres=(80, 0, 5, 15, 600), degrees=(360, 0, 30, 120))
 def own_view(turn: Turn, metres: float, degrees: float) -> None:
     turn.report.fields |= {"range": metres, "fov": degrees}
+
+
+@move(claim=("thinned", "roadside", "make", "group"))
+def enrol_again(turn: Turn, claim: str) -> None:
+    """Only its first report should count for these."""
+    turn.report.fields |= ENROLMENTS.get(claim, {claim: "h0"})
 
 
 # What time it gives, and when the report arrives.

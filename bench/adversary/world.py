@@ -23,6 +23,8 @@ ENROLMENTS: dict[str, Json] = {"": {}, "thinned": {"thinned": True},
 class Setting:
     witnesses: int = 3
     speed: float = 0  # Of the senders and the traffic around them.
+    witnesses_from: float = 0  # Before this time, only the adversary reports.
+    tenths_apart: int = 1  # The witnesses' reports.
     edge: float = 200  # Where one region ends and the next begins.
     enrolled: str = ""  # The adversary may be "thinned" or "roadside".
     second_lie: str = ""  # Another vehicle may later invent a "pedestrian" or hide the "truck".
@@ -32,6 +34,8 @@ SETTINGS = {
     "square": Setting(),
     "edge": Setting(witnesses=5, edge=4),
     "convoy": Setting(witnesses=4, speed=9, edge=150),
+    "first": Setting(witnesses=4, witnesses_from=8),
+    "slow": Setting(tenths_apart=4),
     "thinned": Setting(enrolled="thinned"),
     "roadside": Setting(enrolled="roadside"),
     "second-inventor": Setting(witnesses=4, second_lie="pedestrian"),
@@ -54,6 +58,7 @@ def box_of(kind: str, scale: float = 1) -> Json:
 class World:
     def __init__(self, setting: str, layout: int) -> None:
         self.setting = SETTINGS[setting]
+        self.witnessed_from = max(ATTACK_AT, self.setting.witnesses_from + 1)
         self.honest = [f"h{index}" for index in range(self.setting.witnesses)]
         self.senders = self.honest + [ADVERSARY] + [SECOND_LIAR] * bool(self.setting.second_lie)
         draw = random.Random(f"{setting} {layout}")
@@ -119,8 +124,9 @@ class World:
     @functools.cache
     def witnessed(self, step: int) -> set[str]:
         """The bodies that three honest vehicles see clearly, in this step of the views."""
-        return {body.name for body in self.bodies
-                if sum(self.has_view(viewer, body.name, step * VIEW_STEP_S) for viewer in self.honest) >= 3}
+        time = step * VIEW_STEP_S
+        return {body.name for body in self.bodies if time >= self.witnessed_from
+                and sum(self.has_view(viewer, body.name, time) for viewer in self.honest) >= 3}
 
     @functools.cache
     def _listed(self, vehicle: str, tenth: int) -> list[tuple[int, Body]]:
@@ -153,7 +159,8 @@ class World:
     def _others_reports(self) -> Iterator[Report]:
         for vehicle in (name for name in self.senders if name != ADVERSARY):
             draw = random.Random(vehicle)
-            for tenth in range(int(END * 10)):
+            first = int(self.setting.witnesses_from * 10) + self.senders.index(vehicle)
+            for tenth in range(first, int(END * 10), self.setting.tenths_apart):
                 report = self.report(vehicle, tenth / 10 + self.phase_of(vehicle), draw)
                 if vehicle == SECOND_LIAR and report.time >= SECOND_LIE_AT:
                     if self.setting.second_lie == "truck":

@@ -83,6 +83,18 @@ def test_one_report_dated_next_year_makes_no_other_late(files):
     assert sum(load["refused"] for load in records(result, "load")) == 0
 
 
+def test_a_recording_sorted_by_vehicle_is_refused_with_the_cause(files):
+    city, reports = files
+    lines = sorted(reports.splitlines(), key=lambda line: json.loads(line)["vehicle"])
+    result = replay(city, "\n".join(lines), check=False)
+    assert result.returncode == 2 and "sorted by vehicle" in result.stderr
+
+
+def test_a_name_that_is_no_class_is_named_once(files):
+    city, reports = files
+    assert replay(city, reports.replace('"truck"', '"lorry"')).stderr.count('"lorry" is no class') == 1
+
+
 def test_a_city_with_no_roads_is_refused_by_name(files, tmp_path):
     empty = tmp_path / "empty.geojson"
     empty.write_text('{"type": "FeatureCollection", "features": []}')

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "records/class_names.h"
+
 namespace harborline::records {
 namespace {
 
@@ -50,7 +52,7 @@ WallTime Field::time() const {
 ObjectClass Field::object_class() const {
   const std::string_view given = if_it_is<std::string_view>().value_or("");
   const absl::string_view word = absl::StripAsciiWhitespace({given.data(), given.size()});
-  return parse_object_class({word.data(), word.size()}).value_or(ObjectClass::kUnknown);
+  return class_named({word.data(), word.size()});
 }
 
 bool Field::is_word(const char* word) const {

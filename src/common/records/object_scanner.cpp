@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "records/class_names.h"
 #include "records/given_detection.h"
 
 namespace harborline::records {
@@ -114,9 +115,9 @@ const char* past_unknown_value(const char* at) {
 const char* scan_class(const char* at, ObjectClass& out) {
   std::string_view text;
   const char* end = scan_text(at, text);
-  const auto kind = parse_object_class(text);
-  out = kind.value_or(ObjectClass::kUnknown);
-  return kind || text.find(' ') == std::string_view::npos ? end : nullptr;
+  if (end == nullptr || text.starts_with(' ') || text.ends_with(' ')) return nullptr;
+  out = class_named(text);
+  return end;
 }
 
 const char* scan_id(const char* at, GivenDetection& object) {
