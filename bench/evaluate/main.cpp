@@ -77,6 +77,8 @@ void add_sizes(CLI::App& app, Sizes& sizes) {
   app.add_option("--thinned", sizes.thinned_share, "The share of senders that thin their lists")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--slow", sizes.slow_share, "The share that send at 1 to 5 Hz")->check(CLI::Range(0.0, 1.0));
+  app.add_option("--roadside", sizes.roadside, "Roadside sensors in each recording")
+      ->check(CLI::Range(0, 5000));
   app.add_option("--kitti", sizes.kitti, "A checkout of AB3DMOT, for real errors")
       ->check(CLI::ExistingDirectory);
   app.add_option("--fit-sequences", sizes.fit_sequences, "Its sequences to calibrate on")->delimiter(',');

@@ -67,6 +67,7 @@ Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
       order.settings.insert(order.settings.end(), sizes.settings.begin(), sizes.settings.end());
     order.thinned_share = sizes.thinned_share;
     order.slow_share = sizes.slow_share;
+    order.roadside = sizes.roadside;
     order.true_objects = false;
     return order;
   };

@@ -17,6 +17,7 @@ struct Sizes {
   std::vector<std::string> settings;  // Lines of TOML for the simulator.
   float thinned_share = 0;
   float slow_share = 0;
+  int roadside = 0;
   std::filesystem::path kitti;  // A checkout of AB3DMOT. With none, there are no cells of real errors.
   std::vector<int> fit_sequences{0, 2, 4, 6, 8, 10, 12, 14, 16, 17, 18, 20};
   std::vector<int> test_sequences{1, 3, 5, 7, 9, 11, 13, 15, 19};

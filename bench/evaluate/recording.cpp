@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "city/city_file.h"
+#include "evaluate/roadside.h"
 #include "evaluate/senders.h"
 #include "flatland/world.h"
 #include "holdout/world.h"
@@ -50,6 +51,7 @@ sim::Scenario scenario_for(const Order& order) {
   for (std::size_t index = 0; index < scenario.makes.size(); ++index)
     scenario.makes[index].seed = sim::Random(order.make_seed, sim::Stream::kMake, index).bits();
   if (order.research) scenario.sensors.best_grade = scenario.sensors.worst_grade = 1;
+  if (order.roadside > 0) scenario.roadside.count = order.roadside;
   scenario.liars.clear();
   cast_liars(order, scenario);
   return scenario;
@@ -95,11 +97,14 @@ Plan plain_plan_for(const Order& order) {
 template <class World>
 class Generated final : public Recording {
  public:
-  Generated(const Order& order, const auto& plan) : world_(plan), senders_(order) {}
+  Generated(const Order& order, const auto& plan) : world_(plan), senders_(order) {
+    if (order.roadside > 0 && order.source != Source::kSimulator) roadside_.emplace(order, world_.city());
+  }
 
   const City& city() const override { return world_.city(); }
   bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) override {
     if (!world_.advance(truth, reports)) return false;
+    if (roadside_) roadside_->apply(truth, reports);
     senders_.apply(city().plane(), truth, reports);
     return true;
   }
@@ -116,6 +121,7 @@ class Generated final : public Recording {
   static constexpr bool kExplains = requires(World world) { world.describe(); };
 
   World world_;
+  std::optional<Roadside> roadside_;
   Senders senders_;
 };
 
@@ -125,7 +131,7 @@ std::string Order::key() const {
   const std::string all = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", raw(source), research, seed,
                                       make_seed, duration_s, fmt::join(scripts, ","), liar_share, scenario,
                                       fmt::join(settings, "\n"), thinned_share, slow_share, true_objects);
-  return fmt::format("{}-{:016x}", seed, std::hash<std::string>{}(all));
+  return fmt::format("{}-{:016x}", seed, std::hash<std::string>{}(all) + roadside);
 }
 
 std::unique_ptr<Recording> make_recording(const Order& order) {

@@ -26,6 +26,7 @@ struct Order {
   std::vector<std::string> settings;
   float thinned_share = 0;   // Of the senders, like the next.
   float slow_share = 0;      // They send at 1 to 5 Hz.
+  int roadside = 0;          // Fixed sensors.
   bool true_objects = true;  // False lets a generator leave them out of the truth.
 
   // A file name that no other order has.

@@ -65,6 +65,34 @@ TEST_F(Cached, ARecordingThatWasNotPlayedToItsEndIsNotKept) {
   EXPECT_TRUE(std::filesystem::is_empty(cache.folder));
 }
 
+TEST(Generators, EachCanHaveRoadsideThinnedAndSlowSenders) {
+  for (const Source source : {Source::kSimulator, Source::kFlatland, Source::kRaycast, Source::kValidation}) {
+    const auto recording = make_recording({.source = source,
+                                           .seed = 1,
+                                           .duration_s = 1.5,
+                                           .thinned_share = 0.3F,
+                                           .slow_share = 0.3F,
+                                           .roadside = 5});
+    std::map<std::string, int> sent;
+    std::set<std::string> roadside_that_see;
+    int thinned = 0;
+    TruthFrame truth;
+    for (std::vector<RecordedReport> reports; recording->advance(truth, reports);) {
+      EXPECT_TRUE(std::ranges::is_sorted(reports, {}, &RecordedReport::arrives));
+      for (const RecordedReport& recorded : reports) {
+        ++sent[recorded.vehicle];
+        thinned += recorded.thinned ? 1 : 0;
+        if (recorded.station == Station::kRoadside && !recorded.report.objects.empty())
+          roadside_that_see.insert(recorded.vehicle);
+      }
+    }
+    EXPECT_GE(roadside_that_see.size(), 4) << raw(source);
+    EXPECT_GT(thinned, 0);
+    EXPECT_GT(std::ranges::count_if(sent, [](const auto& sender) { return sender.second <= 8; }),
+              sent.size() / 8);
+  }
+}
+
 TEST(Programme, NoCellIsMeasuredOnTheTrafficThatItWasCalibratedOn) {
   for (const Cell& cell : programme({})) {
     for (const evaluate::Run& run : cell.drives) {

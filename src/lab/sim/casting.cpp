@@ -50,6 +50,23 @@ std::vector<Ring> cast_liars(const std::vector<LiarSpec>& specs, const Snapshot&
   return rings;
 }
 
+std::vector<Body> roadside_posts(const RoadsideSpec& spec, const Snapshot& snapshot, std::uint64_t seed) {
+  std::vector<Vec2> places;
+  for (const Body& body : snapshot.bodies())
+    if (body.kind == ObjectClass::kPedestrian) places.push_back(body.position);
+  if (std::ssize(places) < spec.count)
+    throw Error("roadside sensors stand where pedestrians start, and there are only {}", places.size());
+  Random(seed, Stream::kRoadside).shuffle(places);
+  std::vector<Body> posts(spec.count);
+  for (BodyId index = 0; index < posts.size(); ++index) {
+    posts[index] = {.position = places[index],
+                    .size = {0.3F, 0.3F, spec.height_m},
+                    .id = kFirstRoadside + index,
+                    .connected = true};
+  }
+  return posts;
+}
+
 bool Witnesses::sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target,
                              Sight& sight) const {
   const Rig rig = rig_of(viewer);

@@ -24,6 +24,9 @@ struct Circle {
 std::vector<Ring> cast_liars(const std::vector<LiarSpec>& specs, const Snapshot& snapshot,
                              const std::optional<Circle>& hot_spot, Random random);
 
+// Stands them where pedestrians are, which is the pavement in any traffic. Throws Error if there are too few.
+std::vector<Body> roadside_posts(const RoadsideSpec& spec, const Snapshot& snapshot, std::uint64_t seed);
+
 class Witnesses {
  public:
   explicit Witnesses(const Rigs& rigs) : rigs_(rigs) {}

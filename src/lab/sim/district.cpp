@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/contains.h"
-#include "base/error.h"
 #include "sim/floating_cars.h"
 #include "sim/grid_city.h"
 
@@ -79,19 +78,8 @@ void District::cast() {
   }
 }
 
-// Where pedestrians stand at the start is the pavement, in a trace as in a grid.
 void District::place_roadside(std::vector<TrueVehicle>& joined) {
-  std::vector<Vec2> places;
-  for (const Body& body : snapshot_.bodies())
-    if (body.kind == ObjectClass::kPedestrian) places.push_back(body.position);
-  if (std::ssize(places) < scenario_.roadside.count)
-    throw Error("roadside sensors stand where pedestrians start, and there are only {}", places.size());
-  Random(seed_, Stream::kRoadside).shuffle(places);
-  for (int index = 0; index < scenario_.roadside.count; ++index) {
-    const Body post{.position = places[index],
-                    .size = {0.3F, 0.3F, scenario_.roadside.height_m},
-                    .id = kFirstRoadside + index,
-                    .connected = true};
+  for (const Body& post : roadside_posts(scenario_.roadside, snapshot_, seed_)) {
     witnesses_.add_roadside(post);
     if (!owns(post.id)) continue;
     const Rig rig = rigs_.of_roadside(post.id);
