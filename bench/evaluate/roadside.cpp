@@ -34,10 +34,11 @@ void Roadside::apply(TruthFrame& truth, std::vector<RecordedReport>& reports) {
     sensor.step(moment, city_.plane(), witnesses_, false, workspace_);
     std::ranges::move(sensor.reports(), std::back_inserter(in_flight_));
   }
-  const auto arrived = std::ranges::stable_partition(
-      in_flight_, [&](const RecordedReport& report) { return report.arrives >= truth.time + kTruthStep; });
-  std::ranges::move(arrived, std::back_inserter(reports));
-  in_flight_.erase(arrived.begin(), arrived.end());
+  const auto arrived = std::stable_partition(
+      in_flight_.begin(), in_flight_.end(),
+      [&](const RecordedReport& report) { return report.arrives >= truth.time + kTruthStep; });
+  std::move(arrived, in_flight_.end(), std::back_inserter(reports));
+  in_flight_.erase(arrived, in_flight_.end());
   std::ranges::stable_sort(reports, {}, &RecordedReport::arrives);
 }
 
