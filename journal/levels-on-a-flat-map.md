@@ -14,6 +14,3 @@ sender), and a short bridge over no road counts as the ground. A tunnel gets sid
 each other.
 
 Imported files keep barriers and ways outside `features`, because other programs take every line there for a segment.
-
-A recording sorted by vehicle is refused and not sorted. Without `arrives`, the file's order is the only record of arrival, so
-sorting by `t` would hide a slow clock, and a pipe can't be sorted as it is played.

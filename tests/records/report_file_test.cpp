@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -68,30 +69,32 @@ std::string two_vehicles(bool is_sorted_by_vehicle, double seconds_behind) {
   return text;
 }
 
-std::size_t reports_in(std::string_view text) {
+std::vector<WallTime> arrivals_in(std::string_view text) {
   ReportReader reader(file_with(text));
   BrokenLines broken;
-  std::size_t count = 0;
-  for (RecordedReport recorded; reader.next(recorded, broken);) ++count;
-  return count;
+  std::vector<WallTime> arrivals;
+  for (RecordedReport recorded; reader.next(recorded, broken);) arrivals.push_back(recorded.arrives);
+  return arrivals;
 }
 
-TEST(Reports, ARecordingSortedByVehicleIsRefusedWithTheCure) {
-  EXPECT_THAT(error_of([] { reports_in(two_vehicles(true, 0)); }),
-              testing::ContainsRegex(":31: .*sorted by vehicle.*jq"));
-  EXPECT_THAT(error_of([] { reports_in(two_vehicles(false, 0) + two_vehicles(false, 0)); }),
-              HasSubstr(":71: "));
+TEST(Reports, AFileSortedByVehicleOrJoinedIsReadInOrderOfArrival) {
+  const std::string untidy =
+      "\xEF\xBB\xBF\r\n" + absl::StrReplaceAll(two_vehicles(true, 0), {{"\n", "\r\n\n"}}) + "{";
+  EXPECT_EQ(arrivals_in(untidy), arrivals_in(two_vehicles(false, 0)));
+  const std::vector<WallTime> joined = arrivals_in(two_vehicles(false, 0) + two_vehicles(false, 0));
+  EXPECT_EQ(joined.size(), 140);
+  EXPECT_TRUE(std::ranges::is_sorted(joined));
 }
 
 TEST(Reports, AWrongClockIsNoDisorder) {
-  EXPECT_EQ(reports_in(two_vehicles(false, 18)), 70);
-  EXPECT_EQ(reports_in(two_vehicles(false, -18)), 70);
+  EXPECT_EQ(arrivals_in(two_vehicles(false, 18)).at(1), WallTime{1799149982s});
+  EXPECT_EQ(arrivals_in(two_vehicles(false, -18)).at(1), WallTime{1799150018s});
 }
 
 TEST(Reports, Utf16IsRefusedByName) {
   using namespace std::string_view_literals;
   for (const std::string_view text : {"\xFF\xFE{\0}\0\n\0"sv, "{\0}\0\n\0"sv, "\xFE\xFF\0{\0}\0\n"sv})
-    EXPECT_THAT(error_of([&] { reports_in(text); }), HasSubstr("it is UTF-16"));
+    EXPECT_THAT(error_of([&] { arrivals_in(text); }), HasSubstr("it is UTF-16"));
 }
 
 TEST(Reports, EtsisUnknownHeadingIsNoHeading) {

@@ -7,13 +7,11 @@
 namespace harborline::records {
 namespace {
 
-// Several writers of one file may disorder it by this much.
-constexpr Duration kSlack = 500ms;
 constexpr int kLeastReports = 5;
 
 }  // namespace
 
-void ArrivalOrder::check(const RecordedReport& recorded, std::uint64_t line) {
+bool ArrivalOrder::goes_back(const RecordedReport& recorded, std::uint64_t line) {
   const WallTime arrives = recorded.arrives;
   const auto [own, is_new] = latest_.try_emplace(recorded.vehicle, arrives);
   // A vehicle with a slow clock is always behind, and its own times go on rising.
@@ -21,9 +19,16 @@ void ArrivalOrder::check(const RecordedReport& recorded, std::uint64_t line) {
   own->second = arrives;
   front_ = std::max(front_, std::min(arrives, std::exchange(previous_, arrives)));
 
-  if (arrives >= front_ - kSlack) return setback_.reset();
-  if (!setback_ && starts_afresh) setback_ = Setback{line, arrives};
-  if (!setback_ || ++setback_->reports < kLeastReports || abs(arrives - setback_->arrives) < kSlack) return;
+  if (arrives >= front_ - kSlack) {
+    setback_.reset();
+  } else if (!setback_ && starts_afresh) {
+    setback_ = Setback{line, arrives};
+  }
+  return setback_ && ++setback_->reports >= kLeastReports && abs(arrives - setback_->arrives) >= kSlack;
+}
+
+void ArrivalOrder::check(const RecordedReport& recorded, std::uint64_t line) {
+  if (!goes_back(recorded, line) || !setback_) return;
   throw Error(
       "{}:{}: the recording goes back {:.1f} s here, as if sorted by vehicle or joined from several files. "
       "Sort it in order of arrival: jq -sc 'sort_by(.arrives // .t)[]'",

@@ -10,10 +10,14 @@ namespace harborline::records {
 // vehicles have wrong clocks. Played as it is, most of the former would be refused as late.
 class ArrivalOrder {
  public:
+  // Several writers of one file may disorder it by this much.
+  static constexpr Duration kSlack = 500ms;
+
   explicit ArrivalOrder(std::string file) : file_(std::move(file)) {}
 
-  // Takes each report in the file's order. Throws Error once the recording has gone back in time and stayed
-  // there.
+  // Takes each report in turn. True once the recording has gone back in time and stayed there.
+  bool goes_back(const RecordedReport& recorded, std::uint64_t line);
+  // The same, but it throws Error.
   void check(const RecordedReport& recorded, std::uint64_t line);
 
  private:

@@ -25,6 +25,7 @@ struct Line {
   std::string_view text;  // Cut short, but still over kMaxLineBytes, if it was too long.
   std::string_view file;  // Lives as long as the reader.
   std::uint64_t number = 0;
+  std::uint64_t offset = 0;  // Of its text in the file.
 
   // "file:number: cause"
   BrokenLine broken(std::string_view cause) const { return BrokenLine("{}:{}: {}", file, number, cause); }

@@ -102,10 +102,13 @@ void parse_report(const Line& line, RecordedReport& out) {
 }
 
 bool ReportReader::next(RecordedReport& out) {
-  const std::optional<Line> line = lines_.next();
-  if (!line) return false;
-  parse_report(*line, out);
-  order_.check(out, line->number);
+  if (next_in_block_ == block_.lines.size()) {
+    next_in_block_ = 0;
+    if (!lines_.next_block(block_)) return false;
+  }
+  const Line& line = block_.lines[next_in_block_++];
+  parse_report(line, out);
+  order_.check(out, line.number);
   return true;
 }
 

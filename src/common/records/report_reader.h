@@ -4,7 +4,7 @@
 #include "model/report.h"
 #include "records/arrival_order.h"
 #include "records/broken_lines.h"
-#include "records/line_reader.h"
+#include "records/recording_lines.h"
 
 namespace harborline::records {
 
@@ -25,8 +25,10 @@ class ReportReader {
   std::uint64_t bytes_read() const { return lines_.bytes_read(); }
 
  private:
-  LineReader lines_;
+  RecordingLines lines_;
   ArrivalOrder order_;
+  LineBlock block_;
+  std::size_t next_in_block_ = 0;
 };
 
 }  // namespace harborline::records

@@ -11,7 +11,7 @@ constexpr int kToleranceSteps = 7;
 constexpr float kLeastVotes = 12;
 // An honest position drifts by less.
 constexpr float kLeastErrorM = 1.5F;
-constexpr float kLeastTurnDeg = 20;
+constexpr int kLeastTurnDeg = 20;
 constexpr float kMovingMps = 4;
 constexpr float kAtRestMps = 1;
 // A neighbour this near, which the sender sees, should see the sender.
@@ -80,7 +80,7 @@ Verdict BodyCheck::reference_point() const {
 
 Verdict BodyCheck::heading_at_rest() const {
   if (turns_deg_.total() < kLeastVotes) return Verdict::unknown();
-  return turns_deg_.near(0, static_cast<int>(2 * kLeastTurnDeg)) >= turns_deg_.total() / 2
+  return turns_deg_.near(0, 2 * kLeastTurnDeg) >= turns_deg_.total() / 2
              ? Verdict::sound()
              : Verdict::faulty(
                    "at a standstill it is not the way that others see it pointing. Send 3601 when it is "

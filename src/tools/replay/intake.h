@@ -6,7 +6,7 @@
 #include "model/report.h"
 #include "records/arrival_order.h"
 #include "records/broken_lines.h"
-#include "records/line_reader.h"
+#include "records/recording_lines.h"
 #include "records/vehicle_names.h"
 #include "replay/crew.h"
 #include "replay/ordered_queue.h"
@@ -36,7 +36,7 @@ class Intake {
   using Piece = std::vector<std::variant<Parsed, std::string>>;
 
   std::mutex reading_;
-  records::LineReader reader_;
+  records::RecordingLines reader_;
   records::ArrivalOrder order_;
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <fstream>
+
+#include "base/time.h"
+#include "records/line_reader.h"
+
+namespace harborline::records {
+
+// The lines of a recording, in order of arrival. A file that is sorted by vehicle, or is several joined end
+// to end, is read through an index, at 32 bytes a line. Anything else, and any pipe, is streamed as it is.
+class RecordingLines {
+ public:
+  // "-" is standard input. Throws Error, as do the reads, if the file can't be read.
+  explicit RecordingLines(const std::filesystem::path& path);
+
+  // As LineReader's. Each line keeps its number in the file.
+  bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
+
+  const std::string& name() const { return stream_.name(); }
+  std::uint64_t bytes_read() const { return stream_.bytes_read() + indexed_bytes_read_; }
+
+ private:
+  struct Entry {
+    WallTime arrives;
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    std::uint64_t number = 0;
+  };
+
+  bool may_go_back(std::uint64_t file_bytes);
+  static std::vector<Entry> index_of(const std::filesystem::path& path);
+
+  LineReader stream_;
+  std::ifstream file_;
+  std::vector<Entry> index_;  // Empty if the file is in order.
+  std::size_t next_ = 0;
+  std::uint64_t indexed_bytes_read_ = 0;
+};
+
+}  // namespace harborline::records
