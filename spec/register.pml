@@ -1,487 +1,518 @@
 /*
- * The fenced register of src/service/replica: commits, takeover, recovery and successive replacements.
+ * The fenced register of src/service/replica: commits, takeover, recovery and changes of membership.
  *
- * Claims: an epoch has at most one leader, a generation has one roster, and once a value has been served no
- * later epoch serves a state without it. One write, the mark, stands for any value.
+ * Claims: an epoch has at most one leader, and once a value has been served no later epoch serves a state
+ * without it. One write, the mark, stands for any value. With WORKING it is working state, which is never
+ * synced, and must outlast any crashes and one power cut.
  *
- * Any replica may stand at any time, so no claim rests on a time-out. A message is lost, delivered at once, or
- * delayed for any time, past restarts too, and then delivered any number of times. A node may restart with
- * its own disk, an old one or a blank one. At most one disk is bad at a time, or else all bad ones are blank.
+ * Any replica may stand at any time, so no claim rests on a time-out. A request and its answer are one step,
+ * but an answer stays counted when its sender restarts, which is what one in flight does. With DELAYED, an
+ * Append also arrives at any later time, any number of times. A node may restart with its own disk, an old one
+ * or a blank one. At most one disk is bad at a time, or else all bad ones are blank.
  *
- * Left out: patches (an Append has the whole state), regions of one or two members, and vouching.
+ * A candidate's second round of Prepares shows that all its promises stood at one moment. Here it wins at that
+ * moment, and a restart strikes out a promise until then.
+ *
+ * Left out: patches (an Append has the whole state), vouching, and the alarm for lost commits.
  */
 
-/* verify: -DEPOCHS=3 */
-/* verify: -DEPOCHS=2 -DRESTARTS=2 */
-/* verify: -DRESTARTS=2 -DBACKUPS=1 */
-/* verify: -DRESTARTS=2 -DDELAYED=Append */
-/* verify: -DRESTARTS=2 -DDELAYED=Ack */
-/* verify: -DRESTARTS=2 -DDELAYED=Prepare */
-/* verify: -DRESTARTS=2 -DDELAYED=Promise */
-/* verify: -DRESTARTS=2 -DDELAYED=Answer */
-/* verify: -DREPLACEMENTS=1 -DRESTARTS=2 */
-/* verify: -DREPLACEMENTS=2 -DRESTARTS=1 */
-/* verify: -DREPLACEMENTS=2 -DEPOCHS=2 */
-/* deep: -DEPOCHS=2 -DRESTARTS=4 */
-/* deep: -DREPLACEMENTS=1 -DRESTARTS=1 -DEPOCHS=2 */
-/* deep: -DREPLACEMENTS=1 -DRESTARTS=1 -DBACKUPS=1 */
-/* deep: -DREPLACEMENTS=1 -DRESTARTS=1 -DDELAYED=Append */
-/* deep: -DREPLACEMENTS=1 -DRESTARTS=1 -DDELAYED=Ack */
-/* deep: -DREPLACEMENTS=1 -DRESTARTS=1 -DDELAYED=Answer */
-/* deep: -DREPLACEMENTS=2 -DRESTARTS=1 -DSECOND_JOINER=4 */
+/* verify: -DEPOCHS=2 */
+/* verify: -DRESTARTS=1 */
+/* verify: -DRESTARTS=2 -DCANDIDATES=3 */
+/* verify: -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=3 */
+/* verify: -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=3 -DWORKING=1 */
+/* verify: -DRESTARTS=1 -DWITNESSES=24 */
+/* verify: -DFIRST=15 -DRESTARTS=2 */
+/* verify: -DFIRST=15 -DRESTARTS=2 -DFAILURES=1 -DCANDIDATES=3 */
+/* verify: -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
+/* verify: -DFIRST=7 -DRESTARTS=2 -DBACKUPS=1 */
+/* verify: -DFIRST=7 -DRESTARTS=2 -DDELAYED=1 */
+/* verify: -DFIRST=7 -DRESTARTS=3 -DEPOCHS=2 -DWORKING=1 */
+/* verify: -DFIRST=7 -DSECOND=15 -DRESTARTS=1 */
+/* verify: -DFIRST=15 -DSECOND=31 -DRESTARTS=1 -DCANDIDATES=2 */
+/* verify: -DFIRST=7 -DSECOND=11 -DTHIRD=7 -DRESTARTS=1 -DCANDIDATES=5 */
+/* deep: -DFIRST=7 -DSECOND=15 -DRESTARTS=2 */
+/* deep: -DFIRST=7 -DSECOND=15 -DTHIRD=31 -DRESTARTS=1 -DCANDIDATES=2 */
+/* deep: -DSECOND=15 -DRESTARTS=1 -DCANDIDATES=18 */
 
-/* safeguard: NO_FENCE */
-/* safeguard: NO_ORDER -DDELAYED=Append */
-/* safeguard: NO_STRICT_EPOCH */
-/* safeguard: NO_ADOPTION */
-/* safeguard: NO_FIRST_COMMIT -DEPOCHS=3 */
-/* safeguard: NO_LEADER_SYNC -DRESTARTS=2 */
-/* safeguard: NO_FOLLOWER_SYNC -DRESTARTS=2 */
-/* safeguard: NO_PROMISE_SYNC -DRESTARTS=2 */
-/* safeguard: NO_RECOVERY -DRESTARTS=1 */
-/* safeguard: NO_HEARING_BOTH -DRESTARTS=1 */
-/* safeguard: NO_RECOVERED_PROMISE -DRESTARTS=1 */
-/* safeguard: NO_BLANK_COUNT -DRESTARTS=2 */
-/* safeguard: NO_ECHO -DRESTARTS=2 -DDELAYED=Answer */
-/* safeguard: NO_TWO_STEPS -DREPLACEMENTS=1 -DRESTARTS=1 */
-/* safeguard: NO_SURVIVORS_ONLY -DREPLACEMENTS=1 -DRESTARTS=1 */
-/* safeguard: NO_ASKING_THE_LEAVER -DREPLACEMENTS=1 -DRESTARTS=1 */
-/* safeguard: NO_ASKING_THE_NEWCOMER -DREPLACEMENTS=1 -DRESTARTS=1 */
-/* safeguard: NO_ADMISSION -DREPLACEMENTS=1 -DRESTARTS=2 */
-/* safeguard: NO_NEW_SEAT -DREPLACEMENTS=2 -DRESTARTS=1 */
-/* safeguard: NO_TOMBSTONE -DREPLACEMENTS=2 -DRESTARTS=1 */
+/* reaches: -DBLACKOUTS=1 -DABSENT=0 */
+/* reaches: -DBLACKOUTS=1 -DABSENT=0 -DFIRST=15 */
 
+/* safeguard: NO_FENCE -DFIRST=7 */
+/* safeguard: NO_ORDER -DFIRST=7 -DDELAYED=1 */
+/* safeguard: NO_STRICT_EPOCH -DFIRST=7 */
+/* safeguard: NO_ADOPTION -DFIRST=7 */
+/* safeguard: NO_FIRST_COMMIT -DFIRST=7 -DEPOCHS=3 */
+/* safeguard: NO_LEADER_SYNC -DFIRST=7 -DRESTARTS=2 */
+/* safeguard: NO_FOLLOWER_SYNC -DFIRST=7 -DRESTARTS=2 */
+/* safeguard: NO_PROMISE_SYNC -DFIRST=7 -DRESTARTS=2 */
+/* safeguard: NO_RECOVERY -DFIRST=7 -DRESTARTS=1 */
+/* safeguard: NO_WIDER_QUORUM -DRESTARTS=1 */
+/* safeguard: NO_BLANK_COUNT -DFIRST=7 -DRESTARTS=2 */
+/* safeguard: NO_PLEDGE_COUNT -DFIRST=7 -DFAILURES=2 -DRESTARTS=1 */
+/* safeguard: NO_CONFIRMATION -DRESTARTS=1 */
+/* safeguard: NO_REVOCATION -DRESTARTS=2 -DCANDIDATES=6 */
+/* safeguard: NO_RECOVERED_COMMITS -DFIRST=15 -DRESTARTS=2 */
+/* safeguard: NO_ADMISSION -DFIRST=7 -DRESTARTS=1 */
+/* safeguard: NO_LIVES -DFIRST=7 -DRESTARTS=2 -DDELAYED=1 */
+/* safeguard: NO_TWO_STEPS -DFIRST=7 -DSECOND=11 */
+/* safeguard: NO_JOINT_QUORUM -DFIRST=7 -DSECOND=11 */
+/* safeguard: NO_TOMBSTONE -DFIRST=7 -DSECOND=11 -DTHIRD=9 -DRESTARTS=1 */
+/* safeguard: NO_HOLDING -DFIRST=7 -DWORKING=1 -DRESTARTS=2 */
+/* safeguard: NO_WORKING_MERGE -DFIRST=7 -DWORKING=1 -DRESTARTS=1 */
+
+#ifndef FIRST
+#define FIRST 31 /* The rosters in turn, as sets of nodes. Node 0 leads epoch 0. */
+#endif
+#ifndef SECOND
+#define SECOND 0
+#endif
+#ifndef THIRD
+#define THIRD 0
+#endif
 #ifndef EPOCHS
-#define EPOCHS 1 /* The highest epoch. Node 0 leads epoch 0. */
+#define EPOCHS 1 /* The highest epoch. */
 #endif
 #ifndef RESTARTS
-#define RESTARTS 0
+#define RESTARTS 0 /* Of single nodes. */
 #endif
-#ifndef REPLACEMENTS
-#define REPLACEMENTS 0 /* Node 3 joins first, and then SECOND_JOINER. */
-#endif
-#ifndef SECOND_JOINER
-#define SECOND_JOINER 2 /* 2 is a founder that returns, and 4 is a stranger. */
-#endif
-#ifndef DELAYED
-#define DELAYED 0 /* The kind of message that may be delayed, one at a time. */
+#ifndef BLACKOUTS
+#define BLACKOUTS 0 /* Restarts of every node at once. */
 #endif
 #ifndef BACKUPS
 #define BACKUPS 0 /* Whether an old disk may date from any moment, and not only from the first. */
 #endif
+#ifndef FAILURES
+#define FAILURES 0 /* Disks that stop taking writes. */
+#endif
+#ifndef DELAYED
+#define DELAYED 0
+#endif
+#ifndef WORKING
+#define WORKING 0
+#endif
+#ifndef WITNESSES
+#define WITNESSES 0 /* Members that store only promises and versions. */
+#endif
+#ifndef CANDIDATES
+#define CANDIDATES 7 /* The nodes that may stand. The others differ from these only in name. */
+#endif
 
-#define NODES (REPLACEMENTS == 0 -> 3 : (REPLACEMENTS == 2 && SECOND_JOINER == 4 -> 5 : 4))
-#define NOBODY 7
+#if (FIRST | SECOND | THIRD) > 31
+#define NODES 6
+#elif (FIRST | SECOND | THIRD) > 15
+#define NODES 5
+#elif (FIRST | SECOND | THIRD) > 7
+#define NODES 4
+#else
+#define NODES 3
+#endif
+#define EVERYONE (FIRST | SECOND | THIRD)
 #define BIT(node) (1 << (node))
-#define SEATED(node, generation) ((roster[generation] & BIT(node)) != 0)
-#ifdef NO_NEW_SEAT
-#define SINCE(node, generation) (node == 3 -> 1 : 0)
-#else
-#define SINCE(node, generation) (generation == 2 && node == SECOND_JOINER -> 2 : (node == 3 -> 1 : 0))
-#endif
-#define SAME_SEAT(node, one, other) \
-  (SEATED(node, one) && SEATED(node, other) && SINCE(node, one) == SINCE(node, other))
-#define VERSION(state) (state.present * 256 + state.epoch * 16 + state.sequence)
-#define VOTES(node) (role[node] == Following || role[node] == Standing || role[node] == Leading)
-#ifdef NO_SURVIVORS_ONLY
-#define VOTER(node, state) SEATED(node, state.generation)
-#else
-#define VOTER(node, state) (SEATED(node, state.generation) && state.leaving != node)
-#endif
+#define HAS(set, node) (((set) & BIT(node)) != 0)
+#define VERSION(state) (state.present * 256 + state.epoch * 64 + state.sequence * 4 + state.round)
+#define ROSTER(generation) (generation == 0 -> FIRST : (generation == 1 -> SECOND : (generation == 2 -> THIRD : 0)))
+#define IS_JOINT(node) (memory[node].joint && memory[node].generation == known[node])
+#define VOTERS(node) (ROSTER(known[node]) | (IS_JOINT(node) -> ROSTER(known[node] + 1) : 0))
 
-mtype = { Out, Recovering, Following, Standing, Leading };
-mtype = { Append, Ack, Prepare, Promise, Inquiry, Answer, Unseated };
+mtype = { Following, Standing, Leading };
 
 typedef Stored {
-  unsigned promise : 3;
-  unsigned epoch : 3;
+  unsigned promise : 2;
+  unsigned epoch : 2;
   unsigned sequence : 4;
+  unsigned round : 2; /* 0 has no working state. */
   unsigned generation : 2;
-  unsigned leaving : 3 = NOBODY;
+  bit joint; /* It also needs a quorum of the next roster. */
   bit present; /* It has a copy of the state. */
   bit marked;
   bit blank
 }
 
-typedef Message {
-  mtype kind;
-  unsigned from : 3;
-  unsigned to : 3;
-  unsigned known : 2; /* The sender's newest roster. */
-  unsigned settled : 2;
-  bit outdated; /* It bears a random number that the asker has since replaced. */
-  Stored state
-}
+/* `disk` outlasts a crash. A power cut takes its working state. */
+Stored memory[NODES], disk[NODES], backup, delayed, nothing;
+mtype role[NODES];
+byte known[NODES]; /* The newest roster heard of. */
+byte recovered, failed;
 
-Stored memory[5], disk[5], found[5], backup, nothing;
-Message message, delayed, no_message;
-mtype role[5];
-byte roster[3], known[5], heard[5], blanks[5];
-bit pending[5], committed[5], admitted[5];
+/* A leader's answers to its current commit, or a candidate's promises, as sets of nodes. */
+byte heard[NODES], sure[NODES], blanks[NODES], unpledged[NODES];
+byte pending, unsynced;
+byte covered[NODES]; /* Recovering replicas whose lives began before the current commit. */
+byte admitted[NODES]; /* The same, once it is committed. */
+byte offered[NODES]; /* A candidate's newest working state: twice its version's rank, plus the mark. */
+byte needed[NODES]; /* The highest version that a witness has told of. */
 
 /* The adversary's budget, and the history that the claims are about. */
-byte restarts, bad_disks, backup_of = NOBODY, epochs_won = 1;
+byte restarts, blackouts, failures, power_cuts, bad_disks, backup_of, delayed_from, delayed_admits;
+byte epochs_won = 1, first_epoch_with_mark = 255, last_epoch_without_mark;
 bit mark_written;
-byte first_epoch_with_mark = 255, last_epoch_without_mark;
 
-byte n, other;
+hidden byte n, p, i, size[64], met, members;
 
 inline copy_state(target, source) {
-  target.epoch = source.epoch; target.sequence = source.sequence; target.generation = source.generation;
-  target.leaving = source.leaving; target.present = source.present; target.marked = source.marked
+  target.epoch = source.epoch; target.sequence = source.sequence; target.round = source.round;
+  target.generation = source.generation; target.joint = source.joint; target.present = source.present;
+  target.marked = source.marked
 }
 
 inline copy_all(target, source) {
   copy_state(target, source); target.promise = source.promise; target.blank = source.blank
 }
 
-inline copy_message(target, source) {
-  target.kind = source.kind; target.from = source.from; target.to = source.to; target.known = source.known;
-  target.settled = source.settled; target.outdated = source.outdated; copy_all(target.state, source.state)
+#define RAISE(target, value) target = (value > target -> value : target)
+#define ADD(set, node) set = set | BIT(node)
+#define REMOVE(set, node) set = set & ~BIT(node)
+#define WHEN(condition, action) if :: condition -> action :: else fi
+
+inline sync(node) {
+  copy_all(disk[node], memory[node]); REMOVE(unsynced, node)
 }
 
-inline raise(target, value) {
-  target = (value > target -> value : target)
+inline forget_votes(node) {
+  heard[node] = 0; sure[node] = 0; blanks[node] = 0; unpledged[node] = 0; covered[node] = 0;
+  offered[node] = 0; needed[node] = 0; REMOVE(pending, node)
 }
 
-/* A crash before a sync is as if the step had not been taken, so a step and its sync are one. */
-inline sync() {
-  memory[n].blank = 0; copy_all(disk[n], memory[n])
+/* A candidate keeps the state that it has adopted only if it wins. */
+inline become(node, next) {
+  WHEN(role[node] == Standing && next != Leading, copy_state(memory[node], disk[node]));
+  WHEN(HAS(unsynced, node), sync(node));
+  role[node] = next; forget_votes(node); admitted[node] = 0
 }
 
-inline become(next) {
-  role[n] = next; pending[n] = 0; heard[n] = 0; blanks[n] = 0; admitted[n] = 0; copy_all(found[n], nothing);
-  if
-  :: (delayed.kind == Inquiry || delayed.kind == Prepare) && delayed.from == n -> delayed.outdated = 1
-  :: (delayed.kind == Answer || delayed.kind == Promise) && delayed.to == n -> delayed.outdated = 1
-  :: else
-  fi
+/* is_quorum. A commit counts recovered members alone. */
+#define MAJORITY(roster) (size[roster] / 2 + 1)
+#ifdef NO_BLANK_COUNT
+#define TESTIMONY(roster) size[heard[n] & roster]
+#else
+#define TESTIMONY(roster) (size[heard[n] & ~blanks[n] & roster] + ((blanks[n] & roster) != 0))
+#endif
+#ifdef NO_WIDER_QUORUM
+#define WIDE(roster) MAJORITY(roster)
+#else
+#define WIDE(roster) (size[roster] < 3 -> size[roster] : size[roster] - MAJORITY(roster) + 2)
+#endif
+#ifdef NO_PLEDGE_COUNT
+#define PLEDGES(roster) true
+#else
+#define PLEDGES(roster) (size[heard[n] & ~unpledged[n] & roster] >= MAJORITY(roster))
+#endif
+#define QUORUM(roster) (size[sure[n] & roster] >= MAJORITY(roster) || PLEDGES(roster) && TESTIMONY(roster) >= WIDE(roster))
+
+inline test_quorum() {
+  members = ROSTER(known[n]); met = QUORUM(members);
+#ifdef NO_JOINT_QUORUM
+  WHEN(IS_JOINT(n), members = ROSTER(known[n] + 1); met = QUORUM(members))
+#else
+  WHEN(IS_JOINT(n), members = ROSTER(known[n] + 1); met = met && QUORUM(members))
+#endif
 }
 
-inline send(what, receiver) {
-  message.to = receiver; message.kind = what; message.from = n; message.known = known[n]
-}
-
-inline drop() {
-  copy_message(message, no_message)
+inline count(voter) {
+  ADD(heard[n], voter); REMOVE(sure[n], voter); REMOVE(blanks[n], voter); REMOVE(unpledged[n], voter);
+  WHEN(HAS(recovered & ~failed, voter), ADD(sure[n], voter));
+  WHEN(memory[voter].blank, ADD(blanks[n], voter));
+  WHEN(HAS(failed, voter), ADD(unpledged[n], voter))
 }
 
 inline serve() {
-  if
-  :: memory[n].marked && memory[n].epoch < first_epoch_with_mark -> first_epoch_with_mark = memory[n].epoch
-  :: !memory[n].marked -> raise(last_epoch_without_mark, memory[n].epoch)
-  :: else
-  fi;
-  assert(last_epoch_without_mark <= first_epoch_with_mark)
+  WHEN(memory[n].marked && memory[n].epoch < first_epoch_with_mark, first_epoch_with_mark = memory[n].epoch);
+  WHEN(!memory[n].marked, RAISE(last_epoch_without_mark, memory[n].epoch));
+  assert(last_epoch_without_mark <= first_epoch_with_mark);
+#ifdef ABSENT
+  assert(blackouts == 0) /* The region is served again. */
+#endif
 }
 
-inline write() {
-  memory[n].sequence = (memory[n].epoch == memory[n].promise -> memory[n].sequence + 1 : 0);
-  memory[n].epoch = memory[n].promise; pending[n] = 1;
+inline begin_commit() {
+  forget_votes(n); ADD(pending, n); count(n); covered[n] = EVERYONE & ~recovered
+}
+
+/* The leader sends while its own disk syncs. */
+inline write_record() {
+  memory[n].sequence++; memory[n].round = 1; memory[n].epoch = memory[n].promise;
+  ADD(unsynced, n); begin_commit()
+}
+
+inline try_commit() {
+  test_quorum();
 #ifndef NO_LEADER_SYNC
-  sync()
+  met = met && !HAS(unsynced, n);
 #endif
-}
-
-inline adopt(source) {
+  met = met && size[heard[n] & ~WITNESSES] >= 2;
   if
-  :: memory[n].generation != source.generation -> committed[n] = 0
+  :: met && HAS(pending, n) ->
+    printf("%d commits %d.%d.%d\n", n, memory[n].epoch, memory[n].sequence, memory[n].round);
+    admitted[n] = admitted[n] | covered[n]; forget_votes(n); serve()
   :: else
-  fi;
-  copy_state(memory[n], source); raise(memory[n].promise, source.epoch)
+  fi
 }
 
-inline finish_replacement() {
-  other = (roster[memory[n].generation] & ~BIT(memory[n].leaving)) |
-          BIT((memory[n].generation == 0 -> 3 : SECOND_JOINER));
-  memory[n].generation++; memory[n].leaving = NOBODY; raise(known[n], memory[n].generation); committed[n] = 0;
-  assert(roster[memory[n].generation] == 0 || roster[memory[n].generation] == other);
-  roster[memory[n].generation] = other
-}
-
-/* Replica::learn and Replica::leave */
-inline learn() {
-  other = known[n]; known[n] = message.known;
-  if
-  :: !SEATED(n, known[n]) ->
-    become(Out); committed[n] = 0;
+inline strike_promises(node) {
+  for (i : 0 .. NODES - 1) {
     if
-    :: memory[n].present ->
-      copy_state(memory[n], nothing); bad_disks = bad_disks & ~BIT(n);
-#ifdef NO_TOMBSTONE
-      known[n] = 0;
-#endif
-      memory[n].generation = known[n]; sync()
+    :: role[i] == Standing ->
+      REMOVE(heard[i], node); REMOVE(sure[i], node); REMOVE(blanks[i], node); REMOVE(unpledged[i], node)
     :: else
     fi
-  :: SEATED(n, known[n]) && (!SAME_SEAT(n, other, known[n]) || role[n] == Recovering) -> become(Recovering)
+  }
+}
+
+/* Nothing that was meant for the node's last life counts for its next. */
+inline end_life(node) {
+  become(node, Following); REMOVE(recovered, node);
+#ifndef NO_CONFIRMATION
+  strike_promises(node);
+#endif
+#ifndef NO_LIVES
+  REMOVE(delayed_admits, node);
+  for (i : 0 .. NODES - 1) { REMOVE(covered[i], node); REMOVE(admitted[i], node) }
+#endif
+}
+
+/* Replica::learn */
+inline learn(node, newer) {
+  if
+  :: newer > known[node] ->
+    known[node] = newer;
+    WHEN(role[node] == Leading, become(node, Following));
+    if
+    :: !HAS(ROSTER(newer), node) && !HAS(failed, node) ->
+      printf("%d leaves\n", node);
+      end_life(node); copy_state(memory[node], nothing);
+#ifdef NO_TOMBSTONE
+      known[node] = 0;
+#endif
+      memory[node].generation = known[node]; sync(node)
+    :: else
+    fi
   :: else
   fi
 }
 
-inline on_append() {
-  if
-#ifndef NO_FENCE
-  :: message.state.epoch < memory[n].promise -> drop()
-#endif
-  :: else ->
-    become(Following);
-    if
-#ifndef NO_ORDER
-    :: VERSION(message.state) <= VERSION(memory[n])
-#endif
-    :: else ->
-      adopt(message.state);
-#ifndef NO_FOLLOWER_SYNC
-      sync()
-#endif
-    fi;
-    copy_state(message.state, memory[n]); send(Ack, message.from)
-  fi
+inline recover(node) {
+  ADD(recovered, node); REMOVE(bad_disks, node); memory[node].blank = 0;
+  for (i : 0 .. NODES - 1) { REMOVE(covered[i], node); REMOVE(admitted[i], node) }
 }
 
-inline on_ack() {
+#ifdef NO_FENCE
+#define FENCED(state) false
+#else
+#define FENCED(state) (state.epoch < memory[p].promise)
+#endif
+#ifdef NO_ORDER
+#define IS_NEWER(state) true
+#else
+#define IS_NEWER(state) (VERSION(state) > VERSION(memory[p]))
+#endif
+#ifdef NO_ADMISSION
+#define ADMITS true
+#else
+#define ADMITS HAS(admitted[n], p)
+#endif
+
+/* Replica::on_append */
+inline accept(state, admits) {
+  become(p, Following);
+#ifndef NO_REVOCATION
+  strike_promises(p);
+#endif
   if
-  :: role[n] == Leading && VOTER(message.from, memory[n]) && VERSION(message.state) == VERSION(memory[n]) ->
-    printf("%d commits %d.%d\n", n, memory[n].epoch, memory[n].sequence);
-    pending[n] = 0; committed[n] = memory[n].generation > 0; serve()
+  :: IS_NEWER(state) ->
+    copy_state(memory[p], state); RAISE(memory[p].promise, state.epoch);
+    WHEN(HAS(WITNESSES, p), memory[p].marked = 0)
   :: else
   fi;
-  drop()
+  WHEN(admits, recover(p));
+#ifdef NO_HOLDING
+  WHEN(disk[p].sequence != memory[p].sequence || disk[p].epoch != memory[p].epoch, sync(p))
+#elif !defined(NO_FOLLOWER_SYNC)
+  sync(p)
+#endif
+}
+
+/* Every message bears its sender's roster. One with a newer roster is all that a stale sender gets. */
+inline exchange_rosters() {
+  learn(p, known[n]); met = known[p] == known[n]; learn(n, known[p])
+}
+
+inline append() {
+  printf("%d sends %d.%d.%d to %d\n", n, memory[n].epoch, memory[n].sequence, memory[n].round, p);
+  exchange_rosters();
+  if
+  :: met && !FENCED(memory[n]) && !HAS(failed, p) ->
+    accept(memory[n], ADMITS);
+#ifdef NO_RECOVERED_COMMITS
+    WHEN(HAS(pending, n), count(p); try_commit())
+#else
+    WHEN(HAS(pending, n) && HAS(recovered, p), count(p); try_commit())
+#endif
+  :: else
+  fi
+}
+
+inline offer_working_state(node) {
+  WHEN(WORKING && memory[node].round > 0,
+       RAISE(offered[n], 2 * (memory[node].epoch * 32 + memory[node].sequence * 4 + memory[node].round) + memory[node].marked))
+}
+
+inline win() {
+  printf("%d wins epoch %d\n", n, memory[n].promise);
+  assert(!HAS(epochs_won, memory[n].promise));
+  ADD(epochs_won, memory[n].promise);
+#ifndef NO_WORKING_MERGE
+  WHEN(WORKING && memory[n].round == 0, memory[n].marked = offered[n] % 2);
+#endif
+  WHEN(memory[n].generation < known[n], memory[n].generation = known[n]; memory[n].joint = 0);
+  members = heard[n] & ~recovered & ~BIT(n);
+  become(n, Leading); recover(n); admitted[n] = members; write_record();
+#ifdef NO_FIRST_COMMIT
+  serve()
+#endif
 }
 
 #ifdef NO_STRICT_EPOCH
-#define OUTBIDS(epoch, promised) (epoch >= promised)
+#define OUTBIDS (memory[n].promise >= memory[p].promise)
 #else
-#define OUTBIDS(epoch, promised) (epoch > promised)
+#define OUTBIDS (memory[n].promise > memory[p].promise)
 #endif
 
-inline on_prepare() {
+/* Replica::on_prepare and Replica::on_promise */
+inline prepare() {
+  printf("%d asks %d for a promise\n", n, p);
+  exchange_rosters();
   if
-  :: VOTER(message.from, memory[n]) && VOTER(n, memory[n]) && OUTBIDS(message.state.promise, memory[n].promise) ->
-    become(Following); memory[n].promise = message.state.promise;
-#ifndef NO_PROMISE_SYNC
-    sync();
-#endif
-    copy_state(message.state, memory[n]); send(Promise, message.from)
-  :: else -> drop()
-  fi
-}
-
-inline on_promise() {
-  if
-  :: role[n] == Standing && VOTER(message.from, memory[n]) ->
-    printf("%d wins epoch %d\n", n, memory[n].promise);
-    assert((epochs_won & BIT(memory[n].promise)) == 0);
-    epochs_won = epochs_won | BIT(memory[n].promise);
+  :: role[n] == Standing && HAS(VOTERS(n), p) && OUTBIDS ->
     if
-#ifndef NO_ADOPTION
-    :: VERSION(message.state) > VERSION(memory[n]) -> adopt(message.state)
+    :: !HAS(failed, p) ->
+      become(p, Following); memory[p].promise = memory[n].promise;
+#ifndef NO_PROMISE_SYNC
+      sync(p)
 #endif
     :: else
     fi;
-    become(Leading); write();
-#ifdef NO_FIRST_COMMIT
-    serve()
+    count(p); offer_working_state(p);
+#ifndef NO_ADOPTION
+    WHEN(HAS(WITNESSES, p), RAISE(needed[n], VERSION(memory[p]) % 256));
+    WHEN(!HAS(WITNESSES, p) && VERSION(memory[p]) > VERSION(memory[n]), copy_state(memory[n], memory[p]));
 #endif
+    test_quorum(); WHEN(met && VERSION(memory[n]) % 256 >= needed[n], win())
   :: else
-  fi;
-  drop()
-}
-
-/* Replica::settled */
-#define KNOWS_IT_SETTLED \
-  (committed[n] || SINCE(n, memory[n].generation) == memory[n].generation || memory[n].leaving != NOBODY)
-#define SETTLED (!memory[n].present -> 0 : (KNOWS_IT_SETTLED -> memory[n].generation : memory[n].generation - 1))
-
-#if defined(NO_HEARING_BOTH)
-#define HEARD_ENOUGH true
-#elif defined(NO_ASKING_THE_LEAVER)
-#define HEARD_ENOUGH ((roster[known[n]] & ~(heard[n] | BIT(n) | BIT(found[n].leaving))) == 0)
-#else
-#define HEARD_ENOUGH ((heard[n] | BIT(n)) == roster[known[n]])
-#endif
-#ifdef NO_BLANK_COUNT
-#define FEW_BLANKS true
-#else
-#define FEW_BLANKS (blanks[n] + memory[n].blank < 2)
-#endif
-#ifdef NO_ADMISSION
-#define ADMITTED true
-#else
-#define ADMITTED (admitted[n] || SETTLED >= SINCE(n, known[n]))
-#endif
-
-/* Replica::on_answer, Replica::obstacle and Replica::advance_recovery */
-inline on_answer() {
-  heard[n] = heard[n] | BIT(message.from);
-  blanks[n] = blanks[n] + message.state.blank;
-  admitted[n] = admitted[n] || message.settled >= SINCE(n, known[n]);
-  raise(found[n].promise, message.state.promise);
-  if
-  :: VERSION(memory[n]) > VERSION(found[n]) -> copy_state(found[n], memory[n])
-  :: else
-  fi;
-  if
-  :: message.state.present && VERSION(message.state) > VERSION(found[n]) -> copy_state(found[n], message.state)
-  :: else
-  fi;
-  if
-  :: !HEARD_ENOUGH
-  :: HEARD_ENOUGH && FEW_BLANKS && ADMITTED && found[n].present && found[n].generation + 1 >= known[n] &&
-     SAME_SEAT(n, found[n].generation, known[n]) ->
-    printf("%d recovers %d.%d\n", n, found[n].epoch, found[n].sequence);
-    adopt(found[n]);
-#ifndef NO_RECOVERED_PROMISE
-    raise(memory[n].promise, found[n].promise);
-#endif
-    sync(); bad_disks = bad_disks & ~BIT(n); become(Following)
-  :: else -> become(Recovering)
-  fi;
-  drop()
-}
-
-#ifdef NO_ECHO
-#define FRESH true
-#else
-#define FRESH (!message.outdated)
-#endif
-#define FROM_SEAT (VOTES(n) && SAME_SEAT(message.from, message.known, known[n]))
-
-/* Replica::receive. It leaves the reply, if there is one, in `message`. */
-inline receive() {
-  n = message.to;
-  printf("%e from %d reaches %d\n", message.kind, message.from, n);
-  if
-#ifdef NO_ASKING_THE_NEWCOMER
-  :: message.known > known[n] && (role[n] != Recovering || !memory[n].present) ->
-#else
-  :: message.known > known[n] ->
-#endif
-    message.outdated = message.outdated || message.kind == Answer; learn()
-  :: else
-  fi;
-  if
-  :: message.kind == Inquiry -> copy_all(message.state, memory[n]); message.settled = SETTLED; send(Answer, message.from)
-  :: message.kind == Answer && FRESH && role[n] == Recovering &&
-     (roster[known[n]] & ~heard[n] & BIT(message.from)) -> on_answer()
-  :: message.kind == Append && FROM_SEAT -> on_append()
-  :: message.kind == Ack && FROM_SEAT -> on_ack()
-  :: message.kind == Prepare && FROM_SEAT -> on_prepare()
-  :: message.kind == Promise && FRESH && FROM_SEAT -> on_promise()
-  :: else -> drop()
   fi
 }
-
-inline restart() {
-  restarts++; copy_all(memory[n], disk[n]); known[n] = memory[n].generation; committed[n] = 0;
-  if
-#ifdef NO_RECOVERY
-  :: memory[n].present -> become(Following)
-#else
-  :: memory[n].present -> become(Recovering)
-#endif
-  :: !memory[n].present && memory[n].blank && SEATED(n, 0) -> become(Recovering)
-  :: else -> become(Out)
-  fi
-}
-
-#define BAD_BUT_NOT_BLANK(node) (node != me && (bad_disks & BIT(node)) && !disk[node].blank)
-#define MAY_AGE (restarts < RESTARTS && (bad_disks & ~BIT(me)) == 0)
-#define MAY_BLANK \
-  (restarts < RESTARTS && !(BAD_BUT_NOT_BLANK(0) || BAD_BUT_NOT_BLANK(1) || BAD_BUT_NOT_BLANK(2) || \
-                            BAD_BUT_NOT_BLANK(3) || BAD_BUT_NOT_BLANK(4)))
-#define IDLE_LEADER (role[me] == Leading && !pending[me])
-#define MAY_REPLACE \
-  (IDLE_LEADER && memory[me].leaving == NOBODY && memory[me].generation < REPLACEMENTS && \
-   (memory[me].generation == 0 || !SEATED(SECOND_JOINER, 1)))
-
-/* Nodes 1 and 2 start alike, so the first leader need try to replace only one of them. */
-#define MIRRORS_NODE_2(peer) (peer == 1 && memory[me].epoch == 0 && memory[me].generation == 0)
-
-/* Each step names its node, and sets `n` for the inlines above. */
-#define STEP(guard) :: d_step { guard -> n = me;
-#define STEPS_TOWARDS(peer) \
-  STEP(peer != me && role[me] == Leading && VOTER(peer, memory[me])) \
-    copy_state(message.state, memory[n]); send(Append, peer) } \
-  STEP(peer != me && role[me] == Standing && VOTER(peer, memory[me])) \
-    message.state.promise = memory[n].promise; send(Prepare, peer) } \
-  STEP(peer != me && role[me] == Recovering && (roster[known[me]] & ~heard[me] & BIT(peer))) \
-    send(Inquiry, peer) } \
-  STEP(VOTES(peer) && known[me] > known[peer] && !SAME_SEAT(peer, known[peer], known[me])) \
-    send(Unseated, peer) } \
-  STEP(peer != me && MAY_REPLACE && SEATED(peer, memory[me].generation) && !MIRRORS_NODE_2(peer)) \
-    begin_replacement(peer) }
-#define MAY_STAND(epoch) (epoch <= EPOCHS && epoch > memory[me].promise && VOTES(me) && VOTER(me, memory[me]))
 
 inline stand(wanted) {
   printf("%d stands for epoch %d\n", n, wanted);
-  become(Standing); memory[n].promise = wanted;
-  sync()
+  become(n, Standing); memory[n].promise = wanted; sync(n); count(n); offer_working_state(n)
 }
 
-inline begin_replacement(peer) {
-  printf("%d begins to replace %d\n", n, peer);
-  memory[n].leaving = peer;
-#ifdef NO_TWO_STEPS
-  finish_replacement();
+inline restart(node) {
+  REMOVE(unsynced, node); REMOVE(failed, node); end_life(node);
+  copy_all(memory[node], disk[node]); known[node] = memory[node].generation;
+#ifdef NO_RECOVERY
+  ADD(recovered, node)
 #endif
-  write()
 }
+
+#define BAD_BUT_NOT_BLANK(node) (node < NODES && node != me && HAS(bad_disks, node) && !disk[node % NODES].blank)
+#define MAY_AGE (restarts < RESTARTS && !WORKING && (bad_disks & ~BIT(me)) == 0)
+#define MAY_BLANK \
+  (restarts < RESTARTS && !WORKING && !(BAD_BUT_NOT_BLANK(0) || BAD_BUT_NOT_BLANK(1) || BAD_BUT_NOT_BLANK(2) || \
+                            BAD_BUT_NOT_BLANK(3) || BAD_BUT_NOT_BLANK(4) || BAD_BUT_NOT_BLANK(5)))
+#define IDLE_LEADER (role[me] == Leading && !HAS(pending, me))
+#define MAY_STAND(epoch) \
+  (epoch <= EPOCHS && epoch > memory[me].promise && memory[me].present && \
+   HAS(CANDIDATES & ROSTER(known[me]) & ~failed, me))
+#ifdef ABSENT
+#define REACHES(peer) (peer != me && HAS(VOTERS(me), peer) && (blackouts == 0 || peer != ABSENT && me != ABSENT))
+#else
+#define REACHES(peer) (peer != me && HAS(VOTERS(me), peer))
+#endif
+
+/* Each step names its node, and sets `n` and `p` for the inlines above. */
+#define STEP(guard) :: d_step { guard -> n = me;
+#define STEPS_TOWARDS(peer) \
+  STEP(REACHES(peer) && role[me] == Leading) p = peer; append() } \
+  STEP(REACHES(peer) && role[me] == Standing && !HAS(heard[me], peer)) p = peer; prepare() } \
+  STEP(IDLE_LEADER && HAS(EVERYONE & ~VOTERS(me), peer) && memory[peer % NODES].present) learn(peer % NODES, known[n]) }
 
 proctype node(byte me) {
   do
-  :: atomic {
-       if
-       STEPS_TOWARDS(0) STEPS_TOWARDS(1) STEPS_TOWARDS(2) STEPS_TOWARDS(3) STEPS_TOWARDS(4)
-       STEP(MAY_STAND(1)) stand(1) }
-       STEP(MAY_STAND(2)) stand(2) }
-       STEP(MAY_STAND(3)) stand(3) }
-       STEP(IDLE_LEADER && !mark_written)
-         printf("%d writes the mark\n", n);
-         mark_written = 1; memory[n].marked = 1; write() }
-       STEP(IDLE_LEADER && memory[me].leaving != NOBODY)
-         printf("%d finishes replacing %d\n", n, memory[n].leaving);
-         finish_replacement(); write() }
-       STEP(restarts < RESTARTS && role[me] != Out)
-         printf("%d restarts\n", n);
-         restart() }
-       STEP(MAY_BLANK)
-         printf("%d restarts with a blank disk\n", n);
-         bad_disks = bad_disks | BIT(n); copy_all(disk[n], nothing); disk[n].blank = 1; restart() }
-       STEP(MAY_AGE)
-         printf("%d restarts with an old disk\n", n);
-         bad_disks = bad_disks | BIT(n);
-         if
-         :: backup_of == n -> copy_all(disk[n], backup); copy_all(backup, nothing); backup_of = NOBODY
-         :: else -> copy_all(disk[n], nothing); disk[n].present = SEATED(n, 0)
-         fi;
-         restart() }
-       STEP(BACKUPS && backup_of == NOBODY && restarts < RESTARTS && !disk[me].blank)
-         printf("%d is backed up\n", n);
-         backup_of = n; copy_all(backup, disk[n]) }
-       STEP(delayed.kind != 0 && delayed.to == me) copy_message(message, delayed) }
-       fi;
-       /* Losing a request is the same as not sending it. */
-       do
-       :: d_step { message.kind == 0 -> n = 0; other = 0 }; break
-       :: d_step { message.kind != 0 -> receive() }
-       :: d_step { message.kind == Ack || message.kind == Promise -> drop() }
-       :: d_step { message.kind != 0 && message.kind == DELAYED ->
-            printf("%e from %d to %d is delayed\n", message.kind, message.from, message.to);
-            copy_message(delayed, message); drop() }
-       od
-     }
+  STEPS_TOWARDS(0) STEPS_TOWARDS(1) STEPS_TOWARDS(2) STEPS_TOWARDS(3) STEPS_TOWARDS(4) STEPS_TOWARDS(5)
+  STEP(MAY_STAND(1)) stand(1) }
+  STEP(MAY_STAND(2)) stand(2) }
+  STEP(MAY_STAND(3)) stand(3) }
+  STEP(HAS(unsynced, me)) sync(n); try_commit() }
+  STEP(IDLE_LEADER && (EVERYONE & ~recovered & ~admitted[me]))
+    printf("%d begins a heartbeat\n", n);
+    begin_commit() }
+  STEP(IDLE_LEADER && !mark_written)
+    printf("%d writes the mark\n", n);
+    mark_written = 1; memory[n].marked = 1;
+    if
+    :: WORKING -> memory[n].round++; ADD(unsynced, n); begin_commit()
+    :: else -> write_record()
+    fi }
+  STEP(IDLE_LEADER && WORKING && mark_written && memory[me].sequence == 0)
+    printf("%d changes the record\n", n);
+    write_record() }
+  STEP(IDLE_LEADER && !memory[me].joint && HAS(ROSTER(known[me] + 1), me))
+    printf("%d begins a change of membership\n", n);
+    memory[n].joint = 1;
+#ifdef NO_TWO_STEPS
+    memory[n].joint = 0; known[n]++; memory[n].generation++;
+#endif
+    write_record() }
+  STEP(IDLE_LEADER && memory[me].joint && HAS(ROSTER(known[me] + 1), me))
+    printf("%d finishes the change\n", n);
+    memory[n].joint = 0; known[n]++; memory[n].generation++; write_record() }
+  STEP(DELAYED && role[me] == Leading && !delayed.present)
+    printf("an Append of %d is delayed\n", n);
+    copy_state(delayed, memory[n]); delayed_from = n; delayed_admits = admitted[n] }
+  STEP(delayed.present && delayed_from != me && known[me] == delayed.generation && !HAS(failed, me))
+    printf("the delayed Append reaches %d\n", n);
+    p = n; WHEN(!FENCED(delayed), accept(delayed, HAS(delayed_admits, p))) }
+  STEP(failures < FAILURES)
+    printf("the disk of %d fails\n", n);
+    failures++; REMOVE(unsynced, n); become(n, Following); ADD(failed, n) }
+  STEP(restarts < RESTARTS)
+    printf("%d restarts\n", n);
+    restarts++; restart(n) }
+  STEP(restarts < RESTARTS && WORKING && power_cuts == 0)
+    printf("%d loses its power\n", n);
+    restarts++; power_cuts++; disk[n].round = 0; disk[n].marked = 0; restart(n) }
+  STEP(MAY_BLANK)
+    printf("%d restarts with a blank disk\n", n);
+    restarts++; ADD(bad_disks, n); copy_all(disk[n], nothing); disk[n].blank = 1; restart(n) }
+  STEP(MAY_AGE)
+    printf("%d restarts with an old disk\n", n);
+    restarts++; ADD(bad_disks, n);
+    if
+    :: HAS(backup_of, n) -> copy_all(disk[n], backup); copy_all(backup, nothing); backup_of = 0
+    :: else -> copy_all(disk[n], nothing); disk[n].present = HAS(FIRST, n)
+    fi;
+    restart(n) }
+  STEP(BACKUPS && backup_of == 0 && restarts < RESTARTS && !disk[me].blank)
+    printf("%d is backed up\n", n);
+    backup_of = BIT(n); copy_all(backup, disk[n]) }
+  STEP(me == 0 && blackouts < BLACKOUTS)
+    printf("every node restarts\n");
+    blackouts++; for (p : 0 .. NODES - 1) { restart(p) }; skip }
   od
 }
 
 /* A node that is to join has accepted its invitation, so its disk is not blank. */
 init {
   atomic {
-    roster[0] = BIT(0) | BIT(1) | BIT(2);
-    for (n : 0 .. NODES - 1) {
-      memory[n].present = SEATED(n, 0); sync(); role[n] = (SEATED(n, 0) -> Following : Out); run node(n)
-    }
-    role[0] = Leading; n = 0
+    d_step {
+      for (i : 1 .. 63) { size[i] = size[i / 2] + i % 2 };
+      for (n : 0 .. NODES - 1) {
+        memory[n].present = HAS(FIRST, n); memory[n].round = memory[n].present; sync(n); role[n] = Following
+      };
+      role[0] = Leading; recovered = FIRST
+    };
+    run node(0); run node(1); run node(2);
+    WHEN(NODES > 3, run node(3)); WHEN(NODES > 4, run node(4)); WHEN(NODES > 5, run node(5))
   }
 }

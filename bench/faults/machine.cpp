@@ -50,9 +50,7 @@ Machine::Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster)
       wake_delay_(ties.world.scattered(20us, 3ms)),
       lanes_(ties.world.chance(0.25) ? 2 : 1) {
   for (const RegionId region : cluster_->regions_of(static_cast<NodeId>(number_))) {
-    std::vector<NodeId> members = cluster_->preferred_nodes(region);
-    members.resize(cluster::kReplicasPerRegion);
-    disk_[region] = replica::genesis(region, members);
+    disk_[region] = replica::genesis(region, cluster_->members_of(region));
   }
 }
 

@@ -48,7 +48,7 @@ Town::Town() {
 
   for (int vehicle = 0; vehicle < kEnrolled; ++vehicle) {
     std::vector<wire::Contact> seeds;
-    for (std::size_t seed = 0; seed < cluster::kReplicasPerRegion; ++seed)
+    for (std::size_t seed = 0; seed < cluster::kActivePerRegion; ++seed)
       seeds.push_back(cluster.nodes[(vehicle + seed) % kMachines].contact());
     // Small ids read well in a trace, and spread the homes evenly.
     const Identity identity{static_cast<VehicleId>(vehicle), static_cast<GroupId>(vehicle)};

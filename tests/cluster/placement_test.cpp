@@ -29,8 +29,8 @@ int spread(const Placement& placement, const std::vector<NodeId>& nodes, std::si
 int replicas_moved(const Placement& before, const Placement& after) {
   int moved = 0;
   for (std::size_t region = 0; region < before.size(); ++region) {
-    const std::set<NodeId> old(before[region].begin(), before[region].begin() + kReplicasPerRegion);
-    for (std::size_t place = 0; place < kReplicasPerRegion; ++place)
+    const std::set<NodeId> old(before[region].begin(), before[region].begin() + kActivePerRegion);
+    for (std::size_t place = 0; place < kActivePerRegion; ++place)
       moved += old.contains(after[region][place]) ? 0 : 1;
   }
   return moved;
@@ -44,11 +44,11 @@ TEST(Placement, IsEvenAndNeverRepeatsANodeAtAnySize) {
       const Placement placement = place({}, regions, nodes);
       ASSERT_EQ(placement.size(), regions);
       for (const auto& region : placement) {
-        EXPECT_EQ(region.size(), std::min(node_count, kReplicasPerRegion + kSparesPerRegion));
+        EXPECT_EQ(region.size(), std::min(node_count, kActivePerRegion + kSparesPerRegion));
         EXPECT_EQ(std::set(region.begin(), region.end()).size(), region.size());
       }
       EXPECT_LE(spread(placement, nodes, 1), 1);
-      EXPECT_LE(spread(placement, nodes, kReplicasPerRegion), 1);
+      EXPECT_LE(spread(placement, nodes, kActivePerRegion), 1);
     }
   }
 }
@@ -77,7 +77,7 @@ TEST(Placement, MovesOnlyANewNodesShareToIt) {
   const Placement before = place({}, 120, first_nodes(8));
   const Placement after = place(before, 120, first_nodes(9));
   EXPECT_LE(spread(after, first_nodes(9), 1), 1);
-  EXPECT_LE(spread(after, first_nodes(9), kReplicasPerRegion), 1);
+  EXPECT_LE(spread(after, first_nodes(9), kActivePerRegion), 1);
   EXPECT_LE(replicas_moved(before, after), 360 / 9 + 5);
 }
 
@@ -88,7 +88,7 @@ TEST(Placement, MovesLittleMoreThanADrainedNodeHad) {
     rest.erase(rest.begin() + 3);
     const Placement after = place(before, 120, rest);
     for (const auto& region : after) EXPECT_EQ(std::ranges::count(region, NodeId{3}), 0);
-    EXPECT_LE(spread(after, rest, kReplicasPerRegion), 1);
+    EXPECT_LE(spread(after, rest, kActivePerRegion), 1);
     EXPECT_LE(replicas_moved(before, after), 360 / node_count + 5);
   }
 }

@@ -67,7 +67,7 @@ TEST(Ledger, AHeldFlagIsNotShownAsWorkedOffWithItsNeighbours) {
 }
 
 TEST(Ledger, TwoLeadersOfOneRegionGiveEachRecordOnceAndTheNewestFlagFirst) {
-  const Bytes vouch = encode(replica::VouchRecord{.by = "ann"});
+  const Bytes vouch = replica::stored(replica::VouchRecord{.by = "ann"});
   const Ledger ledger =
       join({{RegionId{0}, {.flags = {flag(kLiar, 1, 1s)}, .vouches = {vouch}}},
             {RegionId{0}, {.flags = {flag(kLiar, 1, 1s), flag(kOther, 1, 2s)}, .vouches = {vouch}}}},

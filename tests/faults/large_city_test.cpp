@@ -75,7 +75,7 @@ TEST(LargeCity, ACarThatKnowsOnlyItsSeedsMissesNoReport) {
 
 TEST(LargeCity, ACarFindsARegionThatHasLeftAllItsMembersForItsSpares) {
   LongRoad road(kNodes);
-  for (std::size_t place = 0; place < cluster::kReplicasPerRegion; ++place) {
+  for (std::size_t place = 0; place < cluster::kActivePerRegion; ++place) {
     road.preferred_node(kRegion, place).alive = false;
     road.world.run_for(45s);
   }
@@ -88,7 +88,7 @@ TEST(LargeCity, ACarThatDrivesOutOfADeadRegionIsServedByTheNext) {
   LongRoad road(kNodes);
   LongRoad::Car& car = road.add_car(kRegion);
   road.world.run_for(2s);
-  for (std::size_t place = 0; place < cluster::kReplicasPerRegion; ++place)
+  for (std::size_t place = 0; place < cluster::kActivePerRegion; ++place)
     road.preferred_node(kRegion, place).alive = false;
   road.world.run_for(10s);
   car.fresh = 0;

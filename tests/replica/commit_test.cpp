@@ -6,13 +6,13 @@ namespace harborline::replica {
 namespace {
 
 constexpr Key kCold{Table::kFlag, 1};
-constexpr Key kHot{Table::kRound, 1};
+constexpr Key kHot{Table::kWorking, 1};
 constexpr std::size_t kLarge = 100'000;
 
 const State& stored(Rig& rig, int node) { return rig.disk(node).value().state; }
 
 TEST(Commit, TheFirstFounderLeadsTheFirstEpoch) {
-  for (const int nodes : {1, 2, 3}) {
+  for (const int nodes : {1, 2, 3, 4, 5}) {
     Rig rig(nodes);
     rig.run(1s);
     EXPECT_EQ(rig.leader(), 0);
@@ -59,6 +59,64 @@ TEST(Commit, AnIdleRegionWritesNothing) {
   EXPECT_EQ(rig.commits(), before + 50);
   EXPECT_EQ(rig.traffic.writes, 0);
   EXPECT_EQ(rig.traffic.messages, 4 * 50);
+}
+
+TEST(Commit, ARegionThatProposesNothingOnlyPulsesAndStillFailsOver) {
+  Rig rig(5);
+  rig.asleep = true;
+  rig.run(4s);
+  rig.traffic = {};
+  rig.run(30s);
+  EXPECT_EQ(rig.traffic.writes, 0);
+  EXPECT_LE(rig.traffic.messages, 4 * 30 + 4 * 10);
+  EXPECT_TRUE(rig.status(0).has_majority);
+  rig.cut_power(0);
+  EXPECT_LT(rig.run_until_led_by(1), 1300ms);
+}
+
+TEST(Commit, WorkingStateIsHeldWithoutASyncAndOutlastsACrashOfEveryProcess) {
+  Rig rig(5);
+  rig.held_percent = 100;
+  rig.run(4s);
+  rig.traffic = {};
+  rig.run(5s);
+  EXPECT_EQ(rig.traffic.syncs, 0);
+  const State before = rig.at(0).state(kRegion);
+  rig.idle = true;
+  for (int node = 0; node < 5; ++node) rig.kill(node);
+  for (int node = 0; node < 5; ++node) rig.start(node);
+  ASSERT_LT(rig.run_until_led_by(0), 50ms);
+  EXPECT_EQ(rig.at(0).state(kRegion), before);
+}
+
+TEST(Commit, WorkingStateOutlastsAPowerCutToTheOnlyDiskWithTheNewestRecord) {
+  Rig rig;
+  rig.held_percent = 100;
+  rig.put(kHot, Bytes{7});
+  rig.run(300ms);
+  rig.isolate(0);
+  rig.put(kCold, Bytes{1});
+  rig.run_until([&] { return stored(rig, 0).contains(kCold); }, 1s);
+  rig.cut_power(0);
+  for (const int node : {1, 2}) rig.kill(node);
+  rig.heal();
+  for (const int node : {0, 1, 2}) rig.start(node);
+  ASSERT_LT(rig.run_until_led_by(0), 50ms);
+  EXPECT_TRUE(rig.at(0).state(kRegion).contains(kCold));
+  EXPECT_TRUE(rig.at(0).state(kRegion).contains(kHot));
+}
+
+TEST(Commit, StandbysCostLittleAndStepInAtOnce) {
+  Rig rig(5);
+  rig.traffic = {};
+  rig.run(30s);
+  EXPECT_LE(rig.traffic.syncs, 3 * 300 + 2 * 10);
+  EXPECT_LE(rig.traffic.messages, 4 * 300 + 4 * 10);
+  for (const int node : {1, 2}) rig.cut_power(node);
+  const std::size_t before = rig.commits();
+  rig.run(1s);
+  EXPECT_EQ(rig.commits(), before + 10);
+  EXPECT_EQ(rig.epoch(), 1);
 }
 
 TEST(Commit, ColdValuesAreNotSentAgainEvenInATakeover) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "replica/timing.h"
 #include "tests/replica/rig.h"
 
 namespace harborline::replica {
@@ -12,28 +13,44 @@ bool has_caught_up(Rig& rig, int node) {
 }
 
 TEST(Healing, AReplicaThatIsDeadForThirtySecondsIsReplacedByTheFirstLiveSpare) {
-  Rig rig(5);
+  Rig rig(7);
   rig.kill(2);
-  rig.kill(3);
+  rig.kill(5);
   rig.run(29s);
-  EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2, 3, 4}));
   rig.run(3s);
-  EXPECT_EQ(rig.members(), (std::set{0, 1, 4}));
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 3, 4, 6}));
   EXPECT_EQ(rig.epoch(), 1);
   rig.kill(0);
   EXPECT_LT(rig.run_until_led_by(1), 20ms);
 }
 
 TEST(Healing, ADeadReplicaIsReplacedThoughTheLeadershipKeepsChangingHands) {
-  Rig rig(4);
+  Rig rig(6);
   rig.kill(2);
   for (int turn = 1; turn <= 4; ++turn) {
     rig.run(7s);
-    rig.prefer({turn % 2, 1 - turn % 2, 2, 3});
+    rig.prefer({turn % 2, 1 - turn % 2, 2, 3, 4, 5});
     ASSERT_LT(rig.run_until_led_by(turn % 2), 1s);
   }
   rig.run(5s);
-  EXPECT_EQ(rig.members(), (std::set{0, 1, 3}));
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 3, 4, 5}));
+}
+
+TEST(Healing, ARegionOfThreeMembersGrowsToFiveByItselfWithoutAGap) {
+  Rig rig(6, 1, 3);
+  rig.run(4s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2, 3, 4}));
+  EXPECT_EQ(rig.epoch(), 1);
+  EXPECT_GE(rig.commits(), 40);
+}
+
+TEST(Healing, ARegionWithNoSpareShedsItsDeadSoThatAnotherMayDie) {
+  Rig rig(4);
+  rig.kill(3);
+  rig.run(35s);
+  rig.kill(0);
+  EXPECT_LT(rig.run_until_led_by(1), 20ms);
 }
 
 TEST(Healing, WithNoSpareTheStatusSaysSo) {
@@ -45,20 +62,20 @@ TEST(Healing, WithNoSpareTheStatusSaysSo) {
 }
 
 TEST(Healing, APreferredNodeThatReturnsGetsItsSeatAndItsLeadershipBack) {
-  Rig rig(4);
+  Rig rig(6);
   rig.kill(0);
   rig.run(32s);
-  EXPECT_EQ(rig.members(), (std::set{1, 2, 3}));
+  EXPECT_EQ(rig.members(), (std::set{1, 2, 3, 4, 5}));
   rig.start(0);
   EXPECT_LT(rig.run_until_led_by(0), 6s);
-  EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
-  EXPECT_FALSE(rig.has_replica(3));
-  EXPECT_TRUE(rig.disk(3).value().state.empty());
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2, 3, 4}));
+  EXPECT_FALSE(rig.has_replica(5));
+  EXPECT_TRUE(rig.disk(5).value().state.empty());
 }
 
 TEST(Healing, AFailedDiskTakesOutItsReplicaAndNotTheRegion) {
   for (const int failed : {0, 2}) {
-    Rig rig(4);
+    Rig rig(6);
     rig.run(2s);
     rig.fail_disk(failed);
     EXPECT_EQ(rig.status(failed).role, Role::kOut);
@@ -66,7 +83,7 @@ TEST(Healing, AFailedDiskTakesOutItsReplicaAndNotTheRegion) {
     rig.run(1s);
     EXPECT_LT(rig.longest_leaderless, 20ms);
     EXPECT_FALSE(rig.members().contains(failed));
-    EXPECT_TRUE(has_caught_up(rig, 3));
+    EXPECT_TRUE(has_caught_up(rig, 5));
   }
 }
 
@@ -75,7 +92,7 @@ TEST(Healing, ANodeWithAFailedDiskStillHelpsAnotherToRecover) {
   rig.fail_disk(2);
   rig.kill(0);
   rig.start(0);
-  EXPECT_LT(rig.run_until_led_by(0), 200ms);
+  EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 5s), 200ms);
 }
 
 TEST(Healing, ADiskThatStaysSlowLosesItsSeatAndIsNotInvitedBack) {
@@ -87,7 +104,7 @@ TEST(Healing, ADiskThatStaysSlowLosesItsSeatAndIsNotInvitedBack) {
 }
 
 TEST(Healing, ARegionMovesWholeToOtherNodesWithoutAGap) {
-  Rig rig(6);
+  Rig rig(6, 1, 3);
   rig.prefer({5, 4, 3});
   rig.run(12s);
   EXPECT_EQ(rig.members(), (std::set{3, 4, 5}));
@@ -109,7 +126,7 @@ TEST(Healing, ARegionShrinksAndGrowsWithItsCluster) {
 
 TEST(Healing, AMemberThatReturnsAfterEveryOtherHasLeftErasesItsCopy) {
   for (const bool restarts : {false, true}) {
-    Rig rig(6);
+    Rig rig(6, 1, 3);
     restarts ? rig.cut_power(2) : rig.isolate(2);
     rig.prefer({3, 4, 5});
     rig.run(15s);
@@ -123,22 +140,23 @@ TEST(Healing, AMemberThatReturnsAfterEveryOtherHasLeftErasesItsCopy) {
 
 TEST(Healing, ABlankSpareLearnsOfASeatThatTheClusterFileDoesNotGiveIt) {
   for (const bool power_cut : {false, true}) {
-    Rig rig(4);
+    Rig rig(6);
     rig.kill(2);
     rig.run(32s);
-    rig.cut_power(3);
-    rig.disk(3).reset();
+    rig.cut_power(5);
+    rig.disk(5).reset();
     if (power_cut) {
-      for (const int node : {0, 1}) rig.cut_power(node);
-      for (const int node : {0, 1}) rig.start(node);
+      for (const int node : {0, 1, 3, 4}) rig.cut_power(node);
+      for (const int node : {0, 1, 3, 4}) rig.start(node);
     }
-    rig.start(3);
-    EXPECT_LT(rig.run_until([&] { return has_caught_up(rig, 3); }, 5s), 300ms);
+    rig.start(5);
+    EXPECT_LT(rig.run_until([&] { return has_caught_up(rig, 5); }, 5s),
+              300ms + (power_cut ? 0s : kStandbyInterval));
   }
 }
 
 TEST(Healing, TheStatusNeverShowsARegionWholeInTheMiddleOfAReplacement) {
-  Rig rig(4);
+  Rig rig(4, 1, 3);
   rig.fail_disk(2);
   const auto looks_whole = [&] { return rig.status(0).waiting_on.empty(); };
   rig.run_until([&] { return !looks_whole(); }, 10ms);
@@ -149,7 +167,7 @@ TEST(Healing, TheStatusNeverShowsARegionWholeInTheMiddleOfAReplacement) {
 TEST(Healing, APowerCutAtAnyStepOfAReplacementHeals) {
   for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
     for (const bool loses_disk : {false, true}) {
-      Rig rig(4);
+      Rig rig(4, 1, 3);
       rig.idle = true;
       rig.prefer({0, 1, 3});
       rig.run_until([&] { return rig.disk(3).has_value(); }, 5s);

@@ -8,7 +8,7 @@
 namespace harborline::replica {
 namespace {
 
-constexpr int kNodes = 5;
+constexpr int kNodes = 7;
 
 // Draws faults, within the register's one assumption: a second disk goes bad only once the first is mended.
 class Nemesis {
@@ -18,7 +18,7 @@ class Nemesis {
   void strike() {
     const int node = static_cast<int>(rig_.draw(kNodes));
     if (spoilt_ && is_mended(*spoilt_)) spoilt_.reset();
-    switch (rig_.draw(12)) {
+    switch (rig_.draw(13)) {
       case 0:
         return rig_.draw(2) == 0 ? rig_.kill(node) : rig_.cut_power(node);
       case 1:
@@ -36,6 +36,8 @@ class Nemesis {
         return rig_.set_sync_time(node, rig_.draw(3) == 0 ? 130ms : 20ms);
       case 7:
         return rig_.is_up(node) && rig_.draw(3) == 0 ? rig_.fail_disk(node) : void();
+      case 8:
+        return crash_all();
       default:
         return relent();
     }
@@ -50,6 +52,14 @@ class Nemesis {
   }
 
  private:
+  void crash_all() {
+    const bool by_power = rig_.draw(2) == 0;
+    for (int node = 0; node < kNodes; ++node) by_power ? rig_.cut_power(node) : rig_.kill(node);
+    for (int node = 0; node < kNodes; ++node) {
+      if (rig_.draw(kNodes) != 0) rig_.start(node);
+    }
+  }
+
   void spoil_disk(int node) {
     if (spoilt_.value_or(node) != node) return;
     spoilt_ = node;
@@ -73,6 +83,7 @@ class Nemesis {
     std::iota(order.begin(), order.end(), 0);
     for (int place = kNodes - 1; place > 0; --place)
       std::swap(order.at(place), order.at(rig_.draw(place + 1)));
+    order.resize(3 + rig_.draw(kNodes - 2));
     rig_.prefer(order);
   }
 
@@ -102,9 +113,9 @@ void expect_healing(Rig& rig) {
     return false;
   };
   rig.run_until(watch, kHandoverGap);
-  rig.prefer({4, 2, 0, 1, 3});
+  rig.prefer({4, 2, 0, 6, 5, 1, 3});
   const auto is_settled = [&] {
-    return watch() || (rig.leader() == 4 && rig.members() == std::set{0, 2, 4});
+    return watch() || (rig.leader() == 4 && rig.members() == std::set{0, 2, 4, 5, 6});
   };
   EXPECT_LT(rig.run_until(is_settled, 20s), 20s) << troubles(rig);
   EXPECT_LT(longest_gap, kHandoverGap);
@@ -112,7 +123,8 @@ void expect_healing(Rig& rig) {
 
 void run_seed(std::uint64_t seed) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
-  Rig rig(kNodes, seed);
+  Rig rig(kNodes, seed, 3 + static_cast<int>(seed % 3));
+  rig.held_percent = rig.draw(3) * 45;
   Nemesis nemesis(rig);
   rig.clients_complain = rig.draw(2) == 0;
   rig.loss_percent = rig.draw(3) * 5;

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/codec.h"
 #include "base/error.h"
 #include "replica/vouch.h"
 #include "tests/replica/rig.h"
@@ -35,13 +34,75 @@ TEST(Recovery, APowerCutHealsSoonAfterTheLastStart) {
   EXPECT_EQ(rig.epoch(), 2);
 }
 
+TEST(Recovery, APowerCutHealsWithAnyOneNodeAbsentAndAnyOneDiskOldOrBlank) {
+  for (const int nodes : {4, 5}) {
+    for (int absent = 0; absent < nodes; ++absent) {
+      for (int spoilt = 0; spoilt < 2 * nodes; ++spoilt) {
+        Rig rig(nodes);
+        const auto bad_disk = spoilt < nodes ? rig.disk(spoilt) : std::nullopt;
+        rig.put(kFlag, Bytes{1});
+        rig.run(200ms);
+        for (int node = 0; node < nodes; ++node) rig.cut_power(node);
+        rig.disk(spoilt % nodes) = bad_disk;
+        for (int node = 0; node < nodes; ++node) {
+          if (node != absent) rig.start(node);
+        }
+        ASSERT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 5s), 200ms);
+        EXPECT_TRUE(rig.at(rig.leader().value_or(0)).state(kRegion).contains(kFlag));
+      }
+    }
+  }
+}
+
+TEST(Recovery, AFollowerRestartsWhileTheOldLeaderIsStillDead) {
+  for (const int nodes : {4, 5}) {
+    for (int restarted = 1; restarted < nodes; ++restarted) {
+      Rig rig(nodes);
+      rig.kill(0);
+      rig.run(10s);
+      rig.kill(restarted);
+      rig.start(restarted);
+      rig.run(400ms);
+      EXPECT_TRUE(rig.leader());
+      EXPECT_NE(rig.status(restarted).role, Role::kRecovering);
+    }
+  }
+}
+
+TEST(Recovery, TwoOldDisksAndAnAbsentNodeRaiseAnAlarmUntilAnOperatorVouches) {
+  for (const bool epoch_is_reused : {false, true}) {
+    Rig rig(4);
+    rig.expects_loss = true;
+    const std::array old_disks{rig.disk(1), rig.disk(2), rig.disk(3)};
+    if (epoch_is_reused) rig.at(0).renew_epoch(kRegion, rig.now());
+    rig.put(kFlag, Bytes{1});
+    rig.run(500ms);
+    for (const int node : {0, 1, 2, 3}) rig.kill(node);
+    for (const int node : {1, 2, 3}) rig.disk(node) = old_disks.at(node - 1);
+    for (const int node : {1, 2, 3}) rig.start(node);
+    rig.run(1s);
+    EXPECT_FALSE(rig.status(1).lacks_commits);
+
+    rig.start(0);
+    rig.run(5s);
+    const int leader = rig.leader().value_or(0);
+    EXPECT_TRUE(rig.status(leader).lacks_commits);
+    EXPECT_THAT(rig.status(leader).trouble, HasSubstr("commits that are lost"));
+    vouch(rig, leader);
+    rig.run(5s);
+    EXPECT_EQ(rig.leader(), 0);
+    EXPECT_EQ(rig.status(0).trouble, "");
+    EXPECT_EQ(rig.status(0).waiting_on, std::vector<NodeId>{});
+  }
+}
+
 TEST(Recovery, OneAndTwoNodesRestart) {
   for (const int nodes : {1, 2}) {
     Rig rig(nodes);
     rig.kill(0);
     rig.run(1s);
     rig.start(0);
-    EXPECT_LT(rig.run_until_led_by(0), 100ms);
+    EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 1s), 100ms);
   }
 }
 
@@ -71,10 +132,10 @@ TEST(Recovery, ABlankOrUnreadableDiskIsRefilled) {
     rig.heal();
     rig.disk(0) = disk;
     for (const int node : {0, 1, 2}) rig.start(node);
-    EXPECT_LT(rig.run_until_led_by(0), 300ms);
+    EXPECT_LT(rig.run_until_led_by(1), 300ms);
     rig.run(50ms);
-    EXPECT_TRUE(rig.at(0).state(kRegion).contains(kFlag));
-    EXPECT_EQ(rig.disk(0).value().state, rig.at(0).state(kRegion));
+    EXPECT_TRUE(rig.at(1).state(kRegion).contains(kFlag));
+    EXPECT_EQ(rig.disk(0).value().state, rig.at(1).state(kRegion));
   }
 }
 
@@ -98,7 +159,7 @@ TEST(Recovery, TwoBlankDisksStopUntilAnOperatorVouches) {
 }
 
 TEST(Recovery, AVouchGoesOnFromTheNewestCopyAndIsOnTheRecord) {
-  Rig rig(4);
+  Rig rig(4, 1, 3);
   commit_on_first_two(rig);
   for (const int node : {0, 1, 2}) rig.cut_power(node);
   rig.heal();
@@ -111,7 +172,7 @@ TEST(Recovery, AVouchGoesOnFromTheNewestCopyAndIsOnTheRecord) {
 
   const State& state = rig.at(1).state(kRegion);
   EXPECT_TRUE(state.contains(kFlag));
-  const auto record = decode<VouchRecord>(state.at({Table::kVouch, rig.epoch()})).value_or(VouchRecord{});
+  const auto record = read_vouch(state.at({Table::kVouch, rig.epoch()})).value_or(VouchRecord{});
   EXPECT_EQ(record.by, "ada");
   EXPECT_EQ(record.reason, "the cabinet burnt");
   EXPECT_EQ(record.disk, NodeId{1});
@@ -119,7 +180,7 @@ TEST(Recovery, AVouchGoesOnFromTheNewestCopyAndIsOnTheRecord) {
 }
 
 TEST(Recovery, ASoleSurvivorGoesOnAfterAVouchAndTheOthersFindThemselvesUnseated) {
-  Rig rig(5);
+  Rig rig(5, 1, 3);
   for (const int node : {0, 1}) rig.cut_power(node);
   rig.run(3s);
   EXPECT_THAT(rig.status(2).trouble, HasSubstr("vouch"));
@@ -135,8 +196,8 @@ TEST(Recovery, ASoleSurvivorGoesOnAfterAVouchAndTheOthersFindThemselvesUnseated)
 }
 
 TEST(Recovery, AVouchIsRefusedWhileTheRegionIsServed) {
-  Rig rig(4);
-  for (const int node : {0, 1, 3}) EXPECT_THROW(vouch(rig, node), Error);
+  Rig rig(6);
+  for (const int node : {0, 1, 3, 5}) EXPECT_THROW(vouch(rig, node), Error);
   rig.cut_power(2);
   rig.block(2, 1);
   rig.start(2);

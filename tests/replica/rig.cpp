@@ -10,17 +10,18 @@ namespace {
 
 constexpr Duration kStep = 500us;
 constexpr Duration kRound = 100ms;
-constexpr Key kProposalKey{Table::kRound};
+constexpr Key kProposalKey{Table::kChannel};
+constexpr Key kRoundKey{Table::kWorking};
 
 NodeId id_of(int node) { return static_cast<NodeId>(node); }
 
-std::size_t proposal_in(const State& state) {
-  const auto entry = state.find(kProposalKey);
+std::size_t number_in(const State& state, const Key& key) {
+  const auto entry = state.find(key);
   return entry == state.end() ? 0 : decode<std::size_t>(entry->second).value_or(0);
 }
 
-State without_vouches(State state) {
-  std::erase_if(state, [](const auto& entry) { return entry.first.table == Table::kVouch; });
+State proposed_record(State state) {
+  std::erase_if(state, [](const auto& entry) { return entry.first.table >= Table::kVouch; });
   return state;
 }
 
@@ -33,13 +34,17 @@ class Rig::Node final : public Environment {
   void send(NodeId to, RegionId /*region*/, Bytes message) override { rig_.carry(index, raw(to), message); }
   void write(DiskWrite write) override {
     ++rig_.traffic.writes;
+    rig_.traffic.syncs += write.sync ? 1 : 0;
     if (write.changes) rig_.traffic.written_bytes += encode(*write.changes).size();
     // Writes that begin together share a sync.
-    synced_at = std::max(synced_at, rig_.now_ + sync_time);
+    synced_at = std::max(synced_at, rig_.now_ + (write.sync ? sync_time : kStep));
     rig_.at_time(synced_at, [this, write = std::move(write), process = life] {
       if (process != life || disk_failed) return;
       if (write.wipe || !disk) disk = {kRegion};
+      if (synced_header.empty()) synced_header = disk->header;
       disk->header = write.header;
+      disk->lost_working_state = false;
+      if (write.sync) synced_header = write.header;
       if (write.changes) apply_changes(*write.changes, disk->state);
       rig_.give(index, [this, id = write.id](Registers& running) { running.synced(id, rig_.now_); });
     });
@@ -53,7 +58,7 @@ class Rig::Node final : public Environment {
 
   std::vector<RegionId> expected() const {
     const auto place = std::ranges::find(rig_.preferred_, id_of(index)) - rig_.preferred_.begin();
-    return place < std::min<std::ptrdiff_t>(3, std::ssize(rig_.preferred_)) ? std::vector{kRegion}
+    return place < std::min<std::ptrdiff_t>(kMembers, std::ssize(rig_.preferred_)) ? std::vector{kRegion}
                                                                             : std::vector<RegionId>{};
   }
 
@@ -61,6 +66,7 @@ class Rig::Node final : public Environment {
   int life = 0;
   std::unique_ptr<Registers> registers;
   std::optional<StoredReplica> disk;
+  Bytes synced_header;
   bool disk_failed = false;
   Duration sync_time = 2ms;
   Instant synced_at;
@@ -68,18 +74,19 @@ class Rig::Node final : public Environment {
   std::vector<std::function<void(Registers&)>> backlog;
   std::optional<Epoch> epoch;
   std::optional<std::size_t> pending;
+  std::size_t pending_round = 0;
   Instant propose_at;
 
  private:
   Rig& rig_;
 };
 
-Rig::Rig(int nodes, std::uint64_t seed) : random_(seed) {
+Rig::Rig(int nodes, std::uint64_t seed, int founder_count) : random_(seed) {
   for (int node = 0; node < nodes; ++node) {
     nodes_.push_back(std::make_unique<Node>(*this, node));
     preferred_.push_back(id_of(node));
   }
-  const std::vector founders(preferred_.begin(), preferred_.begin() + std::min(nodes, 3));
+  const std::vector founders(preferred_.begin(), preferred_.begin() + std::min(nodes, founder_count));
   for (const NodeId founder : founders) disk(raw(founder)) = genesis(kRegion, founders);
   for (int node = 0; node < nodes; ++node) start(node);
   run_until([this] { return leader().has_value(); }, 1s);
@@ -128,37 +135,48 @@ void Rig::host(Node& node) {
     if (node.pending && !registers.has_pending(kRegion)) {
       // A deposed leader may learn late of a commit, which its successors must then have.
       const bool is_late = descends(last_committed_, *node.pending);
-      EXPECT_TRUE(is_late || descends(*node.pending, last_committed_)) << "commits have forked";
+      EXPECT_TRUE(expects_loss || is_late || descends(*node.pending, last_committed_)) << "commits have forked";
       if (!is_late) last_committed_ = *node.pending;
+      committed_round_ = std::max(committed_round_, node.pending_round);
       node.pending.reset();
       ++commits_;
     }
   }
-  if (!node.epoch || now_ < node.propose_at || !registers.can_propose(kRegion)) return;
+  if (asleep || !node.epoch || now_ < node.propose_at || !registers.can_propose(kRegion)) return;
 
   node.propose_at = now_ + kRound;
-  const std::size_t parent = proposal_in(registers.state(kRegion));
+  const std::size_t parent = number_in(registers.state(kRegion), kProposalKey);
   if (idle) {
     node.pending = parent;
     return registers.propose(kRegion, {}, now_);
   }
+  node.pending_round = ++rounds_;
+  if (extra_.empty() && draw(100) < held_percent) {
+    node.pending = parent;
+    return registers.propose(kRegion, {{kRoundKey, encode(rounds_)}}, now_);
+  }
   node.pending = proposals_.size();
   Changes changes = std::exchange(extra_, {});
+  changes.push_back({kRoundKey, encode(rounds_)});
   changes.push_back({kProposalKey, encode(proposals_.size())});
   changes.push_back(
       {{Table::kHome, draw(8)}, draw(3) == 0 ? std::nullopt : std::optional(encode(random_()))});
   registers.propose(kRegion, changes, now_);
-  proposals_.push_back({parent, *node.epoch, without_vouches(registers.state(kRegion))});
+  proposals_.push_back({parent, *node.epoch, proposed_record(registers.state(kRegion))});
 }
 
 void Rig::check_new_leader(Node& node, Epoch epoch) {
-  EXPECT_TRUE(leaders_.emplace(epoch, node.index).second) << "epoch " << raw(epoch) << " began twice";
+  EXPECT_TRUE(leaders_.emplace(epoch, node.index).second || expects_loss) << "epoch " << raw(epoch) << " began twice";
   const State& state = node.registers->state(kRegion);
-  const std::size_t adopted = proposal_in(state);
-  EXPECT_EQ(without_vouches(state), proposals_.at(adopted).state) << "the state is one that nobody proposed";
+  const std::size_t adopted = number_in(state, kProposalKey);
+  EXPECT_EQ(proposed_record(state), proposals_.at(adopted).state) << "the state is one that nobody proposed";
   const bool is_late = descends(last_committed_, adopted) && proposals_.at(last_committed_).epoch > epoch;
-  EXPECT_TRUE(descends(adopted, last_committed_) || is_late || epoch < leaders_.rbegin()->first)
-      << "a commit is lost";
+  const bool is_checked = !expects_loss && epoch == leaders_.rbegin()->first;
+  EXPECT_TRUE(!is_checked || descends(adopted, last_committed_) || is_late) << "a commit is lost";
+  const std::size_t round = number_in(state, kRoundKey);
+  const auto power_cuts = std::ranges::count_if(rounds_at_power_cuts_, [&](auto at) { return at >= committed_round_; });
+  EXPECT_TRUE(!is_checked || round >= committed_round_ || power_cuts > 1) << "working state is lost";
+  if (is_checked) committed_round_ = std::min(committed_round_, round);
   if (descends(adopted, last_committed_)) last_committed_ = adopted;
   node.propose_at = now_;
 }
@@ -189,7 +207,7 @@ void Rig::give(int node, const std::function<void(Registers&)>& input) {
 }
 
 void Rig::kill(int node) {
-  cut_power(node);
+  stop(node);
   for (const auto& peer : nodes_) {
     at_time(now_ + 2 * kStep, [=, this, to = peer->index] {
       give(to, [=, this](Registers& registers) { registers.link_lost(id_of(node), now_); });
@@ -198,6 +216,16 @@ void Rig::kill(int node) {
 }
 
 void Rig::cut_power(int node) {
+  stop(node);
+  rounds_at_power_cuts_.push_back(rounds_);
+  Node& target = *nodes_.at(node);
+  if (!target.disk) return;
+  if (!target.synced_header.empty()) target.disk->header = target.synced_header;
+  std::erase_if(target.disk->state, [](const auto& entry) { return entry.first.table == Table::kWorking; });
+  target.disk->lost_working_state = true;
+}
+
+void Rig::stop(int node) {
   Node& target = *nodes_.at(node);
   ++target.life;
   target.registers.reset();
@@ -206,12 +234,14 @@ void Rig::cut_power(int node) {
   target.synced_at = now_;
   target.epoch.reset();
   target.pending.reset();
+  target.pending_round = 0;
 }
 
 void Rig::start(int node) {
   Node& target = *nodes_.at(node);
   std::vector<StoredReplica> stored;
   if (target.disk) stored.push_back(*target.disk);
+  target.synced_header.clear();
   target.registers = std::make_unique<Registers>(id_of(node), stored, target.expected(), target, now_);
 }
 
@@ -259,7 +289,7 @@ std::optional<int> Rig::leader() {
   if (leaders_.empty()) return std::nullopt;
   const auto [epoch, node] = *leaders_.rbegin();
   const bool serves = is_up(node) && !is_paused(node) && at(node).leading(kRegion) == epoch &&
-                      now_ - at(node).last_commit_started(kRegion) < 250ms;
+                      now_ - at(node).last_commit_started(kRegion) < (asleep ? kPulse : 0s) + 250ms;
   return serves ? std::optional(node) : std::nullopt;
 }
 

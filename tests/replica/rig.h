@@ -12,18 +12,19 @@ namespace harborline::replica {
 inline constexpr RegionId kRegion{7};
 
 // Each leader proposes every 100 ms, as a host does, and the rig fails the test if a commit is ever lost or
-// an epoch has two leaders. Nodes are numbered from 0, and the first three are the founders.
+// an epoch has two leaders. Nodes are numbered from 0, and the first are the founders.
 class Rig {
  public:
   struct Traffic {
     std::size_t messages = 0;
     std::size_t bytes = 0;
     std::size_t writes = 0;
+    std::size_t syncs = 0;
     std::size_t written_bytes = 0;
   };
 
   // Returns once a leader serves.
-  explicit Rig(int nodes = 3, std::uint64_t seed = 1);
+  explicit Rig(int nodes = 3, std::uint64_t seed = 1, int founders = kMembers);
   ~Rig();
 
   void run(Duration span);
@@ -31,9 +32,9 @@ class Rig {
   Duration run_until(const std::function<bool()>& done, Duration limit);
   Duration run_until_led_by(int node, Duration limit = 10s);
 
-  // Its peers' links break, as when a process dies. Unsynced writes are lost.
+  // Its peers' links break, as when a process dies. Unfinished writes are lost.
   void kill(int node);
-  // The same, but nobody is told.
+  // Nobody is told, and its working state is lost too.
   void cut_power(int node);
   void start(int node);
   void pause(int node);
@@ -64,6 +65,9 @@ class Rig {
   std::uint64_t draw(std::uint64_t below) { return random_() % below; }
 
   bool idle = false;              // Leaders propose nothing but heartbeats.
+  bool asleep = false;            // They propose nothing at all.
+  std::uint64_t held_percent = 0;  // Of proposals, those that change working state alone.
+  bool expects_loss = false;
   bool clients_complain = false;  // Every node is told every 5 ms that the leader doesn't answer.
   std::uint64_t loss_percent = 0;
   Duration jitter{};  // Reorders messages, and repeats a few.
@@ -81,6 +85,7 @@ class Rig {
   void host(Node& node);
   void check_new_leader(Node& node, Epoch epoch);
   void step();
+  void stop(int node);
 
   std::mt19937_64 random_;
   Instant now_{1h};
@@ -100,6 +105,10 @@ class Rig {
   bool descends(std::size_t proposal, std::size_t ancestor) const;
   std::vector<Proposal> proposals_{1};
   std::size_t last_committed_ = 0;
+  // Each also stores a rising number in working state, which one power cut must not set back.
+  std::size_t rounds_ = 0;
+  std::size_t committed_round_ = 0;
+  std::vector<std::size_t> rounds_at_power_cuts_;
   std::size_t commits_ = 0;
   std::map<Epoch, int> leaders_;
 };

@@ -20,7 +20,7 @@ enum class Table : std::uint8_t {
   kOutbox,     // Custody: a transfer not yet acknowledged.
   kChannel,    // Custody: sequence numbers to and from another region.
   kVouch,      // An operator's vouching for disks.
-  // Working state. After a power cut it may be missing, or a little older than the record.
+  // Working state. After a power cut it may be missing, or older than the record.
   kWorking,
   kLoss,     // The register's word that this state lacks commits. An operator's vouch erases it.
   kDossier,  // A held dossier, as last synced.

@@ -69,13 +69,14 @@ std::vector<RegionId> Cluster::regions_of(NodeId node) const {
 
 std::vector<NodeId> Cluster::members_of(RegionId region) const {
   std::vector<NodeId> members = preferred_nodes(region);
-  members.resize(std::min(members.size(), kReplicasPerRegion));
+  members.resize(std::min(members.size(), kMembersPerRegion));
   return members;
 }
 
 std::vector<wire::Contact> Cluster::contacts_of(RegionId region) const {
   std::vector<wire::Contact> contacts;
   for (const NodeId member : members_of(region)) contacts.push_back(find(member)->contact());
+  contacts.resize(std::min(contacts.size(), kActivePerRegion));
   return contacts;
 }
 

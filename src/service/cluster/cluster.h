@@ -90,11 +90,11 @@ struct Cluster {
   // For logs and messages, so it copes with an id that only a newer cluster file has.
   std::string name_of(NodeId id) const;
   std::vector<NodeId> active_nodes() const;
-  // The leader, two followers, and then a few spares. Empty if the city has no such region.
+  // The leader, two active followers, two standbys and a spare. Empty if the city has no such region.
   std::vector<NodeId> preferred_nodes(RegionId region) const;
   // The regions that the node should lead or follow, in rising order.
   std::vector<RegionId> regions_of(NodeId node) const;
-  // The region's preferred leader and followers.
+  // The region's preferred leader, active followers and standbys.
   std::vector<NodeId> members_of(RegionId region) const;
   std::vector<wire::Contact> contacts_of(RegionId region) const;
   bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;

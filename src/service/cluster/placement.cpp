@@ -22,13 +22,13 @@ class Placer {
  public:
   Placer(const Placement& previous, std::size_t region_count, const std::vector<NodeId>& nodes)
       : nodes_(nodes),
-        replicas_(std::min(kReplicasPerRegion, nodes.size())),
+        replicas_(std::min(kActivePerRegion, nodes.size())),
         members_before_(region_count),
         placement_(region_count),
         load_(raw(std::ranges::max(nodes)) + 1) {
     for (std::size_t region = 0; region < std::min(region_count, previous.size()); ++region) {
       members_before_[region] = previous[region];
-      members_before_[region].resize(std::min(kReplicasPerRegion, previous[region].size()));
+      members_before_[region].resize(std::min(kActivePerRegion, previous[region].size()));
     }
   }
 
@@ -105,7 +105,7 @@ class Placer {
 
   void add_spares() {
     for (std::size_t region = 0; region < placement_.size(); ++region) {
-      while (placement_[region].size() < std::min(kReplicasPerRegion + kSparesPerRegion, nodes_.size())) {
+      while (placement_[region].size() < std::min(kActivePerRegion + kSparesPerRegion, nodes_.size())) {
         placement_[region].push_back(std::ranges::min(nodes_, {}, [&](NodeId node) {
           return std::tuple{has(region, node), lot(region, node)};
         }));

@@ -6,8 +6,11 @@
 
 namespace harborline::cluster {
 
-inline constexpr std::size_t kReplicasPerRegion = 3;
-// Nodes that stand by to replace a region's dead members.
+// A region's leader and its active followers, which do nearly all of its work.
+inline constexpr std::size_t kActivePerRegion = 3;
+// Those and its standbys.
+inline constexpr std::size_t kMembersPerRegion = 5;
+// The standbys, and a node to replace a dead member.
 inline constexpr std::size_t kSparesPerRegion = 3;
 
 // For each region, its nodes, best first: the leader, the followers, and then the spares.

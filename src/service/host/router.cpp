@@ -27,7 +27,7 @@ std::optional<NodeId> likeliest_leader(const Route& route) {
 }  // namespace
 
 Route without_standbys(Route route) {
-  while (route.members.size() > cluster::kReplicasPerRegion)
+  while (route.members.size() > cluster::kActivePerRegion)
     route.members.erase(route.members.end() - (route.members.back() == route.leader ? 2 : 1));
   return route;
 }

@@ -1,1 +1,1 @@
-harborline_library(replica hl_base absl::strings)
+harborline_library(replica hl_schema absl::strings)

@@ -1,14 +1,10 @@
 #include "replica/copy.h"
 
-#include "base/codec.h"
-
 namespace harborline::replica {
 namespace {
 
-// Several seconds of rounds. A longer trail spares more whole transfers, at 24 bytes a changed key.
+// Twice what a standby lags by. A longer trail spares more whole transfers, at 24 bytes a changed key.
 constexpr std::size_t kTrailSteps = 64;
-// A key, a flag and a length.
-constexpr std::size_t kChangeOverheadBytes = 32;
 
 }  // namespace
 
@@ -41,7 +37,7 @@ std::optional<std::vector<Key>> Copy::keys_since(Version base) const {
   for (auto step = trail_.rbegin(); step != trail_.rend(); ++step) {
     keys.insert(keys.end(), step->keys.begin(), step->keys.end());
     // A step may span several commits. One leader wrote each epoch, so its earlier versions are ancestors.
-    const bool within = base > step->from && base < step->to && base.epoch == step->to.epoch;
+    const bool within = base > step->from && base < step->to && base.epoch == step->to.epoch && base.round > 0;
     if (base == step->from || within) {
       std::ranges::sort(keys);
       keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
@@ -57,19 +53,10 @@ std::vector<Key> Copy::all_keys() const {
   return keys;
 }
 
-void Copy::encode_changes(const std::vector<Key>& keys, Bytes& out) const {
-  std::size_t size = out.size() + (keys.size() + 1) * kChangeOverheadBytes;
-  for (const Key& key : keys) {
-    if (const auto entry = state_.find(key); entry != state_.end()) size += entry->second.size();
-  }
-  out.reserve(size);
-  Writer writer(out);
-  writer.varint(keys.size());
-  for (const Key& key : keys) {
-    const auto entry = state_.find(key);
-    writer(key, entry != state_.end());
-    if (entry != state_.end()) writer(entry->second);
-  }
+std::vector<Key> Copy::working_keys() const {
+  std::vector<Key> keys = all_keys();
+  std::erase_if(keys, [](const Key& key) { return key.table != Table::kWorking; });
+  return keys;
 }
 
 // The disk keeps the changes, so the values are copied, into buffers that the last round left.

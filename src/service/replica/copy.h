@@ -10,10 +10,11 @@ namespace harborline::replica {
 // One version never names two states, and a state holds every commit of a lower version.
 struct Version {
   Epoch epoch{};
-  std::uint64_t sequence = 0;
+  std::uint64_t sequence = 0;  // Counts the changes of the record.
+  std::uint64_t round = 0;     // Counts those of the working state since, from 1. At 0 there is none.
 
+  Version record() const { return {epoch, sequence}; }
   auto operator<=>(const Version&) const = default;
-  void fields(auto& io) { io(epoch, sequence); }
 };
 
 // A region's state in memory, with a short trail of the keys that changed, from which a replica that is a
@@ -33,8 +34,7 @@ class Copy {
   // The keys that may differ from those of `base`, in order. Nothing if the trail doesn't lead back to it.
   std::optional<std::vector<Key>> keys_since(Version base) const;
   std::vector<Key> all_keys() const;
-  // Appends these keys as encoded Changes, straight from the state.
-  void encode_changes(const std::vector<Key>& keys, Bytes& out) const;
+  std::vector<Key> working_keys() const;
 
  private:
   struct Step {

@@ -14,6 +14,7 @@ struct StoredReplica {
   RegionId region{};
   Bytes header;  // Promise, epoch, sequence and membership. Opaque to the store.
   State state;
+  bool lost_working_state = false;  // To a power cut, so the header is the last that was synced.
 };
 
 // One atomic step of one region's replica.
@@ -23,6 +24,8 @@ struct DiskWrite {
   bool wipe = false;                       // First erase all that the region has.
   Bytes header;                            // Empty, with `wipe`, leaves no trace of the region.
   std::shared_ptr<const Changes> changes;  // May be null.
+  // If not, it changes working state alone, and need only outlast the process. Working state is never synced.
+  bool sync = true;
 };
 
 }  // namespace harborline::replica

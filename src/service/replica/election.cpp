@@ -1,18 +1,36 @@
-// A takeover: a promise to oneself, a second promise, and the newer state of the two.
+// A takeover: promises from a quorum, a second round that shows them all standing at one moment, and the newest
+// state among them. Without that round, a promise could be counted after its disk was rolled back.
+#include "base/contains.h"
 #include "base/error.h"
+#include "replica/lineage.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
 
 namespace harborline::replica {
+namespace {
 
-void Replica::stand(Epoch above, std::string_view why) {
-  if (context_.retiring || !membership_.is_voter(context_.self)) return;
+// The promises that stood when that round began. Any, if there is no round.
+std::vector<const Standing::Promise*> promises_in(const Standing& standing,
+                                                  std::optional<std::uint32_t> round = {}) {
+  std::vector<const Standing::Promise*> promises;
+  for (const auto& [node, promise] : standing.promises) {
+    if (!round || (promise.since < *round && *round <= promise.through)) promises.push_back(&promise);
+  }
+  return promises;
+}
+
+}  // namespace
+
+void Replica::stand(Epoch above, std::string_view why, Changes opening) {
+  if (!own_doubt({}).may_stand()) return;
   promise_ = Epoch{raw(above) + 1};
+  granted_.reset();
   tolerance_.deposed();
   store();
   leader_.reset();
   note(fmt::format("stands for epoch {}: {}", raw(promise_), why));
-  tick(role_.emplace<Standing>(Standing{.nonce = context_.environment.random(), .since = context_.now}));
+  tick(role_.emplace<Standing>(
+      Standing{.nonce = context_.environment.random(), .since = context_.now, .opening = std::move(opening)}));
 }
 
 void Replica::renew_epoch() {
@@ -23,9 +41,24 @@ void Replica::renew_epoch() {
 void Replica::tick(Standing& standing) {
   if (standing.tied) return withdraw();
   standing.wake_at = context_.now + kRetry;
-  for (const NodeId voter : membership_.voters_besides(context_.self)) {
-    send_once_synced(voter, Prepare{promise_, standing.nonce, copy_.version()});
+  for (const NodeId voter : membership_after(promises_in(standing)).voters()) {
+    if (voter != context_.self) ask_for_promise(standing, voter);
   }
+}
+
+void Replica::ask_for_promise(const Standing& standing, NodeId node) {
+  pb::Message message;
+  pb::Prepare& prepare = *message.mutable_prepare();
+  prepare.set_epoch(raw(promise_));
+  prepare.set_nonce(standing.nonce);
+  prepare.set_round(standing.round);
+  if (!standing.promises.contains(node)) write(copy_.version(), *prepare.mutable_version());
+  const auto lost_it = [](const auto& entry) {
+    return entry.second.patch && entry.second.patch->version().round() == 0;
+  };
+  prepare.set_wants_working_state(standing.promises.contains(node) &&
+                                  (copy_.version().round == 0 || std::ranges::any_of(standing.promises, lost_it)));
+  send_once_synced(node, std::move(message));
 }
 
 void Replica::withdraw() {
@@ -33,43 +66,130 @@ void Replica::withdraw() {
   lose_leader(Duration{context_.environment.random() % stand_backoff_.count()});
 }
 
-void Replica::on_prepare(NodeId from, const Prepare& prepare) {
-  if (!membership_.is_voter(from) || !membership_.is_voter(context_.self)) return;
-  if (prepare.epoch > promise_) {
-    promise_ = prepare.epoch;
+void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
+  const Epoch epoch{prepare.epoch()};
+  if (epoch <= promise_) {
+    if (!granted_ || granted_->to != from || granted_->nonce != prepare.nonce()) return refuse(from, epoch);
+  } else if (!context_.disk.failure()) {
+    promise_ = epoch;
+    granted_ = {from, prepare.nonce()};
     tolerance_.deposed();
     store();
-    follow(from, prepare.epoch);
-  } else if (!granted_ || std::tie(granted_->to, granted_->nonce, granted_->epoch) !=
-                              std::tie(from, prepare.nonce, promise_)) {
-    return send(from, Refusal{prepare.epoch, promise_});
-  } else if (context_.now - granted_->at < kRetry / 2) {
-    return;  // Repeats that piled up during a pause mustn't each draw a copy of the state.
+    if (!std::holds_alternative<Out>(role_)) follow(from, epoch);
   }
-  granted_ = {from, prepare.nonce, promise_, context_.now};
-  const Offer offer = offer_since(prepare.version);
-  send_once_synced(from, Promise{prepare.nonce, offer.patch}, offer.keys);
+  // Repeats that piled up during a pause mustn't each draw a copy of the state.
+  if (granted_ && prepare.has_version()) {
+    if (context_.now < granted_->patch_again_at) return;
+    granted_->patch_again_at = context_.now + kRetry / 2;
+  }
+  pb::Message reply;
+  pb::Promise& promise = *reply.mutable_promise();
+  promise.set_nonce(prepare.nonce());
+  promise.set_round(prepare.round());
+  promise.set_answers_version(prepare.has_version());
+  if (has_copy_ && prepare.has_version()) offer_since(read(prepare.version()), *promise.mutable_patch());
+  if (prepare.wants_working_state()) write(copy_.working_keys(), state(), *promise.mutable_working_state());
+  send_once_synced(from, std::move(reply));
 }
 
-void Replica::on_promise(NodeId from, const Promise& promise, Changes changes) {
-  if (!membership_.is_voter(from) || !adopt(promise.patch, std::move(changes))) return;
-  for (Peer& peer : lead().peers) {
-    if (peer.node == from) peer.version = promise.patch.version;
+void Replica::on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise) {
+  if (promise.nonce() != standing.nonce) return;
+  const auto known = standing.promises.find(sender.node);
+  if (known != standing.promises.end() && known->second.sender.life == sender.life &&
+      known->second.sender.vote() == sender.vote()) {
+    known->second.through = std::max(known->second.through, promise.round());
+    if (!promise.working_state().empty()) known->second.working_state = read(promise.working_state());
+    return count_promises(standing, false);
   }
+  standing.promises.erase(sender.node);
+  if (!promise.answers_version()) return;
+  const Membership before = membership_after(promises_in(standing));
+  standing.promises[sender.node] = {sender, standing.round, 0,
+                                    promise.has_patch() ? std::optional(promise.patch()) : std::nullopt};
+  if (membership_after(promises_in(standing)).next != before.next) standing.wake_at = context_.now;
+  count_promises(standing, true);
+}
+
+void Replica::count_promises(Standing& standing, bool is_news) {
+  if (!is_synced()) return;
+  for (std::uint32_t round = 0; round <= standing.round; ++round) {
+    if (const Promises promises = promises_in(standing, round); is_quorum(promises))
+      return win(std::move(standing), promises);
+  }
+  if (!is_news || !is_quorum(promises_in(standing))) return;
+  ++standing.round;
+  for (const auto& [node, promise] : standing.promises) ask_for_promise(standing, node);
+}
+
+// Null if this replica's own copy is the newest.
+const pb::Patch* Replica::newest_patch(const Promises& promises) const {
+  const pb::Patch* newest = nullptr;
+  for (const Standing::Promise* promise : promises) {
+    if (promise->patch && version_in(*promise->patch) > (newest != nullptr ? version_in(*newest) : version()))
+      newest = &*promise->patch;
+  }
+  return newest;
+}
+
+Membership Replica::membership_after(const Promises& promises) const {
+  const pb::Patch* newest = newest_patch(promises);
+  const bool differs = newest != nullptr && newest->has_membership();
+  return differs ? read(newest->membership()).updated(roster_) : membership();
+}
+
+bool Replica::is_quorum(const Promises& promises) const {
+  std::vector votes{self().vote()};
+  for (const Standing::Promise* promise : promises) votes.push_back(promise->sender.vote());
+  return membership_after(promises).is_quorum(votes);
+}
+
+// Whoever promised is admitted with the epoch's first Append.
+void Replica::win(Standing standing, const Promises& promises) {
+  const pb::Patch* newest = newest_patch(promises);
+  const Version adopted = newest != nullptr ? read(newest->version()) : copy_.version();
+  Changes opening = adopted.round == 0 ? newest_working_state(promises) : Changes{};
+  if ((newest != nullptr && !adopt(*newest)) || !membership().may_lead(context_.self)) return withdraw();
+
+  std::ranges::move(standing.opening, std::back_inserter(opening));
+  if (lacks(lineage_, committed_) || membership_.roster.generation + 1 < roster_.generation)
+    opening.push_back({{Table::kLoss}, Bytes{}});
+  add_takeover(promise_, standing.nonce, adopted, lineage_);
+  if (contains(opening, Key{Table::kVouch, raw(promise_)}, &Change::key)) forgive_losses(standing.nonce);
+  Leading& leading = lead(std::move(opening));
+  for (Peer& peer : leading.peers) {
+    const auto promise = standing.promises.find(peer.node);
+    if (promise == standing.promises.end()) continue;
+    peer.heard(promise->second.sender, leading.beat);
+    if (contains(promises, &promise->second)) peer.admit_at_beat = 0;
+    if (const auto& patch = promise->second.patch) peer.version = version_in(*patch);
+  }
+  progress(leading);
+}
+
+// The newest record may be on one disk alone, which a power cut has left without its working state.
+Changes Replica::newest_working_state(const Promises& promises) const {
+  ChangeList own;
+  write(copy_.working_keys(), state(), own);
+  Changes working = read(own);
+  Version newest = copy_.version().round > 0 ? copy_.version() : Version{};
+  for (const Standing::Promise* promise : promises) {
+    const Version version = promise->patch ? read(promise->patch->version()) : Version{};
+    if (version.round == 0 || version <= newest) continue;
+    newest = version;
+    working = promise->working_state;
+  }
+  return working;
 }
 
 // Whoever is refused doubts like any follower. If the higher promise led nowhere, it soon stands again.
-void Replica::on_refusal(NodeId from, const Refusal& refusal) {
-  if (refusal.epoch != promise_) return;
+void Replica::on_refusal(NodeId from, const pb::Refusal& refusal) {
+  if (refusal.epoch() != raw(promise_)) return;
+  const bool outbid = refusal.promise() > raw(promise_);
   if (auto* standing = std::get_if<Standing>(&role_)) {
-    // In a tie, the third replica's promise may still be on its way.
-    if (refusal.promise == promise_) {
-      standing->tied = true;
-    } else {
-      withdraw();
-    }
-  } else if (refusal.promise > promise_) {
-    note(fmt::format("stops leading: {} has promised epoch {}", name(from), raw(refusal.promise)));
+    standing->tied = true;  // In a tie, enough other promises may still be on their way.
+    if (outbid) withdraw();
+  } else if (outbid && std::holds_alternative<Leading>(role_)) {
+    note(fmt::format("stops leading: {} has promised epoch {}", name(from), refusal.promise()));
     lose_leader();
   }
 }

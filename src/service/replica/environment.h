@@ -18,7 +18,7 @@ class Environment {
   // Writes complete in order, each by a later call of Registers::synced or disk_failed.
   virtual void write(DiskWrite write) = 0;
   virtual std::uint64_t random() = 0;
-  // The nodes that should hold the region, best first: its leader, two followers, and then spares.
+  // The nodes that should hold the region, best first: its leader, active followers, standbys and spares.
   virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
   // Something that an operator would want in the node's log.
   virtual void note(RegionId region, std::string_view event) = 0;

@@ -1,6 +1,8 @@
-// A follower stores what its leader sends, and watches it. Doubt is cheap: it costs a probe. A takeover needs
-// two replicas that have each given up.
+// A follower stores what its leader sends, and watches it. Doubt is cheap: it costs a probe. A takeover needs a
+// quorum of replicas that have each given up.
+#include "base/contains.h"
 #include "base/error.h"
+#include "replica/lineage.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
 
@@ -9,8 +11,14 @@ namespace {
 
 // An endorsement is repeated every kRetry for as long as it holds.
 constexpr Duration kEndorsementLife = 3 * kRetry;
-// Puts any node with a lesser fitness behind every preferred node and spare.
-constexpr std::uint32_t kRanksPerFitness = 1 << 16;
+
+// Of two that may stand, the lower does. Among disks in doubt that is the newest, whatever the preference.
+auto precedence(const Sender& sender, const pb::Doubt& doubt) {
+  const bool in_doubt = sender.recovery != Recovery::kRecovered;
+  const Version version = in_doubt ? read(doubt.version()) : Version{};
+  return std::tuple(sender.fitness, in_doubt, ~raw(version.epoch), ~version.sequence, ~version.round,
+                    doubt.rank(), sender.node);
+}
 
 }  // namespace
 
@@ -26,24 +34,23 @@ void Replica::lose_leader(Duration stand_delay) {
   role_ = Following{.given_up = true, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
 }
 
-// A sign of life. Unless the leader is stalled, the next probe waits for `quiet_for`.
-void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration quiet_for) {
-  if (epoch < promise_) return;
+// A sign of life. If the leader is busy and not stalled, the next probe waits for `silence`.
+void Replica::hear_leader(NodeId leader, const pb::Alive& alive, Duration silence) {
+  const Epoch epoch{alive.epoch()};
+  if (epoch < promise_ || std::holds_alternative<Out>(role_)) return;
   leader_heard_ = context_.now;
-  if (std::holds_alternative<Out>(role_) || std::holds_alternative<Recovering>(role_)) {
-    leader_ = leader;
-    leader_epoch_ = epoch;
-    return;
-  }
   auto* following = std::get_if<Following>(&role_);
-  if (!stalled) {
-    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + quiet_for};
+  if (!alive.stalled()) {
+    standby_ = alive.pace() == pb::PACE_STANDBY;
+    if (alive.pace() != pb::PACE_ACTIVE) silence = kSilence + kPulse + (standby_ ? kStandbyInterval : 0s);
+    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + silence};
     return;
   }
   if (!following || !leader_ || epoch > leader_epoch_) following = &follow(leader, epoch);
-  if (leader_ != leader) return;
+  if (leader_ != leader || context_.disk.failure()) return;
 
   // A stalled leader is worth deposing only for a disk that would do better, so this one is tried first.
+  following->wake_at = std::min(following->wake_at, context_.now + kSilence);
   if (!std::exchange(following->tested_disk, true)) store();
   if (context_.disk.is_slow(context_.now)) {
     *following = {.tested_disk = true, .wake_at = context_.now + kSilence};
@@ -53,93 +60,137 @@ void Replica::hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration qui
   }
 }
 
-void Replica::on_append(NodeId from, const Append& append, Changes changes) {
-  const Epoch epoch = append.patch.version.epoch;
-  if (epoch < promise_) return send(from, Refusal{epoch, promise_});
-  hear_leader(from, epoch, append.stalled, kSilence);
-  adopt(append.patch, std::move(changes));
+void Replica::on_append(NodeId from, const pb::Append& append) {
+  const Epoch epoch{append.alive().epoch()};
+  if (epoch < promise_) return refuse(from, epoch);
+  granted_.reset();
+  hear_leader(from, append.alive(), kSilence);
   stand_backoff_ = {};
-  send_once_synced(from, Ack{epoch, append.serial, append.beat, copy_.version(), fitness()});
+
+  pb::Message reply;
+  pb::Ack& ack = *reply.mutable_ack();
+  ack.set_epoch(raw(epoch));
+  ack.set_serial(append.serial());
+  ack.set_beat(append.beat());
+  ack.set_knows_lost_commit(!context_.disk.failure() && !accept(append));
+  if (has_copy_ && !ack.knows_lost_commit()) write(copy_.version(), *ack.mutable_version());
+  send_once_synced(from, std::move(reply));
+}
+
+// False if this replica knows of a commit that the leader lacks. It keeps its copy until the leader owns to that.
+bool Replica::accept(const pb::Append& append) {
+  const pb::Patch& patch = append.patch();
+  if (lacks(patch.lineage(), committed_)) {
+    if (patch.has_base() || !contains(patch.changes(), raw(Table::kLoss), &pb::Change::table)) return false;
+    has_copy_ = false;
+    copy_ = {};
+    committed_.Clear();
+  }
+  if (!adopt(patch)) return true;
+  if (version_in(append.committed()) > version_in(committed_)) committed_ = append.committed();
+  if (append.has_admits() && append.admits() == life_ && recovery_ != Recovery::kRecovered) {
+    note(fmt::format("recovered, at epoch {} and sequence {}", raw(copy_.version().epoch),
+                     copy_.version().sequence));
+    if (std::exchange(recovery_, Recovery::kRecovered) == Recovery::kBlank) store();
+  }
+  return true;
+}
+
+bool Replica::is_active_follower() const {
+  const bool follows = std::holds_alternative<Following>(role_) || std::holds_alternative<Standing>(role_);
+  return follows && recovery_ == Recovery::kRecovered && !standby_ && !context_.disk.failure();
 }
 
 bool Replica::is_stranded(Instant now) const {
   const auto* following = std::get_if<Following>(&role_);
-  const bool leaderless = following ? following->given_up : std::holds_alternative<Standing>(role_);
-  return leaderless && now - leader_heard_ >= kStranded;
+  return is_active_follower() && (!following || following->given_up) && now - leader_heard_ >= kStranded;
 }
 
 void Replica::suspect_leader() {
-  if (auto* following = std::get_if<Following>(&role_)) start_doubting(*following, Tell::kEveryVoter);
-}
-
-// A doubt that came from the other follower is not passed back at once, or the two could keep it going.
-void Replica::start_doubting(Following& following, Tell whom) {
-  const bool just_heard = following.heard_at && context_.now - *following.heard_at < kProbeInterval;
-  if (following.probes == 0 && !following.given_up && !just_heard) probe(following, whom);
+  auto* following = std::get_if<Following>(&role_);
+  if (!following || following->probes > 0 || following->given_up) return;
+  if (!following->heard_at || context_.now - *following->heard_at >= kProbeInterval) probe(*following, false);
 }
 
 void Replica::link_lost(NodeId peer) {
-  auto* following = std::get_if<Following>(&role_);
-  if (!following || leader_ != peer || following->given_up) return;
-  following->given_up = true;
-  probe(*following);
+  if (auto* following = std::get_if<Following>(&role_); following && leader_ == peer && !following->given_up) {
+    following->given_up = true;
+    probe(*following, true);
+  } else if (auto* leading = std::get_if<Leading>(&role_)) {
+    // Asking it afresh shows whether it is there. Meanwhile a standby takes its place.
+    const auto lost = std::ranges::find(leading->peers, peer, &Peer::node);
+    if (lost == leading->peers.end() || lost->asked_at) return;
+    lost->late_until = context_.now + kLateMemory;
+    ask(*leading, *lost);
+  }
 }
 
-void Replica::on_doubt(Following& following, NodeId from, const Doubt& doubt) {
-  if (!membership_.is_voter(from)) return;
-  if (leader_ == from) lose_leader();  // This keeps the role, so `following` stays valid.
-  if (!doubt.given_up) {
-    following.endorsements.erase(from);
-    return start_doubting(following, Tell::kLeaderAlone);
+void Replica::on_doubt(Following& following, const Sender& sender, const pb::Doubt& doubt) {
+  if (leader_ == sender.node) lose_leader();  // This keeps the role, so `following` stays valid.
+  bool is_news = false;
+  if (doubt.given_up()) {
+    is_news = !following.endorsements.contains(sender.node);
+    following.endorsements[sender.node] = {sender, doubt, context_.now};
+  } else {
+    following.endorsements.erase(sender.node);
   }
-  const bool is_news =
-      following.endorsements.insert_or_assign(from, Following::Endorsement{doubt, context_.now}).second;
-  if (!following.given_up) return start_doubting(following, Tell::kLeaderAlone);
-  if (is_news) send(from, own_doubt(following));
-  consider_standing(following);
+  if (following.given_up) {
+    if (is_news) send_doubt(sender.node, following);
+    return consider_standing(following);
+  }
+  // The sender's first probe went to the leader alone, and counts here too.
+  const bool was_calm = following.probes == 0;
+  suspect_leader();
+  if (was_calm && following.probes == 1) ++following.probes;
 }
 
 // Probes are counted, not timed. A pause of this node, however long, then counts as one, and the answers that
 // wait for it are read before it gives up.
-void Replica::probe(Following& following, Tell whom) {
+void Replica::probe(Following& following, bool tell_others) {
   if (!following.given_up) {
     if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
     following.given_up = following.probes++ >= tolerance_.probes(context_.now);
   }
-  following.wake_at = context_.now + (following.given_up ? kRetry : kProbeInterval);
-  const Doubt doubt = own_doubt(following);
-  for (const NodeId voter : membership_.voters_besides(context_.self)) {
-    if (whom == Tell::kEveryVoter || voter == leader_) send(voter, doubt);
+  const Duration retry = roster_.nodes.empty() ? kLongestRetry : kRetry;
+  following.wake_at = context_.now + (following.given_up ? retry : kProbeInterval);
+  for (const NodeId member : other_members()) {
+    if (tell_others || following.given_up || member == leader_) send_doubt(member, following);
   }
   if (following.given_up) consider_standing(following);
 }
 
-Doubt Replica::own_doubt(const Following& following) const {
-  return {following.given_up && membership_.is_voter(context_.self),
-          raw(fitness()) * kRanksPerFitness + rank_of(context_.self, preferred_), promise_};
+pb::Doubt Replica::own_doubt(const Following& following) const {
+  pb::Doubt doubt;
+  doubt.set_given_up(following.given_up);
+  doubt.set_may_stand(has_copy_ && self().fitness < Fitness::kRetiring && membership().may_lead(context_.self));
+  doubt.set_rank(rank_of(context_.self, preferred_));
+  doubt.set_promise(raw(promise_));
+  if (has_copy_) write(copy_.version(), *doubt.mutable_version());
+  return doubt;
+}
+
+void Replica::send_doubt(NodeId to, const Following& following) {
+  pb::Message message;
+  *message.mutable_doubt() = own_doubt(following);
+  send(to, std::move(message));
 }
 
 void Replica::consider_standing(Following& following) {
-  const Doubt own = own_doubt(following);
-  if (!own.given_up) return;
   std::erase_if(following.endorsements, [this](const auto& entry) {
-    return context_.now - entry.second.heard_at > kEndorsementLife;
+    return context_.now - entry.second.heard_at > kEndorsementLife || !roster_.has(entry.first);
   });
-  if (following.endorsements.empty() && !membership_.voters_besides(context_.self).empty()) {
-    following.agreed_at.reset();
-    return;
+  std::vector votes{self().vote()};
+  Epoch highest = promise_;
+  for (const auto& [node, endorsement] : following.endorsements) {
+    votes.push_back(endorsement.sender.vote());
+    highest = std::max(highest, Epoch{endorsement.doubt.promise()});
   }
+  const pb::Doubt own = own_doubt(following);
+  if (!own.may_stand() || !roster_.is_quorum(votes)) return following.agreed_at.reset();
+
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
-
-  Epoch highest = promise_;
-  Instant stand_at = following.stand_after;
-  for (const auto& [node, endorsement] : following.endorsements) {
-    highest = std::max(highest, endorsement.doubt.promise);
-    if (std::pair(endorsement.doubt.rank, node) < std::pair(own.rank, context_.self)) {
-      stand_at = std::max(stand_at, agreed_at + kPatience);
-    }
-  }
+  const Instant stand_at = std::max(following.stand_after, agreed_at + deference(following, own));
   if (context_.now < stand_at) {
     following.wake_at = std::min(following.wake_at, stand_at);
   } else if (leader_) {
@@ -147,6 +198,22 @@ void Replica::consider_standing(Following& following) {
   } else {
     stand(highest, "nobody leads");
   }
+}
+
+// How long to leave the takeover to others. After a restart, any that is yet to speak may have a newer copy.
+Duration Replica::deference(const Following& following, const pb::Doubt& own) const {
+  Duration wait{};
+  for (const NodeId member : other_members()) {
+    if (const auto found = following.endorsements.find(member); found != following.endorsements.end()) {
+      const auto& [sender, doubt, heard_at] = found->second;
+      if (doubt.may_stand() && precedence(sender, doubt) < precedence(self(), own)) wait += kPatience;
+    } else if (recovery_ != Recovery::kRecovered) {
+      wait += kPatience;
+    } else if (member != leader_ && rank_of(member, preferred_) < own.rank()) {
+      wait += kGrace;
+    }
+  }
+  return wait;
 }
 
 }  // namespace harborline::replica

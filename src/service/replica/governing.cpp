@@ -13,26 +13,38 @@ void Replica::retire() {
   progress(*leading);
 }
 
-// Nothing is pending, so a replacement in the state is on both survivors.
+// Nothing is pending, so the membership is committed.
 void Replica::govern(Leading& leading) {
-  if (membership_.replacement) return commit_membership(leading, membership_.done());
+  if (!membership_.next.empty()) return commit_membership(leading, membership_.done());
+  const auto has_left = [this](const Peer& peer) { return !roster_.has(peer.node); };
+  for (const Peer& peer : leading.peers) {
+    if (has_left(peer)) send_roster(peer.node);
+  }
+  std::erase_if(leading.peers, has_left);
   if (!leading.handing && context_.now >= leading.plan_at) plan(leading);
+  if (leading.pending) return;
 
   if (leading.handing) {
     const auto successor = std::ranges::find(leading.peers, leading.handing->to, &Peer::node);
-    if (successor->beat == leading.beat && !std::exchange(leading.handing->asked, true)) {
-      send(successor->node, Handover{copy_.version()});
-    }
-  } else if (const std::optional<NodeId> joining = leading.accepted; joining && !leading.pending) {
+    if (successor->beat != leading.beat || std::exchange(leading.handing->asked, true)) return;
+    pb::Message message;
+    write(copy_.version(), *message.mutable_handover()->mutable_version());
+    return send(successor->node, std::move(message));
+  }
+  const auto needs_heartbeat = [&](const Peer& peer) {
+    return peer.awaits_admission() && peer.admit_at_beat > leading.committed_beat;
+  };
+  if (std::ranges::any_of(leading.peers, needs_heartbeat) ||
+      (leading.accepted && needs_heartbeat(*leading.accepted)) || context_.now >= next_pulse(leading)) {
+    start_commit(leading, false);
+  } else if (const std::optional<Peer> joining = std::exchange(leading.accepted, std::nullopt)) {
     const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
-    const bool still_wanted = move && contains(move->candidates, *joining);
-    if (!still_wanted || try_replacement(leading, {move->leaving, joining})) leading.accepted.reset();
+    if (move && contains(move->candidates, joining->node)) try_change(leading, move->leaving, joining);
   }
 }
 
 void Replica::plan(Leading& leading) {
   leading.plan_at = context_.now + (context_.retiring ? kRetry : kPlanInterval);
-  leading.accepted.reset();  // It may have died since.
   absent_since_.clear();
   for (const Peer& peer : leading.peers) {
     if (peer.asked_at && context_.now - *peer.asked_at >= kServed) absent_since_[peer.node] = peer.last_well;
@@ -48,12 +60,14 @@ void Replica::plan(Leading& leading) {
     return;
   }
   const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
-  if (!move || fitness() != Fitness::kFit) {
+  if (!move || self().fitness != Fitness::kFit) {
     leading.invitations = 0;
   } else if (move->candidates.empty()) {
-    if (!try_replacement(leading, {move->leaving})) leading.plan_at = context_.now;
+    try_change(leading, move->leaving, std::nullopt);
   } else {
-    send(move->candidates[leading.invitations++ % move->candidates.size()], Invite{});
+    pb::Message message;
+    message.mutable_invite();
+    send(move->candidates[leading.invitations++ % move->candidates.size()], std::move(message));
   }
 }
 
@@ -63,25 +77,32 @@ void Replica::abandon_handover(Leading& leading) {
   leading.plan_at = context_.now + kPatience;
 }
 
-// Until the newcomer has recovered, the region needs every survivor. So each must have just answered.
-bool Replica::try_replacement(Leading& leading, const Replacement& replacement) {
-  const bool survivors_ready = std::ranges::all_of(leading.peers, [&](const Peer& peer) {
-    return peer.node == replacement.leaving || (peer.beat == leading.beat && peer.fitness == Fitness::kFit);
-  });
-  if (!survivors_ready || fitness() != Fitness::kFit) return false;
+// A change can't be taken back, so it begins only if the next roster has a quorum that answers.
+void Replica::try_change(Leading& leading, std::optional<NodeId> leaving, std::optional<Peer> joining) {
+  Membership changing{roster_, roster_.nodes};
+  std::erase(changing.next, leaving);
+  std::vector votes{self().vote()};
+  if (joining) {
+    changing.next.push_back(joining->node);
+    votes.push_back({joining->node});
+  }
+  for (const Peer& peer : leading.peers) {
+    if (peer.is_answering(context_.now) && peer.fitness == Fitness::kFit) votes.push_back(peer.vote());
+  }
+  if (!changing.done().roster.is_quorum(votes) || self().fitness != Fitness::kFit) return;
+  if (joining) leading.peers.push_back(*joining);
   leading.invitations = 0;
-  commit_membership(leading, {membership_.roster, replacement});
-  return true;
+  commit_membership(leading, std::move(changing));
 }
 
 void Replica::commit_membership(Leading& leading, Membership membership) {
   if (membership.roster.is_newer_than(roster_)) {
-    note(fmt::format("moves from {} to {}", names(roster_.nodes()), names(membership.roster.nodes())));
+    note(fmt::format("moves from {} to {}", names(roster_.nodes), names(membership.roster.nodes)));
     roster_ = membership.roster;
   }
   membership_ = std::move(membership);
   seat_peers(leading);
-  write_version({});
+  write_record({});
   start_commit(leading, false);
 }
 

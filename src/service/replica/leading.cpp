@@ -1,42 +1,79 @@
-// Commits. The leader syncs, then sends, and one follower's answer makes a majority.
+// Commits. The leader stores a version while it sends it, and counts the members that have recovered.
 #include "base/contains.h"
 #include "base/error.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
 
 namespace harborline::replica {
+namespace {
+
+// A commit that began in its present life shows that no later epoch has a quorum which counted on its last.
+bool may_admit(const Peer& peer, const Leading& leading) {
+  return peer.awaits_admission() && peer.admit_at_beat <= leading.committed_beat;
+}
+
+bool is_behind(const Peer& peer, const Leading& leading) {
+  return peer.beat != leading.beat || may_admit(peer, leading);
+}
+
+}  // namespace
 
 // The adopted state may never have been committed, so it is written under the new epoch before it is used.
-Leading& Replica::lead(Changes first_changes) {
-  Leading& leading = role_.emplace<Leading>();
+Leading& Replica::lead(Changes opening) {
+  Leading& leading = role_.emplace<Leading>(Leading{.last_proposed = context_.now});
   leader_.reset();
+  recovery_ = Recovery::kRecovered;
+  standby_ = false;
+  committed_.Clear();
+  membership_ = membership();
   seat_peers(leading);
-  write_version(std::move(first_changes));
+  write_record(std::move(opening));
   start_commit(leading, false);
   return leading;
 }
 
+// Every voter is asked next, standbys too.
 void Replica::seat_peers(Leading& leading) {
-  std::erase_if(leading.peers, [this](const Peer& peer) { return !membership_.is_voter(peer.node); });
-  for (const NodeId voter : membership_.voters_besides(context_.self)) {
-    if (!contains(leading.peers, voter, &Peer::node)) {
-      const auto absent = absent_since_.extract(voter);
-      leading.peers.push_back({.node = voter, .last_well = absent ? absent.mapped() : context_.now});
-    }
+  for (const NodeId voter : membership_.voters()) {
+    if (voter == context_.self || contains(leading.peers, voter, &Peer::node)) continue;
+    const auto absent = absent_since_.extract(voter);
+    leading.peers.push_back({.node = voter, .last_well = absent ? absent.mapped() : context_.now});
   }
+  for (Peer& peer : leading.peers) peer.refresh_at = context_.now;
+  rank_peers(leading);
+}
+
+// A standby is active for as long as those before it are too few to depend on.
+void Replica::rank_peers(Leading& leading) const {
+  std::ranges::sort(leading.peers, {},
+                    [this](const Peer& peer) { return std::pair(rank_of(peer.node, preferred_), peer.node); });
+  leading.active = 0;
+  for (std::size_t dependable = 0; leading.active < leading.peers.size() && dependable < kActiveFollowers;)
+    dependable += leading.peers[leading.active++].is_dependable(context_.now) ? 1 : 0;
+}
+
+std::span<const Peer> Replica::peers() const {
+  const auto& leading = std::get<Leading>(role_);
+  return std::span(leading.peers).first(leading.active);
 }
 
 void Replica::propose(Changes changes) {
   invariant(can_propose(), "a leader proposes only when it can");
   auto& leading = std::get<Leading>(role_);
-  if (!changes.empty()) write_version(std::move(changes));
+  if (touches_record(changes)) {
+    write_record(std::move(changes));
+  } else if (!changes.empty()) {
+    copy_.advance({promise_, copy_.version().sequence, copy_.version().round + 1}, changes);
+    store(Write::kHold, std::move(changes));
+  }
+  leading.last_proposed = context_.now;
   start_commit(leading, true);
   progress(leading);
 }
 
-void Replica::write_version(Changes changes) {
-  copy_.advance({promise_, copy_.version().sequence + 1}, changes);
-  store(std::move(changes));
+void Replica::write_record(Changes changes) {
+  copy_.advance({promise_, copy_.version().sequence + 1, 1}, changes);
+  store(Write::kSync, std::move(changes));
 }
 
 void Replica::start_commit(Leading& leading, bool proposed) {
@@ -45,63 +82,139 @@ void Replica::start_commit(Leading& leading, bool proposed) {
 }
 
 void Replica::progress(Leading& leading) {
+  leading.progressed_at = context_.now;
   if (leading.handing && context_.now >= leading.handing->until) abandon_handover(leading);
-  if (!is_synced()) return;
-  for (Peer& peer : leading.peers) replicate(leading, peer);
-
-  const bool has_majority = leading.peers.empty() || contains(leading.peers, leading.beat, &Peer::beat);
-  if (leading.pending && has_majority) {
-    if (!leading.last_commit_started) note(fmt::format("leads, in epoch {}", raw(promise_)));
-    leading.last_commit_started = leading.pending->started;
-    leading.pending.reset();
-    committed_generation_ = membership_.roster.generation;
-    leader_ = context_.self;
-    leader_epoch_ = promise_;
-    stand_backoff_ = {};
-    ++commits_;
-  }
+  count_acks(leading);
+  if (leading.pending && needs_election(leading)) return stand(promise_, "too many members have restarted");
   if (!leading.pending) govern(leading);
+  count_acks(leading);  // A sole member's heartbeat.
+  replicate(leading);
 }
 
-// A follower has one request at a time, so a slow one gets the newest values and skips the rest. Reminders
-// carry no changes: they draw an answer that says what it has.
-void Replica::replicate(Leading& leading, Peer& peer) {
-  if (peer.asked_at ? context_.now < peer.remind_at : peer.beat == leading.beat) return;
-  const Offer offer = offer_since(peer.asked_at || !peer.version ? copy_.version() : *peer.version);
+void Replica::count_acks(Leading& leading) {
+  if (!leading.pending || !is_synced()) return;
+  std::vector votes{self().vote()};
+  for (const Peer& peer : leading.peers) {
+    if (peer.beat == leading.beat && peer.vote() == Vote{peer.node}) votes.push_back(peer.vote());
+  }
+  if (!membership_.is_quorum(votes)) return;
+  if (!leading.last_commit_started) note(fmt::format("leads, in epoch {}", raw(promise_)));
+  leading.last_commit_started = leading.pending->started;
+  leading.pending.reset();
+  leading.committed_beat = leading.beat;
+  write(copy_.version().record(), *committed_.mutable_version());
+  committed_.set_nonce(lineage_.takeovers().rbegin()->nonce());
+  leader_ = context_.self;
+  leader_epoch_ = promise_;
+  stand_backoff_ = {};
+  ++commits_;
+}
+
+// Too few have recovered for the commit that would admit the rest, but together they can elect a leader.
+bool Replica::needs_election(const Leading& leading) const {
+  if (!is_synced() || context_.retiring) return false;
+  std::vector votes{self().vote()};
+  for (const Peer& peer : leading.peers) {
+    if (peer.is_late(context_.now)) continue;
+    if (peer.fitness != Fitness::kFailedDisk && is_behind(peer, leading)) return false;
+    votes.push_back(peer.vote());
+  }
+  return membership_.is_quorum(votes);
+}
+
+// A follower has one request at a time, so a slow one gets the newest values and skips the rest.
+void Replica::replicate(Leading& leading) {
+  rank_peers(leading);
+  for (std::size_t place = 0; place < leading.peers.size(); ++place) {
+    Peer& peer = leading.peers[place];
+    const bool is_successor = leading.handing && leading.handing->to == peer.node;
+    const bool wanted = peer.fitness != Fitness::kFailedDisk &&
+                        (place < leading.active || peer.awaits_admission() || is_successor);
+    const bool is_due = is_behind(peer, leading) && (wanted || context_.now >= peer.refresh_at);
+    if (peer.asked_at ? context_.now >= peer.remind_at : is_due) ask(leading, peer);
+  }
+}
+
+// A reminder carries no changes: it draws an answer that says what the follower has.
+void Replica::ask(Leading& leading, Peer& peer) {
+  pb::Message message;
+  pb::Append& append = *message.mutable_append();
+  const bool only_asks = peer.asked_at || !peer.life || peer.fitness == Fitness::kFailedDisk;
+  offer_since(only_asks ? version() : peer.version, *append.mutable_patch());
   if (!peer.asked_at) {
     peer.asked_at = context_.now;
     peer.serial = ++leading.serial;
   }
   peer.remind_at = context_.now + kRetry;
-  send(peer.node, Append{peer.serial, leading.beat, is_stalled(leading), offer.patch}, offer.keys);
+  describe(leading, peer.node, *append.mutable_alive());
+  append.set_serial(peer.serial);
+  append.set_beat(leading.beat);
+  *append.mutable_committed() = committed_;
+  if (peer.life && may_admit(peer, leading)) append.set_admits(*peer.life);
+  send(peer.node, std::move(message));
 }
 
-void Replica::on_ack(Leading& leading, NodeId from, const Ack& ack) {
-  const auto peer = std::ranges::find(leading.peers, from, &Peer::node);
-  if (peer == leading.peers.end() || ack.epoch != promise_) return;
+void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack) {
+  const auto peer = std::ranges::find(leading.peers, sender.node, &Peer::node);
   // No follower could catch up with a beat that was never sent, and it would be asked again without end.
-  if (ack.beat > leading.beat) return;
-  if (ack.version > copy_.version()) return lose_leader();
-  if (ack.version == copy_.version()) peer->beat = std::max(peer->beat, ack.beat);
-  if (ack.serial == peer->serial) peer->answered(ack, context_.now);
+  if (peer == leading.peers.end() || ack.epoch() != raw(promise_) || ack.beat() > leading.beat) return;
+  const std::optional<Version> held = version_in(ack);
+  if (held > version()) return lose_leader();
+  if (ack.knows_lost_commit() && !state().contains({Table::kLoss}))
+    return stand(promise_, name(sender.node) + " knows of commits that are lost", {{{Table::kLoss}, Bytes{}}});
+  if (ack.serial() != peer->serial) return;
+
+  // A beat counts only with the recovery that was sent beside it.
+  peer->heard(sender, leading.beat);
+  peer->beat = held == version() ? ack.beat() : 0;
+  peer->answered(held, context_.now);
+  if (peer->beat != 0 || peer->fitness == Fitness::kFailedDisk) peer->refresh_at = context_.now + kStandbyInterval;
   progress(leading);
 }
 
-void Replica::on_resign(Leading& leading, NodeId from) {
-  for (Peer& peer : leading.peers) {
-    if (peer.node == from) peer.fitness = Fitness::kFailedDisk;
+// A follower that has restarted, or lost its disk, is asked afresh at once.
+void Replica::on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& doubt) {
+  pb::Message reply;
+  describe(leading, sender.node, *reply.mutable_alive());
+  send(sender.node, std::move(reply));
+  const auto peer = std::ranges::find(leading.peers, sender.node, &Peer::node);
+  if (peer == leading.peers.end() || (peer->life == sender.life && peer->vote().is_stored == sender.vote().is_stored))
+    return;
+  peer->heard(sender, leading.beat);
+  peer->beat = 0;
+  peer->version = version_in(doubt);
+  peer->asked_at.reset();
+  peer->refresh_at = context_.now;
+  progress(leading);
+}
+
+void Replica::describe(const Leading& leading, NodeId follower, pb::Alive& alive) const {
+  alive.set_epoch(raw(promise_));
+  alive.set_stalled(leading.pending && context_.now - leading.pending->started >= kStall);
+  if (const auto peer = std::ranges::find(peers(), follower, &Peer::node);
+      peer == peers().end() || peer->fitness == Fitness::kFailedDisk) {
+    alive.set_pace(pb::PACE_STANDBY);
+  } else if (is_idle(leading, context_.now)) {
+    alive.set_pace(pb::PACE_IDLE);
   }
 }
 
-bool Replica::is_stalled(const Leading& leading) const {
-  return leading.pending && context_.now - leading.pending->started >= kStall;
+bool Replica::is_idle(const Leading& leading, Instant now) const {
+  return !has_pending() && now - leading.last_proposed >= kIdle;
+}
+
+// On the clock's whole seconds, so that a node's idle regions wake it together.
+Instant Replica::next_pulse(const Leading& leading) const {
+  const Instant last = leading.last_commit_started.value_or(Instant{});
+  return std::max(last - last.time_since_epoch() % kPulse + kPulse, leading.last_proposed + kIdle);
 }
 
 Instant Replica::deadline(const Leading& leading) const {
   Instant earliest = leading.handing ? leading.handing->until : Instant::max();
-  if (!is_synced()) return earliest;
+  if (!leading.pending && !leading.handing) earliest = next_pulse(leading);
   for (const Peer& peer : leading.peers) {
-    if (peer.asked_at) earliest = std::min(earliest, peer.remind_at);
+    if (!peer.asked_at) continue;
+    earliest = std::min(earliest, peer.is_late(leading.progressed_at) ? peer.remind_at : *peer.asked_at + kLate);
   }
   return earliest;
 }

@@ -1,49 +1,49 @@
 #include "replica/membership.h"
 
-#include <algorithm>
+#include "base/contains.h"
 
 namespace harborline::replica {
 
-std::optional<Seat> Roster::seat_of(NodeId node) const {
-  const auto seat = std::ranges::find(seats, node, &Seat::node);
-  return seat == seats.end() ? std::nullopt : std::optional(*seat);
-}
-
-std::vector<NodeId> Roster::nodes() const {
-  std::vector<NodeId> seated(seats.size());
-  std::ranges::transform(seats, seated.begin(), &Seat::node);
-  return seated;
-}
+bool Roster::has(NodeId node) const { return contains(nodes, node); }
 
 bool Roster::is_newer_than(const Roster& other) const {
-  return !seats.empty() && (other.seats.empty() || generation > other.generation);
+  return !nodes.empty() && (other.nodes.empty() || generation > other.generation);
 }
 
-bool Roster::is_well_formed() const {
-  return seats.size() <= kReplicas && std::ranges::all_of(seats, [this](const Seat& seat) {
-           return seat.since <= generation && std::ranges::count(seats, seat.node, &Seat::node) == 1;
-         });
+bool Roster::is_quorum(std::span<const Vote> votes) const {
+  std::size_t recovered = 0;
+  std::size_t stored = 0;
+  std::size_t not_blank = 0;
+  bool any_blank = false;
+  for (const Vote& vote : votes) {
+    if (!has(vote.node)) continue;
+    stored += vote.is_stored ? 1 : 0;
+    recovered += vote.is_stored && vote.recovery == Recovery::kRecovered ? 1 : 0;
+    not_blank += vote.recovery != Recovery::kBlank ? 1 : 0;
+    any_blank |= vote.recovery == Recovery::kBlank;
+  }
+  const std::size_t majority = nodes.size() / 2 + 1;
+  const std::size_t wide = std::min(nodes.size(), nodes.size() - majority + 2);
+  // One blank disk may be the one that is allowed to be bad. A second tells nothing.
+  return recovered >= majority || (stored >= majority && not_blank + (any_blank ? 1 : 0) >= wide);
 }
 
-bool Membership::is_voter(NodeId node) const {
-  return roster.seat_of(node) && !(replacement && replacement->leaving == node);
-}
-
-std::vector<NodeId> Membership::voters_besides(NodeId node) const {
-  std::vector<NodeId> voters = roster.nodes();
-  std::erase_if(voters, [&](NodeId other) { return other == node || !is_voter(other); });
+std::vector<NodeId> Membership::voters() const {
+  std::vector<NodeId> voters = roster.nodes;
+  std::ranges::copy_if(next, std::back_inserter(voters), [this](NodeId node) { return !roster.has(node); });
   return voters;
 }
 
-Membership Membership::done() const {
-  Roster next{roster.generation + 1, roster.seats};
-  std::erase_if(next.seats, [this](const Seat& seat) { return !is_voter(seat.node); });
-  if (replacement && replacement->joining) next.seats.push_back({*replacement->joining, next.generation});
-  return {next};
+bool Membership::may_lead(NodeId node) const {
+  return roster.has(node) && (next.empty() || contains(next, node));
 }
 
-bool Membership::is_well_formed() const {
-  return roster.is_well_formed() && (!replacement || done().roster.is_well_formed());
+bool Membership::is_quorum(std::span<const Vote> votes) const {
+  return roster.is_quorum(votes) && (next.empty() || done().roster.is_quorum(votes));
+}
+
+Membership Membership::updated(const Roster& newest) const {
+  return newest.is_newer_than(roster) ? Membership{newest} : *this;
 }
 
 }  // namespace harborline::replica

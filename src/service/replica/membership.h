@@ -1,59 +1,52 @@
-// Who holds a region. It is part of the replicated state.
+// Who holds a region, and how many of them are enough.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
 
 namespace harborline::replica {
 
-inline constexpr std::size_t kReplicas = 3;
+// Five let a region restart with one absent and one old disk, and serve with two dead.
+inline constexpr std::size_t kMembers = 5;
+// The followers that get every round. The others are standbys.
+inline constexpr std::size_t kActiveFollowers = 2;
 
-// Counts a region's finished changes of membership. One generation never names two rosters.
-using Generation = std::uint64_t;
+// An old disk looks just like a good one, so a replica is recovering from any start until a leader admits it.
+enum class Recovery : std::uint8_t { kRecovered, kRecovering, kBlank, kLast = kBlank };
 
-// A node that leaves and returns has a new seat, so nothing that it said or stored in the old one counts.
-struct Seat {
+struct Vote {
   NodeId node{};
-  Generation since = 0;
+  Recovery recovery{};
+  bool is_stored = true;  // A replica whose disk has failed can only say what it has.
 
-  bool operator==(const Seat&) const = default;
-  void fields(auto& io) { io(node, since); }
+  bool operator==(const Vote&) const = default;
 };
 
 struct Roster {
-  Generation generation = 0;
-  std::vector<Seat> seats;  // Empty when a node knows nothing of the region.
+  std::uint64_t generation = 0;  // One generation never names two rosters.
+  std::vector<NodeId> nodes;     // Empty when a node knows nothing of the region.
 
-  std::optional<Seat> seat_of(NodeId node) const;
-  std::vector<NodeId> nodes() const;
+  bool has(NodeId node) const;
   bool is_newer_than(const Roster& other) const;
-  bool is_well_formed() const;
-
-  void fields(auto& io) { io(generation, seats); }
+  // A majority that has recovered, or else so many that two of them were in any earlier majority.
+  bool is_quorum(std::span<const Vote> votes) const;
 };
 
-// With one side empty, the region grows or shrinks.
-struct Replacement {
-  std::optional<NodeId> leaving;
-  std::optional<NodeId> joining;
-
-  void fields(auto& io) { io(leaving, joining); }
-};
-
+// It is part of the replicated state. A change takes two commits: the first names `next`, and needs a quorum of
+// both rosters. The second makes `next` the roster.
 struct Membership {
   Roster roster;
-  std::optional<Replacement> replacement;  // Begun, and not yet done.
+  std::vector<NodeId> next;  // Empty unless a change is under way.
 
-  // The seated nodes, less one that is leaving. A majority is any two of them, or a sole one.
-  bool is_voter(NodeId node) const;
-  std::vector<NodeId> voters_besides(NodeId node) const;
-  // The next generation, in which the replacement is done.
-  Membership done() const;
-  bool is_well_formed() const;
-
-  void fields(auto& io) { io(roster, replacement); }
+  std::vector<NodeId> voters() const;
+  bool may_lead(NodeId node) const;
+  bool is_quorum(std::span<const Vote> votes) const;
+  Membership done() const { return {{roster.generation + 1, next}}; }
+  // A roster exists only once the change that led to it is committed, so a newer one is believed on sight.
+  Membership updated(const Roster& newest) const;
 };
 
 }  // namespace harborline::replica

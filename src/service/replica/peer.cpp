@@ -1,24 +1,43 @@
 #include "replica/peer.h"
 
+#include <utility>
+
 #include "replica/timing.h"
 
 namespace harborline::replica {
 
-void Peer::answered(const Ack& ack, Instant now) {
+void Peer::heard(const Sender& sender, std::uint64_t current_beat) {
+  if (std::exchange(life, sender.life) != sender.life) {
+    admit_at_beat = current_beat + 1;
+    beat = 0;
+    steady_since.reset();
+  }
+  recovery = sender.recovery;
+  fitness = sender.fitness;
+}
+
+void Peer::answered(std::optional<Version> held, Instant now) {
   if (!asked_at) return;
-  if (now - *asked_at >= kStall || ack.fitness != Fitness::kFit) {
+  if (now - *asked_at >= kStall || fitness != Fitness::kFit || recovery != Recovery::kRecovered) {
     steady_since.reset();
   } else if (!steady_since) {
     steady_since = now;
   }
-  if (ack.fitness != Fitness::kSlowDisk) last_well = now;
+  if (is_late(now)) late_until = now + kLateMemory;
+  if (fitness != Fitness::kSlowDisk) last_well = now;
   asked_at.reset();
-  version = ack.version;
-  fitness = ack.fitness;
+  version = held;
+}
+
+bool Peer::is_late(Instant now) const { return asked_at && now - *asked_at >= kLate; }
+
+bool Peer::is_dependable(Instant now) const {
+  return recovery == Recovery::kRecovered && fitness == Fitness::kFit && !is_late(now) && now >= late_until;
 }
 
 bool Peer::is_answering(Instant now) const {
-  return version && fitness != Fitness::kFailedDisk && !(asked_at && now - *asked_at >= kStall);
+  return version && recovery == Recovery::kRecovered && fitness != Fitness::kFailedDisk &&
+         !(asked_at && now - *asked_at >= kStall);
 }
 
 bool Peer::is_steady(Instant now) const {

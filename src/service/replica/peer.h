@@ -1,22 +1,47 @@
 #pragma once
 
-#include "replica/messages.h"
+#include "base/time.h"
+#include "replica/copy.h"
+#include "replica/membership.h"
 
 namespace harborline::replica {
+
+enum class Fitness : std::uint8_t { kFit, kSlowDisk, kRetiring, kFailedDisk, kLast = kFailedDisk };
+
+// What every message says of its sender.
+struct Sender {
+  NodeId node{};
+  std::uint64_t life = 0;
+  Recovery recovery{};
+  Fitness fitness{};
+
+  Vote vote() const { return {node, recovery, fitness != Fitness::kFailedDisk}; }
+};
 
 // What a leader knows of one follower.
 struct Peer {
   NodeId node{};
   std::optional<Version> version;
-  std::uint64_t beat = 0;           // The latest that it has synced.
+  std::uint64_t beat = 0;           // The latest that it has stored.
   std::uint64_t serial = 0;         // Of the latest Append to it.
   std::optional<Instant> asked_at;  // While that is unanswered.
   Instant remind_at;
+  Instant refresh_at;  // When it is next asked, if it is a standby.
+  Instant late_until;
   Fitness fitness{};
   Instant last_well;                    // When it last answered with a sound disk.
   std::optional<Instant> steady_since;  // Every answer since then was prompt and fit.
+  std::optional<std::uint64_t> life;
+  Recovery recovery{};
+  std::uint64_t admit_at_beat = 0;  // The first that began in its present life.
 
-  void answered(const Ack& ack, Instant now);
+  void heard(const Sender& sender, std::uint64_t current_beat);
+  void answered(std::optional<Version> held, Instant now);
+  Vote vote() const { return {node, recovery, fitness != Fitness::kFailedDisk}; }
+  bool awaits_admission() const { return recovery != Recovery::kRecovered && fitness != Fitness::kFailedDisk; }
+  bool is_late(Instant now) const;
+  // A commit can count on it, with no standby in its place.
+  bool is_dependable(Instant now) const;
   bool is_answering(Instant now) const;
   bool is_steady(Instant now) const;
   bool is_lost(Instant now) const;

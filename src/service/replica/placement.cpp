@@ -22,14 +22,16 @@ std::optional<NodeId> choose_successor(NodeId leader, bool must_go, const std::v
 
 std::optional<Move> choose_move(NodeId leader, const std::vector<Peer>& peers,
                                 const std::vector<NodeId>& preferred, Instant now) {
-  const std::size_t wanted = std::min(kReplicas, preferred.size());
+  const std::size_t wanted = std::min(kMembers, preferred.size());
   const std::size_t seated = peers.size() + 1;
   std::vector<NodeId> outsiders = preferred;
   std::erase(outsiders, leader);
   for (const Peer& peer : peers) std::erase(outsiders, peer.node);
 
-  if (seated < wanted) return Move{std::nullopt, outsiders};
+  // A lost member only raises the quorum, so it leaves without waiting for a successor while three remain.
   const auto lost = std::ranges::find_if(peers, [now](const Peer& peer) { return peer.is_lost(now); });
+  if (lost != peers.end() && peers.size() > kActiveFollowers) return Move{lost->node};
+  if (seated < wanted) return Move{std::nullopt, outsiders};
   if (lost != peers.end() && !outsiders.empty()) return Move{lost->node, outsiders};
   if (peers.empty() || wanted == 0) return std::nullopt;
 

@@ -1,6 +1,5 @@
 #include "replica/registers.h"
 
-#include "base/codec.h"
 #include "base/error.h"
 #include "replica/replica.h"
 
@@ -16,11 +15,11 @@ struct Registers::Slot {
 };
 
 StoredReplica genesis(RegionId region, const std::vector<NodeId>& members) {
-  Header header{.version = Version{}};
-  for (const NodeId member : members) header.membership.roster.seats.push_back({member});
-  invariant(!members.empty() && header.membership.is_well_formed(),
-            "a region has one to three distinct founders");
-  return {region, encode(header)};
+  invariant(!members.empty() && members.size() <= kMembers, "a region has one to five founders");
+  pb::Header header;
+  header.mutable_version();
+  write(Membership{{0, members}}, *header.mutable_membership());
+  return {region, schema::serialize(header)};
 }
 
 void Registers::act(Slot& slot, const auto& action) {
@@ -71,10 +70,10 @@ void Registers::mark_changed(Slot& slot) {
 }
 
 void Registers::receive(NodeId from, RegionId region, ByteView message, Instant now) {
-  std::optional<Message> decoded = decode_message(message);
+  const auto decoded = schema::parse<pb::Message>(message);
   if (!decoded || from == context_->self) return;
   context_->now = now;
-  act(open({region}), [&](Replica& replica) { replica.receive(from, std::move(*decoded)); });
+  act(open({region}), [&](Replica& replica) { replica.receive(from, *decoded); });
 }
 
 void Registers::synced(WriteId through, Instant now) {

@@ -62,7 +62,7 @@ class Registers {
   // While leading: whether propose may be called now.
   bool can_propose(RegionId region) const;
   // Starts a commit, which waits for syncs only if it touches the record. Empty changes are a heartbeat: a
-  // sole member commits one at once.
+  // sole member commits one at once. A host with nothing to do need not propose at all.
   void propose(RegionId region, Changes changes, Instant now);
   // While leading: the last proposal is not yet committed. If the epoch ends first, its fate is
   // unknown, so look at leading() before this.
@@ -71,12 +71,12 @@ class Registers {
   Instant last_commit_started(RegionId region) const;
   // While leading: takes over afresh, for a new epoch.
   void renew_epoch(RegionId region, Instant now);
-  // While leading: what is known of the followers.
+  // While leading: what is known of the active followers.
   std::span<const Peer> peers(RegionId region) const;
 
-  // Whether this node's replica has recovered, and takes that node for its leader.
+  // Whether this node's replica is an active follower that has recovered, and takes that node for its leader.
   bool follows(RegionId region, NodeId leader) const;
-  // Whether it has recovered, has lost its leader, and has had long enough to elect another.
+  // Whether it was one, has lost its leader, and has had long enough to elect another.
   bool is_stranded(RegionId region, Instant now) const;
 
   // Nothing if this node has no replica of the region.

@@ -1,7 +1,6 @@
 // A replica's dispatch, its knowledge of the roster, and its way to the disk and the wire.
 #include "replica/replica.h"
 
-#include "base/codec.h"
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "replica/timing.h"
@@ -10,50 +9,54 @@ namespace harborline::replica {
 
 Replica::Replica(Context& context, StoredReplica stored)
     : context_(context), region_(stored.region), preferred_(context.environment.preferred_nodes(region_)) {
-  if (std::optional<Header> header = decode_header(stored.header)) {
-    blank_ = false;
-    has_copy_ = header->version.has_value();
-    promise_ = header->promise;
-    membership_ = std::move(header->membership);
+  if (const std::optional<pb::Header> header = read_header(stored.header)) {
+    recovery_ = header->blank() ? Recovery::kBlank : Recovery::kRecovering;
+    has_copy_ = header->has_version();
+    promise_ = Epoch{header->promise()};
+    membership_ = read(header->membership());
     roster_ = membership_.roster;
-    if (header->version) copy_ = Copy(*header->version, std::move(stored.state));
-    leader_epoch_ = copy_.version().epoch;
+    lineage_ = header->lineage();
+    committed_ = header->committed();
+    const Version version = read(header->version());
+    if (has_copy_) copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
+    leader_epoch_ = version.epoch;
   } else if (!stored.header.empty()) {
     note("its stored header is unreadable, so it counts as blank");
   }
-  if (has_copy_) start_recovery();
+  begin_life();
+  // The first messages wait for a tick, so that constructing the registers sends nothing.
+  if (roster_.has(context_.self)) lose_leader();
 }
 
-void Replica::receive(NodeId from, Message message) {
-  if (std::holds_alternative<Inquiry>(message.body)) tolerance_.restarted(from);
+void Replica::begin_life() {
+  life_ = context_.environment.random();
+  recovery_ = std::max(recovery_, Recovery::kRecovering);
+  granted_.reset();
+}
+
+void Replica::receive(NodeId from, const pb::Message& message) {
+  const Sender sender{from, message.life(), schema::enum_of(message.recovery(), Recovery::kBlank),
+                      schema::enum_of(message.fitness(), Fitness::kFailedDisk)};
+  if (sender.recovery != Recovery::kRecovered) tolerance_.restarted(from);
   tolerance_.heard(from, context_.now);
   absent_since_.erase(from);
-  if (message.roster.is_newer_than(roster_)) learn(message.roster);
-  if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) return on_inquiry(from, *inquiry);
-  if (std::holds_alternative<Invite>(message.body)) return on_invite(from);
 
-  // A blank member may not know its seat yet, and an invited node has none.
-  const bool needs_seat =
-      !std::holds_alternative<Answer>(message.body) && !std::holds_alternative<Accept>(message.body);
-  const std::optional<Seat> seat = roster_.seat_of(from);
-  if (!needs_seat || (seat && seat == message.roster.seat_of(from))) {
-    dispatch(from, std::move(message));
-  } else if (roster_.is_newer_than(message.roster)) {
-    send(from, Unseated{});
+  const Roster roster = read(message.roster());
+  if (roster.is_newer_than(roster_)) learn(roster);
+  if (!roster_.is_newer_than(roster)) {
+    dispatch(sender, message);
+  } else if (!message.has_news()) {
+    send_roster(from);  // It will ask again, once it knows whom.
   }
 }
 
-// A roster exists only once the replacement that led to it is committed, so any copy of it can be believed.
 void Replica::learn(const Roster& roster) {
-  const std::optional<Seat> old_seat = roster_.seat_of(context_.self);
-  const std::optional<Seat> seat = roster.seat_of(context_.self);
   roster_ = roster;
-  if (leader_ && !roster_.seat_of(*leader_)) leader_.reset();
-  if (context_.disk.failure()) return;
-  if (!seat) {
+  if (leader_ && !roster_.has(*leader_)) leader_.reset();
+  if (!roster_.has(context_.self)) {
     leave();
-  } else if (seat != old_seat || std::holds_alternative<Recovering>(role_)) {
-    start_recovery();
+  } else if (std::holds_alternative<Out>(role_) || std::holds_alternative<Leading>(role_)) {
+    lose_leader();
   }
 }
 
@@ -61,171 +64,210 @@ void Replica::learn(const Roster& roster) {
 void Replica::leave() {
   role_ = Out{};
   leader_.reset();
-  if (!has_copy_) return;
-  note(fmt::format("has moved to {}, so this copy is erased", names(roster_.nodes())));
+  vouching_.reset();
+  if (!has_copy_ || context_.disk.failure()) return;
+  note(fmt::format("has moved to {}, so this copy is erased", names(roster_.nodes)));
   has_copy_ = false;
   copy_ = {};
-  membership_ = {roster_};
-  store_header_alone();
+  lineage_.Clear();
+  committed_.Clear();
+  begin_life();
+  store(Write::kWipeAndSync);
 }
 
-void Replica::dispatch(NodeId from, Message message) {
-  auto* recovering = std::get_if<Recovering>(&role_);
+// The sender has the same roster. Only a joining node's answers come from outside it.
+void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   auto* following = std::get_if<Following>(&role_);
   auto* standing = std::get_if<Standing>(&role_);
   auto* leading = std::get_if<Leading>(&role_);
-  const bool votes = following || standing || leading;
-  std::visit(
-      Overloaded{[&](const Append& append) {
-                   if (votes) return on_append(from, append, std::move(message.changes));
-                   hear_leader(from, append.patch.version.epoch, append.stalled, kSilence);
-                   if (context_.disk.failure()) send(from, Resign{});
-                 },
-                 [&](const Ack& ack) {
-                   if (leading) on_ack(*leading, from, ack);
-                 },
-                 [&](const Refusal& refusal) {
-                   if (standing || leading) on_refusal(from, refusal);
-                 },
-                 [&](const Doubt& doubt) {
-                   if (following) on_doubt(*following, from, doubt);
-                   if (standing) send(from, Alive{promise_, context_.now - standing->since >= kStall});
-                   if (leading) send(from, Alive{promise_, is_stalled(*leading)});
-                 },
-                 [&](const Alive& alive) {
-                   if (following) hear_leader(from, alive.epoch, alive.stalled, kRetry);
-                 },
-                 [&](const Prepare& prepare) {
-                   if (votes) on_prepare(from, prepare);
-                 },
-                 [&](const Promise& promise) {
-                   if (standing && promise.nonce == standing->nonce)
-                     on_promise(from, promise, std::move(message.changes));
-                 },
-                 [&](const Handover& handover) {
-                   if (following && handover.version == copy_.version() && handover.version.epoch == promise_)
-                     stand(promise_, fmt::format("{} hands over", name(from)));
-                 },
-                 [&](const Answer& answer) {
-                   if (recovering) on_answer(*recovering, from, answer, std::move(message.changes));
-                 },
-                 [&](Accept) {
-                   if (leading) leading->accepted = from;
-                 },
-                 [&](Resign) {
-                   if (following && leader_ == from) lose_leader();
-                   if (leading) on_resign(*leading, from);
-                 },
-                 [&](const VouchRecord& record) {
-                   if (recovering || votes) start_vouching(record);
-                 },
-                 [](const auto&) {}},
-      message.body);
+  const NodeId from = sender.node;
+  if (leading && message.has_ack()) return on_ack(*leading, sender, message.ack());
+  if (standing && message.has_promise()) return on_promise(*standing, sender, message.promise());
+  if (message.has_refusal()) return on_refusal(from, message.refusal());
+  if (leading && message.has_accept()) {
+    leading->accepted = {.node = from, .last_well = context_.now};
+    leading->accepted->heard(sender, leading->beat);
+    return progress(*leading);
+  }
+  if (!roster_.has(from)) return;
+
+  if (message.has_append()) return on_append(from, message.append());
+  if (message.has_prepare()) return on_prepare(from, message.prepare());
+  if (message.has_invite()) return on_invite(from);
+  if (message.has_vouch()) return on_vouch(from, read(message.vouch()));
+  if (message.has_served()) return vouching_.reset();
+  if (following && message.has_alive()) return hear_leader(from, message.alive(), kRetry);
+  if (following && message.has_doubt()) return on_doubt(*following, sender, message.doubt());
+  if (leading && message.has_doubt()) return on_doubt(*leading, sender, message.doubt());
+  if (standing && message.has_doubt()) {
+    pb::Message reply;
+    reply.mutable_alive()->set_epoch(raw(promise_));
+    reply.mutable_alive()->set_stalled(context_.now - standing->since >= kStall);
+    send(from, std::move(reply));
+  } else if (following && message.has_handover() && version_in(message.handover()) == version() &&
+             copy_.version().epoch == promise_) {
+    stand(promise_, fmt::format("{} hands over", name(from)));
+  }
 }
 
-// The write tries the disk. It also leaves a header, so that the newcomer is not taken for a lost disk while
-// it catches up.
+// The write tries the disk. It also leaves a header, so that the newcomer is not taken for a lost disk.
 void Replica::on_invite(NodeId from) {
-  const bool able = fitness() == Fitness::kFit && context_.now - context_.started >= kSteady;
+  const bool able = self().fitness == Fitness::kFit && context_.now - context_.started >= kSteady;
   if (!able || !std::holds_alternative<Out>(role_) || !is_synced()) return;
-  membership_ = {roster_};
-  store_header_alone();
-  send_once_synced(from, Accept{});
+  recovery_ = std::min(recovery_, Recovery::kRecovering);
+  store();
+  pb::Message reply;
+  reply.mutable_accept();
+  send_once_synced(from, std::move(reply));
 }
 
 void Replica::synced() {
   if (!is_synced()) return;
   for (Held& held : std::exchange(held_, {})) {
-    if (held.kind == Body(Accept{}).index() && fitness() != Fitness::kFit) continue;
+    if (held.kind == pb::Message::kAccept && self().fitness != Fitness::kFit) continue;
     context_.environment.send(held.to, region_, std::move(held.message));
   }
-  if (std::holds_alternative<Standing>(role_) && membership_.voters_besides(context_.self).empty()) lead();
+  if (auto* standing = std::get_if<Standing>(&role_)) return count_promises(*standing, false);
   if (auto* leading = std::get_if<Leading>(&role_)) progress(*leading);
 }
 
+// Its doubts tell the others. It goes on saying what it has, which may complete their quorum.
 void Replica::disk_failed() {
   held_.clear();
+  granted_.reset();
+  vouching_.reset();
   if (std::holds_alternative<Out>(role_)) return;
-  role_ = Out{};
-  if (leader_ == context_.self) leader_.reset();
   note("steps aside, as the disk has failed");
-  for (const NodeId voter : membership_.voters_besides(context_.self)) send(voter, Resign{});
+  lose_leader();
 }
 
 void Replica::expect() {
-  if (roster_.seats.empty() && std::holds_alternative<Out>(role_) && !context_.disk.failure())
-    start_recovery();
+  if (roster_.nodes.empty() && std::holds_alternative<Out>(role_)) lose_leader();
 }
 
-void Replica::placement_changed() { preferred_ = context_.environment.preferred_nodes(region_); }
+void Replica::placement_changed() {
+  preferred_ = context_.environment.preferred_nodes(region_);
+  if (auto* leading = std::get_if<Leading>(&role_)) rank_peers(*leading);
+}
 
 void Replica::tick() {
-  std::visit(Overloaded{[](Out) {}, [this](Recovering& recovering) { tick(recovering); },
-                        [this](Following& following) { probe(following); },
+  if (vouching_ && context_.now >= vouching_->decide_at) {
+    VouchRecord record = std::move(vouching_->record);
+    vouching_.reset();
+    return decide_vouch(std::move(record));
+  }
+  std::visit(Overloaded{[](Out) {}, [this](Following& following) { probe(following, following.probes > 0); },
                         [this](Standing& standing) { tick(standing); },
                         [this](Leading& leading) { progress(leading); }},
              role_);
 }
 
 Instant Replica::deadline() const {
-  return std::visit(Overloaded{[](Out) { return Instant::max(); },
-                               [this](const Leading& leading) { return deadline(leading); },
-                               [](const auto& role) { return role.wake_at; }},
-                    role_);
+  const Instant of_role = std::visit(Overloaded{[](Out) { return Instant::max(); },
+                                                [this](const Leading& leading) { return deadline(leading); },
+                                                [](const auto& role) { return role.wake_at; }},
+                                     role_);
+  return vouching_ ? std::min(of_role, vouching_->decide_at) : of_role;
 }
 
 std::optional<Version> Replica::version() const {
   return has_copy_ ? std::optional(copy_.version()) : std::nullopt;
 }
 
+// A node that knows no roster asks the preferred nodes. Members elsewhere find it by themselves.
+std::vector<NodeId> Replica::other_members() const {
+  std::vector<NodeId> nodes = roster_.nodes.empty() ? preferred_ : roster_.nodes;
+  nodes.resize(std::min(nodes.size(), kMembers + 1));
+  std::erase(nodes, context_.self);
+  return nodes;
+}
+
 // A replica that is not behind is told the version alone.
-Replica::Offer Replica::offer_since(std::optional<Version> base) const {
-  if (base) {
-    base = std::min(*base, copy_.version());
-    if (auto keys = copy_.keys_since(*base)) return {{base, copy_.version(), membership_}, std::move(*keys)};
-  }
-  return {{std::nullopt, copy_.version(), membership_}, copy_.all_keys()};
+void Replica::offer_since(std::optional<Version> base, pb::Patch& patch) const {
+  if (base) base = std::min(*base, copy_.version());
+  const std::optional<std::vector<Key>> keys = base ? copy_.keys_since(*base) : std::nullopt;
+  if (base && keys) write(*base, *patch.mutable_base());
+  write(copy_.version(), *patch.mutable_version());
+  write(keys ? *keys : copy_.all_keys(), copy_.state(), *patch.mutable_changes());
+  if (base && keys && base->record() == copy_.version().record()) return;
+  write(membership_, *patch.mutable_membership());
+  *patch.mutable_lineage() = lineage_;
 }
 
 // Moves to a higher version, with the promise that it implies. False if the patch is for another base.
-bool Replica::adopt(const Patch& patch, Changes changes) {
-  if (version() >= patch.version) return true;
-  if (patch.base && patch.base != version()) return false;
-  if (patch.base) {
-    copy_.advance(patch.version, changes);
+bool Replica::adopt(const pb::Patch& patch) {
+  const Version to = read(patch.version());
+  if (version() >= to) return true;
+  if (patch.has_base() && read(patch.base()) != version()) return false;
+  const bool same_record = patch.has_base() && to.record() == copy_.version().record();
+  Changes changes = read(patch.changes());
+  if (patch.has_base()) {
+    copy_.advance(to, changes);
   } else {
-    changes = copy_.replace(patch.version, std::move(changes));
+    changes = copy_.replace(to, std::move(changes));
   }
-  promise_ = std::max(promise_, patch.version.epoch);
-  membership_ = patch.membership;
+  if (patch.has_membership()) {
+    membership_ = read(patch.membership());
+    lineage_ = patch.lineage();
+  }
+  promise_ = std::max(promise_, to.epoch);
   const bool first_copy = !std::exchange(has_copy_, true);
-  store(std::move(changes), first_copy);
+  store(first_copy ? Write::kWipeAndSync : same_record ? Write::kHold : Write::kSync, std::move(changes));
   return true;
 }
 
-void Replica::store(Changes changes, bool wipe) {
-  blank_ = false;
-  DiskWrite write{
-      .region = region_, .wipe = wipe, .header = encode(Header{kFormat, promise_, version(), membership_})};
+void Replica::store(Write kind, Changes changes) {
+  pb::Header header;
+  header.set_promise(raw(promise_));
+  header.set_blank(recovery_ == Recovery::kBlank);
+  if (has_copy_) write(copy_.version(), *header.mutable_version());
+  write(has_copy_ ? membership_ : Membership{roster_}, *header.mutable_membership());
+  *header.mutable_lineage() = lineage_;
+  *header.mutable_committed() = committed_;
+  DiskWrite write{.region = region_,
+                  .wipe = kind == Write::kWipeAndSync,
+                  .header = schema::serialize(header),
+                  .sync = kind != Write::kHold};
   if (!changes.empty()) write.changes = std::make_shared<const Changes>(std::move(changes));
   last_write_ = context_.disk.write(std::move(write), context_.now);
 }
 
-void Replica::send(NodeId to, const Body& body, const std::vector<Key>& keys) {
-  context_.environment.send(to, region_, encode_message(roster_, body, copy_, keys));
+Bytes Replica::sign(pb::Message& message) const {
+  write(roster_, *message.mutable_roster());
+  message.set_life(life_);
+  message.set_recovery(raw(recovery_));
+  message.set_fitness(raw(self().fitness));
+  return schema::serialize(message);
 }
 
-// For whatever another replica will rely on: it must still be true after a power cut.
-void Replica::send_once_synced(NodeId to, const Body& body, const std::vector<Key>& keys) {
-  if (is_synced()) return send(to, body, keys);
-  std::erase_if(held_, [&](const Held& held) { return held.to == to && held.kind == body.index(); });
-  held_.push_back({to, body.index(), encode_message(roster_, body, copy_, keys)});
+void Replica::send(NodeId to, pb::Message message) { context_.environment.send(to, region_, sign(message)); }
+
+// For whatever another replica will rely on: it must still be true after a restart.
+void Replica::send_once_synced(NodeId to, pb::Message message) {
+  if (is_synced() || context_.disk.failure()) return send(to, std::move(message));
+  std::erase_if(held_, [&](const Held& held) { return held.to == to && held.kind == message.body_case(); });
+  held_.push_back({to, message.body_case(), sign(message)});
 }
 
-Fitness Replica::fitness() const {
-  if (context_.disk.failure()) return Fitness::kFailedDisk;
-  if (context_.retiring) return Fitness::kRetiring;
-  return context_.disk.is_slow(context_.now) ? Fitness::kSlowDisk : Fitness::kFit;
+void Replica::send_roster(NodeId to) {
+  pb::Message message;
+  message.mutable_news();
+  send(to, std::move(message));
+}
+
+void Replica::refuse(NodeId to, Epoch epoch) {
+  pb::Message message;
+  message.mutable_refusal()->set_epoch(raw(epoch));
+  message.mutable_refusal()->set_promise(raw(promise_));
+  send(to, std::move(message));
+}
+
+Sender Replica::self() const {
+  Sender self{context_.self, life_, recovery_};
+  if (context_.disk.is_slow(context_.now)) self.fitness = Fitness::kSlowDisk;
+  if (context_.retiring) self.fitness = Fitness::kRetiring;
+  if (context_.disk.failure()) self.fitness = Fitness::kFailedDisk;
+  return self;
 }
 
 }  // namespace harborline::replica

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <utility>
+#include <variant>
 
 #include "replica/disk_queue.h"
 #include "replica/roles.h"
@@ -27,7 +28,7 @@ class Replica {
  public:
   Replica(Context& context, StoredReplica stored);
 
-  void receive(NodeId from, Message message);
+  void receive(NodeId from, const pb::Message& message);
   void synced();
   void disk_failed();
   void link_lost(NodeId peer);
@@ -47,114 +48,122 @@ class Replica {
   bool has_pending() const;
   Instant last_commit_started() const;
   void renew_epoch();
-  std::span<const Peer> peers() const { return std::get<Leading>(role_).peers; }
-  bool follows(NodeId leader) const { return std::holds_alternative<Following>(role_) && leader_ == leader; }
+  std::span<const Peer> peers() const;
+  bool follows(NodeId leader) const { return is_active_follower() && leader_ == leader; }
   bool is_stranded(Instant now) const;
 
   std::optional<Route> route() const;
   std::optional<ReplicaStatus> status(Instant now) const;
   // Differs whenever the serving epoch, the route or the progress of proposals does.
   auto visible_state() const {
-    return std::tuple(role_.index(), leader_, leader_epoch_, roster_.generation, roster_.seats.size(),
-                      commits_, can_propose());
+    return std::tuple(role_.index(), leader_, leader_epoch_, roster_.generation, roster_.nodes.size(),
+                      commits_, can_propose(), is_active_follower());
   }
 
  private:
   // It leaves once the disk has what it says.
   struct Held {
     NodeId to;
-    std::size_t kind;
+    pb::Message::BodyCase kind;
     Bytes message;
   };
-  // A Patch, with the keys that go with it.
-  struct Offer {
-    Patch patch;
-    std::vector<Key> keys;
-  };
+  // The promise that this replica has made in this life, and still stands by.
   struct Granted {
     NodeId to;
     std::uint64_t nonce;
-    Epoch epoch;
-    Instant at;
+    Instant patch_again_at = Instant::min();
   };
+  struct Vouching {
+    VouchRecord record;
+    Instant decide_at;
+  };
+  using Promises = std::vector<const Standing::Promise*>;
 
   // replica.cpp: rosters, the disk and the wire.
   void learn(const Roster& roster);
+  void begin_life();
   void leave();
-  void dispatch(NodeId from, Message message);
+  void dispatch(const Sender& sender, const pb::Message& message);
   void on_invite(NodeId from);
   std::optional<Version> version() const;
-  Offer offer_since(std::optional<Version> base) const;
-  bool adopt(const Patch& patch, Changes changes);
-  void store(Changes changes = {}, bool wipe = false);
-  void store_header_alone() { store({}, true); }
+  Membership membership() const { return membership_.updated(roster_); }
+  std::vector<NodeId> other_members() const;
+  void offer_since(std::optional<Version> base, pb::Patch& patch) const;
+  bool adopt(const pb::Patch& patch);
+  enum class Write : std::uint8_t { kHold, kSync, kWipeAndSync };
+  void store(Write kind = Write::kSync, Changes changes = {});
   bool is_synced() const { return context_.disk.is_synced(last_write_); }
-  void send(NodeId to, const Body& body, const std::vector<Key>& keys = {});
-  void send_once_synced(NodeId to, const Body& body, const std::vector<Key>& keys = {});
-  Fitness fitness() const;
-
-  // recovery.cpp
-  Recovering& start_recovery();
-  void tick(Recovering& recovering);
-  void inquire(Recovering& recovering);
-  void on_inquiry(NodeId from, const Inquiry& inquiry);
-  void on_answer(Recovering& recovering, NodeId from, const Answer& answer, Changes changes);
-  void advance_recovery(Recovering& recovering);
-  enum class Obstacle : std::uint8_t { kNone, kUnheard, kBlanks, kNoCopy, kNotAdmitted };
-  Obstacle obstacle(const Recovering& recovering) const;
-  std::vector<NodeId> unheard(const Recovering& recovering) const;
-  std::vector<NodeId> blanks(const Recovering& recovering) const;
-  std::optional<Version> version_at(const Recovering& recovering, NodeId node) const;
-  std::optional<NodeId> newest_copy(const Recovering& recovering) const;
-  Epoch highest_promise(const Recovering& recovering) const;
-  Generation settled() const;
-
-  // vouching.cpp
-  void start_vouching(VouchRecord record);
-  void decide_vouch(Recovering& recovering, VouchRecord record);
-  bool is_served(Instant now) const;
+  Bytes sign(pb::Message& message) const;
+  void send(NodeId to, pb::Message message);
+  void send_once_synced(NodeId to, pb::Message message);
+  void send_roster(NodeId to);
+  void refuse(NodeId to, Epoch epoch);
+  Sender self() const;
 
   // following.cpp
   Following& follow(NodeId leader, Epoch epoch);
   void lose_leader(Duration stand_delay = {});
-  void hear_leader(NodeId leader, Epoch epoch, bool stalled, Duration quiet_for);
-  void on_append(NodeId from, const Append& append, Changes changes);
-  void on_doubt(Following& following, NodeId from, const Doubt& doubt);
-  enum class Tell : std::uint8_t { kEveryVoter, kLeaderAlone };
-  void start_doubting(Following& following, Tell whom);
-  void probe(Following& following, Tell whom = Tell::kEveryVoter);
-  Doubt own_doubt(const Following& following) const;
+  void hear_leader(NodeId leader, const pb::Alive& alive, Duration silence);
+  void on_append(NodeId from, const pb::Append& append);
+  bool accept(const pb::Append& append);
+  bool is_active_follower() const;
+  void on_doubt(Following& following, const Sender& sender, const pb::Doubt& doubt);
+  void probe(Following& following, bool tell_others);
+  pb::Doubt own_doubt(const Following& following) const;
+  void send_doubt(NodeId to, const Following& following);
   void consider_standing(Following& following);
+  Duration deference(const Following& following, const pb::Doubt& own) const;
 
   // election.cpp
-  void stand(Epoch above, std::string_view why);
+  void stand(Epoch above, std::string_view why, Changes opening = {});
   void tick(Standing& standing);
+  void ask_for_promise(const Standing& standing, NodeId node);
   void withdraw();
-  void on_prepare(NodeId from, const Prepare& prepare);
-  void on_promise(NodeId from, const Promise& promise, Changes changes);
-  void on_refusal(NodeId from, const Refusal& refusal);
+  void on_prepare(NodeId from, const pb::Prepare& prepare);
+  void on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise);
+  void count_promises(Standing& standing, bool is_news);
+  const pb::Patch* newest_patch(const Promises& promises) const;
+  Membership membership_after(const Promises& promises) const;
+  bool is_quorum(const Promises& promises) const;
+  void win(Standing standing, const Promises& promises);
+  Changes newest_working_state(const Promises& promises) const;
+  void on_refusal(NodeId from, const pb::Refusal& refusal);
 
   // leading.cpp
-  Leading& lead(Changes first_changes = {});
+  Leading& lead(Changes opening);
   void seat_peers(Leading& leading);
+  void rank_peers(Leading& leading) const;
   void start_commit(Leading& leading, bool proposed);
-  void write_version(Changes changes);
+  void write_record(Changes changes);
   void progress(Leading& leading);
-  void replicate(Leading& leading, Peer& peer);
-  void on_ack(Leading& leading, NodeId from, const Ack& ack);
-  void on_resign(Leading& leading, NodeId from);
-  bool is_stalled(const Leading& leading) const;
+  void replicate(Leading& leading);
+  void ask(Leading& leading, Peer& peer);
+  void count_acks(Leading& leading);
+  bool needs_election(const Leading& leading) const;
+  void on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack);
+  void on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& doubt);
+  void describe(const Leading& leading, NodeId follower, pb::Alive& alive) const;
+  bool is_idle(const Leading& leading, Instant now) const;
+  Instant next_pulse(const Leading& leading) const;
   Instant deadline(const Leading& leading) const;
 
   // governing.cpp
   void govern(Leading& leading);
   void plan(Leading& leading);
   void abandon_handover(Leading& leading);
-  bool try_replacement(Leading& leading, const Replacement& replacement);
+  void try_change(Leading& leading, std::optional<NodeId> leaving, std::optional<Peer> joining);
   void commit_membership(Leading& leading, Membership membership);
 
+  // vouching.cpp
+  void on_vouch(NodeId from, VouchRecord record);
+  void start_vouching(VouchRecord record);
+  void decide_vouch(VouchRecord record);
+  Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
+  void forgive_losses(std::uint64_t nonce);
+  bool is_served(Instant now) const;
+
   // status.cpp
-  void describe(const Recovering& recovering, ReplicaStatus& status) const;
+  void describe(const Following& following, ReplicaStatus& status) const;
   void describe(const Leading& leading, Instant now, ReplicaStatus& status) const;
   std::string name(NodeId node) const { return context_.environment.node_name(node); }
   std::string names(const std::vector<NodeId>& nodes) const;
@@ -164,25 +173,29 @@ class Replica {
   RegionId region_;
   std::vector<NodeId> preferred_;
 
-  // What the disk has, or will have once `last_write_` is synced.
-  bool blank_ = true;
+  // What the disk has, or will have once `last_write_` is done.
   bool has_copy_ = false;
   Epoch promise_{};
   Membership membership_;
+  pb::Lineage lineage_;
+  pb::Committed committed_;
   Copy copy_;
   WriteId last_write_{};
   std::vector<Held> held_;  // At most one of each kind for each node.
 
-  std::variant<Out, Recovering, Following, Standing, Leading> role_;
+  std::uint64_t life_ = 0;
+  Recovery recovery_ = Recovery::kBlank;
+  std::variant<Out, Following, Standing, Leading> role_;
   Roster roster_;  // The newest heard of, which may be ahead of the copy's.
-  Generation committed_generation_ = 0;
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
   Instant leader_heard_;
+  bool standby_ = false;
   Tolerance tolerance_;
   // Members that were silent when this replica last led, and have been since. Their absence goes on counting.
   std::map<NodeId, Instant> absent_since_;
   std::optional<Granted> granted_;
+  std::optional<Vouching> vouching_;
   Duration stand_backoff_{};
   std::uint64_t commits_ = 0;
 };

@@ -3,34 +3,19 @@
 
 #include <map>
 
+#include "replica/messages.h"
 #include "replica/placement.h"
 
 namespace harborline::replica {
 
-// It has no seat, or no working disk.
+// It is not in the roster. If it is joining, it answers requests, but watches no leader.
 struct Out {};
-
-// It doubts its disk, and neither promises nor acknowledges.
-struct Recovering {
-  struct Vouching {
-    VouchRecord record;
-    Instant decide_at;
-  };
-
-  std::uint64_t nonce = 0;
-  std::map<NodeId, Answer> answers;  // From seated nodes alone.
-  std::optional<Instant> served_at;  // When an answer last told of a working majority.
-  bool fetching = false;
-  Duration fetch_patience{};  // Doubles, so that a slow link isn't filled with copies of a large state.
-  Duration interval{};
-  Instant wake_at;
-  std::optional<Vouching> vouching;
-};
 
 struct Following {
   // Another follower has given up on the leader.
   struct Endorsement {
-    Doubt doubt;
+    Sender sender;
+    pb::Doubt doubt;
     Instant heard_at;
   };
 
@@ -39,16 +24,28 @@ struct Following {
   bool given_up = false;            // It has given up on the leader, or has none.
   bool tested_disk = false;
   std::map<NodeId, Endorsement> endorsements;
-  std::optional<Instant> agreed_at;  // When it first found that a majority had given up.
+  std::optional<Instant> agreed_at;  // When it first found that a quorum had given up.
   Instant stand_after;
   Instant wake_at;
 };
 
-// It has promised a new epoch to itself, and seeks a second promise.
+// It has promised a new epoch to itself, and seeks a quorum of promises.
 struct Standing {
+  // It was made before any round of Prepares above `since`, and still stood in the round `through`.
+  struct Promise {
+    Sender sender;
+    std::uint32_t since = 0;
+    std::uint32_t through = 0;
+    std::optional<pb::Patch> patch;
+    Changes working_state;
+  };
+
   std::uint64_t nonce = 0;
   Instant since;
+  std::uint32_t round = 0;
+  std::map<NodeId, Promise> promises;
   bool tied = false;  // A rival has the same epoch.
+  Changes opening;    // For the epoch's first commit.
   Instant wake_at;
 };
 
@@ -63,15 +60,19 @@ struct Leading {
     bool asked = false;
   };
 
-  std::vector<Peer> peers;
+  std::vector<Peer> peers;  // Best ranked first.
+  std::size_t active = 0;   // So many of them get every round.
   std::uint64_t beat = 0;
+  std::uint64_t committed_beat = 0;
   std::uint64_t serial = 0;
   std::optional<Commit> pending;
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
+  Instant last_proposed;
+  Instant progressed_at;
   std::optional<Handing> handing;
   Instant plan_at;
   std::size_t invitations = 0;  // Since the last move, so that each candidate gets its turn.
-  std::optional<NodeId> accepted;
+  std::optional<Peer> accepted;
 };
 
 }  // namespace harborline::replica

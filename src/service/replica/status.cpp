@@ -8,36 +8,39 @@
 namespace harborline::replica {
 
 std::optional<Route> Replica::route() const {
-  if (std::holds_alternative<Out>(role_) && !roster_.seat_of(context_.self)) return std::nullopt;
-  return Route{region_, leader_epoch_, leader_, roster_.nodes()};
+  if (std::holds_alternative<Out>(role_)) return std::nullopt;
+  Route route{region_, leader_epoch_, leader_, roster_.nodes};
+  std::ranges::sort(route.members, {}, [this](NodeId node) {
+    return std::tuple(node != leader_, rank_of(node, preferred_), node);
+  });
+  return route;
 }
 
 std::optional<ReplicaStatus> Replica::status(Instant now) const {
   std::optional<Route> known = route();
   if (!known) return std::nullopt;
   ReplicaStatus status{.route = std::move(*known), .sequence = copy_.version().sequence, .blank = !has_copy_};
-  if (const auto* recovering = std::get_if<Recovering>(&role_)) {
-    describe(*recovering, status);
-  } else if (const auto* leading = std::get_if<Leading>(&role_)) {
-    describe(*leading, now, status);
-  } else if (const auto& failure = context_.disk.failure()) {
+  if (const auto& failure = context_.disk.failure()) {
     status.role = Role::kOut;
+    status.disk_failed = true;
     status.trouble =
         fmt::format("its disk has failed ({}): mend it, and the node rejoins by itself", *failure);
+  } else if (const auto* leading = std::get_if<Leading>(&role_)) {
+    describe(*leading, now, status);
+  } else if (const auto* following = std::get_if<Following>(&role_)) {
+    describe(*following, status);
   } else {
-    const auto* following = std::get_if<Following>(&role_);
-    status.role = following ? Role::kFollower : Role::kCandidate;
-    if (!following || following->given_up) {
-      status.waiting_on = membership_.voters_besides(context_.self);
-      status.trouble =
-          fmt::format("hears no leader, and needs one of {} to elect one. If they are gone for good, vouch",
-                      names(status.waiting_on));
-    }
+    status.role = Role::kCandidate;
+    status.waiting_on = other_members();
+    std::erase_if(status.waiting_on,
+                  [this](NodeId node) { return std::get<Standing>(role_).promises.contains(node); });
+    status.trouble = fmt::format("stands for leader, and waits for {}. If they are gone for good, vouch",
+                                 names(status.waiting_on));
   }
   if (status.trouble.empty() && context_.disk.keeps_stalling(now)) {
     status.trouble = fmt::format("its disk keeps taking over {} ms to sync", kStall / 1ms);
   }
-  // Nobody may take another member away on the strength of this one. Older operators know no better role.
+  // Nobody may take another member away on the strength of this one.
   if (context_.retiring && status.role != Role::kOut) {
     status.role = Role::kRecovering;
     status.trouble = "is handing over, and will then stop";
@@ -45,43 +48,50 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
   return status;
 }
 
-void Replica::describe(const Recovering& recovering, ReplicaStatus& status) const {
-  status.role = Role::kRecovering;
-  status.waiting_on = unheard(recovering);
-  if (roster_.seats.empty()) {
+void Replica::describe(const Following& following, ReplicaStatus& status) const {
+  status.role = recovery_ == Recovery::kRecovered ? Role::kFollower : Role::kRecovering;
+  if (!following.given_up && !following.tested_disk) return;
+  if (roster_.nodes.empty()) {
     status.trouble =
         "has no copy, and no node that it has asked knows the region: start a member, or restore its data";
     return;
   }
-  switch (obstacle(recovering)) {
-    case Obstacle::kUnheard:
-      status.trouble = fmt::format(
-          "can't trust its disk until it hears from {}: start what is down or, if it is gone for good, vouch",
-          names(status.waiting_on));
-      break;
-    case Obstacle::kBlanks:
-      status.waiting_on = blanks(recovering);
-      status.trouble = fmt::format(
-          "{} have blank disks, so the last commits may be lost: restore one, or vouch for what is left",
-          names(status.waiting_on));
-      break;
-    case Obstacle::kNoCopy:
-      status.trouble =
-          "no member has a copy as new as its membership: restore one, or vouch for an older copy";
-      break;
-    case Obstacle::kNotAdmitted:
-      status.trouble = "is joining, and waits for the other members to commit that";
-      break;
-    case Obstacle::kNone:
-      break;
+  std::vector<NodeId> blanks;
+  if (recovery_ == Recovery::kBlank) blanks.push_back(context_.self);
+  for (const NodeId member : other_members()) {
+    const auto heard = following.endorsements.find(member);
+    if (heard == following.endorsements.end()) {
+      status.waiting_on.push_back(member);
+    } else if (heard->second.sender.recovery == Recovery::kBlank) {
+      blanks.push_back(member);
+    }
+  }
+  if (status.waiting_on.empty() && blanks.size() > 1) {
+    status.waiting_on = blanks;
+    status.trouble = fmt::format(
+        "{} have blank disks, so the last commits may be lost: restore one, or vouch for what is left",
+        names(blanks));
+  } else if (recovery_ != Recovery::kRecovered) {
+    status.trouble = fmt::format(
+        "can't trust its disk until it hears from {}: start what is down or, if it is gone for good, vouch",
+        names(status.waiting_on));
+  } else if (following.given_up) {
+    status.trouble = fmt::format("hears no leader, and needs more of {} to elect one. If they are gone for good, vouch",
+                                 names(status.waiting_on));
+  } else {
+    status.waiting_on.clear();
   }
 }
 
 void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& status) const {
   status.role = leading.last_commit_started ? Role::kLeader : Role::kCandidate;
   status.has_majority = is_served(now);
+  status.lacks_commits = state().contains({Table::kLoss});
   for (const Peer& peer : leading.peers) {
-    if (!peer.version || peer.fitness == Fitness::kFailedDisk || now - peer.last_well >= kServed) {
+    const bool is_absent = peer.asked_at && now - std::max(*peer.asked_at, peer.last_well) >= kServed / 2;
+    const bool is_changing = !membership_.may_lead(peer.node);
+    if (!peer.version || peer.vote() != Vote{peer.node} || peer.fitness == Fitness::kSlowDisk || is_absent ||
+        is_changing) {
       status.waiting_on.push_back(peer.node);
     }
   }
@@ -90,17 +100,16 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
   if (!status.has_majority && !is_synced()) {
     status.trouble = "can't commit, as its own disk doesn't finish a write";
   } else if (!status.has_majority && !status.waiting_on.empty()) {
+    status.trouble = fmt::format("can't commit without more of {}: start them or, if they are gone for good, vouch",
+                                 names(status.waiting_on));
+  } else if (status.lacks_commits) {
     status.trouble =
-        fmt::format("can't commit without one of {}: start one or, if they are gone for good, vouch",
-                    names(status.waiting_on));
+        "a member knew of commits that are lost, as two disks were old at once. Flags may be missing, so its "
+        "vehicles have no weight until you vouch";
   } else if (lost != leading.peers.end()) {
     status.trouble = fmt::format(
         "{} is absent or its disk is unfit, and no spare has taken its place: mend it, or add a node",
         name(lost->node));
-  }
-  // The leaving member no longer votes, so the region can't spare another node until its successor does.
-  if (membership_.replacement && membership_.replacement->leaving) {
-    status.waiting_on.push_back(*membership_.replacement->leaving);
   }
 }
 

@@ -17,8 +17,12 @@ struct ReplicaStatus {
   bool blank = false;              // It started with no state for the region, and has not caught up.
   std::vector<NodeId> waiting_on;  // Members that it needs, or would like, to hear from.
   std::string trouble;             // Empty, or what is stuck, in an operator's words.
+  bool disk_failed = false;
+  bool lacks_commits = false;  // A leader's: a member knew of commits that its state lacks.
 
-  void fields(auto& io) { io(route, role, sequence, has_majority, blank, waiting_on, trouble); }
+  void fields(auto& io) {
+    io(route, role, sequence, has_majority, blank, waiting_on, trouble, disk_failed, lacks_commits);
+  }
 };
 
 }  // namespace harborline::replica

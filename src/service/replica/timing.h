@@ -8,6 +8,17 @@ namespace harborline::replica {
 // A follower probes a leader that has sent nothing for this long. It must exceed a round, and is the slow
 // path to a takeover when no client complains.
 inline constexpr Duration kSilence = 150ms;
+// A leader whose host has proposed nothing for this long is idle. It must exceed a round, and be under kSilence.
+inline constexpr Duration kIdle = 130ms;
+// An idle leader commits a heartbeat this often. Longer sleeps more, and finds its death later.
+inline constexpr Duration kPulse = 1s;
+// A standby is brought up to date this often. Shorter costs more syncs, and longer a larger patch in a fault.
+inline constexpr Duration kStandbyInterval = 3s;
+// A follower that takes this long to answer is late, and a standby is asked too. Shorter hides a fault sooner,
+// and costs more syncs on a slow network.
+inline constexpr Duration kLate = 30ms;
+// The standby then stays active for this long.
+inline constexpr Duration kLateMemory = 1s;
 // A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
 // sooner, and depose more leaders that were only waiting for a processor.
 inline constexpr int kFewestProbes = 4;
@@ -34,12 +45,12 @@ inline constexpr Duration kCalm = 15s;
 inline constexpr Duration kStranded = 400ms;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
-// The longest wait between a stuck recovery's questions, and after a failed candidacy.
+// The wait between the questions of a node that knows no roster, and the longest after a failed candidacy.
 inline constexpr Duration kLongestRetry = 400ms;
-// The longest wait for a whole state before it is asked for again.
-inline constexpr Duration kLongestFetch = 5s;
 // How long a follower leaves a takeover to a better placed one. Shorter risks a duel.
 inline constexpr Duration kPatience = 100ms;
+// The same, for each better placed one that has yet to give up.
+inline constexpr Duration kGrace = 2 * kProbeInterval;
 // A write or commit that takes this long is stalled: at 250 ms from the last commit, scenes lose their trust.
 inline constexpr Duration kStall = 100ms;
 // A disk counts as slow for this long after a stalled write.
@@ -50,7 +61,7 @@ inline constexpr int kStallsToStepAside = 3;
 inline constexpr Duration kHandover = 80ms;
 // A node must have kept up for this long before it is given more. Shorter rebalances sooner, and flaps more.
 inline constexpr Duration kSteady = 2s;
-// A member that is absent for this long is replaced. Shorter restores the third copy sooner, and moves whole
+// A member that is absent for this long is replaced. Shorter restores its copy sooner, and moves whole
 // regions for a reboot.
 inline constexpr Duration kAbsence = 30s;
 // How often a leader compares its members with the preferred nodes, and invites one more.

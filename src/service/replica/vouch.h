@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -17,8 +19,9 @@ struct VouchRecord {
   Epoch epoch{};  // With the sequence, the version of that copy.
   std::uint64_t sequence = 0;
   std::vector<NodeId> given_up;  // The members that were out of reach or had no copy.
-
-  void fields(auto& io) { io(time, by, reason, disk, epoch, sequence, given_up); }
 };
+
+Bytes stored(const VouchRecord& record);
+std::optional<VouchRecord> read_vouch(ByteView value);
 
 }  // namespace harborline::replica

@@ -67,9 +67,9 @@ void add_node(Publication& next, const std::string& name, const std::string& add
 void drain_node(Publication& next, const std::string& name) {
   cluster::Node& node = node_named(next, name);
   if (node.standing == cluster::Standing::kActive &&
-      next.draft().active_nodes().size() <= cluster::kReplicasPerRegion)
+      next.draft().active_nodes().size() <= cluster::kActivePerRegion)
     throw Error("that would leave fewer than {} nodes for the replicas: add one first",
-                cluster::kReplicasPerRegion);
+                cluster::kActivePerRegion);
   node.standing = cluster::Standing::kDrained;
   next.note("node_drained", name);
   next.draft().place_regions();

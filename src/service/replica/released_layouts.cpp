@@ -1,0 +1,45 @@
+#include "replica/released_layouts.h"
+
+#include "base/codec.h"
+
+namespace harborline::replica {
+namespace {
+
+struct ReleasedHeader {
+  std::uint8_t format = 0;
+  Epoch promise{};
+  std::optional<std::pair<Epoch, std::uint64_t>> version;
+  std::uint64_t generation = 0;
+  std::vector<std::pair<NodeId, std::uint64_t>> seats;
+  std::optional<std::pair<std::optional<NodeId>, std::optional<NodeId>>> leaving_and_joining;
+
+  void fields(auto& io) { io(format, promise, version, generation, seats, leaving_and_joining); }
+};
+
+struct ReleasedVouch : VouchRecord {
+  void fields(auto& io) { io(time, by, reason, disk, epoch, sequence, given_up); }
+};
+
+}  // namespace
+
+std::optional<pb::Header> read_released_header(ByteView bytes) {
+  const auto old = decode<ReleasedHeader>(bytes);
+  if (!old || old->format != 1) return std::nullopt;
+  Membership membership{{old->generation}};
+  for (const auto& [node, since] : old->seats) membership.roster.nodes.push_back(node);
+  if (old->leaving_and_joining) {
+    const auto [leaving, joining] = *old->leaving_and_joining;
+    membership.next = membership.roster.nodes;
+    std::erase(membership.next, leaving);
+    if (joining) membership.next.push_back(*joining);
+  }
+  pb::Header header;
+  header.set_promise(raw(old->promise));
+  if (old->version) write({old->version->first, old->version->second}, *header.mutable_version());
+  write(membership, *header.mutable_membership());
+  return header;
+}
+
+std::optional<VouchRecord> read_released_vouch(ByteView bytes) { return decode<ReleasedVouch>(bytes); }
+
+}  // namespace harborline::replica
