@@ -51,7 +51,7 @@
 /* safeguard: NO_BLANK_COUNT -DFIRST=7 -DRESTARTS=2 */
 /* safeguard: NO_PLEDGE_COUNT -DFIRST=7 -DFAILURES=2 -DRESTARTS=1 */
 /* safeguard: NO_CONFIRMATION -DRESTARTS=1 */
-/* safeguard: NO_REVOCATION -DRESTARTS=2 -DCANDIDATES=6 */
+/* safeguard: NO_REVOCATION -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
 /* safeguard: NO_RECOVERED_COMMITS -DFIRST=15 -DRESTARTS=2 */
 /* safeguard: NO_ADMISSION -DFIRST=7 -DRESTARTS=1 */
 /* safeguard: NO_LIVES -DFIRST=7 -DRESTARTS=2 -DDELAYED=1 */
@@ -259,6 +259,15 @@ inline strike_promises(node) {
   }
 }
 
+/* A replica confirms only its latest promise, and none once it has taken an Append. */
+inline revoke_promises(node) {
+#ifdef NO_REVOCATION
+  skip
+#else
+  strike_promises(node)
+#endif
+}
+
 /* Nothing that was meant for the node's last life counts for its next. */
 inline end_life(node) {
   become(node, Following); REMOVE(recovered, node);
@@ -315,9 +324,7 @@ inline recover(node) {
 /* Replica::on_append */
 inline accept(state, admits) {
   become(p, Following);
-#ifndef NO_REVOCATION
-  strike_promises(p);
-#endif
+  revoke_promises(p);
   if
   :: IS_NEWER(state) ->
     copy_state(memory[p], state); RAISE(memory[p].promise, state.epoch);
@@ -386,7 +393,7 @@ inline prepare() {
   :: role[n] == Standing && HAS(VOTERS(n), p) && OUTBIDS ->
     if
     :: !HAS(failed, p) ->
-      become(p, Following); memory[p].promise = memory[n].promise;
+      become(p, Following); revoke_promises(p); memory[p].promise = memory[n].promise;
 #ifndef NO_PROMISE_SYNC
       sync(p)
 #endif
@@ -404,7 +411,7 @@ inline prepare() {
 
 inline stand(wanted) {
   printf("%d stands for epoch %d\n", n, wanted);
-  become(n, Standing); memory[n].promise = wanted; sync(n); count(n); offer_working_state(n)
+  revoke_promises(n); become(n, Standing); memory[n].promise = wanted; sync(n); count(n); offer_working_state(n)
 }
 
 inline restart(node) {

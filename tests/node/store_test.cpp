@@ -34,7 +34,7 @@ class StoreTest : public testing::Test {
 
   static Contents contents_of(const std::filesystem::path& path, const wire::PublicKey& owner = kOwner) {
     Contents contents;
-    for (auto& [region, header, state] : Store(path, owner).take_replicas())
+    for (auto& [region, header, state, lost] : Store(path, owner).take_replicas())
       contents[region] = {header, state};
     return contents;
   }
@@ -141,17 +141,6 @@ TEST_F(StoreTest, MigratesTheFirstFormatWhole) {
   stored[RegionId{0}].first = {1};
   stored[RegionId{0}].second[kFirst] = {2};
   EXPECT_EQ(contents_of(folder, owner), stored);
-}
-
-TEST_F(StoreTest, WritesOnlyThePagesThatARoundFills) {
-  Store store(folder, kOwner);
-  const auto log_bytes_after = [&](std::size_t round_bytes, std::uint8_t filling) {
-    store.commit({{write_of(0, {filling}, {{kFirst, Bytes(round_bytes, filling)}})}});
-    return std::filesystem::file_size(folder / "replicas.db-wal");
-  };
-  log_bytes_after(11'000, 0);  // The log starts over, and must outgrow its old length.
-  const std::uintmax_t before = log_bytes_after(11'000, 1);
-  EXPECT_EQ((log_bytes_after(10'000, 2) - before) / 4096, 3);
 }
 
 TEST_F(StoreTest, TellsEachLaneOfItsOwnWritesOnceTheyAreStored) {

@@ -1,13 +1,11 @@
 #include "node/store.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <utility>
 
 #include "base/codec.h"
 #include "base/replace_file.h"
 #include "base/time.h"
+#include "node/data_file.h"
 
 namespace harborline::node {
 namespace {
@@ -37,20 +35,6 @@ constexpr const char* kSetUp = R"(
   COMMIT;
 )";
 
-// By SQLite's file format, a row with a blob of this size fills one page, and this much more fills each
-// further page.
-constexpr std::size_t kFirstPageBytes = 4040;
-constexpr std::size_t kLaterPageBytes = 4092;
-// A row shrinks only by more than this. Resizing it writes twice the pages, and its padding is never
-// rewritten.
-constexpr std::size_t kMostSpareBytes = 4 * kLaterPageBytes;
-
-std::size_t padded_size(std::size_t bytes, std::size_t last_size) {
-  if (bytes <= last_size && last_size - bytes <= kMostSpareBytes) return last_size;
-  const std::size_t later_pages = (bytes + kLaterPageBytes - 1 - kFirstPageBytes) / kLaterPageBytes;
-  return kFirstPageBytes + later_pages * kLaterPageBytes;
-}
-
 void write_head(const Bytes& header, const State& round, Bytes& out) {
   Writer writer(out);
   writer(header, static_cast<std::uint32_t>(round.size()));
@@ -66,10 +50,6 @@ bool read_head(ByteView head, Bytes& header, State& round) {
     reader(round[key]);
   }
   return reader.ok();
-}
-
-std::uint64_t hash_of(ByteView bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
 std::uint64_t entry_hash(ByteView key, ByteView value) { return hash_of(value, hash_of(key, 0)); }
@@ -94,6 +74,7 @@ Database open_database(const std::filesystem::path& folder) {
 
 Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
     : database_(open_database(folder)),
+      working_(folder),
       put_entry_(database_, "REPLACE INTO entry VALUES(?, ?, ?, ?)"),
       erase_entry_(database_, "DELETE FROM entry WHERE row = ?"),
       put_replica_(
@@ -108,6 +89,7 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
   const std::int64_t format = claim(owner);
   load(format);
   if (format != kFormat) migrate(owner);
+  for (replica::StoredReplica& replica : loaded_) working_.restore(replica);
   // What was read may have been written just before a crash, and never synced.
   database_.execute("PRAGMA wal_checkpoint(FULL)");
 }
@@ -166,7 +148,7 @@ void Store::load(std::int64_t format) {
 void Store::migrate(const wire::PublicKey& owner) {
   database_.execute("BEGIN; DELETE FROM label");
   label(owner);
-  for (const auto& [region, header, state] : loaded_) {
+  for (const auto& [region, header, state, lost] : loaded_) {
     Changes whole;
     for (const auto& [key, value] : state) whole.push_back({key, value});
     apply({.region = region,
@@ -178,8 +160,12 @@ void Store::migrate(const wire::PublicKey& owner) {
 }
 
 void Store::commit(std::span<const replica::DiskWrite> writes) {
+  working_.hold(writes);
+  if (std::ranges::none_of(writes, &replica::DiskWrite::sync)) return;
   database_.execute("BEGIN");
-  for (const replica::DiskWrite& write : writes) apply(write);
+  for (const replica::DiskWrite& write : writes) {
+    if (write.sync) apply(write);
+  }
   database_.execute("COMMIT");
 }
 
@@ -194,12 +180,11 @@ void Store::apply(const replica::DiskWrite& write) {
   }
   head_.clear();
   write_head(write.header, index.round, head_);
-  index.head_bytes = padded_size(head_.size(), index.head_bytes);
-  head_.resize(index.head_bytes);
   put_replica_.run(raw(write.region), head_, checksum_of(head_, index.hash_sum + raw(write.region)));
 }
 
 void Store::apply(RegionId region, const Change& change, Index& index) {
+  if (change.key.table == Table::kWorking) return;
   if (change.key.table == Table::kRound) {
     if (change.value) {
       index.round[change.key] = *change.value;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/database.h"
-#include "replica/disk.h"
+#include "node/working_files.h"
 #include "wire/keys.h"
 
 namespace harborline::node {
@@ -39,7 +39,6 @@ class Store {
     std::map<Key, Entry> entries;
     std::uint64_t hash_sum = 0;
     State round;
-    std::size_t head_bytes = 0;
   };
 
   // Returns the format of the data.
@@ -51,6 +50,7 @@ class Store {
   void apply(RegionId region, const Change& change, Index& index);
 
   Database database_;
+  WorkingFiles working_;
   Statement put_entry_;
   Statement erase_entry_;
   Statement put_replica_;

@@ -1,5 +1,7 @@
 #include "replica/copy.h"
 
+#include "replica/disk.h"
+
 namespace harborline::replica {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr std::size_t kTrailSteps = 64;
 }  // namespace
 
 void Copy::advance(Version to, const Changes& changes) {
-  apply(changes);
+  for (const Change& change : changes) apply_change(change, state_);
   if (trail_.size() == kTrailSteps) trail_.pop_front();
   Step& step = trail_.emplace_back(Step{version_, to, std::vector<Key>(changes.size())});
   std::ranges::transform(changes, step.keys.begin(), &Change::key);
@@ -57,17 +59,6 @@ std::vector<Key> Copy::working_keys() const {
   std::vector<Key> keys = all_keys();
   std::erase_if(keys, [](const Key& key) { return key.table != Table::kWorking; });
   return keys;
-}
-
-// The disk keeps the changes, so the values are copied, into buffers that the last round left.
-void Copy::apply(const Changes& changes) {
-  for (const Change& change : changes) {
-    if (change.value) {
-      state_[change.key] = *change.value;
-    } else {
-      state_.erase(change.key);
-    }
-  }
 }
 
 }  // namespace harborline::replica

@@ -43,8 +43,6 @@ class Copy {
     std::vector<Key> keys;
   };
 
-  void apply(const Changes& changes);
-
   Version version_;
   State state_;
   std::deque<Step> trail_;  // Oldest first.

@@ -28,4 +28,13 @@ struct DiskWrite {
   bool sync = true;
 };
 
+// The value is copied, into the buffer that the last one left.
+inline void apply_change(const Change& change, State& state) {
+  if (change.value) {
+    state[change.key] = *change.value;
+  } else {
+    state.erase(change.key);
+  }
+}
+
 }  // namespace harborline::replica

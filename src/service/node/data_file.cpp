@@ -1,0 +1,76 @@
+#include "node/data_file.h"
+
+#define XXH_INLINE_ALL
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <cstring>
+
+#include "base/codec.h"
+#include "base/error.h"
+
+namespace harborline::node {
+namespace {
+
+constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t) + sizeof(std::uint32_t);
+
+}  // namespace
+
+std::uint64_t hash_of(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Bytes wrap(const google::protobuf::MessageLite& message) {
+  const auto size = static_cast<std::uint32_t>(message.ByteSizeLong());
+  Bytes bytes(kPrefixBytes + size);
+  message.SerializeWithCachedSizesToArray(bytes.data() + kPrefixBytes);
+  const std::uint64_t checksum = hash_of(ByteView(bytes).subspan(kPrefixBytes), size);
+  std::ranges::copy(encode(std::pair(checksum, size)), bytes.begin());
+  return bytes;
+}
+
+std::size_t unwrap(ByteView bytes, google::protobuf::MessageLite& message) {
+  std::uint64_t checksum = 0;
+  std::uint32_t size = 0;
+  Reader reader(bytes);
+  reader(checksum, size);
+  const ByteView content = reader.take(size);
+  const bool is_sound = reader.ok() && checksum == hash_of(content, size) &&
+                        message.ParseFromArray(content.data(), static_cast<int>(size));
+  return is_sound ? kPrefixBytes + size : 0;
+}
+
+DataFile::DataFile(std::filesystem::path path)
+    : path_(std::move(path)), descriptor_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
+  check(descriptor_ >= 0, "opened");
+}
+
+DataFile::~DataFile() { close(descriptor_); }
+
+Bytes DataFile::read_all() const {
+  Bytes bytes(std::filesystem::file_size(path_));
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t count = pread(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(done));
+    check(count > 0, "read");
+    done += count;
+  }
+  return bytes;
+}
+
+void DataFile::write_at(std::size_t offset, ByteView bytes) const {
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+    check(count > 0, "written");
+    done += count;
+  }
+}
+
+void DataFile::sync() const { check(fdatasync(descriptor_) == 0, "synced"); }
+
+void DataFile::check(bool succeeded, const char* what) const {
+  if (!succeeded) throw Error("{} can't be {}: {}", path_.filename().string(), what, std::strerror(errno));
+}
+
+}  // namespace harborline::node

@@ -1,0 +1,38 @@
+// A file of checksummed protobuf messages, with failures as exceptions.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <filesystem>
+
+#include "base/bytes.h"
+
+namespace harborline::node {
+
+std::uint64_t hash_of(ByteView bytes, std::uint64_t seed = 0);
+
+// A checksum, a length, and the message.
+Bytes wrap(const google::protobuf::MessageLite& message);
+// Reads what `wrap` wrote, and returns its size. 0 if `bytes` don't begin with all of that, undamaged.
+std::size_t unwrap(ByteView bytes, google::protobuf::MessageLite& message);
+
+class DataFile {
+ public:
+  // Makes the file if there is none.
+  explicit DataFile(std::filesystem::path path);
+  DataFile(const DataFile&) = delete;
+  DataFile& operator=(const DataFile&) = delete;
+  ~DataFile();
+
+  Bytes read_all() const;
+  void write_at(std::size_t offset, ByteView bytes) const;
+  void sync() const;
+
+ private:
+  void check(bool succeeded, const char* what) const;
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+}  // namespace harborline::node

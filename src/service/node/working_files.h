@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "replica/disk.h"
+
+namespace harborline::node {
+
+// Working state, in files that are overwritten and never synced. They outlast a crash in the kernel's cache,
+// which writes them back about twice a minute. A replica's two files take turns, so that one is always whole.
+class WorkingFiles {
+ public:
+  explicit WorkingFiles(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Adds the working state that goes with this record, or marks it as lost.
+  void restore(replica::StoredReplica& replica);
+  // Call it before the writes are synced. If they never are, the other files go with the record.
+  void hold(std::span<const replica::DiskWrite> writes);
+
+ private:
+  struct Working {
+    State state;
+    Bytes header;
+    std::uint64_t synced_header_hash = 0;
+    std::uint64_t serial = 0;
+    int file = 0;  // The one that is in use.
+  };
+
+  std::filesystem::path path_of(RegionId region, int file) const;
+
+  std::filesystem::path folder_;
+  std::map<RegionId, Working> replicas_;
+};
+
+}  // namespace harborline::node
