@@ -49,7 +49,11 @@ Ledger::Ledger(World& world, std::size_t regions) : world_(world) {
 }
 
 void Ledger::synced(int machine, RegionId region, const State& state) {
-  regions_.at(raw(region)).lineage.synced(machine, Lineage::hash_of(state));
+  regions_.at(raw(region)).lineage.synced(machine, Lineage::hash_of(state).record);
+}
+
+void Ledger::lost_working_state(int machine) {
+  for (Region& region : regions_) region.lineage.lost_working_state(machine);
 }
 
 void Ledger::watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats) {
@@ -59,26 +63,26 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     const std::optional<Epoch> epoch = registers.leading(id);
     const bool pending = epoch && registers.has_pending(id);
     if (epoch == seats[index].epoch && pending == seats[index].pending) continue;
-    const Seat before = std::exchange(seats[index], {epoch, pending, 0, world_.now()});
+    const Seat before = std::exchange(seats[index], {epoch, pending, {}, world_.now()});
     if (!epoch) continue;
 
-    const Lineage::Hash hash = seats[index].state = Lineage::hash_of(registers.state(id));
+    const Lineage::Hashes hash = seats[index].state = Lineage::hash_of(registers.state(id));
     if (epoch != before.epoch) {
       world_.trace("n{} serves r{} under epoch {}", machine, index, raw(*epoch));
       world_.tally.count(Event::kTakeover);
       regions_[index].lineage.took_over(*epoch);
     }
     if (pending) {
-      regions_[index].lineage.proposed(before.state, hash);
+      regions_[index].lineage.proposed(before.state.record, hash);
     } else {
-      regions_[index].confirmed[*epoch] = epoch == before.epoch ? before.since : world_.now();
-      commit(id, *epoch, hash, registers.state(id));
+      const auto proposed_at = epoch == before.epoch ? std::optional(before.since) : std::nullopt;
+      regions_[index].confirmed[*epoch] = proposed_at.value_or(world_.now());
+      if (regions_[index].lineage.committed(*epoch, hash, proposed_at)) commit(id, registers.state(id));
     }
   }
 }
 
-void Ledger::commit(RegionId id, Epoch epoch, Lineage::Hash hash, const State& state) {
-  if (!regions_[raw(id)].lineage.committed(epoch, hash)) return;
+void Ledger::commit(RegionId id, const State& state) {
   world_.tally.count(Event::kCommit);
   read(id, state);
   check_dossiers(id, state);
@@ -112,6 +116,7 @@ void Ledger::read(RegionId id, const State& state) {
     } else if (key.table == Table::kChannel) {
       region.accepted[peer] = message_in<custody::pb::Sequences>(value).accepted();
     }
+    require(key.table != Table::kLoss, "no false alarm: a member of r{} knows of a lost commit", raw(id));
     require(key != region::kRollbackKey, "no false alarm: r{} saw signs of a rollback", raw(id));
   }
 }

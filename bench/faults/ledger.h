@@ -15,7 +15,7 @@ class Ledger {
   struct Seat {
     std::optional<Epoch> epoch;
     bool pending = false;
-    Lineage::Hash state = 0;
+    Lineage::Hashes state;
     Duration since{};
   };
 
@@ -30,6 +30,8 @@ class Ledger {
   Ledger(World& world, std::size_t regions);
 
   void synced(int machine, RegionId region, const State& state);
+  // To a power cut, or with its disk.
+  void lost_working_state(int machine);
   // Call it after every call of a host. `seats` is that host's own, by region.
   void watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats);
   // A message from one node to another, as it is sent.
@@ -61,7 +63,7 @@ class Ledger {
     std::size_t bytes = 0;
   };
 
-  void commit(RegionId id, Epoch epoch, Lineage::Hash hash, const State& state);
+  void commit(RegionId id, const State& state);
   void read(RegionId id, const State& state);
   void check_dossiers(RegionId changed, const State& state);
   void check_progress(const Copy& copy, const State& state);

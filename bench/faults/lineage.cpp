@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/contains.h"
+
 namespace harborline::faults {
 namespace {
 
@@ -10,31 +12,34 @@ constexpr Duration kKeepFor = 60s;
 
 }  // namespace
 
-Lineage::Hash Lineage::hash_of(const State& state) {
-  Hash hash = 0;
-  for (const auto& [key, value] : state)
+Lineage::Hashes Lineage::hash_of(const State& state) {
+  Hashes hashes;
+  for (const auto& [key, value] : state) {
+    Hash& hash = key.table == Table::kWorking ? hashes.working : hashes.record;
     hash = mix(((hash + raw(key.table)) * 31 + key.id) * 31 + key.part, value);
-  return hash;
+  }
+  return hashes;
 }
 
-Lineage::Lineage(const World& world, RegionId region) : world_(world), region_(region), newest_(hash_of({})) {
+Lineage::Lineage(const World& world, RegionId region) : world_(world), region_(region), newest_(hash_of({}).record) {
   version(newest_) = {.disks = ~0U, .committed = true};
 }
 
-Lineage::Version& Lineage::version(Hash state) {
+Lineage::Version& Lineage::version(Hash record) {
   if (world_.now() > next_pruning_) {
     next_pruning_ = world_.now() + 10s;
     std::erase_if(versions_, [this](const auto& entry) {
       return entry.first != newest_ && world_.now() - entry.second.first_seen > kKeepFor;
     });
   }
-  return versions_.try_emplace(state, Version{world_.now()}).first->second;
+  return versions_.try_emplace(record, Version{world_.now()}).first->second;
 }
 
-void Lineage::synced(int machine, Hash state) { version(state).disks |= 1U << machine; }
+void Lineage::synced(int machine, Hash record) { version(record).disks |= 1U << machine; }
 
-void Lineage::proposed(Hash parent, Hash state) {
-  if (state != parent) version(state).parent = parent;
+void Lineage::proposed(Hash parent, Hashes state) {
+  if (state.record != parent) version(state.record).parent = parent;
+  working_.push_back(state.working);
 }
 
 void Lineage::took_over(Epoch epoch) {
@@ -42,8 +47,8 @@ void Lineage::took_over(Epoch epoch) {
           raw(epoch));
 }
 
-bool Lineage::committed(Epoch epoch, Hash state) {
-  Version& claimed = version(state);
+bool Lineage::committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at) {
+  Version& claimed = version(state.record);
   require(std::popcount(claimed.disks) >= 2,
           "commit, then use: r{} epoch {} committed a state that is not on two disks", raw(region_),
           raw(epoch));
@@ -54,12 +59,22 @@ bool Lineage::committed(Epoch epoch, Hash state) {
     return false;
   }
   newest_epoch_ = epoch;
-  if (state == newest_) return false;
+  const bool working_changed = follow_working_state(epoch, state.working, proposed_at);
+  if (state.record == newest_) return working_changed;
   require(claimed.parent == newest_, "no lost commit: r{} epoch {} does not build on the last commit",
           raw(region_), raw(epoch));
   claimed.committed = true;
-  newest_ = state;
+  newest_ = state.record;
   return true;
+}
+
+// A takeover hears from all but one of those that held the round, so it takes two losses.
+bool Lineage::follow_working_state(Epoch epoch, Hash working, std::optional<Duration> proposed_at) {
+  const auto losses = std::ranges::count_if(losses_, [this](const auto& loss) { return loss.second >= working_since_; });
+  require(contains(working_, working) || losses >= 2,
+          "working state: r{} epoch {} has lost a round that a quorum held", raw(region_), raw(epoch));
+  working_since_ = proposed_at.value_or(working_since_);
+  return std::exchange(working_, {working}).front() != working;
 }
 
 }  // namespace harborline::faults

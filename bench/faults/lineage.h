@@ -8,21 +8,28 @@
 
 namespace harborline::faults {
 
-// Checks that one region's commits form one line, whoever leads, and that each lies on two disks before its
-// leader believes in it. It knows states only by their hashes, and nothing of the register's protocol.
+// Checks that one region's records form one line, whoever leads, that each is synced on two disks before its
+// leader believes in it, and that only power cuts lose working state. It knows states only by their hashes, and nothing of the register's protocol.
 class Lineage {
  public:
   using Hash = std::uint64_t;
 
-  static Hash hash_of(const State& state);
+  struct Hashes {
+    Hash record = 0;
+    Hash working = 0;
+  };
+
+  static Hashes hash_of(const State& state);
 
   Lineage(const World& world, RegionId region);
 
-  void synced(int machine, Hash state);
-  void proposed(Hash parent, Hash state);
+  void synced(int machine, Hash record);
+  void lost_working_state(int machine) { losses_[machine] = world_.now(); }
+  void proposed(Hash parent, Hashes state);
   void took_over(Epoch epoch);
-  // A leader takes the state for committed. True if that makes it the region's newest.
-  bool committed(Epoch epoch, Hash state);
+  // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first commit
+  // was never `proposed_at`.
+  bool committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at);
 
  private:
   struct Version {
@@ -32,7 +39,8 @@ class Lineage {
     bool committed = false;
   };
 
-  Version& version(Hash state);
+  Version& version(Hash record);
+  bool follow_working_state(Epoch epoch, Hash working, std::optional<Duration> proposed_at);
 
   const World& world_;
   RegionId region_;
@@ -41,6 +49,9 @@ class Lineage {
   Hash newest_;
   Epoch newest_epoch_{};
   std::set<Epoch> epochs_;
+  std::vector<Hash> working_{0};  // The last that was committed, and those proposed since.
+  Duration working_since_{};
+  std::map<int, Duration> losses_;  // Each machine's latest.
 };
 
 }  // namespace harborline::faults

@@ -32,7 +32,8 @@ class Machine final : public Station {
   ~Machine() override;
 
   void start();
-  // A kill keeps some of the unsynced writes, and a power loss may keep none. Nothing, if it is down already.
+  // A kill keeps the working state and some unfinished writes. A power loss takes the working state, even if the
+  // process is down already, and may keep no unfinished write.
   void crash(Crash crash, std::optional<Duration> downtime);
   void set_trap(const Trap& trap) { trap_ = trap; }
   void pause(Duration span);
@@ -46,8 +47,10 @@ class Machine final : public Station {
   int number() const { return number_; }
   bool running() const { return running_; }
   bool all_synced() const;
-  // What is synced. Change it only while the machine is down.
-  Disk& disk() { return disk_; }
+  // What outlasts a kill.
+  const Disk& disk() const { return disk_; }
+  // Only while the machine is down.
+  void replace_disk(Disk disk);
   // Nothing if it is down, or has no replica of the region.
   std::optional<replica::ReplicaStatus> status(RegionId region) const;
 
@@ -71,6 +74,7 @@ class Machine final : public Station {
   // False if the process is dead, perhaps by a trap that this output springs.
   bool may_output();
   void write(Lane& lane, replica::DiskWrite write);
+  void lose_working_state();
   void begin_sync(Lane& lane);
   void store(Lane& lane, std::size_t writes);
 

@@ -95,9 +95,7 @@ void Nemesis::inflict(Fault fault, Duration span) {
       machine.retire();
       return stop_later(machine, span);
     case Fault::kCityPowerCut:
-      for (Machine& each : testbed_.machines)
-        each.crash(Machine::Crash::kPowerLoss, world_.between(span / 2, span));
-      return;
+      return stop_all(span);
     case Fault::kDiskFailure:
       machine.fail_disk();
       return stop_later(machine, span);
@@ -155,6 +153,12 @@ void Nemesis::take_down(Machine& machine, Duration span) {
   machine.crash(any_crash(), span);
 }
 
+// Half the time only the processes die, which must lose no working state.
+void Nemesis::stop_all(Duration span) {
+  const Machine::Crash crash = any_crash();
+  for (Machine& machine : testbed_.machines) machine.crash(crash, world_.between(span / 2, span));
+}
+
 void Nemesis::silence(Duration span) {
   calm_at_ = std::max(calm_at_, world_.now() + span);
   Vehicle& vehicle = testbed_.vehicles[world_.chance(0.5) ? Convoy::kLiar : Convoy::kCommuter];
@@ -163,7 +167,7 @@ void Nemesis::silence(Duration span) {
 }
 
 void Nemesis::set_trap(Duration span) {
-  constexpr std::array kTables{Table::kRound, Table::kFlag,   Table::kHeld,
+  constexpr std::array kTables{Table::kWorking, Table::kDossier, Table::kFlag,
                                Table::kHome,  Table::kOutbox, Table::kChannel};
   Machine::Trap trap{{}, world_.below(12), any_crash(), span, world_.now() + kTrapLasts};
   if (world_.chance(0.8)) trap.after_writing = kTables.at(world_.below(kTables.size()));
@@ -182,7 +186,7 @@ void Nemesis::harm_disk(Fault fault, Duration span) {
   world_.tally.count(fault);
   take_down(machine, span);
   const std::vector<Machine::Disk>& backups = backups_[machine.number()];
-  machine.disk() = fault == Fault::kOldDisk ? backups[world_.below(backups.size())] : Machine::Disk{};
+  machine.replace_disk(fault == Fault::kOldDisk ? backups[world_.below(backups.size())] : Machine::Disk{});
 }
 
 // Either one machine is cut off, or all are split at random. Vehicles take sides only at times.

@@ -18,6 +18,7 @@ class Nemesis {
   // Kills the leader that holds the liar's dossier, every second until `end`.
   void hunt(Duration end);
   void take_down(Machine& machine, Duration span);
+  void stop_all(Duration span);
   void silence(Duration span);
 
   // When the last fault so far is undone.

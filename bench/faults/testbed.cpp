@@ -33,7 +33,8 @@ std::optional<std::string> Testbed::flaw() {
     const auto led = leader != nullptr ? leader->status(region) : std::nullopt;
     if (!led) return fmt::format("r{} has no leader with a majority", index);
     const std::set<NodeId> members(led->route.members.begin(), led->route.members.end());
-    if (members.size() != cluster->members_of(region).size())
+    const auto runs = [this](NodeId node) { return machines.at(raw(node)).running(); };
+    if (std::ssize(members) != std::ranges::count_if(cluster->members_of(region), runs))
       return fmt::format("r{} has {} members", index, members.size());
     for (const NodeId member : members) {
       const auto status = machines.at(raw(member)).status(region);

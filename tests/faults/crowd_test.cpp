@@ -171,14 +171,14 @@ TEST_F(CrowdedRegion, ALeaderAndAFrontMayDieTogether) {
 
 TEST_F(CrowdedRegion, ALoneFollowerIsFoundThroughTheFronts) {
   gather();
-  node(kLeader).alive = node(kHeir).alive = false;
+  node(kLeader).alive = node(kHeir).alive = node(kReserve).alive = false;
   road_.world.run_for(2s);
   EXPECT_GE(next_second().degraded, 10 * kCars - 6);
 }
 
 TEST_F(CrowdedRegion, ALoneFollowerTakesNoFronts) {
   gather();
-  node(kLeader).alive = node(kHeir).alive = false;
+  node(kLeader).alive = node(kHeir).alive = node(kReserve).alive = false;
   road_.world.run_for(3s);
   EXPECT_GE(next_second().datagrams[kThird], 10 * kCars - 6);
 }

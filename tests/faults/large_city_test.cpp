@@ -101,7 +101,7 @@ TEST(LargeCity, SeedsDoNotDrawCarsAwayFromALoneFollower) {
   LongRoad road(kNodes);
   for (int car = 0; car < 10; ++car) road.add_car(kRegion);
   road.world.run_for(3s);
-  road.preferred_node(kRegion, 0).alive = road.preferred_node(kRegion, 1).alive = false;
+  for (const std::size_t place : {0, 1, 3, 4}) road.preferred_node(kRegion, place).alive = false;
   road.world.run_for(2s);
   for (LongRoad::Car& car : road.cars) car.degraded = 0;
   road.world.run_for(10s);

@@ -40,13 +40,12 @@ class Scripted : public testing::TestWithParam<int> {
     return testbed_.vehicles[Convoy::kLiar].take_outcomes();
   }
   RegionId region_of(const Vehicle& vehicle) const { return testbed_.ledger.find(vehicle.id())->place; }
-  // Of the car's region, the leader first.
+  // Of the car's region: the leader, its two active followers, and then its standbys.
   std::vector<Machine*> members(int car = Convoy::kLiar) {
     const RegionId region = region_of(testbed_.vehicles[car]);
-    std::vector found{testbed_.leader_of(region)};
-    for (Machine& machine : testbed_.machines) {
-      if (&machine != found.front() && machine.status(region)) found.push_back(&machine);
-    }
+    const auto status = testbed_.leader_of(region)->status(region).value_or(replica::ReplicaStatus{});
+    std::vector<Machine*> found;
+    for (const NodeId member : status.route.members) found.push_back(&testbed_.machines.at(raw(member)));
     return found;
   }
   void cut_off_from_machines(const Machine& lone) {
@@ -80,6 +79,26 @@ TEST_P(Scripted, RestartingEveryMachineInTurnCostsNoReport) {
   EXPECT_EQ(after.missed + after.degraded, 0);
 }
 
+TEST_P(Scripted, AnyTwoMembersMayLosePowerAtOnce) {
+  settle();
+  const std::vector<Machine*> before = members();
+  for (Machine* machine : {before[0], before[1 + GetParam() % 4]}) machine->crash(Machine::Crash::kPowerLoss, 5s);
+  world_.run_for(500ms);
+  const Vehicle::Outcomes after = liars_outcomes_of(4s);
+  EXPECT_EQ(after.missed + after.degraded, 0);
+}
+
+TEST_P(Scripted, APowerCutHealsThoughOneMachineStaysOff) {
+  settle();
+  for (Machine& machine : testbed_.machines) {
+    const bool stays_off = machine.number() == GetParam() % kMachines;
+    machine.crash(Machine::Crash::kPowerLoss, stays_off ? std::nullopt : std::optional(1s));
+  }
+  world_.run_for(3s);
+  const Vehicle::Outcomes after = outcomes_of(4s);
+  EXPECT_EQ(after.missed + after.degraded, 0);
+}
+
 TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
   settle();
   const std::vector<Machine*> before = members();
@@ -92,7 +111,7 @@ TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
 TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilTheOthersReturn) {
   settle();
   const std::vector<Machine*> before = members();
-  for (Machine* machine : {before[0], before[1]}) machine->crash(Machine::Crash::kPowerLoss, 20s);
+  for (Machine* machine : {before[0], before[1], before[3], before[4]}) machine->crash(Machine::Crash::kPowerLoss, 20s);
   world_.run_for(2s);
   const Vehicle::Outcomes alone = liars_outcomes_of(17s);
   EXPECT_EQ(alone.fresh + alone.missed, 0);
@@ -105,7 +124,7 @@ TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilTheOthersReturn) {
 TEST_P(Scripted, AFollowerThatOutlivesTheOthersOneByOneServesToo) {
   settle();
   const std::vector<Machine*> before = members();
-  for (Machine* machine : {before[1], before[0]}) {
+  for (Machine* machine : {before[4], before[3], before[1], before[0]}) {
     machine->crash(Machine::Crash::kKill, std::nullopt);
     world_.run_for(2s);
   }
@@ -115,7 +134,7 @@ TEST_P(Scripted, AFollowerThatOutlivesTheOthersOneByOneServesToo) {
 TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
   settle();
   const std::vector<Machine*> before = members();
-  for (Machine* machine : {before[0], before[1]}) machine->crash(Machine::Crash::kPowerLoss, std::nullopt);
+  for (Machine* machine : {before[0], before[1], before[3], before[4]}) machine->crash(Machine::Crash::kPowerLoss, std::nullopt);
   world_.run_for(2s);
   before[2]->crash(Machine::Crash::kKill, 100ms);
   world_.run_for(1s);
@@ -135,7 +154,7 @@ TEST_P(Scripted, AFollowerThatKeepsRestartingUsesUpAnEpochAndCanStillStandIn) {
   }
   EXPECT_GT(epoch(), first);
   world_.run_for(1500ms);
-  for (Machine* machine : {before[0], before[1]}) machine->crash(Machine::Crash::kKill, std::nullopt);
+  for (Machine* machine : {before[0], before[1], before[3], before[4]}) machine->crash(Machine::Crash::kKill, std::nullopt);
   world_.run_for(1s);
   EXPECT_GT(liars_outcomes_of(1200ms).degraded, 9);
 }

@@ -41,10 +41,8 @@ class Rig::Node final : public Environment {
     rig_.at_time(synced_at, [this, write = std::move(write), process = life] {
       if (process != life || disk_failed) return;
       if (write.wipe || !disk) disk = {kRegion};
-      if (synced_header.empty()) synced_header = disk->header;
       disk->header = write.header;
       disk->lost_working_state = false;
-      if (write.sync) synced_header = write.header;
       if (write.changes) apply_changes(*write.changes, disk->state);
       rig_.give(index, [this, id = write.id](Registers& running) { running.synced(id, rig_.now_); });
     });
@@ -66,7 +64,6 @@ class Rig::Node final : public Environment {
   int life = 0;
   std::unique_ptr<Registers> registers;
   std::optional<StoredReplica> disk;
-  Bytes synced_header;
   bool disk_failed = false;
   Duration sync_time = 2ms;
   Instant synced_at;
@@ -220,7 +217,6 @@ void Rig::cut_power(int node) {
   rounds_at_power_cuts_.push_back(rounds_);
   Node& target = *nodes_.at(node);
   if (!target.disk) return;
-  if (!target.synced_header.empty()) target.disk->header = target.synced_header;
   std::erase_if(target.disk->state, [](const auto& entry) { return entry.first.table == Table::kWorking; });
   target.disk->lost_working_state = true;
 }
@@ -241,7 +237,6 @@ void Rig::start(int node) {
   Node& target = *nodes_.at(node);
   std::vector<StoredReplica> stored;
   if (target.disk) stored.push_back(*target.disk);
-  target.synced_header.clear();
   target.registers = std::make_unique<Registers>(id_of(node), stored, target.expected(), target, now_);
 }
 

@@ -140,7 +140,7 @@ TEST(Takeover, ARegionStaysPutAfterANeedlessTakeover) {
   rig.run(1s);
   for (int burst = 0; burst < 10; ++burst) stall_leader(rig, 75ms);
   EXPECT_EQ(rig.epoch(), 2);
-  EXPECT_LT(rig.run_until_led_by(0), 16s);
+  EXPECT_LT(rig.run_until_led_by(0), 10s);
 }
 
 // A stall of over 80 ms looks like a death for as long as a takeover can wait and still meet the deadline.
