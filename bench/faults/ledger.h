@@ -41,6 +41,9 @@ class Ledger {
   const Record* find(VehicleId vehicle) const;
   // When the latest commit that this leader knows to have succeeded was begun, or later.
   Duration confirmed_at(RegionId region, Epoch epoch) const;
+  bool lost_working_state_since(RegionId region, Duration time) const {
+    return regions_.at(raw(region)).lineage.working_state_lost_at() >= time;
+  }
   // Every outbox entry: its region, the one that it is for, and its number.
   std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> transfers() const;
   std::size_t region_count() const { return regions_.size(); }

@@ -21,7 +21,8 @@ Lineage::Hashes Lineage::hash_of(const State& state) {
   return hashes;
 }
 
-Lineage::Lineage(const World& world, RegionId region) : world_(world), region_(region), newest_(hash_of({}).record) {
+Lineage::Lineage(const World& world, RegionId region)
+    : world_(world), region_(region), newest_(hash_of({}).record) {
   version(newest_) = {.disks = ~0U, .committed = true};
 }
 
@@ -70,9 +71,11 @@ bool Lineage::committed(Epoch epoch, Hashes state, std::optional<Duration> propo
 
 // A takeover hears from all but one of those that held the round, so it takes two losses.
 bool Lineage::follow_working_state(Epoch epoch, Hash working, std::optional<Duration> proposed_at) {
-  const auto losses = std::ranges::count_if(losses_, [this](const auto& loss) { return loss.second >= working_since_; });
+  const auto losses =
+      std::ranges::count_if(losses_, [this](const auto& loss) { return loss.second >= working_since_; });
   require(contains(working_, working) || losses >= 2,
           "working state: r{} epoch {} has lost a round that a quorum held", raw(region_), raw(epoch));
+  if (!contains(working_, working)) lost_at_ = world_.now();
   working_since_ = proposed_at.value_or(working_since_);
   return std::exchange(working_, {working}).front() != working;
 }

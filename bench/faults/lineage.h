@@ -9,7 +9,8 @@
 namespace harborline::faults {
 
 // Checks that one region's records form one line, whoever leads, that each is synced on two disks before its
-// leader believes in it, and that only power cuts lose working state. It knows states only by their hashes, and nothing of the register's protocol.
+// leader believes in it, and that only power cuts lose working state. It knows states only by their hashes,
+// and nothing of the register's protocol.
 class Lineage {
  public:
   using Hash = std::uint64_t;
@@ -27,9 +28,12 @@ class Lineage {
   void lost_working_state(int machine) { losses_[machine] = world_.now(); }
   void proposed(Hash parent, Hashes state);
   void took_over(Epoch epoch);
-  // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first commit
-  // was never `proposed_at`.
+  // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first
+  // commit was never `proposed_at`.
   bool committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at);
+
+  // When a takeover last went without it, as power cuts allow.
+  std::optional<Duration> working_state_lost_at() const { return lost_at_; }
 
  private:
   struct Version {
@@ -51,6 +55,7 @@ class Lineage {
   std::set<Epoch> epochs_;
   std::vector<Hash> working_{0};  // The last that was committed, and those proposed since.
   Duration working_since_{};
+  std::optional<Duration> lost_at_;
   std::map<int, Duration> losses_;  // Each machine's latest.
 };
 

@@ -248,15 +248,15 @@ void Machine::write(Lane& lane, replica::DiskWrite write) {
 }
 
 void Machine::begin_sync(Lane& lane) {
-  const Duration delay = std::ranges::any_of(lane.unsynced, &replica::DiskWrite::sync) ? disk_delay_ : kHoldDelay;
-  while_running(ties_.world.between(delay, 2 * delay),
-                [this, &lane, writes = lane.unsynced.size()] {
-                  if (disk_failed_) return;
-                  const replica::WriteId through = lane.unsynced[writes - 1].id;
-                  store(lane, writes);
-                  if (!lane.unsynced.empty()) begin_sync(lane);
-                  give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
-                });
+  const Duration delay =
+      std::ranges::any_of(lane.unsynced, &replica::DiskWrite::sync) ? disk_delay_ : kHoldDelay;
+  while_running(ties_.world.between(delay, 2 * delay), [this, &lane, writes = lane.unsynced.size()] {
+    if (disk_failed_) return;
+    const replica::WriteId through = lane.unsynced[writes - 1].id;
+    store(lane, writes);
+    if (!lane.unsynced.empty()) begin_sync(lane);
+    give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
+  });
 }
 
 void Machine::store(Lane& lane, std::size_t writes) {

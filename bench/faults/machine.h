@@ -32,8 +32,8 @@ class Machine final : public Station {
   ~Machine() override;
 
   void start();
-  // A kill keeps the working state and some unfinished writes. A power loss takes the working state, even if the
-  // process is down already, and may keep no unfinished write.
+  // A kill keeps the working state and some unfinished writes. A power loss takes the working state, even if
+  // the process is down already, and may keep no unfinished write.
   void crash(Crash crash, std::optional<Duration> downtime);
   void set_trap(const Trap& trap) { trap_ = trap; }
   void pause(Duration span);

@@ -168,7 +168,7 @@ void Nemesis::silence(Duration span) {
 
 void Nemesis::set_trap(Duration span) {
   constexpr std::array kTables{Table::kWorking, Table::kDossier, Table::kFlag,
-                               Table::kHome,  Table::kOutbox, Table::kChannel};
+                               Table::kHome,    Table::kOutbox,  Table::kChannel};
   Machine::Trap trap{{}, world_.below(12), any_crash(), span, world_.now() + kTrapLasts};
   if (world_.chance(0.8)) trap.after_writing = kTables.at(world_.below(kTables.size()));
   victim().set_trap(trap);

@@ -82,7 +82,8 @@ TEST_P(Scripted, RestartingEveryMachineInTurnCostsNoReport) {
 TEST_P(Scripted, AnyTwoMembersMayLosePowerAtOnce) {
   settle();
   const std::vector<Machine*> before = members();
-  for (Machine* machine : {before[0], before[1 + GetParam() % 4]}) machine->crash(Machine::Crash::kPowerLoss, 5s);
+  for (Machine* machine : {before[0], before[1 + GetParam() % 4]})
+    machine->crash(Machine::Crash::kPowerLoss, 5s);
   world_.run_for(500ms);
   const Vehicle::Outcomes after = liars_outcomes_of(4s);
   EXPECT_EQ(after.missed + after.degraded, 0);
@@ -111,7 +112,8 @@ TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
 TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilTheOthersReturn) {
   settle();
   const std::vector<Machine*> before = members();
-  for (Machine* machine : {before[0], before[1], before[3], before[4]}) machine->crash(Machine::Crash::kPowerLoss, 20s);
+  for (Machine* machine : {before[0], before[1], before[3], before[4]})
+    machine->crash(Machine::Crash::kPowerLoss, 20s);
   world_.run_for(2s);
   const Vehicle::Outcomes alone = liars_outcomes_of(17s);
   EXPECT_EQ(alone.fresh + alone.missed, 0);
@@ -134,7 +136,8 @@ TEST_P(Scripted, AFollowerThatOutlivesTheOthersOneByOneServesToo) {
 TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
   settle();
   const std::vector<Machine*> before = members();
-  for (Machine* machine : {before[0], before[1], before[3], before[4]}) machine->crash(Machine::Crash::kPowerLoss, std::nullopt);
+  for (Machine* machine : {before[0], before[1], before[3], before[4]})
+    machine->crash(Machine::Crash::kPowerLoss, std::nullopt);
   world_.run_for(2s);
   before[2]->crash(Machine::Crash::kKill, 100ms);
   world_.run_for(1s);
@@ -154,7 +157,8 @@ TEST_P(Scripted, AFollowerThatKeepsRestartingUsesUpAnEpochAndCanStillStandIn) {
   }
   EXPECT_GT(epoch(), first);
   world_.run_for(1500ms);
-  for (Machine* machine : {before[0], before[1], before[3], before[4]}) machine->crash(Machine::Crash::kKill, std::nullopt);
+  for (Machine* machine : {before[0], before[1], before[3], before[4]})
+    machine->crash(Machine::Crash::kKill, std::nullopt);
   world_.run_for(1s);
   EXPECT_GT(liars_outcomes_of(1200ms).degraded, 9);
 }

@@ -57,7 +57,7 @@ class Rig::Node final : public Environment {
   std::vector<RegionId> expected() const {
     const auto place = std::ranges::find(rig_.preferred_, id_of(index)) - rig_.preferred_.begin();
     return place < std::min<std::ptrdiff_t>(kMembers, std::ssize(rig_.preferred_)) ? std::vector{kRegion}
-                                                                            : std::vector<RegionId>{};
+                                                                                   : std::vector<RegionId>{};
   }
 
   int index;
@@ -132,7 +132,8 @@ void Rig::host(Node& node) {
     if (node.pending && !registers.has_pending(kRegion)) {
       // A deposed leader may learn late of a commit, which its successors must then have.
       const bool is_late = descends(last_committed_, *node.pending);
-      EXPECT_TRUE(expects_loss || is_late || descends(*node.pending, last_committed_)) << "commits have forked";
+      EXPECT_TRUE(expects_loss || is_late || descends(*node.pending, last_committed_))
+          << "commits have forked";
       if (!is_late) last_committed_ = *node.pending;
       committed_round_ = std::max(committed_round_, node.pending_round);
       node.pending.reset();
@@ -163,7 +164,8 @@ void Rig::host(Node& node) {
 }
 
 void Rig::check_new_leader(Node& node, Epoch epoch) {
-  EXPECT_TRUE(leaders_.emplace(epoch, node.index).second || expects_loss) << "epoch " << raw(epoch) << " began twice";
+  EXPECT_TRUE(leaders_.emplace(epoch, node.index).second || expects_loss)
+      << "epoch " << raw(epoch) << " began twice";
   const State& state = node.registers->state(kRegion);
   const std::size_t adopted = number_in(state, kProposalKey);
   EXPECT_EQ(proposed_record(state), proposals_.at(adopted).state) << "the state is one that nobody proposed";
@@ -171,7 +173,8 @@ void Rig::check_new_leader(Node& node, Epoch epoch) {
   const bool is_checked = !expects_loss && epoch == leaders_.rbegin()->first;
   EXPECT_TRUE(!is_checked || descends(adopted, last_committed_) || is_late) << "a commit is lost";
   const std::size_t round = number_in(state, kRoundKey);
-  const auto power_cuts = std::ranges::count_if(rounds_at_power_cuts_, [&](auto at) { return at >= committed_round_; });
+  const auto power_cuts =
+      std::ranges::count_if(rounds_at_power_cuts_, [&](auto at) { return at >= committed_round_; });
   EXPECT_TRUE(!is_checked || round >= committed_round_ || power_cuts > 1) << "working state is lost";
   if (is_checked) committed_round_ = std::min(committed_round_, round);
   if (descends(adopted, last_committed_)) last_committed_ = adopted;

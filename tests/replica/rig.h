@@ -64,8 +64,8 @@ class Rig {
   Instant now() const { return now_; }
   std::uint64_t draw(std::uint64_t below) { return random_() % below; }
 
-  bool idle = false;              // Leaders propose nothing but heartbeats.
-  bool asleep = false;            // They propose nothing at all.
+  bool idle = false;               // Leaders propose nothing but heartbeats.
+  bool asleep = false;             // They propose nothing at all.
   std::uint64_t held_percent = 0;  // Of proposals, those that change working state alone.
   bool expects_loss = false;
   bool clients_complain = false;  // Every node is told every 5 ms that the leader doesn't answer.

@@ -18,7 +18,8 @@ void WorkingFiles::restore(replica::StoredReplica& replica) {
     pb::WorkingState read;
     if (unwrap(DataFile(path_of(replica.region, file)).read_all(), read) == 0) continue;
     working.serial = std::max(working.serial, read.serial());
-    if (read.synced_header_hash() != working.synced_header_hash || (newest && newest->serial() > read.serial()))
+    if (read.synced_header_hash() != working.synced_header_hash ||
+        (newest && newest->serial() > read.serial()))
       continue;
     newest = std::move(read);
     working.file = file;

@@ -39,7 +39,8 @@ std::optional<std::vector<Key>> Copy::keys_since(Version base) const {
   for (auto step = trail_.rbegin(); step != trail_.rend(); ++step) {
     keys.insert(keys.end(), step->keys.begin(), step->keys.end());
     // A step may span several commits. One leader wrote each epoch, so its earlier versions are ancestors.
-    const bool within = base > step->from && base < step->to && base.epoch == step->to.epoch && base.round > 0;
+    const bool within =
+        base > step->from && base < step->to && base.epoch == step->to.epoch && base.round > 0;
     if (base == step->from || within) {
       std::ranges::sort(keys);
       keys.erase(std::unique(keys.begin(), keys.end()), keys.end());

@@ -1,5 +1,5 @@
-// A takeover: promises from a quorum, a second round that shows them all standing at one moment, and the newest
-// state among them. Without that round, a promise could be counted after its disk was rolled back.
+// A takeover: promises from a quorum, a second round that shows them all standing at one moment, and the
+// newest state among them. Without that round, a promise could be counted after its disk was rolled back.
 #include "base/contains.h"
 #include "base/error.h"
 #include "replica/lineage.h"
@@ -29,8 +29,8 @@ void Replica::stand(Epoch above, std::string_view why, Changes opening) {
   store();
   leader_.reset();
   note(fmt::format("stands for epoch {}: {}", raw(promise_), why));
-  tick(role_.emplace<Standing>(
-      Standing{.nonce = context_.environment.random(), .since = context_.now, .opening = std::move(opening)}));
+  tick(role_.emplace<Standing>(Standing{
+      .nonce = context_.environment.random(), .since = context_.now, .opening = std::move(opening)}));
 }
 
 void Replica::renew_epoch() {
@@ -56,8 +56,9 @@ void Replica::ask_for_promise(const Standing& standing, NodeId node) {
   const auto lost_it = [](const auto& entry) {
     return entry.second.patch && entry.second.patch->version().round() == 0;
   };
-  prepare.set_wants_working_state(standing.promises.contains(node) &&
-                                  (copy_.version().round == 0 || std::ranges::any_of(standing.promises, lost_it)));
+  prepare.set_wants_working_state(
+      standing.promises.contains(node) &&
+      (copy_.version().round == 0 || std::ranges::any_of(standing.promises, lost_it)));
   send_once_synced(node, std::move(message));
 }
 

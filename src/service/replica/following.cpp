@@ -1,5 +1,5 @@
-// A follower stores what its leader sends, and watches it. Doubt is cheap: it costs a probe. A takeover needs a
-// quorum of replicas that have each given up.
+// A follower stores what its leader sends, and watches it. Doubt is cheap: it costs a probe. A takeover needs
+// a quorum of replicas that have each given up.
 #include "base/contains.h"
 #include "base/error.h"
 #include "replica/lineage.h"
@@ -77,7 +77,8 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   send_once_synced(from, std::move(reply));
 }
 
-// False if this replica knows of a commit that the leader lacks. It keeps its copy until the leader owns to that.
+// False if this replica knows of a commit that the leader lacks. It keeps its copy until the leader owns to
+// that.
 bool Replica::accept(const pb::Append& append) {
   const pb::Patch& patch = append.patch();
   if (lacks(patch.lineage(), committed_)) {
@@ -113,7 +114,8 @@ void Replica::suspect_leader() {
 }
 
 void Replica::link_lost(NodeId peer) {
-  if (auto* following = std::get_if<Following>(&role_); following && leader_ == peer && !following->given_up) {
+  if (auto* following = std::get_if<Following>(&role_);
+      following && leader_ == peer && !following->given_up) {
     following->given_up = true;
     probe(*following, true);
   } else if (auto* leading = std::get_if<Leading>(&role_)) {
@@ -162,7 +164,8 @@ void Replica::probe(Following& following, bool tell_others) {
 pb::Doubt Replica::own_doubt(const Following& following) const {
   pb::Doubt doubt;
   doubt.set_given_up(following.given_up);
-  doubt.set_may_stand(has_copy_ && self().fitness < Fitness::kRetiring && membership().may_lead(context_.self));
+  doubt.set_may_stand(has_copy_ && self().fitness < Fitness::kRetiring &&
+                      membership().may_lead(context_.self));
   doubt.set_rank(rank_of(context_.self, preferred_));
   doubt.set_promise(raw(promise_));
   if (has_copy_) write(copy_.version(), *doubt.mutable_version());

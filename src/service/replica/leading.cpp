@@ -45,8 +45,9 @@ void Replica::seat_peers(Leading& leading) {
 
 // A standby is active for as long as those before it are too few to depend on.
 void Replica::rank_peers(Leading& leading) const {
-  std::ranges::sort(leading.peers, {},
-                    [this](const Peer& peer) { return std::pair(rank_of(peer.node, preferred_), peer.node); });
+  std::ranges::sort(leading.peers, {}, [this](const Peer& peer) {
+    return std::pair(rank_of(peer.node, preferred_), peer.node);
+  });
   leading.active = 0;
   for (std::size_t dependable = 0; leading.active < leading.peers.size() && dependable < kActiveFollowers;)
     dependable += leading.peers[leading.active++].is_dependable(context_.now) ? 1 : 0;
@@ -161,14 +162,16 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   const std::optional<Version> held = version_in(ack);
   if (held > version()) return lose_leader();
   if (ack.knows_lost_commit() && !state().contains({Table::kLoss}))
-    return stand(promise_, name(sender.node) + " knows of commits that are lost", {{{Table::kLoss}, Bytes{}}});
+    return stand(promise_, name(sender.node) + " knows of commits that are lost",
+                 {{{Table::kLoss}, Bytes{}}});
   if (ack.serial() != peer->serial) return;
 
   // A beat counts only with the recovery that was sent beside it.
   peer->heard(sender, leading.beat);
   peer->beat = held == version() ? ack.beat() : 0;
   peer->answered(held, context_.now);
-  if (peer->beat != 0 || peer->fitness == Fitness::kFailedDisk) peer->refresh_at = context_.now + kStandbyInterval;
+  if (peer->beat != 0 || peer->fitness == Fitness::kFailedDisk)
+    peer->refresh_at = context_.now + kStandbyInterval;
   progress(leading);
 }
 
@@ -178,7 +181,8 @@ void Replica::on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& 
   describe(leading, sender.node, *reply.mutable_alive());
   send(sender.node, std::move(reply));
   const auto peer = std::ranges::find(leading.peers, sender.node, &Peer::node);
-  if (peer == leading.peers.end() || (peer->life == sender.life && peer->vote().is_stored == sender.vote().is_stored))
+  if (peer == leading.peers.end() ||
+      (peer->life == sender.life && peer->vote().is_stored == sender.vote().is_stored))
     return;
   peer->heard(sender, leading.beat);
   peer->beat = 0;
@@ -214,7 +218,8 @@ Instant Replica::deadline(const Leading& leading) const {
   if (!leading.pending && !leading.handing) earliest = next_pulse(leading);
   for (const Peer& peer : leading.peers) {
     if (!peer.asked_at) continue;
-    earliest = std::min(earliest, peer.is_late(leading.progressed_at) ? peer.remind_at : *peer.asked_at + kLate);
+    earliest =
+        std::min(earliest, peer.is_late(leading.progressed_at) ? peer.remind_at : *peer.asked_at + kLate);
   }
   return earliest;
 }

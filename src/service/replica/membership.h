@@ -35,8 +35,8 @@ struct Roster {
   bool is_quorum(std::span<const Vote> votes) const;
 };
 
-// It is part of the replicated state. A change takes two commits: the first names `next`, and needs a quorum of
-// both rosters. The second makes `next` the roster.
+// It is part of the replicated state. A change takes two commits: the first names `next`, and needs a quorum
+// of both rosters. The second makes `next` the roster.
 struct Membership {
   Roster roster;
   std::vector<NodeId> next;  // Empty unless a change is under way.

@@ -38,7 +38,9 @@ struct Peer {
   void heard(const Sender& sender, std::uint64_t current_beat);
   void answered(std::optional<Version> held, Instant now);
   Vote vote() const { return {node, recovery, fitness != Fitness::kFailedDisk}; }
-  bool awaits_admission() const { return recovery != Recovery::kRecovered && fitness != Fitness::kFailedDisk; }
+  bool awaits_admission() const {
+    return recovery != Recovery::kRecovered && fitness != Fitness::kFailedDisk;
+  }
   bool is_late(Instant now) const;
   // A commit can count on it, with no standby in its place.
   bool is_dependable(Instant now) const;

@@ -18,7 +18,8 @@ Replica::Replica(Context& context, StoredReplica stored)
     lineage_ = header->lineage();
     committed_ = header->committed();
     const Version version = read(header->version());
-    if (has_copy_) copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
+    if (has_copy_)
+      copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
     leader_epoch_ = version.epoch;
   } else if (!stored.header.empty()) {
     note("its stored header is unreadable, so it counts as blank");

@@ -76,8 +76,9 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
         "can't trust its disk until it hears from {}: start what is down or, if it is gone for good, vouch",
         names(status.waiting_on));
   } else if (following.given_up) {
-    status.trouble = fmt::format("hears no leader, and needs more of {} to elect one. If they are gone for good, vouch",
-                                 names(status.waiting_on));
+    status.trouble =
+        fmt::format("hears no leader, and needs more of {} to elect one. If they are gone for good, vouch",
+                    names(status.waiting_on));
   } else {
     status.waiting_on.clear();
   }
@@ -100,8 +101,9 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
   if (!status.has_majority && !is_synced()) {
     status.trouble = "can't commit, as its own disk doesn't finish a write";
   } else if (!status.has_majority && !status.waiting_on.empty()) {
-    status.trouble = fmt::format("can't commit without more of {}: start them or, if they are gone for good, vouch",
-                                 names(status.waiting_on));
+    status.trouble =
+        fmt::format("can't commit without more of {}: start them or, if they are gone for good, vouch",
+                    names(status.waiting_on));
   } else if (status.lacks_commits) {
     status.trouble =
         "a member knew of commits that are lost, as two disks were old at once. Flags may be missing, so its "

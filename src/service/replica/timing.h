@@ -8,14 +8,15 @@ namespace harborline::replica {
 // A follower probes a leader that has sent nothing for this long. It must exceed a round, and is the slow
 // path to a takeover when no client complains.
 inline constexpr Duration kSilence = 150ms;
-// A leader whose host has proposed nothing for this long is idle. It must exceed a round, and be under kSilence.
+// A leader whose host has proposed nothing for this long is idle. It must exceed a round, and be under
+// kSilence.
 inline constexpr Duration kIdle = 130ms;
 // An idle leader commits a heartbeat this often. Longer sleeps more, and finds its death later.
 inline constexpr Duration kPulse = 1s;
 // A standby is brought up to date this often. Shorter costs more syncs, and longer a larger patch in a fault.
 inline constexpr Duration kStandbyInterval = 3s;
-// A follower that takes this long to answer is late, and a standby is asked too. Shorter hides a fault sooner,
-// and costs more syncs on a slow network.
+// A follower that takes this long to answer is late, and a standby is asked too. Shorter hides a fault
+// sooner, and costs more syncs on a slow network.
 inline constexpr Duration kLate = 30ms;
 // The standby then stays active for this long.
 inline constexpr Duration kLateMemory = 1s;

@@ -63,8 +63,8 @@ void Replica::decide_vouch(VouchRecord record) {
   auto& heard = following->endorsements;
   std::erase_if(heard, [](const Endorsement& entry) { return !entry.second.sender.vote().is_stored; });
   const auto partner = std::ranges::max_element(heard, {}, version_at);
-  if (!has_copy_ ||
-      (partner != heard.end() && std::pair(version_at(*partner), context_.self) > std::pair(version(), partner->first)))
+  if (!has_copy_ || (partner != heard.end() &&
+                     std::pair(version_at(*partner), context_.self) > std::pair(version(), partner->first)))
     return;
 
   Epoch highest = promise_;

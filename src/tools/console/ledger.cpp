@@ -55,8 +55,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
 
   Ledger ledger{.silent = std::move(silent)};
   for (const auto& [region, bytes] : vouches) {
-    if (auto vouch = replica::read_vouch(bytes))
-      ledger.vouches.emplace_back(region, std::move(*vouch));
+    if (auto vouch = replica::read_vouch(bytes)) ledger.vouches.emplace_back(region, std::move(*vouch));
   }
   for (auto& [order, stored] : events) {
     const FlagEvent& event = stored.second;
