@@ -45,7 +45,7 @@ def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
     junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180)
     with OneCoreCluster(tmp_path, junction.city, nodes=6) as cluster:
         cluster.settle()
-        members = cluster.status()["regions"][0]["replicas"]
+        members = cluster.status()["regions"][0]["replicas"][:3]
         with Trial(cluster, junction) as trial:
             # The first count may span the move from the leader to the fronts, so the next one is judged.
             eventually(lambda: len(busiest_receivers(cluster)) == 2, timeout=5)

@@ -184,7 +184,7 @@ def test_a_node_that_was_replaced_returns_and_harms_nothing(tmp_path):
     with Cluster(tmp_path, traffic.city, nodes=4) as cluster:
         with Trial(cluster, traffic) as trial:
             trial.at(1)
-            victim, other, _ = trial.replicas("loner0")
+            victim, other, *_ = trial.replicas("loner0")
             end(cluster, victim)
             eventually(
                 lambda: all(

@@ -86,7 +86,7 @@ def fresh_share(record: promises.Record, since: float, until: float) -> float:
 def test_the_crowd_is_served_while_its_fronts_are(tmp_path: Path, fault: str) -> None:
     junction = simulated(tmp_path, "intersection", seconds=24, seed=2, connected=VEHICLE_COUNT)
     with SmallMachines(tmp_path, junction.city, nodes=6) as cluster:
-        members = cluster.status()["regions"][0]["replicas"]
+        members = cluster.status()["regions"][0]["replicas"][:3]
         struck = {}
         with Trial(cluster, junction) as trial:
             trial.at(2)

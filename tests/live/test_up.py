@@ -20,13 +20,13 @@ def states(cluster):
     return {node["node"]: node["state"] for node in cluster.status()["nodes"]}
 
 
-def test_every_segment_is_served_by_three_nodes_when_up_returns(tmp_path, city):
+def test_every_segment_is_served_by_five_nodes_when_up_returns(tmp_path, city):
     with Cluster(tmp_path, city, nodes=5) as cluster:
         segments = cluster.status()["segments"]
         assert [entry["segment"] for entry in segments] == [f"road-{index}" for index in range(6)]
         for entry in segments:
             assert entry["replicas"][0] == entry["leader"]
-            assert len(set(entry["replicas"]) & set(cluster.names)) == 3
+            assert len(set(entry["replicas"]) & set(cluster.names)) == 5
 
 
 def test_up_restarts_only_what_is_not_running(trio):
