@@ -1,7 +1,9 @@
 /* Custody (src/service/custody): one dossier for each vehicle, never forked and never reset, and its home can find it.
  *
- * Each region has a committed state, which the fenced register keeps, and its leader's working state. A commit
- * copies one to the other, and a takeover copies it back. A letter that could ever be sent may arrive at any
+ * Each region has a committed state, which the fenced register keeps, and its leader's working state. Custody is
+ * part of the record, so a commit here is a sync, and rounds that are not synced leave it as it is. A commit
+ * copies one state to the other, and a takeover copies it back.
+ * A letter that could ever be sent may arrive at any
  * later time, any number of times or never, which covers loss, repeats, reordering and deposed leaders.
  * A dossier is reduced to its hop count. Region 0 is the home of every vehicle.
  */
@@ -24,8 +26,10 @@
 /* safeguard: NO_HIGHEST_HOP */
 /* An answer settles only the notice of the same hop. */
 /* safeguard: NO_HOP_IN_NOTED */
-/* A new leader tells the homes of all that it holds. */
+/* A new leader tells the homes of all that it holds and they have not answered. */
 /* safeguard: NO_NOTICE_AFTER_TAKEOVER */
+/* A stored answer is forgotten when the dossier leaves. */
+/* safeguard: NO_FORGETTING_NOTED */
 /* A dossier that can't be reached is never made afresh. */
 /* safeguard: NO_ONLY_HOME_CREATES */
 
@@ -55,6 +59,7 @@
 
 typedef Region {
   byte held[VEHICLES];      /* The hop, or 0. */
+  bit noted[VEHICLES];      /* The home has answered its notice. */
   byte home_hop[VEHICLES];  /* 0 until the home creates the dossier. */
   byte holder[VEHICLES];    /* A region, or PARKED. */
   byte issued[REGIONS];
@@ -82,6 +87,7 @@ hidden byte i, j, k, copies, hop, quiet;
 inline copy(to, from) {
   for (i : 0 .. VEHICLES - 1) {
     to.held[i] = from.held[i];
+    to.noted[i] = from.noted[i];
     to.home_hop[i] = from.home_hop[i];
     to.holder[i] = from.holder[i]
   }
@@ -108,6 +114,9 @@ inline tell_home(vehicle) {
 inline let_go() {
   hop = working[r].held[v] + 1;
   working[r].held[v] = 0;
+#ifndef NO_FORGETTING_NOTED
+  working[r].noted[v] = 0;
+#endif
   unanswered[AT(r, v)] = 0;
   working[r].moves++
 }
@@ -150,6 +159,11 @@ inline accept_transfer() {
   fi
 }
 
+inline settle() {
+  unanswered[AT(r, v)] = 0;
+  working[r].noted[v] = 1
+}
+
 /* A home that sent a dossier has the pointer already, so the holder doesn't tell it. */
 inline commit() {
   for (j : 0 .. VEHICLES - 1) {
@@ -187,7 +201,7 @@ inline take_over() {
     unanswered[AT(r, j)] = 0;
 #ifndef NO_NOTICE_AFTER_TAKEOVER
     if
-    :: r != HOME && committed[r].held[j] > 0 -> tell_home(j)
+    :: r != HOME && committed[r].held[j] > 0 && !committed[r].noted[j] -> tell_home(j)
     :: else
     fi
 #endif
@@ -280,7 +294,7 @@ active proctype regions() {
        :: r == HOME -> choose_vehicle(); choose_peer(); choose_number(newest_hop[v]); /* A notice. */
           WHEN(NOTICE_SENT(peer) && IS_NEWS, record_at_home(v, n, peer))
        :: r != HOME -> choose_vehicle(); choose_number(newest_hop[v]); /* Its answer. */
-          WHEN(NOTICE_SENT(r) && NOTED_FROM[HOME].home_hop[v] >= n && SETTLES, unanswered[AT(r, v)] = 0)
+          WHEN(NOTICE_SENT(r) && NOTED_FROM[HOME].home_hop[v] >= n && SETTLES, settle())
        fi;
        d_step {
          for (v : 0 .. VEHICLES - 1) { check_one_dossier(); check_home_finds_it() }

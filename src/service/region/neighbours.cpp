@@ -34,7 +34,8 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
 }
 
 Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
-  for (const RegionId region : regions_around(city, self, 0)) neighbours_[region].adjoins = true;
+  for (const RegionId region : regions_around(city, self, kSceneMarginM + kHysteresisM))
+    neighbours_[region].adjoins = true;
 }
 
 void Neighbours::share(const trust::Engine& engine, const trust::Arrival& arrival, const ReportName& name,

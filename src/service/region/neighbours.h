@@ -36,7 +36,7 @@ class Neighbours {
  private:
   struct Neighbour {
     const Area* tracked = nullptr;
-    bool adjoins = false;  // A vehicle on its roads can see ours.
+    bool adjoins = false;  // A vehicle that it serves can see into our scenes, at the usual range.
 
     pb::Envelope outgoing;  // Until it leaves, each view's age is counted from the clock's zero.
     Instant sent{-1h};
