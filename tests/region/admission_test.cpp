@@ -8,7 +8,7 @@ namespace harborline::region {
 namespace {
 
 constexpr Verdict kNew{Novelty::kNew};
-constexpr Verdict kOvertaken{Novelty::kOvertaken};
+constexpr Verdict kShowOnly{Novelty::kShowOnly};
 constexpr Verdict kRepeated{Refusal::kRepeated};
 
 class AdmissionTest : public testing::Test {
@@ -52,14 +52,26 @@ TEST_F(AdmissionTest, TimeMayStartAtZeroOrBelow) {
 
 TEST_F(AdmissionTest, AClockThatIsSetBackLosesNoReportEvenIfItsDatesComeAgain) {
   for (int report = 0; report < 4; ++report) ASSERT_EQ(next(report * 100ms), kNew);
-  for (int report = 1; report < 4; ++report) EXPECT_EQ(next(report * 100ms, 1), kOvertaken);
+  for (int report = 1; report < 4; ++report) EXPECT_EQ(next(report * 100ms, 1), kShowOnly);
   EXPECT_EQ(next(400ms), kNew);
+}
+
+TEST_F(AdmissionTest, AVehicleThatKeepsBackdatingReportsHasNoWeightUntilItStops) {
+  last_judged = start - 1s;
+  Duration date{};
+  for (int pair = 0; pair < 30; ++pair) {
+    const Verdict in_order = next(date += 200ms);
+    EXPECT_TRUE(pair < 10 || in_order == kShowOnly) << pair;
+    EXPECT_EQ(next(date - 1ms), kShowOnly);
+  }
+  for (int report = 0; report < 10; ++report) next(date += 100ms);
+  EXPECT_EQ(next(date + 100ms), kNew);
 }
 
 TEST_F(AdmissionTest, WhatTheDossierHasJudgedIsNotNewToAnotherLeader) {
   last_judged = start + 100ms;
-  EXPECT_EQ(next(0ms), kOvertaken);
-  EXPECT_EQ(next(100ms), kOvertaken);
+  EXPECT_EQ(next(0ms), kShowOnly);
+  EXPECT_EQ(next(100ms), kShowOnly);
   EXPECT_EQ(next(100ms), kRepeated);
   EXPECT_EQ(next(200ms), kNew);
 }

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kReportCost = 20ms;
 constexpr Duration kMostCredit = 10 * kReportCost;
 
+// Overtaken reports aren't judged, so a vehicle that keeps sending them has no weight at all. The burst
+// covers a clock that is set back, and the rate a network that reorders.
+constexpr Duration kOvertakenCost = 1s;
+constexpr Duration kMostOvertakenDebt = 6 * kOvertakenCost;
+
 // Longer than kOldestReport, so a repeat is late by the time it is forgotten.
 constexpr Duration kMemory = 600ms;
 
@@ -57,10 +62,15 @@ Verdict Visitor::admit(const Candidate& candidate, Instant now) {
   admitted_ = now;
   recent_.at(next_recent_) = candidate.name;
   next_recent_ = (next_recent_ + 1) % recent_.size();
-  if (already_judged || is_overtaken(measured, newest_.measured)) return Novelty::kOvertaken;
+  if (already_judged || is_overtaken(measured, newest_.measured)) {
+    const Instant paid_off = std::max(overtaken_paid_off_, now) + kOvertakenCost;
+    overtaken_paid_off_ = std::min(paid_off, now + kMostOvertakenDebt + kOvertakenCost);
+    return Novelty::kShowOnly;
+  }
   newest_ = candidate.name;
   newest_had_weight_ = candidate.has_weight;
-  return Novelty::kNew;
+  const bool backdates = candidate.last_judged && overtaken_paid_off_ - now > kMostOvertakenDebt;
+  return backdates ? Novelty::kShowOnly : Novelty::kNew;
 }
 
 void Admission::forget_absent(Instant now) {

@@ -35,8 +35,8 @@ struct Candidate {
 };
 
 enum class Novelty : std::uint8_t {
-  kNew,        // It may have weight, and must then be judged.
-  kOvertaken,  // It shows, with no weight. A later one came first, or its vehicle's clock was set back.
+  kNew,       // It may have weight, and must then be judged.
+  kShowOnly,  // It has no weight. Most often a later one came first, or its vehicle's clock was set back.
 };
 
 using Verdict = std::variant<Novelty, Refusal>;
@@ -65,6 +65,7 @@ class Visitor {
   bool newest_had_weight_ = false;
   std::uint8_t next_recent_ = 0;
   Instant admitted_{-1h};
+  Instant overtaken_paid_off_{-1h};
   Instant credit_from_{-1h};  // A token bucket, as the instant from which its credit has been growing.
   std::array<ReportName, 12>
       recent_{};  // A repeat of an older one passes as overtaken, which gains it nothing.
