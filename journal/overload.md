@@ -24,7 +24,7 @@ virtual machine at a load average near 25.
   the longer its vehicle has gone unserved. The first version did this only in the backlog, and changed little, as most are dropped
   before they are opened. The certificate in the header names the vehicle there.
 
-The catches in [the promises](../docs/promises.md#figures) are from the same district, with `bench/live.py --nodes 1 --node-threads 1 --duration 22`,
+With 42% of reports answered fresh, 28 of 35 liars were caught in 3 s, and with about a quarter 27 of 116, against 33 of 35 with all. Those catches are from the same district, with `bench/live.py --nodes 1 --node-threads 1 --duration 22`,
 `PACKET_US=20`, and `SLOWDOWN` at 2.2 and 3. A judged report stands for at most 0.3 s, so a vehicle that is served less often gathers evidence more slowly.
 
 ## The choice
