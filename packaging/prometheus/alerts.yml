@@ -36,7 +36,7 @@ groups:
         expr: harborline_regions_rolled_back > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} leads a region that has lost records, so flags may be missing"
+          summary: "{{ $labels.instance }} leads a region that has lost records or noticed a loss, so flags may be missing"
 
       - alert: HarborlineNullTrust
         expr: sum(rate(harborline_null_trust_reports_total[5m])) > 0.05 * sum(rate(harborline_reports_total[5m]))

@@ -87,7 +87,7 @@ TEST_F(SurveyTest, ALostRecordRaisesAnAlarmThatNamesItsVehicleThoughAllIsServed)
   statuses[NodeId{0}].rollbacks = {{.region = RegionId{1}, .behind = {vehicle_id("bus-7")}}};
   EXPECT_TRUE(alarms_of(survey(), RegionId{0}).empty());
   EXPECT_THAT(status_text(survey()),
-              testing::AllOf(HasSubstr("ALARM: records were lost in r1"), HasSubstr("bus-7")));
+              testing::AllOf(HasSubstr("ALARM from r1: records were lost"), HasSubstr("bus-7")));
 }
 
 TEST_F(SurveyTest, PromisesASpareOnlyWhileOneAnswers) {

@@ -8,6 +8,7 @@ std::vector<MakeInUse> makes_in_use(const Cluster& cluster) {
   for (const auto& [vehicle, enrolment] : cluster.vehicles) ++enrolled[enrolment.make];
   const auto shown = [](const std::string& name) { return name.empty() ? kDefaultMakeName : name; };
   std::vector<MakeInUse> makes;
+  makes.reserve(enrolled.size());
   for (const auto& [name, vehicles] : enrolled) {
     makes.push_back({shown(name), shown(""),
                      cluster.sensor_model == trust::SensorModel{} ? "built-in" : "fitted", vehicles,

@@ -181,7 +181,7 @@ std::string ailments_of(const NodeSnapshot& node) {
   };
   if (!node.disk.failure.empty()) lines += fmt::format("the disk has failed: {}\n", node.disk.failure);
   add(total(node, [](auto& lane) { return lane.host.regions_rolled_back; }),
-      "regions that have lost records");
+      "regions whose alarm for lost records is on");
   add(node.stuck_lanes, "lanes that don't answer");
   add(total(node, [](auto& lane) { return lane.host.regions_degraded; }), "regions led without a majority");
   add(total(node, [](auto& lane) { return lane.host.replicas_recovering; }), "replicas still recovering");

@@ -51,7 +51,7 @@ std::string outlook_without(const Survey& survey, NodeId node) {
     parts.push_back(
         fmt::format("Trusted scenes stop in {} until enough replicas are back.", counted(stopped, "region")));
   if (with_spare > 0) {
-    parts.push_back(fmt::format("Others go on serving {}, and after {} a spare node takes its place.",
+    parts.push_back(fmt::format("Others go on serving {}, and within about {} a spare node takes its place.",
                                 counted(with_spare, "region"), span_text(replica::kAbsence)));
   }
   if (short_of_it > with_spare) {

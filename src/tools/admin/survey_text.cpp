@@ -141,7 +141,7 @@ std::string troubles_text(const Survey& survey) {
   for (std::size_t index = 0; index < survey.regions.size(); ++index) {
     const auto region = static_cast<RegionId>(index);
     if (const auto alarms = alarms_of(survey, region); !alarms.empty())
-      text += fmt::format("ALARM: records were lost in {}\n  {}\n", region_name(region),
+      text += fmt::format("ALARM from {}: records were lost\n  {}\n", region_name(region),
                           fmt::join(alarms, "\n  "));
   }
   text += nodes_advice(survey);

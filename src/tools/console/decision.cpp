@@ -74,6 +74,7 @@ std::vector<Order> orders_for(Desk& desk, FlagEventKind kind, std::vector<Outcom
     order.serials.push_back(flag->serial);
   }
   std::vector<Order> list;
+  list.reserve(orders.size());
   for (auto& [key, order] : orders) list.push_back(std::move(order));
   return list;
 }

@@ -37,6 +37,7 @@ Json grouped_by(const std::string& field, Json answer) {
     group.vehicles.insert(flag["vehicle"].get<std::string>());
   }
   std::vector<Json> rows;
+  rows.reserve(groups.size());
   for (const auto& [value, group] : groups) {
     rows.push_back({{field, value},
                     {"held", group.held},

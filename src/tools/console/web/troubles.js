@@ -20,7 +20,7 @@ export function troubles({regions, nodes}) {
   const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
   return [
     ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),
-    ...trouble("bad", "Records were lost in", regionsThat(({alarms}) => alarms.length > 0)),
+    ...trouble("bad", "Lost records noticed in", regionsThat(({alarms}) => alarms.length > 0)),
     ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
     ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
     ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),
