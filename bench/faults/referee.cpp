@@ -116,6 +116,8 @@ void Referee::check_objects(const Scene& scene, Stream& stream) {
 
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
   if (last && truck.frame < last->frame) return;
+  // Beliefs are working state, which a power cut to a quorum may lose.
+  if (last && ledger_.lost_working_state_since(city_.segment(segment).region, last->seen)) last.reset();
   if (last && last->existence >= kStrongBelief &&
       (world_.now() - last->seen <= kInheritWithin || world_.now() - last->shown <= kInheritShownWithin) &&
       leader_of(last->frame) != leader_of(truck.frame)) {
@@ -148,7 +150,7 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
           "versions rise: segment {} shows v{} out of order at version {}", segment, name, stamp.version);
 
   if (vehicle != liar_ || stamp.down_weighted()) return;
-  const std::uint32_t cleared = record->dossier.flags_raised - record->dossier.flags;
+  const std::uint32_t cleared = record->dossier.flags_raised - record->dossier.stamp().flags;
   for (const auto& [serial, flag] : flags_) {
     require(serial <= cleared || stamp.version >= flag.version ||
                 world_.now() - flag.published < kOldWeightWithin,

@@ -84,8 +84,8 @@ void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
 // Faults strike just as the liar is about to be flagged, when a lost or late message costs most.
 void ambush(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
-  const double nats = trust::kConvictionNats * world.between(0.85, 1);
-  const auto nearly_convicts = [nats](const trust::Pair& pair) { return pair.against >= nats; };
+  const double guilt = world.between(0.85, 1);
+  const auto nearly_convicts = [guilt](const trust::Pair& pair) { return pair.guilt() >= guilt; };
   await(world, testbed.convoy.lie_begins() + kCatchHuntedWithin, [&]() -> std::optional<std::string> {
     const Ledger::Record* liar = testbed.ledger.find(testbed.liar);
     if (liar != nullptr && std::ranges::any_of(liar->working.pairs, nearly_convicts)) return std::nullopt;

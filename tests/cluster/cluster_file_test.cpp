@@ -11,7 +11,9 @@ TEST(ClusterFile, GivesBackWhatWasSigned) {
   cluster.version = 9;
   cluster.nodes[1].endpoint.port = 7400;
   cluster.nodes[2].host = "::1";
-  cluster.sensor_model.size_sigma = 0.25F;
+  trust::MakeModel make = trust::built_in_model();
+  make.name = "acme";
+  cluster.sensor_model.put(make);
   cluster.revoked_keys.insert({VehicleId{5}, {1}});
 
   const auto opened = file_of(cluster).cluster;

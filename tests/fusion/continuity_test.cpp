@@ -70,7 +70,7 @@ class Edge : public testing::Test {
  protected:
   static constexpr Vec2 kWalker{600, 3};
 
-  // The region's own vehicle reports the walker, and `others` get the view.
+  // The region's own vehicle reports the walker, and the other region may get the view.
   void report(std::size_t region, bool shared = true) {
     const Vec2 place{region == 0 ? 570.0F : 630.0F, 0};
     const Report sent{.position = city_.plane().to_lat_lon(place),
@@ -95,7 +95,8 @@ class Edge : public testing::Test {
  private:
   City city_{CityPlan{.origin = {53.54, 9.98},
                       .segments = {{.name = "west", .line = {{0, 0}, {600, 0}}, .region = RegionId{0}},
-                                   {.name = "east", .line = {{600, 0}, {1200, 0}}, .region = RegionId{1}}}}};
+                                   {.name = "east", .line = {{600, 0}, {1200, 0}}, .region = RegionId{1}}},
+.region_count = 2}};
   trust::SensorModel model_;
   std::array<Engine, 2> engines_{Engine(city_, RegionId{0}, model_), Engine(city_, RegionId{1}, model_)};
   Instant now_{1h};

@@ -25,6 +25,19 @@ class SceneCodec : public testing::Test {
   SceneEncoder encoder_{"quay-1", Plane(samples::kOrigin)};
 };
 
+TEST_F(SceneCodec, SigmasReachOnlyThoseWhoAskThroughAFrontToo) {
+  Scene scene = samples::Street(30, 1).scene();
+  for (SceneObject& object : scene.objects) object.sigma_m = 0.34F;
+  const HeldFrame plain = receive(scene);
+  EXPECT_EQ(scene_of(plain.frame).objects.back().sigma_m, 0);
+  SceneEncoder front;
+  ASSERT_TRUE(front.push_encoded(encoder_.encode(std::nullopt, true)));
+  EXPECT_TRUE(std::ranges::equal(front.encode(std::nullopt), encoded(nullptr)));
+  const HeldFrame asked = decode_scene(front.encode(std::nullopt, true), nullptr).value_or(HeldFrame{});
+  EXPECT_FLOAT_EQ(scene_of(asked.frame).objects.at(0).sigma_m, 0.34F);
+  EXPECT_EQ(asked.frame.head.digest, plain.frame.head.digest);
+}
+
 TEST_F(SceneCodec, AnEncoderThatIsPassedFramesEncodesThemAsTheFirstDoes) {
   samples::Street street(300, 1);
   SceneEncoder front;

@@ -54,6 +54,18 @@ float weight_with(const Alignment& alignment) {
   return 1 / (1 + square((needed[0] + needed[1] + needed[2] + needed[3]) / square(kStrainedM)));
 }
 
+// The others' sightings are older, so a bias in velocities would put the track behind or ahead, for every
+// vehicle alike, and the whole fleet would drift after it. The vehicle's own last step has no such bias. This
+// is how much farther that would have carried the track.
+Vec2 Aligner::lag_of(const Claim& claim, Instant instant) const {
+  const SeenVote* last = associator_.last_vote(claim.slot);
+  const float step_s = in_seconds(instant - associator_.voter().instant);
+  if (last == nullptr || last->claim.age_s > 0 || step_s < kReportS / 2) return {};
+  const Vec2 beyond = claim.position - last->claim.position - tracks_.velocity(claim.slot) * step_s;
+  const float share = std::clamp(tracks_[claim.slot].tally.mean_age_s(instant) / step_s, -0.5F, 0.7F);
+  return beyond * (norm_squared(beyond) < square(kFollowToleranceM) ? share : 0);
+}
+
 // One robust least-squares step. Matches much farther off than the tolerance count for little, so one lie
 // moves nothing. Only the tracks' velocities say what a wrong clock would do, and never the vehicle's own.
 void Aligner::refit(View& view, float tolerance_m) const {
@@ -63,7 +75,8 @@ void Aligner::refit(View& view, float tolerance_m) const {
   for (const Claim& claim : view.claims) {
     if (claim.slot == kNoSlot || (claim.by_extent && tolerance_m <= kFollowToleranceM)) continue;
     const int witnesses = witnesses_for(view, tracks_[claim.slot]);
-    const Vec2 miss = tracks_.position(claim.slot, instant) - claim.position;
+    if (witnesses == 0) continue;
+    const Vec2 miss = tracks_.position(claim.slot, instant) - claim.position + lag_of(claim, instant);
     const Vec2 lever = (claim.position - view.standpoint) * (1 / kLeverM);
     const Vec2 motion = tracks_.velocity(claim.slot) * (1 / kLeverMps);
     // Far objects, and fast ones, must not steer the fit alone.

@@ -28,6 +28,7 @@ class Aligner {
   Support support_with(const Alignment& alignment, View& view);
   void choose_clock(View& view, Instant now);
   void search(View& view);
+  Vec2 lag_of(const Claim& claim, Instant instant) const;
   void refit(View& view, float tolerance_m) const;
   Fit fit_of(const View& view);
 

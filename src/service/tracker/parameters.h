@@ -78,7 +78,7 @@ inline constexpr float kScaleVariances = 4;
 inline constexpr float kSizeScale = 0.3F;     // As a share of each dimension.
 inline constexpr float kHeadingScale = 0.4F;  // As twice the sine of the angle: about 12 degrees.
 // Beside two witnesses or more, no sighting has more than this share of their precision.
-inline constexpr float kMostPrecisionShare = 0.6F;
+inline constexpr float kMostPrecisionShare = 0.5F;
 // Above this speed an object faces the way that it moves. One sensor's velocity may be off by the second.
 inline constexpr float kHeadingFromSpeedMps = 2;
 inline constexpr float kLoneSpeedErrorMps = 3;
@@ -97,7 +97,7 @@ inline constexpr float kLeverMps = 8;
 inline constexpr float kInertia = 3;
 // The pull towards no correction, as a share of the matches: of shift east and north, turn and lead. More
 // lets a bias drift the fleet less, and leaves more of each vehicle's own error in place.
-inline constexpr std::array<float, 4> kAnchorShares{0.1F, 0.1F, 0.1F, 0.3F};
+inline constexpr std::array<float, 4> kAnchorShares{0.07F, 0.07F, 0.07F, 0.2F};
 // The pull stops growing at the first, and a vehicle that needs the second has half the weight.
 inline constexpr float kAnchorReachM = 0.7F;
 inline constexpr float kStrainedM = 1.3F;

@@ -16,6 +16,7 @@ constexpr float kRestoredVariance = 0.1F;
 constexpr float kOffPathM = 2.5F;
 constexpr float kManoeuvreMps2 = 5;
 constexpr float kLongestManoeuvreS = 2;
+constexpr float kClearlyMoreSupport = 0.1F;
 constexpr std::size_t kMostEstimates = 192;
 
 // Id and place are given from the row before.
@@ -178,7 +179,7 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   float best_s = 0;
   float most = support_for(0, estimates);
   for (const Estimate& one : estimates) {
-    if (const float support = support_for(one.more_s, estimates); support > 1.2F * most)
+    if (const float support = support_for(one.more_s, estimates); support > most + kClearlyMoreSupport)
       std::tie(best_s, most) = std::pair(one.more_s, support);
   }
   if (best_s == 0) return most;

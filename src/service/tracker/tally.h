@@ -143,13 +143,14 @@ struct Tally {
     heading.add(weighed(vote.heading_weight), {axis.x, axis.y, ahead.x, ahead.y});
   }
 
-  // The mean place is carried on by the mean velocity, so no vehicle's own velocity moves it. It needs a
-  // reporter.
-  Vec2 position_at(Instant time, Vec2 mean_velocity) const {
+  // These two need a reporter. The mean place is carried on by the mean velocity, so no vehicle's own moves it.
+  float mean_age_s(Instant time) const {
     const auto waited = static_cast<std::int64_t>(
         static_cast<std::uint64_t>(position.weight) * time.time_since_epoch().count() - instants);
-    const float age_s = static_cast<float>(waited) * position.variance() * (1e-6F / kWeightSteps);
-    return vector_of(position.mean()) + mean_velocity * age_s;
+    return static_cast<float>(waited) * position.variance() * (1e-6F / kWeightSteps);
+  }
+  Vec2 position_at(Instant time, Vec2 mean_velocity) const {
+    return vector_of(position.mean()) + mean_velocity * mean_age_s(time);
   }
 
   // A tie goes to `standing`.

@@ -74,7 +74,7 @@ void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, con
   const float acceleration_mps2 = track.parameters().acceleration_mps2;
   const float variance = claim.variance + Covariance{0, vote.velocity_variance}.growth(age_s, acceleration_mps2);
   const float velocity_variance = vote.velocity_variance + square(acceleration_mps2 * age_s);
-  float position = casting.weight / variance;
+  float position = 1 / variance;
   float velocity = 1 / velocity_variance;
   float size = 1;
   float heading = 1;
@@ -96,7 +96,7 @@ void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, con
           square(kHeadingScale));
     }
   }
-  vote.position_weight = steps_of(position);
+  vote.position_weight = steps_of(position * casting.weight);
   vote.velocity_weight = steps_of(velocity);
   vote.size_weight = claim.size.length > 0 ? steps_of(size) : 0;
   vote.heading_weight = claim.has_heading ? steps_of(heading) : 0;

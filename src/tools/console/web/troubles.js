@@ -15,11 +15,12 @@ function trouble(tone, title, links) {
 
 /** @returns {HTMLElement[]} */
 export function troubles({regions, nodes}) {
-  const regionsThat = (holds) => regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
+  const regionsThat = (holds) =>
+    regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
   const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
   return [
     ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),
-    ...trouble("bad", "Records were lost in", regionsThat(({alarms}) => alarms.length > 0)),
+    ...trouble("bad", "Lost records noticed in", regionsThat(({alarms}) => alarms.length > 0)),
     ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
     ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
     ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),
