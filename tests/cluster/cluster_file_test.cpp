@@ -3,6 +3,8 @@
 #include "cluster/directory.h"
 #include "tests/cluster/sample.h"
 
+#include "trust/sensor_model_file.h"
+
 namespace harborline::cluster {
 namespace {
 
@@ -14,6 +16,7 @@ TEST(ClusterFile, GivesBackWhatWasSigned) {
   trust::MakeModel make = trust::built_in_model();
   make.name = "acme";
   cluster.sensor_model.put(make);
+  cluster.sensor_model = trust::parse_sensor_model(trust::to_json(cluster.sensor_model), "model.json");
   cluster.revoked_keys.insert({VehicleId{5}, {1}});
 
   const auto opened = file_of(cluster).cluster;

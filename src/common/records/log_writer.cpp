@@ -20,7 +20,9 @@ void put(const SceneObject& object, const Plane& plane, const LocalChart& chart,
   json.raw(R"(,"status":")").raw(name_of(object.status));
   json.fixed<3>(R"(","existence":)", object.existence).integer(R"(,"witnesses":)", object.witnesses);
   put_motion(object, plane, json);
-  json.fixed<3>(R"(,"age":)", object.age_s).fixed<2>(R"(,"sigma":)", object.sigma_m).raw("}");
+  json.fixed<3>(R"(,"age":)", object.age_s);
+  if (object.sigma_m > 0) json.fixed<2>(R"(,"sigma":)", object.sigma_m);
+  json.raw("}");
 }
 
 // Trust is not rounded, which could carry it across the threshold.

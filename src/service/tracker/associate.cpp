@@ -137,7 +137,10 @@ void Associator::begin(const Voter& voter, Instant now) {
 float Associator::preference(const Claim& claim, Slot slot) const {
   const Track& track = tracks_[slot];
   const bool small = is_small(track.family);
-  const int others = track.tally.ballot.seen + track.tally.on_trial.seen;
+  // A new leader has no votes to go by, nor has one whose vehicles have yet to regain their weight.
+  const bool vouched = (track.restored | (track.tally.reporters > 0)) & (track.tally.ballot.seen == 0) &
+                       (track.rounds_corroborated > 0);
+  const int others = track.tally.ballot.seen + track.tally.on_trial.seen + 3 * vouched;
   float cost = kThinSupportCost[!small][std::min(others, 3)];
   if (family_of(claim.kind) != family_of(track.kind))
     cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;

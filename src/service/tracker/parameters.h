@@ -42,7 +42,7 @@ inline constexpr float kGateVariances = 3;
 // The most that coasting adds to a track's variance in its gate, and the same for a restored track, which
 // may have turned a corner. More finds an object again after longer, and gives more ids to the wrong one.
 inline constexpr float kMostCoastingM2 = 2;
-inline constexpr float kMostRestoredM2 = 50;
+inline constexpr float kMostRestoredM2 = 150;
 // The gate between classes that no detector confuses, unless their lengths are within the share.
 inline constexpr float kUnlikeGateM = 1.1F;
 inline constexpr float kSameBoxShare = 0.3F;
@@ -127,7 +127,7 @@ inline constexpr Duration kTrackLifetime = 1300ms;
 inline constexpr Duration kOutageLifetime = 2550ms;
 inline constexpr Duration kTimeToReturn = 500ms;
 // Restored tracks may have been carried on for this much too long or too short a time.
-inline constexpr float kMostMisdatedS = 4;
+inline constexpr float kMostMisdatedS = 5;
 // A vehicle keeps its spot this long after its votes lapse.
 inline constexpr Duration kSpotGrace = 240ms;
 // Tracks that one report listed both of don't merge for so many rounds. More lets a ghost split an object.

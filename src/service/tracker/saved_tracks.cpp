@@ -15,8 +15,8 @@ constexpr float kRestoredVariance = 0.1F;
 // How far a restored object may be from its path, at once and for each second squared, and off its velocity.
 constexpr float kOffPathM = 2.5F;
 constexpr float kManoeuvreMps2 = 5;
-constexpr float kLongestManoeuvreS = 2;
-constexpr float kClearlyMoreSupport = 0.1F;
+constexpr float kLongestManoeuvreS = 3;
+constexpr float kClearlyMore = 1.05F;
 constexpr std::size_t kMostEstimates = 192;
 
 // Id and place are given from the row before.
@@ -45,7 +45,7 @@ void restore(const Row& row, Vec2 position, Duration age, Instant now, Tracks& t
                                   .velocity = Vec2{static_cast<float>(row.vx), static_cast<float>(row.vy)} *
                                               (1 / kStepsPerMps),
                                   .size = trait(4) ? row.size.value() : Size{},
-                                  .variance = kRestoredVariance,
+                                  .variance = plausible ? kRestoredVariance : kMostCoastingM2,
                                   .object = ObjectId{row.id},
                                   .kind = schema::enum_of<ObjectClass>(row.traits & 7),
                                   .heading = row.heading,
@@ -179,7 +179,7 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   float best_s = 0;
   float most = support_for(0, estimates);
   for (const Estimate& one : estimates) {
-    if (const float support = support_for(one.more_s, estimates); support > most + kClearlyMoreSupport)
+    if (const float support = support_for(one.more_s, estimates); support > kClearlyMore * most)
       std::tie(best_s, most) = std::pair(one.more_s, support);
   }
   if (best_s == 0) return most;
