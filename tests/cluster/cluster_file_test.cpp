@@ -2,7 +2,6 @@
 #include "base/socket_address.h"
 #include "cluster/directory.h"
 #include "tests/cluster/sample.h"
-
 #include "trust/sensor_model_file.h"
 
 namespace harborline::cluster {

@@ -78,7 +78,8 @@ class Edge : public testing::Test {
     const Identity sender{VehicleId{region + 1}, GroupId{region + 1}};
     engines_[region].fuse_unjudged({sender, sent, place, now_}, now_);
     Bytes view;
-    ASSERT_TRUE(engines_[region].write_last_view(city_.tracked_area(static_cast<RegionId>(1 - region)), view));
+    ASSERT_TRUE(
+        engines_[region].write_last_view(city_.tracked_area(static_cast<RegionId>(1 - region)), view));
     if (shared) engines_[1 - region].fuse_view(sender.vehicle, sender.group, view, now_, std::nullopt, now_);
     now_ += 50ms;
   }
@@ -93,7 +94,8 @@ class Edge : public testing::Test {
   }
 
  private:
-  City city_{CityPlan{.origin = {53.54, 9.98}, .region_count = 2,
+  City city_{CityPlan{.origin = {53.54, 9.98},
+                      .region_count = 2,
                       .segments = {{.name = "west", .line = {{0, 0}, {600, 0}}, .region = RegionId{0}},
                                    {.name = "east", .line = {{600, 0}, {1200, 0}}, .region = RegionId{1}}}}};
   trust::SensorModel model_;

@@ -18,8 +18,8 @@ Report Junction::report_of(const Driver& driver) const {
     report.objects.push_back({.kind = thing.kind,
                               .offset = thing.place - driver.place,
                               .velocity = thing.velocity,
- .heading_deg = thing.velocity == Vec2{} ? 90 : heading_of(thing.velocity),
- .size = size_or_typical(thing.size, thing.kind)});
+                              .heading_deg = thing.velocity == Vec2{} ? 90 : heading_of(thing.velocity),
+                              .size = size_or_typical(thing.size, thing.kind)});
   };
   for (const Thing& thing : things) add(thing);
   std::vector<Vec2> listed;
@@ -75,8 +75,7 @@ void Junction::fail_over(Duration outage, Duration seems) {
   pass(outage);
   now += 1000h;
   engine = std::make_unique<Engine>(city, RegionId{0}, model);
-  if (!engine->restore(saved_, seems, now))
-    throw std::logic_error("the engine can't read what it saved");
+  if (!engine->restore(saved_, seems, now)) throw std::logic_error("the engine can't read what it saved");
   for (auto& [name, driver] : drivers) {
     const auto stored = trust::read_dossier(trust::stored(driver.dossier));
     if (!stored) throw std::logic_error("a dossier can't be read back");

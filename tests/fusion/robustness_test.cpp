@@ -15,21 +15,27 @@ struct Alteration {
 };
 
 std::vector<Alteration> alterations() {
-  std::vector<Alteration> all{
-      {"Tiny", [](Detection& truck) { truck.size = {0.5F, 0.5F, 0.5F}; }},
-      {"Huge", [](Detection& truck) { truck.size = {100, 100, 100}; }},
-      {"Longer", [](Detection& truck) { truck.size.length = 13; }},
-      {"Across", [](Detection& truck) { truck.heading_deg = 0; }},
-      {"Askew", [](Detection& truck) { truck.heading_deg = 102; }},
-      {"Backwards", [](Detection& truck) { truck.heading_deg = 270; }},
-      {"Person", [](Detection& truck) { truck.kind = ObjectClass::kPedestrian; }},
-      {"Bus", [](Detection& truck) { truck.kind = ObjectClass::kBus; }}};
+  std::vector<Alteration> all{{"Tiny",
+                               [](Detection& truck) {
+                                 truck.size = {0.5F, 0.5F, 0.5F};
+                               }},
+                              {"Huge",
+                               [](Detection& truck) {
+                                 truck.size = {100, 100, 100};
+                               }},
+                              {"Longer", [](Detection& truck) { truck.size.length = 13; }},
+                              {"Across", [](Detection& truck) { truck.heading_deg = 0; }},
+                              {"Askew", [](Detection& truck) { truck.heading_deg = 102; }},
+                              {"Backwards", [](Detection& truck) { truck.heading_deg = 270; }},
+                              {"Person", [](Detection& truck) { truck.kind = ObjectClass::kPedestrian; }},
+                              {"Bus", [](Detection& truck) { truck.kind = ObjectClass::kBus; }}};
   for (const int decimetres : {5, 8, 12, 20})
     all.push_back({"Moved" + std::to_string(decimetres),
                    [=](Detection& truck) { truck.offset.y += static_cast<float>(decimetres) / 10; }});
   for (const int speed : {1, 2, 5, 30, 149})
-    all.push_back({"Speed" + std::to_string(speed),
-                   [=](Detection& truck) { truck.velocity = Vec2{0, static_cast<float>(speed)}; }});
+    all.push_back({"Speed" + std::to_string(speed), [=](Detection& truck) {
+                     truck.velocity = Vec2{0, static_cast<float>(speed)};
+                   }});
   return all;
 }
 
@@ -103,7 +109,8 @@ TEST_F(RobustnessTest, AVehicleThatCreepsOutOfPlaceDragsNobodyWithIt) {
   };
   for (int round = 0; round < 500; ++round) {
     run(100ms);
-    ASSERT_THAT(objects_near(kTruck, 0.4F), testing::SizeIs(1)) << round;
+    ASSERT_THAT(objects_near(kTruck, 0.4F), testing::SizeIs(1))
+        << round << ": " << objects_near(kTruck, 3).at(0).position.y;
   }
 }
 
@@ -122,7 +129,8 @@ TEST_F(RobustnessTest, LaggingVelocitiesDragNeitherPlacesNorAlignment) {
     if (std::abs(thing.place.x) > 40) continue;
     EXPECT_THAT(objects_near(thing.place, 0.3F), testing::SizeIs(1));
   }
-  for (const auto& [name, driver] : drivers) EXPECT_LT(std::abs(driver.dossier.bearings.alignment.lead_s), 0.02F);
+  for (const auto& [name, driver] : drivers)
+    EXPECT_LT(std::abs(driver.dossier.bearings.alignment.lead_s), 0.02F);
 }
 
 TEST_F(RobustnessTest, FusedPlacesHaveHalfTheErrorOfOneOfFourVehiclesAndAnHonestSigma) {
@@ -146,12 +154,15 @@ TEST_F(RobustnessTest, AFloodOfPhantomsLeavesRoomForWhatIsReal) {
   run(6s);
   things.push_back({ObjectClass::kCyclist, kEmptyPlace});
   run(500ms);
-  EXPECT_THAT(object_at(kEmptyPlace), testing::Optional(testing::Field(&SceneObject::status, Status::kVerified)));
+  EXPECT_THAT(object_at(kEmptyPlace),
+              testing::Optional(testing::Field(&SceneObject::status, Status::kVerified)));
   EXPECT_LT(scene().size(), 4 * kMaxDetections);
 }
 
 TEST_F(RobustnessTest, AHeapOfSightingsOnOneSpotIsShownAsAFewObjects) {
-  liar().tamper = [this](Report& report, int) { report.objects.resize(kMaxDetections, phantom(kEmptyPlace)); };
+  liar().tamper = [this](Report& report, int) {
+    report.objects.resize(kMaxDetections, phantom(kEmptyPlace));
+  };
   run(1s);
   EXPECT_THAT(objects_near(kEmptyPlace, 3), testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
 }

@@ -30,7 +30,8 @@ class StreetTest : public testing::TestWithParam<const char*>, protected Junctio
   Driver& odd() { return drivers.at(GetParam()); }
   void expect_one_long_truck() {
     EXPECT_THAT(objects_near(kTruck, 9),
-                ElementsAre(AllOf(verified_with(3), Field(&SceneObject::size, Field(&Size::length, FloatNear(18, 1))))));
+                ElementsAre(AllOf(verified_with(3),
+                                  Field(&SceneObject::size, Field(&Size::length, FloatNear(18, 1))))));
     EXPECT_THAT(objects_near(kTruck, 0.4F), testing::SizeIs(1));
   }
 };
@@ -152,7 +153,9 @@ TEST(Trial, VehiclesOnTrialWitnessOnlyEachOther) {
   junction.drivers["admitted"].place = {4, -32};
   junction.run(1s);
   for (const char* name : {"liar", "admitted"})
-    junction.drivers.at(name).tamper = [](Report& report, int) { report.objects.erase(report.objects.begin()); };
+    junction.drivers.at(name).tamper = [](Report& report, int) {
+      report.objects.erase(report.objects.begin());
+    };
   EXPECT_TRUE(junction.time_to_catch());
   junction.run(3s);
   EXPECT_EQ(junction.drivers.at("admitted").dossier.stamp().flags, 0);

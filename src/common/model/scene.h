@@ -25,7 +25,7 @@ struct SceneObject {
   float heading_deg = 0;
   Size size;
   float existence = 0.5F;
-  float age_s = 0;  // Since a vehicle last saw it.
+  float age_s = 0;    // Since a vehicle last saw it.
   float sigma_m = 0;  // Of the position, on each axis. Zero where a client did not ask for it.
 
   void fields(auto& io) {

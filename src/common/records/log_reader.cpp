@@ -64,7 +64,7 @@ class RecordParser {
             .size = {length.real_or(0), width.real_or(0), height.real_or(0)},
             .existence = existence.real(),
             .age_s = age.real_or(0),
-.sigma_m = sigma.real_or(0)};
+            .sigma_m = sigma.real_or(0)};
   }
 
   Contributor contributor(JsonElement element) const {

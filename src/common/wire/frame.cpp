@@ -95,7 +95,7 @@ SceneObject object_of(const Frame& frame, std::size_t row) {
                    value(kHeight) / kSizeStepsPerM},
           .existence = value(kExistence) / kExistenceSteps,
           .age_s = value(kAge) / kAgeStepsPerS,
- .sigma_m = frame.sigmas.empty() ? 0 : frame.sigmas[row] / kSigmaStepsPerM};
+          .sigma_m = frame.sigmas.empty() ? 0 : frame.sigmas[row] / kSigmaStepsPerM};
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ inline constexpr float kVelocityStepsPerMps = 10;
 inline constexpr float kHeadingStepsPerDegree = 256.0F / 360;  // It wraps as a byte does.
 inline constexpr float kSizeStepsPerM = 10;
 inline constexpr float kExistenceSteps = 50;
-inline constexpr float kAgeStepsPerS = 20;  // Rounded up, so that no object looks newer than it is.
+inline constexpr float kAgeStepsPerS = 20;    // Rounded up, so that no object looks newer than it is.
 inline constexpr float kSigmaStepsPerM = 50;  // From one step to 255.
 
 // Velocity comes before position, which is predicted from it.

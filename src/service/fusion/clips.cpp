@@ -18,7 +18,9 @@ constexpr float kMovedWithinM = 10;
 // A box this near the line of sight may have blocked it.
 constexpr float kNearSightLineM = 1.5F;
 
-bool is_listed(const Look& look) { return look.listing == Listing::kListed || look.listing == Listing::kOwnBody; }
+bool is_listed(const Look& look) {
+  return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
+}
 
 Sighting sighting_of(const trust::Figure& figure) {
   return {figure.kind, figure.position, size_or_typical(figure.size, figure.kind),
@@ -44,13 +46,18 @@ std::vector<Testimony> testimonies(const Moment& moment, const Look& subject, Fl
   std::vector<Testimony> against;
   std::vector<Testimony> along;
   for (const tracker::Voter& voter : moment.tracker.voters().all()) {
-    if (!voter.counted || voter.sender.group == suspect.group || (voter.sender.on_trial && !suspect.on_trial) ||
+    if (!voter.counted || voter.sender.group == suspect.group ||
+        (voter.sender.on_trial && !suspect.on_trial) ||
         norm_squared(voter.standpoint - subject.reference.position) > square(kFarthestWitnessM))
       continue;
-    const auto is_on_it = [&](const tracker::Vote& one) { return one.slot == slot && tracks.holds(slot, one.generation); };
+    const auto is_on_it = [&](const tracker::Vote& one) {
+      return one.slot == slot && tracks.holds(slot, one.generation);
+    };
     const auto sighting = std::ranges::find_if(voter.sightings, is_on_it);
     const auto miss = std::ranges::find_if(voter.misses, is_on_it);
-    const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting : miss != voter.misses.end() ? &*miss : nullptr;
+    const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting
+                                : miss != voter.misses.end()      ? &*miss
+                                                                  : nullptr;
     if (vote == nullptr || vote->standing < tracker::Standing::kWitness) continue;
     (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
         .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
@@ -71,8 +78,8 @@ std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 plac
     const trust::Figure& figure = look.reference;
     const Vec2 offset = figure.position - examination.position;
     const Size size = size_or_typical(figure.size, figure.kind);
-    const float clearance_m = std::abs(cross(offset, ahead)) -
-                              (std::abs(cross(figure.axis, ahead)) * size.length + size.width) / 2;
+    const float clearance_m =
+        std::abs(cross(offset, ahead)) - (std::abs(cross(figure.axis, ahead)) * size.length + size.width) / 2;
     if (&look != subject && look.listing != Listing::kOwnBody && (look.others.seen > 0 || is_listed(look)) &&
         dot(offset, ahead) > 0 && dot(offset, ahead) < range_m && clearance_m < kNearSightLineM)
       near.emplace_back(clearance_m, &look);
@@ -91,8 +98,9 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
   const auto is_real = [](const Look& look) { return look.others.seen > look.others.missed; };
   const auto is_lone = [&](const Look& look) { return is_listed(look) && !is_real(look); };
   const float within_m = kind == FlagKind::kAltered ? kMovedWithinM : kSamePlaceM;
-  const Look* subject = nearest(examination.looks, place, within_m,
-                                [&](const Look& look) { return is_real(look) != (kind == FlagKind::kPhantom); });
+  const Look* subject = nearest(examination.looks, place, within_m, [&](const Look& look) {
+    return is_real(look) != (kind == FlagKind::kPhantom);
+  });
   EvidenceSample sample{.standpoint = examination.position,
                         .trust = moment.dossier.trust,
                         .heading_deg = degrees_of(heading_along(examination.ahead)),
@@ -134,7 +142,8 @@ std::vector<FlagEvidence> Clips::record(const Moment& moment) {
     const bool due = clip.samples.empty() || moment.now - clip.samples.back().first >= kLeastSampleGap;
     if (!(convicted || (due && pair.quiet_s == 0))) continue;
     if (clip.samples.size() == kMaxEvidenceSamples) clip.samples.pop_front();
-    EvidenceSample& sample = clip.samples.emplace_back(moment.now, sample_of(moment, pair.position, pair.kind())).second;
+    EvidenceSample& sample =
+        clip.samples.emplace_back(moment.now, sample_of(moment, pair.position, pair.kind())).second;
     sample.sum = pair.sum;
     sample.pair_score = pair.score();
   }
@@ -166,7 +175,8 @@ FlagEvidence Clips::evidence(const Moment& moment, const trust::Conviction& conv
   for (auto sample = evidence.samples.rbegin(); sample != evidence.samples.rend() && witnessed_by.size() < 2;
        ++sample) {
     for (const Testimony& testimony : sample->witnesses) {
-      if (testimony.saw == (conviction.kind != FlagKind::kPhantom) && !contains(witnessed_by, testimony.vehicle))
+      if (testimony.saw == (conviction.kind != FlagKind::kPhantom) &&
+          !contains(witnessed_by, testimony.vehicle))
         witnessed_by.push_back(testimony.vehicle);
     }
   }

@@ -42,17 +42,20 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   if (alignment.is_possible()) last_view_.realign(alignment);
 }
 
-Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier, Instant now) {
+Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
+                        Instant now) {
   const auto [entry, fresh] = held_.try_emplace(arrival.sender.vehicle);
   Held& held = entry->second;
-  const Duration elapsed = fresh ? arrival.report.measured - dossier.judged : arrival.measured - held.measured;
+  const Duration elapsed =
+      fresh ? arrival.report.measured - dossier.judged : arrival.measured - held.measured;
   const float elapsed_s = std::clamp(in_seconds(elapsed), 0.0F, kLongestAbsenceS);
   held.measured = arrival.measured;
 
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
-  const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
+  const tracker::Fit fit =
+      tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
   const trust::Examination examination{arrival.sender,
                                        arrival.report,
                                        view.standpoint,
@@ -114,7 +117,8 @@ void Engine::expire_by(VehicleId vehicle, Instant latest) {
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   tracker_.voters().expire(now);
-  return cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects) && !tracker_.overflows(now);
+  return cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects) &&
+         !tracker_.overflows(now);
 }
 
 void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) {
@@ -137,7 +141,8 @@ Load Engine::end_round(Instant now) {
 
 void Engine::prepare_commit(Instant now, Bytes* out) {
   tracker_.voters().expire(now);
-  weigh_existence(tracker_.tracks(), std::min(in_seconds(now - std::exchange(weighed_, now)) / kReportS, 1.0F));
+  weigh_existence(tracker_.tracks(),
+                  std::min(in_seconds(now - std::exchange(weighed_, now)) / kReportS, 1.0F));
   if (out != nullptr) save_tracks(tracker_.tracks(), now, *out);
 }
 

@@ -85,7 +85,8 @@ bool is_group(ObjectClass kind, Size size) {
 // With no axis, the box may lie any way.
 bool group_holds(Size size, Vec2 axis, Vec2 offset) {
   const float longest_m = std::max(size.length, size.width);
-  if (norm_squared(offset) > square(std::min(longest_m, tracker::kLongestGroupM) / 2 + kGroupMarginM)) return false;
+  if (norm_squared(offset) > square(std::min(longest_m, tracker::kLongestGroupM) / 2 + kGroupMarginM))
+    return false;
   return tracker::box_holds(size, axis, offset, kGroupMarginM);
 }
 
@@ -107,15 +108,18 @@ std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view
   for (const Claim& claim : view.claims) {
     if (claim.slot == tracker::kNoSlot || !area.contains(claim.position)) continue;
     Look& look = look_at_slot(claim.slot);
-    look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
+    look.listing = claim.age_s > 0  ? Listing::kExcused
+                   : claim.own_body ? Listing::kOwnBody
+                                    : Listing::kListed;
     look.claim = {claim.position, claim.velocity, claim.has_heading ? kDirections[claim.heading] : Vec2{},
                   claim.size,     claim.kind,     claim.has_velocity};
     look.confidence = claim.confidence;
   }
 
   // What a thinned list gave before it was first heard here is not known.
-  const bool may_stand = view.sender.thinned && in_seconds(onlooker.has_last ? view.measured - voter.first_measured
-                                                                             : 0s) < tracker::kThinnedVehicleS;
+  const bool may_stand =
+      view.sender.thinned &&
+      in_seconds(onlooker.has_last ? view.measured - voter.first_measured : 0s) < tracker::kThinnedVehicleS;
   tracker::Tracks& tracks = tracker.tracks();
   tracks.near(Bounds::around(view.standpoint, trust::kLookRangeM), onlooker.instant, near_);
   const tracker::Tracks::Forecast forecast = tracks.forecast(onlooker.instant);

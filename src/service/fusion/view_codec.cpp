@@ -87,7 +87,8 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
 bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
   std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
   std::uint8_t* end = rows.data();
-  Head head{view.standpoint, view.alignment,      view.ahead, static_cast<std::uint8_t>(view.interval / kIntervalStep),
+  Head head{view.standpoint, view.alignment,
+            view.ahead,      static_cast<std::uint8_t>(view.interval / kIntervalStep),
             view.displaced,  view.sender.on_trial};
   for (const Claim& claim : view.claims) {
     if (!area.contains(claim.position) && !area.contains(view.as_reported(claim.position))) continue;
@@ -123,8 +124,8 @@ bool read_view(VehicleId vehicle, GroupId group, Instant measured, ByteView byte
   view.alignment = head.alignment;
   view.standpoint = head.standpoint;
   view.ahead = head.ahead;
-  view.interval =
-      std::clamp<Duration>(head.interval * kIntervalStep, tracker::kShortestInterval, tracker::kLongestInterval);
+  view.interval = std::clamp<Duration>(head.interval * kIntervalStep, tracker::kShortestInterval,
+                                       tracker::kLongestInterval);
   view.displaced = head.displaced;
   view.claims.clear();
   for (std::size_t at = 0; at < claims.size(); at += sizeof(PackedClaim)) {

@@ -52,7 +52,8 @@ bool Door::pass_on(const peer::Answers& answers, Instant now) {
   for (const peer::Answers::Recipient& to : answers.recipients()) {
     wire::Answer answer = answer_in(to);
     answer.scene = frames != nullptr
-                       ? frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())), to.wants_uncertainty())
+                       ? frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())),
+                                        to.wants_uncertainty())
                        : scene;
     if (const auto endpoint = decode<Endpoint>(schema::bytes_in(to.endpoint())))
       seal_and_send(VehicleId{to.vehicle()}, *endpoint, answer);

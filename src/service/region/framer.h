@@ -2,10 +2,10 @@
 
 #include <utility>
 
+#include "fusion/engine.h"
 #include "region/counters.h"
 #include "region/frame_number.h"
 #include "region/outlet.h"
-#include "fusion/engine.h"
 
 namespace harborline::region {
 

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "custody/custody.h"
-#include "region/region.pb.h"
 #include "fusion/engine.h"
+#include "region/region.pb.h"
 
 namespace harborline::region {
 

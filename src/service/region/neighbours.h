@@ -2,10 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include "fusion/engine.h"
 #include "region/admission.h"
 #include "region/completeness.h"
 #include "region/post.h"
-#include "fusion/engine.h"
 
 namespace harborline::region {
 

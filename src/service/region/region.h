@@ -15,8 +15,8 @@ struct Setup {
   const trust::SensorModel& model;
   RegionId id{};
   Epoch epoch{};
-  Duration round_phase{};       // Spreads different nodes' commits over the round.
-  bool durable = true;          // False where nothing can crash or be lost: no saved rounds, and no pulses.
+  Duration round_phase{};  // Spreads different nodes' commits over the round.
+  bool durable = true;     // False where nothing can crash or be lost: no saved rounds, and no pulses.
   trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
   bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };

@@ -66,7 +66,8 @@ std::optional<float> squared_overhang(const Claim& claim, const Track& track, Ve
   const float longer_m = std::max(length_m, track.size.length);
   const bool claim_is_small = is_small(family_of(apparent_class(claim.kind, length_m)));
   if ((longer_m < kLongestCarM && !claim.own_body) || is_small(track.family) || claim_is_small) return {};
-  const bool claim_leads = claim.has_heading && (!track.has_heading || (length_m == longer_m && !claim.own_body));
+  const bool claim_leads =
+      claim.has_heading && (!track.has_heading || (length_m == longer_m && !claim.own_body));
   if (!claim_leads && !track.has_heading) return {};
   float slack_m = std::abs(length_m - track.size.length) / 2;
   if (claim.size.length == 0) slack_m = std::max(slack_m, longer_m * (1 - kPartShare));
@@ -81,7 +82,8 @@ bool move_alike(Vec2 one, Vec2 other, float variance) {
 // Whether a report may list the track more than once, with this claim as one of the parts.
 bool is_part(const Claim& claim, const Track& track, Vec2 velocity) {
   const Ballot& ballot = track.tally.ballot;
-  const bool mostly_whole = ballot.seen > 2 * ballot.in_parts || (ballot.seen == 0 && track.tally.reporters > 0);
+  const bool mostly_whole =
+      ballot.seen > 2 * ballot.in_parts || (ballot.seen == 0 && track.tally.reporters > 0);
   return track.is_long() && mostly_whole && claim.size.length < kPartShare * track.size.length &&
          !is_small(family_of(apparent_class(claim.kind, length_of(claim)))) &&
          (!claim.has_velocity || move_alike(claim.velocity, velocity, track.covariance.velocity));
@@ -151,7 +153,8 @@ float Associator::preference(const Claim& claim, Slot slot) const {
   if (!small) return cost;
   const SeenVote* last = last_vote(slot);
   if (last == nullptr) return cost + kContinuityCost;
-  const Vec2 expected = last->claim.position + tracks_.velocity(slot) * in_seconds(instant_ - voter_->instant);
+  const Vec2 expected =
+      last->claim.position + tracks_.velocity(slot) * in_seconds(instant_ - voter_->instant);
   return cost + std::min(norm_squared(claim.position - expected), kContinuityCost);
 }
 
@@ -261,7 +264,8 @@ void Associator::price_contested(View& view) {
   for (const Candidate& candidate : candidates_) tracks_.hint_standing(candidate.slot);
   for (const auto [squared_m, slot, index] : candidates_) {
     const bool stayed = squared_m == kWhereItWas;
-    Option option = price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
+    Option option =
+        price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
     option.cost += stayed ? kExtentCost : 0;
     options_[index].offer(option);
   }
@@ -364,7 +368,8 @@ void Associator::join_parts(View& view) {
 void Associator::assign(const View& view, std::size_t index) {
   claim_on_.resize(tracks_.slots(), kUnclaimed);
   last_vote_on_.resize(tracks_.slots(), -1);
-  if (view.claims[index].slot != kNoSlot) claim_on_[view.claims[index].slot] = static_cast<std::int16_t>(index);
+  if (view.claims[index].slot != kNoSlot)
+    claim_on_[view.claims[index].slot] = static_cast<std::int16_t>(index);
 }
 
 void Associator::rivals(const View& view, std::vector<Rivals>& out) const {
@@ -384,8 +389,8 @@ bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time) {
   const Vec2 offset = tracks.position(other, time) - tracks.position(one, time);
   const bool on_one_spot = norm_squared(offset) < square(shorter.parameters().merge_m);
   const bool inside = longer.is_long() && longer.has_heading &&
-                      squared_overhang(offset, longer.axis(), (longer.size.length - shorter.size.length) / 2) <
-                          square(kExtentGateM);
+                      squared_overhang(offset, longer.axis(),
+                                       (longer.size.length - shorter.size.length) / 2) < square(kExtentGateM);
   return (on_one_spot || inside) && is_small(longer.family) == is_small(shorter.family) &&
          move_alike(tracks.velocity(one), tracks.velocity(other),
                     longer.covariance.velocity + shorter.covariance.velocity);

@@ -100,7 +100,7 @@ inline constexpr float kInertia = 3;
 inline constexpr std::array<float, 4> kAnchorShares{0.07F, 0.07F, 0.07F, 0.2F};
 // The pull stops growing at the first, and a vehicle that needs the second has half the weight.
 inline constexpr float kAnchorReachM = 0.7F;
-inline constexpr float kStrainedM = 1.3F;
+inline constexpr float kStrainedM = 1.1F;
 // How far off a match may be and still steer the fit: when following a vehicle, and when finding it.
 inline constexpr float kFollowToleranceM = 1.2F;
 inline constexpr std::array<float, 3> kSearchTolerancesM{4, 2.5F, 1.5F};

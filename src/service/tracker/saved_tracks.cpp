@@ -41,18 +41,18 @@ void restore(const Row& row, Vec2 position, Duration age, Instant now, Tracks& t
   const auto trait = [&](int bit) { return (row.traits >> bit & 1) != 0; };
   const bool plausible = age.count() >= 0 && age <= kOutageLifetime;
   const Instant saved = plausible ? now - age : now;
-  const Slot slot = tracks.spawn({.position = position,
-                                  .velocity = Vec2{static_cast<float>(row.vx), static_cast<float>(row.vy)} *
-                                              (1 / kStepsPerMps),
-                                  .size = trait(4) ? row.size.value() : Size{},
-                                  .variance = plausible ? kRestoredVariance : kMostCoastingM2,
-                                  .object = ObjectId{row.id},
-                                  .kind = schema::enum_of<ObjectClass>(row.traits & 7),
-                                  .heading = row.heading,
-                                  .has_velocity = true,
-                                  .has_heading = trait(3),
-                                  .own_body = !trait(5)},
-                                 row.heading, saved);
+  const Slot slot = tracks.spawn(
+      {.position = position,
+       .velocity = Vec2{static_cast<float>(row.vx), static_cast<float>(row.vy)} * (1 / kStepsPerMps),
+       .size = trait(4) ? row.size.value() : Size{},
+       .variance = plausible ? kRestoredVariance : kMostCoastingM2,
+       .object = ObjectId{row.id},
+       .kind = schema::enum_of<ObjectClass>(row.traits & 7),
+       .heading = row.heading,
+       .has_velocity = true,
+       .has_heading = trait(3),
+       .own_body = !trait(5)},
+      row.heading, saved);
   Track& track = tracks[slot];
   // What may be long out of date is not shown until it is seen again.
   track.seen = saved - row.age * kAgeStep - (plausible ? 0s : kBelievedLinger);
@@ -81,7 +81,8 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot,
   const Vec2 offset = claim.position - tracks.position(slot, instant);
   const float more_s = dot(offset, velocity) / norm_squared(velocity);
   if (std::abs(more_s) > kMostMisdatedS || !confusable(claim.kind, tracks[slot].kind)) return {};
-  const float unseen_s = std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
+  const float unseen_s =
+      std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
   const float off_path_m = norm(offset - velocity * more_s);
   const float off_course_mps = claim.has_velocity ? norm(claim.velocity - velocity) : 0;
   if (off_path_m > kOffPathM + kManoeuvreMps2 * square(unseen_s) / 2 ||
@@ -99,7 +100,8 @@ float support_for(float more_s, std::span<const Estimate> estimates) {
   for (std::size_t index = 0; index < estimates.size(); ++index) {
     const Estimate& one = estimates[index];
     best = std::max(best, one.likeness * (1 - square((more_s - one.more_s) * one.speed_mps / kOffPathM)));
-    if (index + 1 == estimates.size() || estimates[index + 1].claim != one.claim) total += std::exchange(best, 0);
+    if (index + 1 == estimates.size() || estimates[index + 1].claim != one.claim)
+      total += std::exchange(best, 0);
   }
   // Of two times that fit as well, the nearer to the guess is the likelier.
   return total / (1 + 0.05F * std::abs(more_s));
@@ -115,8 +117,8 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
     const Track& track = tracks[slot];
     const Existence::Packed existence = track.belief.working.packed();
     // A track with no evidence starts again as it is, and one that has left the scenes is of little use.
-    const bool gone = track.belief.proposed <= kVerifiedAbove && track.tally.reporters == 0 && !track.restored &&
-                      now - track.seen > kDoubtedLinger;
+    const bool gone = track.belief.proposed <= kVerifiedAbove && track.tally.reporters == 0 &&
+                      !track.restored && now - track.seen > kDoubtedLinger;
     if (existence == Existence::Packed{} || track.surplus || gone) continue;
     const Vec2 position = tracks.position(slot, now) * kStepsPerM;
     const Row row{raw(track.id), std::llround(position.x), std::llround(position.y)};
@@ -156,7 +158,8 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
     row.x += last.x;
     row.y += last.y;
     if (!is_near(row)) return false;
-    restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM), age, now, tracks);
+    restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM), age, now,
+            tracks);
     last = row;
   }
   return true;

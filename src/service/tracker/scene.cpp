@@ -13,22 +13,11 @@ int witnesses_of(const Tally& tally) {
   return std::max(ballot.seen + ballot.covered - reporter_counted, 0);
 }
 
-// Witnesses that see a vehicle where the track is a person, or the reverse. They bear out neither.
-int seen_otherwise(const Track& track) {
-  int vehicles = 0;
-  int people = 0;
-  for (std::size_t kind = raw(ObjectClass::kUnknown) + 1; kind < kObjectClassCount; ++kind)
-    (is_small(kFamilies[kind]) ? people : vehicles) += track.tally.classes[kind];
-  return (vehicles * !confusable(track.kind, ObjectClass::kCar) +
-          people * !confusable(track.kind, ObjectClass::kPedestrian)) /
-         Tally::kNamesClass;
-}
-
 // A miss makes a witness, but bears nothing out: two sightings must not turn verified because a third vehicle
 // looks and sees nothing.
 bool borne_out(const Track& track, int witnesses, Instant now) {
   const Ballot& ballot = track.tally.ballot;
-  const int otherwise = track.named * seen_otherwise(track);
+  const int otherwise = track.seen_otherwise();
   const int seen = ballot.seen - otherwise;
   const bool lapse = now - track.seen_by_three < kThirdMayLapse;
   const bool outlasts_doubt = (ballot.missed == 0) | (track.rounds_corroborated >= kRoundsToBeHeard);
@@ -66,17 +55,18 @@ bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
     const Track& track = tracks[slot];
     if (!inside[slot] || !shows(track, now)) continue;
     const int witnesses = degraded ? 0 : witnesses_of(track.tally);
-    objects.push_back({.id = track.id,
-                       .kind = track.kind,
-                       .status = status_of(track, witnesses, now),
-                       .witnesses = static_cast<std::uint8_t>(std::min(witnesses, 255)),
-                       .position = tracks.position(slot, now),
-                       .velocity = tracks.velocity(slot),
-                       .heading_deg = degrees_of(track.heading),
-                       .size = track.size,
-                       .existence = track.belief.committed,
-                       .age_s = std::max(in_seconds(now - track.seen), 0.0F),
-                       .sigma_m = std::min(std::sqrt(track.variance_at(now) + square(kSharedSigmaM)), kMostSigmaM)});
+    objects.push_back(
+        {.id = track.id,
+         .kind = track.kind,
+         .status = status_of(track, witnesses, now),
+         .witnesses = static_cast<std::uint8_t>(std::min(witnesses, 255)),
+         .position = tracks.position(slot, now),
+         .velocity = tracks.velocity(slot),
+         .heading_deg = degrees_of(track.heading),
+         .size = track.size,
+         .existence = track.belief.committed,
+         .age_s = std::max(in_seconds(now - track.seen), 0.0F),
+         .sigma_m = std::min(std::sqrt(track.variance_at(now) + square(kSharedSigmaM)), kMostSigmaM)});
   }
   if (objects.size() <= kMaxSceneObjects) return true;
   const auto worth = [](const SceneObject& object) {
@@ -96,7 +86,9 @@ void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, I
     return inside[vote.slot] && tracks.holds(vote.slot, vote.generation);
   };
   for (const Voter& voter : voters.all()) {
-    if (now <= voter.expires && (area.contains(voter.standpoint) || std::ranges::any_of(voter.sightings, is_inside) || std::ranges::any_of(voter.misses, is_inside)))
+    if (now <= voter.expires &&
+        (area.contains(voter.standpoint) || std::ranges::any_of(voter.sightings, is_inside) ||
+         std::ranges::any_of(voter.misses, is_inside)))
       out.push_back({voter.sender.vehicle, voter.stamp, voter.standpoint});
   }
 }

@@ -9,7 +9,8 @@ namespace harborline::tracker {
 bool shows(const Track& track, Instant now);
 
 // The tracks in `area` at `now`, in rising order of id. False if a scene can't hold them all.
-bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded, std::vector<SceneObject>& objects);
+bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
+               std::vector<SceneObject>& objects);
 
 // The vehicles that stand in `area`, or have a current vote on a track that is there by now.
 void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, Instant now,

@@ -108,8 +108,8 @@ struct Tally {
   std::int16_t reporters = 0;  // Witnesses or not.
   std::int16_t seconders = 0;
   std::array<std::uint16_t, kObjectClassCount> classes{};
-  std::int16_t namers = 0;  // Reporters whose class is a detector's, and not a guess from their own size.
-  WeightedSum<2> position;  // Each at its own instant.
+  std::int16_t namers = 0;     // Reporters whose class is a detector's, and not a guess from their own size.
+  WeightedSum<2> position;     // Each at its own instant.
   std::uint64_t instants = 0;  // With the positions' weights. It wraps, which differences survive.
   WeightedSum<2> velocity;
   WeightedSum<3> size;
@@ -120,7 +120,9 @@ struct Tally {
     if (vote.standing == Standing::kWitness) ballot.count(vote, trust, sign);
     if (vote.standing == Standing::kOnTrial) on_trial.count(vote, trust, sign);
   }
-  void count(const Vote& miss, int trust, Instant /*instant*/, int sign) { count_in_ballot(miss, trust, sign); }
+  void count(const Vote& miss, int trust, Instant /*instant*/, int sign) {
+    count_in_ballot(miss, trust, sign);
+  }
   [[gnu::always_inline]] void count(const SeenVote& vote, int trust, Instant instant, int sign) {
     count_in_ballot(vote, trust, sign);
     const bool witness = vote.standing == Standing::kWitness;
@@ -143,7 +145,8 @@ struct Tally {
     heading.add(weighed(vote.heading_weight), {axis.x, axis.y, ahead.x, ahead.y});
   }
 
-  // These two need a reporter. The mean place is carried on by the mean velocity, so no vehicle's own moves it.
+  // These two need a reporter. The mean place is carried on by the mean velocity, so no vehicle's own moves
+  // it.
   float mean_age_s(Instant time) const {
     const auto waited = static_cast<std::int64_t>(
         static_cast<std::uint64_t>(position.weight) * time.time_since_epoch().count() - instants);

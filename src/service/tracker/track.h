@@ -88,6 +88,18 @@ struct alignas(kCacheLineBytes) Track {
   }
   float variance_at(Instant time) const { return covariance.position + growth_by(time); }
 
+  // Witnesses that see a vehicle where the track is a person, or the reverse. They bear out neither.
+  int seen_otherwise() const {
+    int vehicles = 0;
+    int people = 0;
+    for (std::size_t other = raw(ObjectClass::kUnknown) + 1; other < kObjectClassCount; ++other)
+      (is_small(kFamilies[other]) ? people : vehicles) += tally.classes[other];
+    return named *
+           (vehicles * !confusable(kind, ObjectClass::kCar) +
+            people * !confusable(kind, ObjectClass::kPedestrian)) /
+           Tally::kNamesClass;
+  }
+
   void set_class(ObjectClass to) {
     kind = to;
     if (!measured) size = typical_size(kind);

@@ -76,7 +76,8 @@ void Tracker::locate_misses(View& view) {
     if (miss.slot != kNoSlot) continue;
     tracks_.near(Bounds::around(miss.position, 0), instant, near_);
     for (const Slot slot : near_) {
-      if (norm_squared(tracks_.position(slot, instant) - miss.position) < square(kMissGateM)) miss.slot = slot;
+      if (norm_squared(tracks_.position(slot, instant) - miss.position) < square(kMissGateM))
+        miss.slot = slot;
     }
   }
   // A vehicle has one vote on a track.
@@ -94,7 +95,8 @@ void Tracker::add_standing_sightings(View& view) {
   for (const SeenVote& vote : voter_->sightings) {
     const Slot slot = vote.slot;
     if (view.claims.size() == kMaxClaims || step_s < 0) return;
-    if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body) continue;
+    if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body)
+      continue;
     const float age_s = vote.claim.age_s + step_s;
     const bool person = vote.claim.kind == ObjectClass::kPedestrian;
     if (age_s > (person ? kThinnedPersonS : kThinnedVehicleS) ||

@@ -1,4 +1,5 @@
-// One region's objects, from many vehicles' views. It has no I/O and no clock, and knows of trust only a stamp.
+// One region's objects, from many vehicles' views. It has no I/O and no clock, and knows of trust only a
+// stamp.
 #pragma once
 
 #include "base/bytes.h"

@@ -34,8 +34,9 @@ void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 
 void age(Track& track, Instant now) {
   const Ballot& ballot = track.tally.ballot;
-  if (ballot.seen >= 2) track.seen_by_two = now;
-  if (ballot.seen >= 3 && ballot.seen > ballot.covered) {
+  const int seen = ballot.seen - track.seen_otherwise();
+  if (seen >= 2) track.seen_by_two = now;
+  if (seen >= 3 && seen > ballot.covered) {
     track.seen_by_three = now;
     count_up(track.rounds_corroborated);
   } else if (now - track.seen_by_three >= kCorroboration) {
@@ -50,8 +51,10 @@ void age(Track& track, Instant now) {
 
 void update_heading(Track& track, Vec2 velocity) {
   const Tally& tally = track.tally;
-  const float doubt = track.has_heading ? square(kLoneSpeedErrorMps) / static_cast<float>(tally.reporters) : 0;
-  if (norm_squared(velocity) > square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity)) {
+  const float doubt =
+      track.has_heading ? square(kLoneSpeedErrorMps) / static_cast<float>(tally.reporters) : 0;
+  if (norm_squared(velocity) >
+      square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity)) {
     track.heading = heading_along(velocity);
     track.has_heading = true;
     return;
@@ -70,7 +73,8 @@ void update_heading(Track& track, Vec2 velocity) {
 
 }  // namespace
 
-IdSource::IdSource(RegionId region, std::size_t regions) : step_(std::bit_ceil(regions)), last_(raw(region)) {}
+IdSource::IdSource(RegionId region, std::size_t regions)
+    : step_(std::bit_ceil(regions)), last_(raw(region)) {}
 
 ObjectId IdSource::next() {
   last_ += step_;
@@ -87,8 +91,8 @@ Slot Tracks::find(ObjectId id) const {
 }
 
 void Tracks::near(const Bounds& bounds, Instant time, std::vector<Slot>& out) {
-  mark_near(x_.data(), y_.data(), vx_.data(), vy_.data(), reach_.data(), clear_marks(marks_, slots()), slots(),
-            in_seconds(time - epoch_), bounds.centre(), bounds.extent() * 0.5F);
+  mark_near(x_.data(), y_.data(), vx_.data(), vy_.data(), reach_.data(), clear_marks(marks_, slots()),
+            slots(), in_seconds(time - epoch_), bounds.centre(), bounds.extent() * 0.5F);
   list_marked(marks_, out);
 }
 
@@ -123,7 +127,8 @@ void Tracks::update_shape(Slot slot, Instant now) {
   Track& track = tracks_[slot];
   const Tally& tally = track.tally;
   if (tally.reporters > 0) {
-    const ObjectClass kind = tally.namers > 0 || !track.named ? tally.likeliest_class(track.kind) : track.kind;
+    const ObjectClass kind =
+        tally.namers > 0 || !track.named ? tally.likeliest_class(track.kind) : track.kind;
     track.named |= tally.namers > 0;
     // A box that no witness still gives stays, unless it was measured of something else.
     track.measured &= family_of(kind) == family_of(track.kind);
@@ -143,8 +148,9 @@ void Tracks::enter(Slot slot, ObjectId id) {
   tracks_[slot].id = id;
   by_id_[id] = slot;
   const bool last = order_.empty() || tracks_[order_.back()].id < id;
-  order_.insert(last ? order_.end()
-                     : std::ranges::lower_bound(order_, id, {}, [&](Slot other) { return tracks_[other].id; }),
+  order_.insert(last
+                    ? order_.end()
+                    : std::ranges::lower_bound(order_, id, {}, [&](Slot other) { return tracks_[other].id; }),
                 slot);
 }
 

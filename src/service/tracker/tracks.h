@@ -12,7 +12,8 @@
 namespace harborline::tracker {
 
 // Ids are the same in every region that tracks an object. One is a count, and then the region that gave it.
-// A region counts on from the latest id that it has heard, so of two ids for one object all can tell the older.
+// A region counts on from the latest id that it has heard, so of two ids for one object all can tell the
+// older.
 class IdSource {
  public:
   IdSource(RegionId region, std::size_t regions);
@@ -115,8 +116,9 @@ class Tracks {
 // The square of a track's gate at that time, before the sighting's own variance is added.
 inline float squared_gate(const Track& track, Vec2 velocity, Instant time) {
   // What stood still has turned no corner.
-  const float most = track.restored && norm_squared(velocity) > square(kHeadingFromSpeedMps) ? kMostRestoredM2
-                                                                                             : kMostCoastingM2;
+  const float most = track.restored && norm_squared(velocity) > square(kHeadingFromSpeedMps)
+                         ? kMostRestoredM2
+                         : kMostCoastingM2;
   return square(track.parameters().gate_m) + kGateVariances * std::min(track.variance_at(time), most);
 }
 

@@ -10,7 +10,7 @@ constexpr float kMostOthersVariance = 1;
 
 std::int32_t steps_of(float weight) { return static_cast<std::int32_t>(weight * kWeightSteps) + 1; }
 
-// Cauchy's weight.
+// Cauchy's weight. Its long tail tells the far from the very far, so a fit recovers from any start.
 float agreement(float squared_residual, float squared_scale) {
   return squared_scale / (squared_scale + squared_residual);
 }
@@ -49,8 +49,9 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& t
   const float noise = kJitterShare * claim.variance / square(step_s);
   const bool belied = last->claim.has_velocity && norm_squared(last->claim.velocity * step_s - step) > 1;
   const Vec2 prior = belied ? Vec2{} : last->claim.velocity;
-  const float variance = belied ? square(track.parameters().speed_mps)
-                                : last->velocity_variance + square(track.parameters().acceleration_mps2) * step_s;
+  const float variance =
+      belied ? square(track.parameters().speed_mps)
+             : last->velocity_variance + square(track.parameters().acceleration_mps2) * step_s;
   const Vec2 surprise = step * (1 / step_s) - prior;
   // A step of over three sigmas joins two different objects.
   const float credible = std::min(3 * std::sqrt((variance + noise) / (norm_squared(surprise) + 1e-6F)), 1.0F);
@@ -61,7 +62,8 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& t
 
 }  // namespace
 
-void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks, SeenVote& vote) {
+void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks,
+           SeenVote& vote) {
   const Track& track = tracks[claim.slot];
   const Tally& others = track.tally;
   vote.claim = claim;
@@ -72,7 +74,8 @@ void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, con
 
   const float age_s = claim.age_s + casting.mean_age_s;
   const float acceleration_mps2 = track.parameters().acceleration_mps2;
-  const float variance = claim.variance + Covariance{0, vote.velocity_variance}.growth(age_s, acceleration_mps2);
+  const float variance =
+      claim.variance + Covariance{0, vote.velocity_variance}.growth(age_s, acceleration_mps2);
   const float velocity_variance = vote.velocity_variance + square(acceleration_mps2 * age_s);
   float position = 1 / variance;
   float velocity = 1 / velocity_variance;
@@ -83,8 +86,9 @@ void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, con
     position = std::min(position, kMostPrecisionShare / 256 * static_cast<float>(others.ballot.precision));
   // A witness need not agree with those that are none.
   if (others.ballot.seen > 0 || (others.reporters > 0 && !casting.witness)) {
-    position *= agreement(claim.position - tracks.position(claim.slot, casting.instant), variance,
-                          track.covariance.position);
+    // A gate bounds this residual, so it can have Geman and McClure's weight, which falls away sooner.
+    const Vec2 residual = claim.position - tracks.position(claim.slot, casting.instant);
+    position *= square(agreement(residual * std::sqrt(0.5F), variance, track.covariance.position));
     velocity *= agreement(vote.claim.velocity - tracks.velocity(claim.slot), velocity_variance,
                           track.covariance.velocity);
     if (others.size.weight > 0 && (others.ballot.sized > 0 || !casting.witness))

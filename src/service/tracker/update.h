@@ -18,6 +18,7 @@ struct Casting {
 };
 
 // The sender's votes must be out of the tally. `last` is its last sighting of the track, or null.
-void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks, SeenVote& vote);
+void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks,
+           SeenVote& vote);
 
 }  // namespace harborline::tracker

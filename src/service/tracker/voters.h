@@ -16,7 +16,7 @@ struct Voter {
   Instant first_measured;       // Of the reports that have come without a break.
   Instant heard;
   Instant expires;
-  Duration last_gap{};  // Between its last two reports.
+  Duration last_gap{};    // Between its last two reports.
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
   bool displaced = false;
