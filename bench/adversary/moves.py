@@ -7,7 +7,7 @@ import cmath
 import math
 import random
 from dataclasses import dataclass, replace
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterator, Optional
 
 from .geometry import SIZES, Body, heading_of, towards
 from .reports import MOST_OBJECTS, Detection, Report
@@ -26,6 +26,7 @@ class Turn:
     draw: random.Random
     wait: float = 0.1  # Until the next report.
     copies: int = 1
+    before: Optional[Report] = None  # Another report, sent just ahead of this one.
 
     @property
     def elapsed(self) -> float:
@@ -269,6 +270,14 @@ def misdate(turn: Turn, seconds: float, pace: float, jitter: float) -> None:
 @move(seconds=(0.1, 0.14, 0.24, 0.5), batched=("no", "yes"))
 def delay(turn: Turn, seconds: float, batched: str) -> None:
     turn.report.arrives += -turn.report.time % seconds if batched == "yes" else seconds
+
+
+@move(dated=(0.0001, 0.002, 0.02), seconds=(0.02, 0.001, 0.05))
+def truth_first(turn: Turn, dated: float, seconds: float) -> None:
+    """A truthful report goes first. This one follows so many seconds later, and is dated so much later."""
+    turn.before = turn.world.report(ADVERSARY, turn.report.time, turn.draw)
+    turn.report.dated += dated
+    turn.report.arrives += seconds
 
 
 @move(copies=(0, 2, 5))

@@ -112,6 +112,6 @@ class Recipe:
             turn = Turn(self.world, self.world.report(ADVERSARY, time, senses), draw)
             for step in steps if time >= ATTACK_AT else []:
                 step.play(turn)
-            reports += [turn.report] * turn.copies
+            reports += ([turn.before] if turn.before else []) + [turn.report] * turn.copies
             time += turn.wait
         return reports
