@@ -55,4 +55,5 @@ def test_a_new_map_does_not_rewrite_where_a_flag_was_raised(trio, city):
     city.write_text(json.dumps(redrawn))
     trio.run("publish", "--city", city)
     rows = list(csv.DictReader(io.StringIO(trio.run("audit", "--timeout", 30).stdout)))
-    assert [(row["type"], row["segment"]) for row in rows][-3:] == [("flag", "road-0")] * 2 + [("publish", "")]
+    places = [(row["type"], row["segment"]) for row in rows]
+    assert places[-3:] == [("flag", "road-0")] * 2 + [("publish", "")]

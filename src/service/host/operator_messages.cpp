@@ -69,6 +69,8 @@ void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
   out->set_blank(replica.blank);
   put_ids(replica.waiting_on, out->mutable_waiting_on());
   out->set_trouble(replica.trouble);
+  out->set_disk_failed(replica.disk_failed);
+  out->set_lacks_commits(replica.lacks_commits);
 }
 
 replica::ReplicaStatus replica_in(const operators::Replica& message) {
@@ -80,7 +82,9 @@ replica::ReplicaStatus replica_in(const operators::Replica& message) {
           .has_majority = message.has_majority(),
           .blank = message.blank(),
           .waiting_on = ids_in<NodeId>(message.waiting_on()),
-          .trouble = message.trouble()};
+          .trouble = message.trouble(),
+          .disk_failed = message.disk_failed(),
+          .lacks_commits = message.lacks_commits()};
 }
 
 void put(const StatusReply& status, operators::Status* out) {

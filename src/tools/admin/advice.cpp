@@ -111,7 +111,8 @@ std::vector<std::string> alarms_of(const Survey& survey, RegionId region) {
       if (rollback.lacks_commits) {
         alarms.emplace_back(
             "A replica knew of commits that this region has lost, so flags may be missing, and its "
-            "vehicles have no weight. Compare with your last audit export, and then use `harborline vouch`.");
+            "vehicles have no weight. Compare with your last audit export, and then use `harborline vouch "
+            "--region`.");
       }
       if (rollback.seen) {
         alarms.push_back(fmt::format(

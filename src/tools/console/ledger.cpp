@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/codec.h"
-
 namespace harborline::console {
 namespace {
 
