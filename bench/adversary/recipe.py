@@ -11,6 +11,7 @@ from .world import ADVERSARY, ATTACK_AT, END, SETTINGS, World, world_of
 MOST_STEPS = 5
 # The moves that the others most often serve are drawn this many times as often.
 WEIGHTS = {"hide": 4, "invent": 5, "shift": 2, "rate": 2}
+INVENTING = ("invent", "screen", "duplicate", "flood")
 
 
 def value_of(text: str) -> Value:
@@ -43,9 +44,19 @@ class Step:
         return Step(name).changed(**options)
 
     @staticmethod
-    def drawn(draw: random.Random) -> "Step":
+    def drawn(draw: random.Random, beside: tuple["Step", ...]) -> "Step":
+        """It often copies another's target or timing, since moves do most when they work together."""
         [name] = draw.choices(list(MOVES), [WEIGHTS.get(name, 1) for name in MOVES])
-        return Step(name).changed(**{key: draw.choice(menu) for key, menu in MOVES[name].menus.items()})
+        options = {key: draw.choice(menu) for key, menu in MOVES[name].menus.items()}
+        if beside:
+            other = draw.choice(beside)
+            shared = MOVES[other.move].plainest | dict(other.options)
+            shared |= {"target": "invented"} if other.move in INVENTING else {}
+            for keys in (("target",), ("bearing",), ("after", "share", "period")):
+                if draw.random() < 0.5:
+                    options |= {key: shared[key] for key in keys
+                                if shared.get(key) in MOVES[name].menus.get(key, ())}
+        return Step(name).changed(**options)
 
     def play(self, turn: Turn) -> None:
         move = MOVES[self.move]
@@ -74,7 +85,9 @@ class Recipe:
 
     @staticmethod
     def drawn(draw: random.Random, layout: int) -> "Recipe":
-        steps = tuple(Step.drawn(draw) for _ in range(draw.randint(1, MOST_STEPS - 1)))
+        steps: tuple[Step, ...] = ()
+        for _ in range(draw.randint(1, MOST_STEPS - 1)):
+            steps += (Step.drawn(draw, steps),)
         return Recipe(draw.choice(["square", *SETTINGS]), layout, steps)
 
     @property
@@ -89,7 +102,8 @@ class Recipe:
         if chance < 0.1:
             return replace(self, setting=draw.choice(list(SETTINGS)))
         if chance < 0.55:
-            return self._with(len(self.steps) if len(self.steps) < MOST_STEPS else index, Step.drawn(draw))
+            step = Step.drawn(draw, self.steps)
+            return self._with(len(self.steps) if len(self.steps) < MOST_STEPS else index, step)
         menus = MOVES[self.steps[index].move].menus
         return self._with(index, self.steps[index].changed(**{
             key: draw.choice(menus[key]) for key in draw.sample(list(menus), 2)}))
