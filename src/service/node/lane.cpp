@@ -132,6 +132,15 @@ void Lane::wait_for_input(Instant due) {
 
 void Lane::with_host(std::function<void(host::Host&, Now)> action) {
   asio::post(io_, [this, action = std::move(action)] { action(*host_, read_clocks()); });
+}
+
+// A handoff or a flag waits for a sync. Working state can wait for the beat.
+void Lane::on_written(replica::WriteId through) {
+  with_host([through](host::Host& host, Now now) { host.on_synced(through, now); });
+  if (last_sync_ > written_.exchange(through)) rouse();
+}
+
+void Lane::rouse() {
   {
     const std::lock_guard lock(nap_mutex_);
     roused_ = true;
@@ -197,6 +206,7 @@ void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery de
 
 void Lane::write(replica::DiskWrite write) {
   if (!write.changes) awake_until_ = read_clocks().mono + kVigil;  // A promise, or a step of a recovery.
+  if (write.sync) last_sync_ = write.id;
   writes_.push_back(std::move(write));
 }
 

@@ -41,6 +41,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
 
   // Runs on the lane's thread, in the order of the calls.
   void with_host(std::function<void(host::Host&, Now)> action);
+  void on_written(replica::WriteId through);
   void admit(NodeId from, link::Admitted caller);
   void set_cluster(cluster::ClusterFile file);
   void close_idle_links(std::size_t turn, std::size_t turns);
@@ -65,8 +66,9 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   Instant work();
   void flush();
   void flush_replies(Instant now);
-  // Deaf to the network, but not to with_host.
+  // Deaf to the network, until rouse.
   void nap_until(Instant end);
+  void rouse();
   void wait_for_input(Instant due);
   void pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery);
 
@@ -93,6 +95,8 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   std::mutex nap_mutex_;
   std::condition_variable nap_ended_;
   bool roused_ = false;
+  std::atomic<replica::WriteId> last_sync_{};
+  std::atomic<replica::WriteId> written_{};
   Instant awake_until_;
   Instant feed_due_;
   VehicleSocket socket_;

@@ -167,7 +167,7 @@ class Node {
 
   DiskThread::Handlers disk_handlers() {
     const auto on_synced = [this](std::size_t lane, replica::WriteId through) {
-      lanes_[lane]->with_host([through](host::Host& host, Now now) { host.on_synced(through, now); });
+      lanes_[lane]->on_written(through);
     };
     const auto on_failed = [this](const std::string& cause) {
       with_each_host([cause](host::Host& host, Now now) { host.on_disk_failed(cause, now); });
