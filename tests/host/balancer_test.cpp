@@ -18,8 +18,8 @@ std::vector<RegionId> after(int intervals, Balancer& balancer, const std::vector
 }
 
 TEST(Balancer, AFullLaneShedsItsSmallerRegionAndTakesItBackOnlyWithRoomToSpare) {
-  Balancer balancer;
-  EXPECT_THAT(after(2, balancer, {{kSmall, 30, true}, {kLarge, 80, true}}), IsEmpty());
+  Balancer balancer(NodeId{2});
+  EXPECT_THAT(after(1, balancer, {{kSmall, 30, true}, {kLarge, 80, true}}), IsEmpty());
   EXPECT_THAT(after(1, balancer, {{kSmall, 30, true}, {kLarge, 80, true}}), ElementsAre(kSmall));
   EXPECT_THAT(after(60, balancer, {{kSmall, 30}, {kLarge, 60, true}}), ElementsAre(kSmall));
   EXPECT_THAT(after(9, balancer, {{kSmall, 30}, {kLarge, 40, true}}), ElementsAre(kSmall));
@@ -27,17 +27,26 @@ TEST(Balancer, AFullLaneShedsItsSmallerRegionAndTakesItBackOnlyWithRoomToSpare) 
 }
 
 TEST(Balancer, GuestsGoBeforeTheLanesOwnRegions) {
-  Balancer balancer;
-  EXPECT_THAT(after(3, balancer, {{kSmall, 30, true, true}, {kLarge, 80, true}}), ElementsAre(kLarge));
+  Balancer balancer(NodeId{2});
+  EXPECT_THAT(after(2, balancer, {{kSmall, 30, true, true}, {kLarge, 80, true}}), ElementsAre(kLarge));
 }
 
 TEST(Balancer, ALaneKeepsItsOnlyRegionHoweverLarge) {
-  Balancer balancer;
+  Balancer balancer(NodeId{2});
   EXPECT_THAT(after(20, balancer, {{kLarge, 500, true}}), IsEmpty());
 }
 
+TEST(Balancer, AGuestRegionMovesOnlyToGoHome) {
+  Balancer balancer(NodeId{2});
+  const std::vector preferred{NodeId{0}, NodeId{1}, NodeId{2}};
+  after(1, balancer, {{kSmall, 30, true}});
+  EXPECT_EQ(balancer.order(kSmall, preferred, 3), preferred);
+  balancer.note_declined(NodeId{0}, kSmall, Instant{1s});
+  EXPECT_THAT(balancer.order(kSmall, preferred, 3), ElementsAre(NodeId{2}, NodeId{1}, NodeId{0}));
+}
+
 TEST(Balancer, ANodeThatDeclinesIsRankedLastAmongTheMembersWhileItSaysSo) {
-  Balancer balancer;
+  Balancer balancer(NodeId{2});
   const std::vector preferred{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}};
   EXPECT_TRUE(balancer.note_declined(NodeId{0}, kSmall, Instant{1s}));
   EXPECT_FALSE(balancer.note_declined(NodeId{0}, kSmall, Instant{2s}));

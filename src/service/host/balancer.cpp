@@ -1,6 +1,7 @@
 #include "host/balancer.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 namespace harborline::host {
@@ -8,7 +9,7 @@ namespace {
 
 // A lane gives up a region that it leads once it has had no room for this many intervals. By then every other
 // member that is full has said so. Fewer relieve it sooner, and may hand the region on twice.
-constexpr int kIntervalsToShed = 3;
+constexpr int kIntervalsToShed = 2;
 // It takes one back once it has had room to spare for this many. Fewer follow a crowd more closely, and flap.
 constexpr int kIntervalsToTakeBack = 10;
 // Outlasts two lost messages.
@@ -25,7 +26,9 @@ std::vector<RegionId> Balancer::decide(std::vector<Seat> seats, std::size_t capa
   std::ranges::stable_sort(seats, std::greater{}, priority);
   std::vector<RegionId> declined;
   std::size_t used = 0;
+  led_.clear();
   for (const Seat& seat : seats) {
+    if (seat.leads) led_.insert(seat.region);
     Choice& choice = choices_[seat.region];
     const std::size_t weight = seat.serves_crowd ? capacity : seat.vehicles;
     const bool fits = used == 0 || used + weight <= (choice.declined ? capacity - capacity / 4 : capacity);
@@ -48,10 +51,12 @@ bool Balancer::forget_old(Instant now) {
 
 std::vector<NodeId> Balancer::order(RegionId region, std::vector<NodeId> preferred,
                                     std::size_t members) const {
-  std::stable_partition(preferred.begin(), preferred.begin() + static_cast<std::ptrdiff_t>(members),
-                        [&](NodeId node) {
-                          return !declined_.contains({region, node});
-                        });
+  if (members == 0) return preferred;
+  const bool is_guest = led_.contains(region) && declined_.contains({region, preferred.front()});
+  const auto rank = [&, home = preferred.front()](NodeId node) {
+    return std::tuple(declined_.contains({region, node}), node != home, !(is_guest && node == self_));
+  };
+  std::ranges::stable_sort(std::span(preferred).first(members), {}, rank);
   return preferred;
 }
 

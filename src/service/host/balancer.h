@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -24,13 +25,16 @@ class Balancer {
 
   static constexpr Duration kInterval = 1s;
 
+  explicit Balancer(NodeId self) : self_(self) {}
+
   // Call it every kInterval. Returns the regions that this lane declines. `capacity` is in vehicles.
   std::vector<RegionId> decide(std::vector<Seat> seats, std::size_t capacity);
 
   // A node, which may be this one, declines the region. These two return whether any order has changed.
   bool note_declined(NodeId node, RegionId region, Instant now);
   bool forget_old(Instant now);
-  // Moves those that decline the region behind the rest of its first `members` preferred nodes.
+  // Moves those that decline the region behind the rest of its first `members` preferred nodes. A region
+  // that is led here as a guest stays until its own leader takes it back.
   std::vector<NodeId> order(RegionId region, std::vector<NodeId> preferred, std::size_t members) const;
 
  private:
@@ -39,6 +43,8 @@ class Balancer {
     int times_overruled = 0;  // In a row, by the load.
   };
 
+  NodeId self_;
+  std::set<RegionId> led_;
   std::map<RegionId, Choice> choices_;
   std::map<std::pair<RegionId, NodeId>, Instant> declined_;
 };

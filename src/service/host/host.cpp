@@ -30,6 +30,7 @@ Duration round_phase_of(NodeId node) { return region::kFrameGap * raw(node) % re
 Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const wire::SecretKey& key,
            Lane lane, std::vector<replica::StoredReplica> disk, Driver& driver, Now now)
     : context_{std::move(cluster), self, lane, driver},
+      balancer_(self),
       registers_(self, std::move(disk), expected_regions(context_), *this, now.mono),
       router_(context_, registers_),
       door_(context_, key),

@@ -60,6 +60,7 @@ void Leadership::follow_register(Now now) {
   follow_lender();
   region_.committed(now);
   answerer_.arrange(region_, now.mono);
+  if (std::exchange(had_crowd_, has_crowd()) != has_crowd()) send_bulletin(std::nullopt);
 }
 
 Instant Leadership::work(Now now) {

@@ -52,6 +52,7 @@ class Leadership : private region::Outlet {
   Lender lender_;
   std::uint64_t last_newcomer_ = 0;  // Its nonce, which it repeats until it gets a loan.
   bool commit_pending_ = false;
+  bool had_crowd_ = false;
   // At the last commit, so it may have answered vehicles since. At first that is the last leader.
   bool member_was_absent_ = true;
 };
