@@ -3,12 +3,12 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include <fstream>
 #include <future>
+#include <random>
 
 #include "base/codec.h"
-#include "base/file.h"
 #include "node/disk_thread.h"
+#include "node/released_store.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::node {
@@ -17,7 +17,8 @@ namespace {
 using Contents = std::map<RegionId, std::pair<Bytes, State>>;
 
 constexpr wire::PublicKey kOwner{1};
-constexpr Key kFirst{Table::kRound, 1};
+constexpr Key kFirst{Table::kHome, 1};
+constexpr Key kWorking{Table::kWorking, 1};
 constexpr Key kSecond{Table::kFlag, UINT64_MAX, 2};
 
 replica::DiskWrite write_of(int region, Bytes header, Changes changes, bool wipe = false) {
@@ -26,6 +27,17 @@ replica::DiskWrite write_of(int region, Bytes header, Changes changes, bool wipe
           wipe,
           std::move(header),
           std::make_shared<Changes>(std::move(changes))};
+}
+
+replica::DiskWrite held(Bytes header, Bytes value) {
+  replica::DiskWrite write = write_of(0, std::move(header), {{kWorking, std::move(value)}});
+  write.sync = false;
+  return write;
+}
+
+void flip_byte(const std::filesystem::path& path, std::size_t offset) {
+  const DataFile file(path);
+  file.write_at(offset, Bytes{static_cast<std::uint8_t>(file.read_all().at(offset) ^ 0x55)});
 }
 
 class StoreTest : public testing::Test {
@@ -37,6 +49,16 @@ class StoreTest : public testing::Test {
     for (auto& [region, header, state, lost] : Store(path, owner).take_replicas())
       contents[region] = {header, state};
     return contents;
+  }
+
+  // Returns its owner.
+  wire::PublicKey copy_released(const std::string& format) {
+    std::filesystem::copy(HARBORLINE_SOURCE_DIR "/tests/live/" + format + "/nodes/n0/data", folder);
+    const Database database(folder / "replicas.db");
+    wire::PublicKey owner{};
+    for (Statement row(database, "SELECT owner FROM label"); row.next_row();)
+      std::ranges::copy(row.bytes(0), owner.begin());
+    return owner;
   }
 
   void tamper(const char* statement) { Database(folder / "replicas.db").execute(statement); }
@@ -69,34 +91,90 @@ TEST_F(StoreTest, HoldsEveryCommitInACopyTakenWhileItIsOpen) {
   EXPECT_EQ(contents_of(scratch.path() / "copy"), (Contents{{RegionId{0}, {{1}, {{kFirst, {2}}}}}}));
 }
 
-TEST_F(StoreTest, NoticesAnEntryThatIsMissingOrOfAnotherMoment) {
+TEST_F(StoreTest, KeepsEveryRecordThroughManyTurnsOfItsFilesAndRestarts) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  Contents written;
+  for (int life = 0; life < 40; ++life) {
+    ASSERT_EQ(contents_of(folder), written) << life;
+    Store store(folder, kOwner);
+    for (auto commits = random() % 12; commits > 0; --commits) {
+      const auto region = static_cast<int>(random() % 4);
+      const Bytes value(random() % 200'000, random());
+      const bool wipe = random() % 20 == 0;
+      store.commit(
+          {{write_of(region, Bytes(1, commits), {{value.size() % 4 == 0 ? kSecond : kFirst, value}}, wipe)}});
+      auto& [header, state] = written[static_cast<RegionId>(region)];
+      if (wipe) state.clear();
+      header = Bytes(1, commits);
+      state[value.size() % 4 == 0 ? kSecond : kFirst] = value;
+    }
+  }
+  EXPECT_GT(std::filesystem::file_size(folder / "record.1"), 1 << 20);
+  EXPECT_LT(std::filesystem::file_size(folder / "record.0"), 14 << 20);
+}
+
+TEST_F(StoreTest, DropsATornLastEntryAndNoticesDamageToAnyOther) {
+  commit({write_of(0, {1}, {{kFirst, Bytes{2}}})});
+  const Contents before = contents_of(folder);
+  commit({write_of(0, {3}, {{kFirst, Bytes(5000, 4)}})});
+  flip_byte(folder / "record.0", 3 * 4096 + 10);
+  EXPECT_EQ(contents_of(folder), before);
+
+  commit({write_of(0, {5}, {})});
+  for (std::size_t offset = 4096; offset < 4096 + 24; ++offset) {
+    flip_byte(folder / "record.0", offset);
+    EXPECT_THROW(contents_of(folder), Corruption) << offset;
+    flip_byte(folder / "record.0", offset);
+  }
+  std::filesystem::remove(folder / "record.0");
+  EXPECT_THROW(contents_of(folder), Corruption);
+}
+
+TEST_F(StoreTest, HoldsWorkingStateThroughACrashWithoutTouchingTheLog) {
+  commit({write_of(0, {1}, {{kFirst, Bytes{2}}, {kWorking, Bytes{3}}})});
+  const Bytes log = DataFile(folder / "record.0").read_all();
+  for (const std::uint8_t round : {4, 5, 6}) commit({held({round}, Bytes(9000, round))});
+  EXPECT_EQ(contents_of(folder),
+            (Contents{{RegionId{0}, {{6}, {{kFirst, {2}}, {kWorking, Bytes(9000, 6)}}}}}));
+  EXPECT_EQ(DataFile(folder / "record.0").read_all(), log);
+}
+
+TEST_F(StoreTest, GivesTheWorkingStateThatGoesWithTheRecordOrSaysThatItIsLost) {
+  commit({write_of(0, {1}, {{kWorking, Bytes{2}}})});
+  commit({held({3}, {4})});
+  const Bytes log = DataFile(folder / "record.0").read_all();
+  commit({write_of(0, {5}, {{kFirst, Bytes{6}}, {kWorking, Bytes{7}}})});
+  DataFile(folder / "record.0").write_at(0, log);  // As if it had crashed between the two files.
+  EXPECT_EQ(contents_of(folder), (Contents{{RegionId{0}, {{3}, {{kWorking, {4}}}}}}));
+
+  flip_byte(folder / "working-r0.0", 20);
+  const replica::StoredReplica after_power_cut = Store(folder, kOwner).take_replicas().at(0);
+  EXPECT_TRUE(after_power_cut.lost_working_state);
+  EXPECT_EQ(after_power_cut.header, Bytes{1});
+  EXPECT_TRUE(after_power_cut.state.empty());
+}
+
+TEST_F(StoreTest, NoticesDamageToAReleasedFormatBeforeItMigratesIt) {
   for (const char* harm :
-       {"DELETE FROM entry WHERE row = 1", "UPDATE entry SET value = x'09'",
+       {"DELETE FROM entry WHERE row = (SELECT min(row) FROM entry)", "UPDATE entry SET value = x'09'",
         "UPDATE replica SET header = x'09'", "DELETE FROM replica", "UPDATE label SET format = 1"}) {
     std::filesystem::remove_all(folder);
-    commit({write_of(0, {1}, {{kFirst, Bytes{2}}, {kSecond, Bytes{3}}})});
+    const wire::PublicKey owner = copy_released("format-2");
     tamper(harm);
-    EXPECT_THROW(contents_of(folder), Corruption) << harm;
+    EXPECT_THROW(contents_of(folder, owner), Corruption) << harm;
   }
 }
 
-// Losing a whole replica is allowed, since that is a blank disk, which recovery handles.
-TEST_F(StoreTest, NeverGivesOtherStateThanWasWrittenWhateverByteIsDamaged) {
-  commit({write_of(0, {1}, {{kFirst, Bytes(9000, 7)}, {kSecond, Bytes{3}}})});
-  const Contents written = contents_of(folder);
-  const std::string sound = InputFile(folder / "replicas.db").read_all(1 << 20);
-  for (std::size_t index = 0; index < sound.size(); index += index < 120 ? 1 : 257) {
-    std::filesystem::remove(folder / "replicas.db-wal");
-    std::string damaged = sound;
-    damaged[index] ^= 0x55;
-    std::ofstream(folder / "replicas.db", std::ios::binary) << damaged;
-    try {
-      const Contents read = contents_of(folder);
-      EXPECT_TRUE(read == written || read.empty()) << index;
-    } catch (const Corruption&) {
-      continue;
-    }
+TEST_F(StoreTest, MigratesTheSecondFormatWholeThoughAnEarlierAttemptLeftALog) {
+  const wire::PublicKey owner = copy_released("format-2");
+  Contents stored;
+  for (const replica::DiskWrite& write : read_released_store(Database(folder / "replicas.db"), 2)) {
+    stored[write.region].first = write.header;
+    apply_changes(*write.changes, stored[write.region].second);
   }
+  ASSERT_EQ(stored.size(), 6);
+  RecordLog::create(folder, {{write_of(9, {1}, {})}});
+  for (int start = 0; start < 2; ++start) EXPECT_EQ(contents_of(folder, owner), stored);
 }
 
 TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
@@ -113,20 +191,17 @@ TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
 
 TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
   commit({write_of(0, {1}, {})});
-  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 3));
-  tamper(fmt::format("UPDATE label SET format = 3, checksum = {}", checksum).c_str());
+  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 4));
+  tamper(fmt::format("UPDATE label SET format = 4, checksum = {}", checksum).c_str());
   EXPECT_THROW(DiskThread(folder, kOwner), Error);
   EXPECT_THROW(contents_of(folder), LaterFormat);
 }
 
 TEST_F(StoreTest, MigratesTheFirstFormatWhole) {
-  std::filesystem::copy(HARBORLINE_SOURCE_DIR "/tests/live/format-1/nodes/n0/data", folder);
-  wire::PublicKey owner{};
+  const wire::PublicKey owner = copy_released("format-1");
   Contents stored;
   {
     const Database database(folder / "replicas.db");
-    for (Statement row(database, "SELECT owner FROM label"); row.next_row();)
-      std::ranges::copy(row.bytes(0), owner.begin());
     for (Statement row(database, "SELECT region, header FROM replica"); row.next_row();)
       stored[static_cast<RegionId>(row.number(0))].first.assign(row.bytes(1).begin(), row.bytes(1).end());
     for (Statement row(database, "SELECT region, key, value FROM entry"); row.next_row();) {

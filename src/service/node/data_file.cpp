@@ -69,6 +69,11 @@ void DataFile::write_at(std::size_t offset, ByteView bytes) const {
 
 void DataFile::sync() const { check(fdatasync(descriptor_) == 0, "synced"); }
 
+void DataFile::sync_and_uncache() const {
+  sync();
+  posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+}
+
 void DataFile::check(bool succeeded, const char* what) const {
   if (!succeeded) throw Error("{} can't be {}: {}", path_.filename().string(), what, std::strerror(errno));
 }

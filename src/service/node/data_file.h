@@ -27,6 +27,8 @@ class DataFile {
   Bytes read_all() const;
   void write_at(std::size_t offset, ByteView bytes) const;
   void sync() const;
+  // A large read or write leaves large pages in the kernel's cache, and a small write dirties all of one.
+  void sync_and_uncache() const;
 
  private:
   void check(bool succeeded, const char* what) const;

@@ -1,0 +1,143 @@
+#include "node/record_log.h"
+
+#include "base/replace_file.h"
+#include "node/database.h"
+#include "node/store.pb.h"
+#include "replica/messages.h"
+
+namespace harborline::node {
+namespace {
+
+// No page is written twice in a turn, so a power cut can't tear an entry that was synced.
+constexpr std::size_t kPageBytes = 4096;
+// A file is full at this size, or at so many times the records. More copies less, and is slower to read.
+constexpr std::size_t kLeastFileBytes = 1 << 20;
+constexpr std::size_t kFileToRecords = 8;
+// A sync stops copying records at this much. More ends a turn sooner, and delays that sync.
+constexpr std::size_t kCopyBytes = 256 << 10;
+
+std::size_t whole_pages(std::size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
+
+std::size_t bytes_in(const replica::StoredReplica& replica) {
+  std::size_t bytes = replica.header.size();
+  for (const auto& [key, value] : replica.state) bytes += sizeof key + value.size();
+  return bytes;
+}
+
+pb::LogEntry::Write& add_write(RegionId region, bool wipe, ByteView header, pb::LogEntry& entry) {
+  pb::LogEntry::Write& write = *entry.add_writes();
+  write.set_region(raw(region));
+  write.set_wipe(wipe);
+  write.set_header(schema::field_of(header));
+  return write;
+}
+
+}  // namespace
+
+RecordLog::RecordLog(const std::filesystem::path& folder, Empty /*unused*/)
+    : files_{DataFile(folder / "record.0"), DataFile(folder / "record.1")} {}
+
+void RecordLog::create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes) {
+  for (const char* name : {"record.0", "record.1"}) std::filesystem::remove(folder / name);
+  RecordLog log(folder, Empty{});
+  for (const DataFile& file : log.files_) {
+    file.write_at(0, Bytes(kLeastFileBytes));
+    file.sync_and_uncache();
+  }
+  log.append(writes);
+  sync_path(folder);
+}
+
+RecordLog::RecordLog(const std::filesystem::path& folder) : RecordLog(folder, Empty{}) {
+  struct Found {
+    pb::LogEntry entry;
+    std::size_t file;
+    std::size_t end;
+  };
+  std::map<std::uint64_t, Found> found;
+  for (std::size_t file = 0; file < files_.size(); ++file) {
+    const Bytes bytes = files_.at(file).read_all();
+    files_.at(file).sync_and_uncache();  // It may have been written just before a crash, or copied here.
+    for (std::size_t offset = 0; offset < bytes.size();) {
+      pb::LogEntry entry;
+      const std::size_t size = unwrap(ByteView(bytes).subspan(offset), entry);
+      offset += std::max(whole_pages(size), kPageBytes);
+      const std::uint64_t serial = entry.serial();
+      if (size > 0) found[serial] = {std::move(entry), file, offset};
+    }
+  }
+  if (found.empty()) throw Corruption("its log is gone");
+  const Found& newest = found.rbegin()->second;
+  file_ = newest.file;
+  end_ = newest.end;
+  next_serial_ = newest.entry.serial() + 1;
+  first_in_file_ = oldest_needed_ = newest.entry.oldest_needed();
+  for (std::uint64_t serial = oldest_needed_; serial < next_serial_; ++serial) {
+    const auto next = found.find(serial);
+    if (next == found.end()) throw Corruption("entry {} of its log is damaged", serial);
+    if (next->second.file != file_) first_in_file_ = serial + 1;
+    for (const pb::LogEntry::Write& write : next->second.entry.writes()) {
+      apply(static_cast<RegionId>(write.region()), write.wipe(), schema::bytes_in(write.header()),
+            replica::read(write.changes()));
+    }
+  }
+  if (first_in_file_ == oldest_needed_) return;
+  for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
+}
+
+void RecordLog::append(std::span<const replica::DiskWrite> writes) {
+  turn_if_full();
+  pb::LogEntry entry;
+  for (const replica::DiskWrite& write : writes) {
+    if (!write.sync) continue;
+    pb::LogEntry::Write& logged = add_write(write.region, write.wipe, write.header, entry);
+    for (const Change& change : write.changes ? std::span(*write.changes) : std::span<const Change>{}) {
+      if (change.key.table != Table::kWorking)
+        replica::write(change.key, change.value ? &*change.value : nullptr, *logged.mutable_changes());
+    }
+    apply(write.region, write.wipe, write.header, replica::read(logged.changes()));
+  }
+  copy_some(entry);
+  entry.set_serial(next_serial_++);
+  entry.set_oldest_needed(oldest_needed_);
+  Bytes bytes = wrap(entry);
+  bytes.resize(whole_pages(bytes.size()));
+  files_.at(file_).write_at(end_, bytes);
+  files_.at(file_).sync();
+  end_ += bytes.size();
+}
+
+void RecordLog::apply(RegionId region, bool wipe, ByteView header, const Changes& changes) {
+  if (wipe) replicas_.erase(region);
+  if (wipe && header.empty()) return;
+  replica::StoredReplica& replica = replicas_[region];
+  replica.region = region;
+  replica.header.assign(header.begin(), header.end());
+  for (const Change& change : changes) replica::apply_change(change, replica.state);
+}
+
+void RecordLog::turn_if_full() {
+  if (end_ < limit_ || oldest_needed_ != first_in_file_) return;
+  std::size_t record_bytes = 0;
+  for (const auto& [region, replica] : replicas_) record_bytes += bytes_in(replica);
+  limit_ = std::max(kLeastFileBytes, kFileToRecords * record_bytes);
+  if (end_ < limit_) return;
+  file_ = 1 - file_;
+  end_ = 0;
+  first_in_file_ = next_serial_;
+  for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
+}
+
+void RecordLog::copy_some(pb::LogEntry& entry) {
+  for (std::size_t copied = 0; !to_copy_.empty() && copied < kCopyBytes; to_copy_.erase(to_copy_.begin())) {
+    const auto found = replicas_.find(*to_copy_.begin());
+    if (found == replicas_.end()) continue;
+    const replica::StoredReplica& replica = found->second;
+    pb::LogEntry::Write& whole = add_write(replica.region, true, replica.header, entry);
+    for (const auto& [key, value] : replica.state) replica::write(key, &value, *whole.mutable_changes());
+    copied += bytes_in(replica);
+  }
+  if (to_copy_.empty()) oldest_needed_ = first_in_file_;
+}
+
+}  // namespace harborline::node

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <set>
+#include <span>
+
+#include "node/data_file.h"
+#include "replica/disk.h"
+
+namespace harborline::node {
+
+namespace pb {
+class LogEntry;
+}
+
+// The headers and records of a node's replicas, in an append-only log. A sync writes whole pages of its own
+// over space that is allocated already, so it costs the device those pages and no metadata. Two files take
+// turns: when one is full the log goes on in the other, and copies each record there, a few with each sync.
+class RecordLog {
+ public:
+  // Replaces whatever log the folder has.
+  static void create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes);
+  // Throws Corruption unless every entry but the very last is whole.
+  explicit RecordLog(const std::filesystem::path& folder);
+
+  const std::map<RegionId, replica::StoredReplica>& replicas() const { return replicas_; }
+  // All or none of those that need a sync.
+  void append(std::span<const replica::DiskWrite> writes);
+
+ private:
+  struct Empty {};
+  RecordLog(const std::filesystem::path& folder, Empty);
+
+  void apply(RegionId region, bool wipe, ByteView header, const Changes& changes);
+  void turn_if_full();
+  void copy_some(pb::LogEntry& entry);
+
+  std::array<DataFile, 2> files_;
+  std::map<RegionId, replica::StoredReplica> replicas_;
+  std::size_t file_ = 0;
+  std::size_t end_ = 0;
+  std::size_t limit_ = 0;
+  std::uint64_t next_serial_ = 0;
+  std::uint64_t first_in_file_ = 0;
+  std::uint64_t oldest_needed_ = 0;
+  std::set<RegionId> to_copy_;  // Their records still need the other file.
+};
+
+}  // namespace harborline::node

@@ -1,0 +1,56 @@
+#include "node/released_store.h"
+
+#include "base/codec.h"
+#include "node/data_file.h"
+
+namespace harborline::node {
+namespace {
+
+struct Entries {
+  Changes changes;
+  std::uint64_t hash_sum = 0;
+};
+
+// In format 2 a replica's row has Table::kRound after its header, and then padding.
+bool read_head(ByteView head, Bytes& header, Changes& changes) {
+  Reader reader(head);
+  std::uint32_t count = 0;
+  for (reader(header, count); count > 0 && reader.ok(); --count) {
+    Change& change = changes.emplace_back();
+    reader(change.key, change.value.emplace());
+  }
+  return reader.ok();
+}
+
+}  // namespace
+
+// Each replica has one checksum, over its row and the sum of its entries' hashes.
+std::vector<replica::DiskWrite> read_released_store(const Database& database, std::int64_t format) {
+  std::map<RegionId, Entries> regions;
+  for (Statement rows(database, "SELECT region, key, value FROM entry"); rows.next_row();) {
+    const auto region = static_cast<RegionId>(rows.number(0));
+    const auto key = decode<Key>(rows.bytes(1));
+    const ByteView value = rows.bytes(2);
+    if (!key) throw Corruption("an entry of region r{} is damaged", raw(region));
+    regions[region].changes.push_back({*key, Bytes(value.begin(), value.end())});
+    regions[region].hash_sum += hash_of(value, hash_of(rows.bytes(1)));
+  }
+  std::vector<replica::DiskWrite> writes;
+  for (Statement rows(database, "SELECT region, header, checksum FROM replica"); rows.next_row();) {
+    const auto region = static_cast<RegionId>(rows.number(0));
+    const ByteView head = rows.bytes(1);
+    Entries& entries = regions[region];
+    if (static_cast<std::uint64_t>(rows.number(2)) != hash_of(head, entries.hash_sum + raw(region)))
+      throw Corruption("region r{} does not match its checksum", raw(region));
+    Bytes header(head.begin(), head.end());
+    if (format == 2 && !read_head(head, header, entries.changes))
+      throw Corruption("region r{} can't be read", raw(region));
+    writes.push_back({.region = region,
+                      .header = std::move(header),
+                      .changes = std::make_shared<Changes>(std::move(entries.changes))});
+  }
+  if (writes.size() != regions.size()) throw Corruption("a region has entries and no header");
+  return writes;
+}
+
+}  // namespace harborline::node
