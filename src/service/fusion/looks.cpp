@@ -22,20 +22,20 @@ struct Onlooker {
   tracker::Tracker& tracker;
   Instant instant;
   Instant now;
-  bool has_last = false;  // Its last report is known here.
+  tracker::Tracks::Forecast forecast;
+  trust::Before unlisted{};  // What it means that its last votes lack a track.
 };
 
-void add(const tracker::Ballot& ballot, trust::Ballot& to) {
-  const auto plus = [](std::uint8_t count, int more) {
-    return static_cast<std::uint8_t>(std::min(count + more, 255));
-  };
-  to = {plus(to.seen, ballot.seen),
-        plus(to.sure, ballot.sure),
-        plus(to.sized, ballot.sized),
-        plus(to.missed, ballot.missed),
-        to.seen_weight + static_cast<float>(ballot.seen_trust) / tracker::kTrustSteps,
-        to.missed_weight + static_cast<float>(ballot.missed_trust) / tracker::kTrustSteps,
-        to.miss_nats + static_cast<float>(ballot.nats) / tracker::kStepsPerNat};
+std::uint8_t saturated(int count) { return static_cast<std::uint8_t>(std::min(count, 255)); }
+
+void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
+  to.seen = saturated(ballot.seen);
+  to.sure = saturated(ballot.sure);
+  to.sized = saturated(ballot.sized);
+  to.missed = saturated(ballot.missed);
+  to.seen_weight = static_cast<float>(ballot.seen_trust) * (1 / tracker::kTrustSteps);
+  to.missed_weight = static_cast<float>(ballot.missed_trust) * (1 / tracker::kTrustSteps);
+  to.miss_nats = static_cast<float>(ballot.nats) * (1 / tracker::kStepsPerNat);
 }
 
 // A track's class and box are as of the last round, so they may owe something to this vehicle or its group.
@@ -46,40 +46,54 @@ void take_shape(const tracker::Tally& others, Look& look) {
   look.reference.size = {length, width, height};
 }
 
-void look_at(const Onlooker& onlooker, Slot slot, Look& look) {
+// Writes all but the listing, the claim and its confidence. Flags are factors, since no processor could predict
+// them from track to track.
+[[gnu::always_inline]] inline void look_at(const Onlooker& onlooker, Slot slot, Look& look) {
   const tracker::Tracks& tracks = onlooker.tracker.tracks();
-  const tracker::Voter& voter = onlooker.tracker.voter();
   const Track& track = tracks[slot];
   const bool listed_before = onlooker.tracker.matches().last_vote(slot) != nullptr;
+  const auto measured = static_cast<float>(track.measured);
   look.object = track.id;
-  look.before = listed_before       ? trust::Before::kListed
-                : onlooker.has_last ? trust::Before::kUnlisted
-                                    : trust::Before::kUnknown;
-  look.reference = {tracks.position(slot, onlooker.instant),
-                    tracks.velocity(slot),
-                    track.has_heading ? track.axis() : Vec2{},
-                    track.measured ? track.size : Size{},
-                    track.kind,
-                    track.covariance.velocity < square(kKnownVelocityMps)};
+  look.before = std::array{onlooker.unlisted, trust::Before::kListed}[listed_before];
+  look.reference.position = onlooker.forecast[slot];
+  look.reference.velocity = tracks.velocity(slot);
+  look.reference.axis = track.axis() * static_cast<float>(track.has_heading);
+  look.reference.size = {track.size.length * measured, track.size.width * measured, track.size.height * measured};
+  look.reference.kind = track.kind;
+  look.reference.has_velocity = track.covariance.velocity < square(kKnownVelocityMps);
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
   look.age_s = std::max(in_seconds(onlooker.instant - track.seen), 0.0F);
-
-  const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
-  const bool has_mate = &others != &track.tally;
-  add(others.ballot, look.others);
-  if (voter.sender.on_trial) add(others.on_trial, look.others);
-  if (look.others.seen > 0 && (listed_before || has_mate)) take_shape(others, look);
-  if (look.others.seen > 0 && has_mate) {
-    look.reference.velocity = tracker::vector_of(others.velocity.mean());
-    look.reference.position = others.position_at(onlooker.instant, look.reference.velocity);
-  }
   // If it has been listing the object, it may have been one of two witnesses.
-  const Instant witnessed = listed_before ? track.seen_by_three : track.seen_by_two;
-  look.since_witnessed_s = look.others.seen >= 2 ? 0 : in_seconds(onlooker.now - witnessed);
+  look.since_witnessed_s = in_seconds(onlooker.now - std::array{track.seen_by_two, track.seen_by_three}[listed_before]) *
+                           static_cast<float>(track.tally.ballot.seen < 2);
+  look.miss_nats = 0;
+  look.covered = false;
+  take_ballot(track.tally.ballot, look.others);
+}
+
+// Leaves out the vehicle's group, and lets vehicles on trial witness each other.
+void mend_ballot(const Onlooker& onlooker, Slot slot, Look& look) {
+  const tracker::Voter& voter = onlooker.tracker.voter();
+  const Track& track = onlooker.tracker.tracks()[slot];
+  const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
+  tracker::Ballot ballot = others.ballot;
+  if (voter.sender.on_trial) {
+    for (const auto count : {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::sized, &tracker::Ballot::missed})
+      ballot.*count += others.on_trial.*count;
+    for (const auto sum : {&tracker::Ballot::seen_trust, &tracker::Ballot::missed_trust, &tracker::Ballot::nats})
+      ballot.*sum += others.on_trial.*sum;
+  }
+  take_ballot(ballot, look.others);
+  if (&others == &track.tally && ballot.seen < 2) return;
+  look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_three);
+  if (&others == &track.tally || ballot.seen == 0) return;
+  take_shape(others, look);
+  look.reference.velocity = tracker::vector_of(others.velocity.mean());
+  look.reference.position = others.position_at(onlooker.instant, look.reference.velocity);
 }
 
 bool is_group(ObjectClass kind, Size size) {
-  return kind == ObjectClass::kPedestrian && std::max(size.length, size.width) > tracker::kShortestGroupM;
+  return (kind == ObjectClass::kPedestrian) & (std::max(size.length, size.width) > tracker::kShortestGroupM);
 }
 
 // With no axis, the box may lie any way.
@@ -95,47 +109,47 @@ bool group_holds(Size size, Vec2 axis, Vec2 offset) {
 std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
                             Instant now) {
   const tracker::Voter& voter = tracker.voter();
-  const Duration since_last = view.measured - voter.measured;
-  const Onlooker onlooker{tracker, view.instant(), now, since_last < 2 * tracker::kLongestInterval};
-  looks_.clear();
-  slots_.clear();
-  const auto look_at_slot = [&](Slot slot) -> Look& {
-    slots_.push_back(slot);
-    look_at(onlooker, slot, looks_.emplace_back());
-    return looks_.back();
-  };
+  tracker::Tracks& tracks = tracker.tracks();
+  const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
+  const Onlooker onlooker{tracker, view.instant(), now, tracks.forecast(view.instant()),
+                          has_last ? trust::Before::kUnlisted : trust::Before::kUnknown};
+  tracks.near(Bounds::around(view.standpoint, trust::kLookRangeM), onlooker.instant, slots_);
+  tracker::keep_if(slots_, [&](Slot slot) {
+    return (tracker.matches().claim_on(slot) < 0) &
+           (norm_squared(onlooker.forecast[slot] - view.standpoint) < square(trust::kLookRangeM));
+  });
+  for (const Slot slot : slots_) tracks.hint_standing(slot);
+  room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
+  Look* end = room_.data();
+  const bool plain = !voter.grouped && !voter.sender.on_trial;
 
   for (const Claim& claim : view.claims) {
     if (claim.slot == tracker::kNoSlot || !area.contains(claim.position)) continue;
-    Look& look = look_at_slot(claim.slot);
-    look.listing = claim.age_s > 0  ? Listing::kExcused
-                   : claim.own_body ? Listing::kOwnBody
-                                    : Listing::kListed;
-    look.claim = {claim.position, claim.velocity, claim.has_heading ? kDirections[claim.heading] : Vec2{},
+    Look& look = *end++;
+    look_at(onlooker, claim.slot, look);
+    // With fewer witnesses nothing is judged by the shape.
+    if (look.others.seen >= 2) take_shape(tracks[claim.slot].tally, look);
+    if (!plain) mend_ballot(onlooker, claim.slot, look);
+    look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
+    look.claim = {claim.position, claim.velocity, kDirections[claim.heading] * static_cast<float>(claim.has_heading),
                   claim.size,     claim.kind,     claim.has_velocity};
     look.confidence = claim.confidence;
   }
 
   // What a thinned list gave before it was first heard here is not known.
-  const bool may_stand =
-      view.sender.thinned &&
-      in_seconds(onlooker.has_last ? view.measured - voter.first_measured : 0s) < tracker::kThinnedVehicleS;
-  tracker::Tracks& tracks = tracker.tracks();
-  tracks.near(Bounds::around(view.standpoint, trust::kLookRangeM), onlooker.instant, near_);
-  const tracker::Tracks::Forecast forecast = tracks.forecast(onlooker.instant);
-  tracker::keep_if(near_, [&](Slot slot) {
-    return (tracker.matches().claim_on(slot) < 0) &
-           (norm_squared(forecast[slot] - view.standpoint) < square(trust::kLookRangeM));
-  });
-  tracker::keep_if(near_, [&](Slot slot) { return area.contains(forecast[slot]); });
-  const auto fetch = [&](std::size_t index) { tracks.hint_standing(near_[index]); };
-  visit_fetching(near_.size(), fetch, [&](std::size_t index) {
-    const Slot slot = near_[index];
-    look_at_slot(slot).listing =
-        may_stand || tracker.matches().is_excused(slot) ? Listing::kExcused : Listing::kNone;
-  });
+  const bool may_stand = view.sender.thinned &&
+                         (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
+  unlisted_ = {end, slots_.size()};
+  for (const Slot slot : slots_) {
+    Look& look = *end++;
+    look_at(onlooker, slot, look);
+    if (!plain) mend_ballot(onlooker, slot, look);
+    look.listing = std::array{Listing::kNone, Listing::kExcused}[may_stand | tracker.matches().is_excused(slot)];
+    look.claim = {};
+    look.confidence = 1;
+  }
   excuse_groups(view);
-  return looks_;
+  return {room_.data(), end};
 }
 
 // Some detectors list people who walk together one by one, and others as one box.
@@ -146,14 +160,14 @@ void Looks::excuse_groups(const tracker::View& view) {
   for (const Claim& claim : view.claims) {
     if (!is_group(claim.kind, claim.size)) continue;
     const Vec2 axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
-    for (Look& look : looks_) {
+    for (Look& look : unlisted_) {
       if (is_missed_person(look) && group_holds(claim.size, axis, look.reference.position - claim.position))
         look.listing = Listing::kExcused;
     }
   }
-  for (Look& look : looks_) {
+  for (Look& look : unlisted_) {
     const trust::Figure& group = look.reference;
-    if (!is_missed_person(look) || !is_group(group.kind, group.size)) continue;
+    if (!is_group(group.kind, group.size)) continue;
     const auto is_member = [&](const Claim& claim) {
       return claim.kind == ObjectClass::kPedestrian &&
              group_holds(group.size, group.axis, claim.position - group.position);
@@ -163,11 +177,14 @@ void Looks::excuse_groups(const tracker::View& view) {
 }
 
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {
-  for (std::size_t index = 0; index < looks_.size() && out.size() < kMaxMisses; ++index) {
-    const Look& look = looks_[index];
-    if (look.listing == Listing::kNone && (look.miss_nats > 0 || look.covered))
-      out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
+  out.resize(unlisted_.size());
+  tracker::Miss* end = out.data();
+  for (std::size_t index = 0; index < unlisted_.size(); ++index) {
+    const Look& look = unlisted_[index];
+    *end = {look.reference.position, look.object, look.miss_nats, slots_[index], look.covered};
+    end += (look.listing == Listing::kNone) & ((look.miss_nats > 0) | look.covered);
   }
+  out.resize(std::min<std::size_t>(end - out.data(), kMaxMisses));
 }
 
 }  // namespace harborline::fusion

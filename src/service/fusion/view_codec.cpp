@@ -1,6 +1,7 @@
 #include "fusion/view_codec.h"
 
 #include "base/codec.h"
+#include "base/vectorised.h"
 #include "tracker/packing.h"
 #include "tracker/tally.h"
 
@@ -14,6 +15,7 @@ using tracker::quantise;
 
 constexpr float kSigmaStepsPerM = 50;
 constexpr float kAgeStepsPerS = 200;
+constexpr float kSmallCorrectionM = 2.5F;
 constexpr Duration kIntervalStep = 10ms;
 
 // Rows travel as arrays of these, copied whole: a view is made and read for most reports.
@@ -84,17 +86,24 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
 
 }  // namespace
 
-bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
+HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
   std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
   std::uint8_t* end = rows.data();
   Head head{view.standpoint, view.alignment,
             view.ahead,      static_cast<std::uint8_t>(view.interval / kIntervalStep),
             view.displaced,  view.sender.on_trial};
+  // Areas overlap by more than a small correction.
+  const float reach_m = (kSmallCorrectionM - norm(view.alignment.shift)) / (std::abs(view.alignment.turn_rad) + 1e-9F);
+  std::array<const Claim*, tracker::kMaxClaims + 1> inside;
   for (const Claim& claim : view.claims) {
-    if (!area.contains(claim.position) && !area.contains(view.as_reported(claim.position))) continue;
-    const PackedClaim packed = pack(claim, view.standpoint);
+    inside[head.claims] = &claim;
+    head.claims += area.contains(claim.position) |
+                   (norm_squared(claim.position - view.standpoint) > square(reach_m) &&
+                    area.contains(view.as_reported(claim.position)));
+  }
+  for (const Claim* claim : std::span(inside).first(head.claims)) {
+    const PackedClaim packed = pack(*claim, view.standpoint);
     end = std::copy_n(reinterpret_cast<const std::uint8_t*>(&packed), sizeof packed, end);
-    ++head.claims;
   }
   for (const tracker::Miss& miss : view.misses) {
     if (!area.contains(miss.position)) continue;

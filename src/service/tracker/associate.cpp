@@ -2,41 +2,11 @@
 
 #include <bit>
 
+#include "base/vectorised.h"
+#include "tracker/strips.h"
+
 namespace harborline::tracker {
 namespace {
-
-// Finds, on one axis, which of up to 64 intervals overlap another, in constant time.
-class Strips {
- public:
-  Strips(float low, float high) : low_(low), per_m_(kStrips / std::max(high - low, 1.0F)) {}
-
-  void add(std::size_t index, float centre, float reach) {
-    begun_[strip_of(centre - reach)] |= std::uint64_t{1} << index;
-    unended_[strip_of(centre + reach)] |= std::uint64_t{1} << index;
-  }
-  void finish() {
-    std::uint64_t begun = 0;
-    std::uint64_t unended = 0;
-    for (int strip = 0; strip < kStrips; ++strip) {
-      begun_[strip] = begun |= begun_[strip];
-      unended_[kStrips - 1 - strip] = unended |= unended_[kStrips - 1 - strip];
-    }
-  }
-  std::uint64_t overlapping(float centre, float reach) const {
-    return begun_[strip_of(centre + reach)] & unended_[strip_of(centre - reach)];
-  }
-
- private:
-  static constexpr int kStrips = 96;
-  int strip_of(float at) const {
-    return static_cast<int>(std::min(std::max((at - low_) * per_m_, 0.0F), kStrips - 1.0F));
-  }
-
-  float low_;
-  float per_m_;
-  std::array<std::uint64_t, kStrips> begun_{};
-  std::array<std::uint64_t, kStrips> unended_{};
-};
 
 float length_of(const Claim& claim) { return size_or_typical(claim.size, claim.kind).length; }
 
@@ -108,14 +78,6 @@ void join(Claim& whole, const Claim& part, Vec2 axis) {
 
 }  // namespace
 
-void Associator::Options::offer(const Option& option) {
-  if (option.cost >= (count == kMostOptions ? best.back().cost : kNoFit)) return;
-  std::size_t place = std::min(count, kMostOptions - 1);
-  count = place + 1;
-  for (; place > 0 && best[place - 1].cost > option.cost; --place) best[place] = best[place - 1];
-  best[place] = option;
-}
-
 void Associator::begin(const Voter& voter, Instant now) {
   voter_ = &voter;
   now_ = now;
@@ -171,13 +133,13 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   }
   const bool is_alike = alike(claim, track);
   const bool same_box = std::abs(claim.size.length - track.size.length) < kSameBoxShare * track.size.length;
-  float gate = is_alike || same_box
+  float gate = (is_alike | same_box)
                    ? squared_gate(track, tracks_.velocity(slot), instant_) + kGateVariances * claim.variance
                    : square(kUnlikeGateM);
   if (slack_m_ > 0) gate = square(std::sqrt(gate) + slack_m_);
   float cost = squared_m < gate ? squared_m : kNoFit;
-  option.excuses = squared_m < (is_small(track.family) ? square(kExcuseM) : gate) && is_alike;
-  if (squared_m > kExtentCost) {
+  option.excuses = (squared_m < gate) & is_alike & ((squared_m < square(kExcuseM)) | !is_small(track.family));
+  if ((squared_m > kExtentCost) & !is_small(track.family)) {
     const std::optional<float> overhang = squared_overhang(claim, track, offset);
     option.by_extent = overhang && *overhang < square(kExtentGateM) && *overhang + kExtentCost < cost;
     if (option.by_extent) cost = *overhang + kExtentCost;
@@ -187,7 +149,7 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
 }
 
 // No step here branches on a distance, which a processor could not predict.
-void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
+HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
   Bounds bounds;
   std::array<Vec2, 64> places;
   std::array<float, 64> reaches_m;
@@ -196,23 +158,16 @@ void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
     reaches_m[bit] = reach_m(view.claims[batch[bit]]) + slack_m_;
     bounds.add(Bounds::around(places[bit], reaches_m[bit]));
   }
-  Strips columns(bounds.low.x, bounds.high.x);
-  Strips rows(bounds.low.y, bounds.high.y);
-  for (std::size_t bit = 0; bit < batch.size(); ++bit) {
-    columns.add(bit, places[bit].x, reaches_m[bit]);
-    rows.add(bit, places[bit].y, reaches_m[bit]);
-  }
-  columns.finish();
-  rows.finish();
+  Strips strips(bounds);
+  for (std::size_t bit = 0; bit < batch.size(); ++bit) strips.add(bit, places[bit], reaches_m[bit]);
+  strips.finish();
 
   tracks_.near(bounds, instant_, near_);
   const Tracks::Forecast forecast = tracks_.forecast(instant_);
   leads_.resize(std::max(leads_.size(), near_.size()));
   Lead* last = leads_.data();
   for (const Slot slot : near_) {
-    const Vec2 position = forecast[slot];
-    const float reach = tracks_.reach_m(slot);
-    *last = {columns.overlapping(position.x, reach) & rows.overlapping(position.y, reach), slot};
+    *last = {strips.overlapping(forecast[slot], forecast.reach_m[slot]), slot};
     last += last->claims != 0;
   }
   // Each pass takes one claim from every lead.
@@ -225,7 +180,7 @@ void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
     for (const auto [claims, slot] : leads) {
       const int bit = std::countr_zero(claims);
       *end = {norm_squared(places[bit] - forecast[slot]), slot, batch[bit]};
-      end += end->squared_m < square(tracks_.reach_m(slot) + reaches_m[bit]);
+      end += end->squared_m < square(forecast.reach_m[slot] + reaches_m[bit]);
       *last = {claims & (claims - 1), slot};
       last += last->claims != 0;
     }
@@ -234,7 +189,7 @@ void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
   // Only this vehicle says that they move, so they may still be where they were.
   for (const SeenVote* vote : lone_movers_) {
     const Vec2 was = vote->claim.position;
-    std::uint64_t claims = columns.overlapping(was.x, 0) & rows.overlapping(was.y, 0);
+    std::uint64_t claims = strips.overlapping(was, kUnlikeGateM);
     for (; claims != 0; claims &= claims - 1) {
       const int bit = std::countr_zero(claims);
       if (norm_squared(places[bit] - was) < square(kUnlikeGateM))
@@ -251,24 +206,24 @@ void Associator::price_contested(View& view) {
     ++suitors_[candidate.slot];
     ++choices_[candidate.claim];
   }
+  // A claim or a track with a second candidate is never sure, so each of these is written once or not at all.
   keep_if(candidates_, [&](const Candidate& candidate) {
     const bool sure = (candidate.squared_m < square(kUnlikeGateM)) & (suitors_[candidate.slot] == 1) &
-                      (choices_[candidate.claim] == 1) & (claim_on_[candidate.slot] < 0);
-    view.claims[candidate.claim].slot = sure ? candidate.slot : kNoSlot;
-    claim_on_[candidate.slot] = sure ? candidate.claim : claim_on_[candidate.slot];
+                      (choices_[candidate.claim] == 1) & (claim_on_[candidate.slot] == kUnclaimed);
+    view.claims[candidate.claim].slot = sure * (candidate.slot + 1) - 1;
+    claim_on_[candidate.slot] += sure * (candidate.claim + 1);
     return !sure;
   });
-  keep_if(unmatched_, [&](std::int16_t index) { return view.claims[index].slot == kNoSlot; });
-  options_.resize(std::max(options_.size(), view.claims.size()));
-  for (const std::int16_t index : unmatched_) options_[index].count = 0;
   for (const Candidate& candidate : candidates_) tracks_.hint_standing(candidate.slot);
+  options_.resize(candidates_.size());
+  Option* end = options_.data();
   for (const auto [squared_m, slot, index] : candidates_) {
     const bool stayed = squared_m == kWhereItWas;
-    Option option =
-        price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
-    option.cost += stayed ? kExtentCost : 0;
-    options_[index].offer(option);
+    *end = price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
+    end->cost += stayed ? kExtentCost : 0;
+    end += end->cost < kNoFit;
   }
+  options_.resize(end - options_.data());
 }
 
 void Associator::take(View& view, const Option& option) {
@@ -280,24 +235,25 @@ void Associator::take(View& view, const Option& option) {
 
 // Most options are the cheapest for both their claim and their track, and need no sorting.
 void Associator::assign_cheapest_first(View& view) {
-  least_cost_.resize(tracks_.slots());
-  for (const std::int16_t index : unmatched_) {
-    for (const Option& option : options_[index].all()) least_cost_[option.slot] = kNoFit;
+  least_for_track_.resize(tracks_.slots());
+  least_for_claim_.assign(view.claims.size(), kNoFit);
+  for (const Option& option : options_) least_for_track_[option.slot] = kNoFit;
+  for (const Option& option : options_) {
+    for (float* least : {&least_for_track_[option.slot], &least_for_claim_[option.claim]})
+      *least = std::min(*least, option.cost);
   }
-  for (const std::int16_t index : unmatched_) {
-    for (const Option& option : options_[index].all())
-      least_cost_[option.slot] = std::min(least_cost_[option.slot], option.cost);
+  keep_if(options_, [&](const Option& option) {
+    return (choices_[option.claim] <= kMostChoices) | (option.cost < least_for_claim_[option.claim] + kCrowdedCost);
+  });
+  contested_ = options_;
+  keep_if(contested_, [&](const Option& option) {
+    return (option.cost == least_for_claim_[option.claim]) & (option.cost == least_for_track_[option.slot]);
+  });
+  for (const Option& option : contested_) {
+    if (view.claims[option.claim].slot == kNoSlot && claim_on_[option.slot] < 0) take(view, option);
   }
-  contested_.clear();
-  for (const std::int16_t index : unmatched_) {
-    const std::span<const Option> options = options_[index].all();
-    if (options.empty()) continue;
-    if (options[0].cost == least_cost_[options[0].slot] && claim_on_[options[0].slot] < 0) {
-      take(view, options[0]);
-    } else {
-      contested_.insert(contested_.end(), options.begin(), options.end());
-    }
-  }
+  contested_ = options_;
+  keep_if(contested_, [&](const Option& option) { return view.claims[option.claim].slot == kNoSlot; });
   std::ranges::sort(contested_, [](const Option& a, const Option& b) {
     return std::tie(a.cost, a.claim, a.slot) < std::tie(b.cost, b.claim, b.slot);
   });
@@ -326,6 +282,7 @@ void Associator::match(View& view, float slack_m) {
   claim_on_.assign(tracks_.slots(), kUnclaimed);
   unmatched_.clear();
   candidates_.clear();
+  options_.clear();
   for (Claim& claim : view.claims) {
     claim.slot = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
     claim.by_extent = false;
@@ -346,11 +303,9 @@ void Associator::match(View& view, float slack_m) {
     gather(view, std::span(unmatched_).subspan(first, std::min<std::size_t>(64, unmatched_.size() - first)));
   price_contested(view);
   assign_cheapest_first(view);
-  for (const std::int16_t index : unmatched_) {
-    for (const Option& option : options_[index].all()) {
-      if (option.excuses && claim_on_[option.slot] < 0) claim_on_[option.slot] = kExcused;
-    }
-  }
+  static_assert(kExcused == kUnclaimed - 1);
+  for (const Option& option : options_)
+    claim_on_[option.slot] -= option.excuses & (claim_on_[option.slot] == kUnclaimed);
 }
 
 void Associator::join_parts(View& view) {
@@ -373,13 +328,10 @@ void Associator::assign(const View& view, std::size_t index) {
 }
 
 void Associator::rivals(const View& view, std::vector<Rivals>& out) const {
-  out.clear();
-  for (const std::int16_t index : unmatched_) {
-    const Slot taken = view.claims[index].slot;
-    for (const Option& option : options_[index].all()) {
-      if (option.slot != taken && taken != kNoSlot) out.push_back({taken, option.slot});
-    }
-  }
+  out.resize(options_.size());
+  std::ranges::transform(options_, out.begin(),
+                         [&](const Option& option) { return Rivals{view.claims[option.claim].slot, option.slot}; });
+  keep_if(out, [](Rivals rivals) { return (rivals.taken != rivals.other) & (rivals.taken != kNoSlot); });
 }
 
 bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time) {

@@ -42,8 +42,9 @@ class Associator {
  private:
   static constexpr std::int16_t kUnclaimed = -1;
   static constexpr std::int16_t kExcused = -2;
-  // More helps only in a denser crowd than any street has, and lets a heap of sightings cost more.
-  static constexpr std::size_t kMostOptions = 4;
+  // A claim with more choices than this keeps those within this cost of its best, or a heap would cost more.
+  static constexpr int kMostChoices = 8;
+  static constexpr float kCrowdedCost = 1;
   static constexpr float kNoFit = 1e9F;
   static constexpr float kWhereItWas = 2e9F;  // In place of a distance from where the track is now.
 
@@ -53,14 +54,6 @@ class Associator {
     std::int16_t claim = 0;
     bool by_extent = false;
     bool excuses = false;
-  };
-  // Cheapest first.
-  struct Options {
-    std::array<Option, kMostOptions> best;
-    std::size_t count = 0;
-
-    std::span<const Option> all() const { return std::span(best).first(count); }
-    void offer(const Option& option);
   };
 
   // A claim near enough to a track that it may be in its gate.
@@ -94,14 +87,15 @@ class Associator {
   std::vector<std::int16_t> last_vote_on_;
   std::vector<std::int16_t> claim_on_;
   std::vector<std::uint16_t> suitors_;
-  std::vector<float> least_cost_;
+  std::vector<float> least_for_track_;
   // These two are by claim.
   std::vector<std::uint16_t> choices_;
-  std::vector<Options> options_;
+  std::vector<float> least_for_claim_;
   std::vector<std::int16_t> unmatched_;
   std::vector<Slot> near_;
   std::vector<Lead> leads_;
   std::vector<Candidate> candidates_;
+  std::vector<Option> options_;
   std::vector<Option> contested_;
 };
 

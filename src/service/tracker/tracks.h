@@ -57,15 +57,15 @@ class Tracks {
   // The same for many slots. Valid until the next spawn.
   struct Forecast {
     const float *x, *y, *vx, *vy;
+    // No sighting farther than this from the centre, less its own reach, is in the gate.
+    const float* reach_m;
     float time_s;
 
     Vec2 operator[](Slot slot) const { return {x[slot] + vx[slot] * time_s, y[slot] + vy[slot] * time_s}; }
   };
   Forecast forecast(Instant time) const {
-    return {x_.data(), y_.data(), vx_.data(), vy_.data(), in_seconds(time - epoch_)};
+    return {x_.data(), y_.data(), vx_.data(), vy_.data(), reach_.data(), in_seconds(time - epoch_)};
   }
-  // No sighting farther than this from its centre, less the sighting's own reach, is in its gate.
-  float reach_m(Slot slot) const { return reach_[slot]; }
   // Lists the tracks that reach into `bounds` at that time.
   void near(const Bounds& bounds, Instant time, std::vector<Slot>& out);
   // Marks the slots whose tracks are in `area` at that time. Valid until the next of these two calls.
