@@ -1,5 +1,7 @@
 #include "fusion/looks.h"
 
+#include "base/vectorised.h"
+
 #include "fusion/view_codec.h"
 
 namespace harborline::fusion {
@@ -106,7 +108,7 @@ bool group_holds(Size size, Vec2 axis, Vec2 offset) {
 
 }  // namespace
 
-std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
+HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
                             Instant now) {
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();

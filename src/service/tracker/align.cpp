@@ -1,5 +1,7 @@
 #include "tracker/align.h"
 
+#include "base/vectorised.h"
+
 namespace harborline::tracker {
 namespace {
 
@@ -68,7 +70,7 @@ Vec2 Aligner::lag_of(const Claim& claim, Instant instant) const {
 
 // One robust least-squares step. Matches much farther off than the tolerance count for little, so one lie
 // moves nothing. Only the tracks' velocities say what a wrong clock would do, and never the vehicle's own.
-void Aligner::refit(View& view, float tolerance_m) const {
+HARBORLINE_VECTORISED void Aligner::refit(View& view, float tolerance_m) const {
   const Instant instant = view.instant();
   std::array<Column, 4> normal{};
   Column pull{};

@@ -199,7 +199,7 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
 }
 
 // Most claims are right on one track that no other is near, and need no price.
-void Associator::price_contested(View& view) {
+HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
   suitors_.assign(tracks_.slots(), 0);
   choices_.assign(view.claims.size(), 0);
   for (const Candidate& candidate : candidates_) {

@@ -1,5 +1,7 @@
 #include "tracker/scene.h"
 
+#include "base/vectorised.h"
+
 namespace harborline::tracker {
 namespace {
 
@@ -47,7 +49,7 @@ bool shows(const Track& track, Instant now) {
   return (track.tally.reporters > 0) | (track.rounds_to_show > 0) | (now - track.seen <= linger);
 }
 
-bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
+HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                std::vector<SceneObject>& objects) {
   const Marks& inside = tracks.inside(area, now);
   objects.clear();

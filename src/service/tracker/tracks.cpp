@@ -104,25 +104,6 @@ const Marks& Tracks::inside(const Area& area, Instant time) {
   return marks_;
 }
 
-void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
-  const Vec2 at_epoch = position + velocity * in_seconds(epoch_ - time);
-  x_[slot] = at_epoch.x;
-  y_[slot] = at_epoch.y;
-  vx_[slot] = velocity.x;
-  vy_[slot] = velocity.y;
-}
-
-void Tracks::update_motion(Slot slot) {
-  Track& track = tracks_[slot];
-  const Tally& tally = track.tally;
-  if (tally.reporters == 0) return;
-  const Vec2 motion = vector_of(tally.velocity.mean());
-  place(slot, tally.position_at(epoch_, motion), motion, epoch_);
-  const float scale = tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps;
-  track.covariance = {std::min(tally.position.variance() * scale, kMostCoastingM2),
-                      std::min(tally.velocity.variance() * scale, square(track.parameters().speed_mps))};
-}
-
 void Tracks::update_shape(Slot slot, Instant now) {
   Track& track = tracks_[slot];
   const Tally& tally = track.tally;

@@ -113,6 +113,29 @@ class Tracks {
   std::vector<std::int32_t> cells_;
 };
 
+inline void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
+  const Vec2 at_epoch = position + velocity * in_seconds(epoch_ - time);
+  x_[slot] = at_epoch.x;
+  y_[slot] = at_epoch.y;
+  vx_[slot] = velocity.x;
+  vy_[slot] = velocity.y;
+}
+
+inline void Tracks::update_motion(Slot slot) {
+  Track& track = tracks_[slot];
+  const Tally& tally = track.tally;
+  if (tally.reporters == 0) return;
+  const Vec2 motion = vector_of(tally.velocity.mean());
+  const Vec2 position = tally.position_at(epoch_, motion);
+  const float scale = tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps;
+  track.covariance = {std::min(tally.position.variance() * scale, kMostCoastingM2),
+                      std::min(tally.velocity.variance() * scale, square(track.parameters().speed_mps))};
+  x_[slot] = position.x;
+  y_[slot] = position.y;
+  vx_[slot] = motion.x;
+  vy_[slot] = motion.y;
+}
+
 // The square of a track's gate at that time, before the sighting's own variance is added.
 inline float squared_gate(const Track& track, Vec2 velocity, Instant time) {
   // What stood still has turned no corner.

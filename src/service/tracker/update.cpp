@@ -1,5 +1,7 @@
 #include "tracker/update.h"
 
+#include "base/vectorised.h"
+
 namespace harborline::tracker {
 namespace {
 
@@ -62,7 +64,7 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& t
 
 }  // namespace
 
-void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks,
+HARBORLINE_VECTORISED void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks,
            SeenVote& vote) {
   const Track& track = tracks[claim.slot];
   const Tally& others = track.tally;

@@ -1,5 +1,7 @@
 #include "tracker/voters.h"
 
+#include "base/vectorised.h"
+
 namespace harborline::tracker {
 namespace {
 
@@ -77,7 +79,7 @@ void Voters::take_seat(const Voter& voter, Vote& vote) {
   seat = own;
 }
 
-void Voters::cast(Voter& voter) {
+HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
   const bool weighs = voter.stamp && !voter.stamp->down_weighted();
   voter.trust = weighs ? static_cast<int>(voter.stamp->trust * kTrustSteps) : 0;
   const Standing standing = standing_of(voter);
@@ -94,7 +96,7 @@ void Voters::cast(Voter& voter) {
   earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
 }
 
-void Voters::withdraw(Voter& voter) {
+HARBORLINE_VECTORISED void Voters::withdraw(Voter& voter) {
   if (!std::exchange(voter.counted, false)) return;
   const auto take_out = [&](const auto& vote) {
     if (voter.grouped && has_voice(vote.standing)) seats_.erase(seat_of(voter, vote));
