@@ -26,6 +26,7 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
 int print_trials(const cluster::Cluster& cluster, Outcome& outcome) {
   const auto list = [&](const char* field, const auto& on_trial) {
     std::vector<std::string> names;
+    names.reserve(on_trial.size());
     for (const auto& [id, name] : on_trial) names.push_back(name);
     std::ranges::sort(names);
     outcome[field] = names;
