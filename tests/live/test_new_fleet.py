@@ -1,0 +1,87 @@
+"""The runbook's path for a new fleet: enrol on trial, record, diagnose, calibrate, publish, admit."""
+
+import importlib
+import json
+import time
+
+import convoy
+from rig import ROOT, eventually, harborline
+from test_record import Recorder
+
+LIARS = {"hider", "inventor"}
+
+
+def statuses(log):
+    return {item["status"] for scene in log["scene"] for item in scene["objects"]}
+
+
+def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city, tmp_path):
+    sheet = tmp_path / "fleet.csv"
+    sheet.write_text("name,make\n" + "".join(f"{name},Acme\n" for name in convoy.CONNECTED))
+    trio.run("trial", "--make", "acme")
+    trio.run("enrol", "--csv", sheet, "--out", tmp_path / "keys")
+
+    recorder = Recorder(trio, tmp_path / "day.jsonl", "--make", "acme")
+    log = trio.drive(convoy.write_reports(tmp_path / "sent.jsonl", (0, 20)), tmp_path / "log.jsonl").finish()
+    assert {report["vehicle"] for report in recorder.stop()} == set(convoy.CONNECTED)
+    assert {each["vehicle"] for each in log["delivery"] if each["latency_ms"]} >= set(convoy.CONNECTED)
+    assert {flag["vehicle"] for flag in log["flag"]} == LIARS
+    assert statuses(log) == {"unverified"}
+
+    harborline("diagnose", "--reports", recorder.path)
+    model = tmp_path / "model.json"
+    harborline("calibrate", "--city", city, "--reports", recorder.path, "--out", model)
+    trio.run("publish", "--sensor-model", model)
+    assert json.loads(trio.run("admit", "--make", "ACME", "--json").stdout)["makes"] == []
+    trio.settle()
+
+    log = convoy.drive_honestly(trio, seconds=3).finish()
+    assert "verified" in statuses(log)
+    assert convoy.flagged_in(log) == LIARS
+    audit = trio.run("audit").stdout
+    assert [audit.count(f",{act},") for act in ("trial", "enrol", "publish", "admit")] == [1, 6, 1, 1]
+
+
+def test_a_group_on_trial_loses_its_weight_while_it_drives(trio, tmp_path):
+    for name in convoy.CONNECTED:
+        trio.run("enrol", name, "--group", f"depot-{name}", "--out", tmp_path)
+    drive = convoy.drive_honestly(trio, seconds=10)
+    drive.wait_until(3)
+    trio.run("trial", "--group", *(f"DEPOT-{name}" for name in convoy.CONNECTED))
+    since = convoy.START + 10 + drive.elapsed() + 2
+    scenes = drive.finish()["scene"]
+    assert "verified" in statuses({"scene": [scene for scene in scenes if scene["t"] < convoy.START + 13]})
+    assert statuses({"scene": [scene for scene in scenes if scene["t"] > since]}) == {"unverified"}
+
+
+def test_a_vehicle_is_told_of_its_own_held_flag_and_of_nothing_less(trio, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "build" / "python")
+    kit = importlib.import_module("harborline")
+
+    def told(name):
+        trio.run("enrol", name, "--out", tmp_path)
+        with kit.Client(tmp_path / f"{name}.key") as client:
+            for _ in range(15):
+                client.submit(kit.Report(time.time(), *convoy.lat_lon(490, 0), heading=90, speed=0))
+                time.sleep(0.1)
+            assert client.read()
+            return client.held
+
+    def held_flags():
+        return json.loads(trio.run("flags list", "--held", "--json").stdout)["flags"]
+
+    convoy.catch_liars(trio)
+    assert held_flags() == [] and not told("hider")
+    trio.run("flags hold", "--vehicle", "hider", "--reason", "seen on camera")
+    [flag] = eventually(held_flags)
+    assert told("hider") and not told("inventor")
+    trio.run("flags clear", flag["id"], "--reason", "mended")
+    assert not told("hider")
+
+
+def test_the_setting_holds_every_flag(trio):
+    trio.run("publish", "--hold-all-flags")
+    trio.settle()
+    convoy.catch_liars(trio)
+    flags = json.loads(trio.run("flags list", "--held", "--json").stdout)["flags"]
+    assert {flag["vehicle"] for flag in flags} == LIARS
