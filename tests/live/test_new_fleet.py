@@ -23,17 +23,24 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
 
     recorder = Recorder(trio, tmp_path / "day.jsonl", "--make", "acme")
     log = trio.drive(convoy.write_reports(tmp_path / "sent.jsonl", (0, 20)), tmp_path / "log.jsonl").finish()
-    assert {report["vehicle"] for report in recorder.stop()} == set(convoy.CONNECTED)
+    recorded = recorder.stop()
+    assert {report["vehicle"] for report in recorded} == set(convoy.CONNECTED)
     assert {each["vehicle"] for each in log["delivery"] if each["latency_ms"]} >= set(convoy.CONNECTED)
     assert {flag["vehicle"] for flag in log["flag"]} == LIARS
     assert statuses(log) == {"unverified"}
 
     harborline("diagnose", "--reports", recorder.path)
     model = tmp_path / "model.json"
-    harborline("calibrate", "--city", city, "--reports", recorder.path, "--out", model)
+    # A fit needs ten minutes of driving, so the recording is played several times over.
+    longer = tmp_path / "longer.jsonl"
+    longer.write_text("".join(json.dumps(report | {"t": report["t"] + 30 * lap, "arrives": None}) + "\n"
+                              for lap in range(6) for report in recorded))
+    harborline("calibrate", "--city", city, "--reports", longer, "--out", model)
     trio.run("publish", "--sensor-model", model)
     assert json.loads(trio.run("admit", "--make", "ACME", "--json").stdout)["makes"] == []
     trio.settle()
+    [acme] = [make for make in trio.status()["makes"] if make["make"] == "Acme"]
+    assert (acme["model"], acme["vehicles"]) == ("Acme", 6)
 
     log = convoy.drive_honestly(trio, seconds=3).finish()
     assert "verified" in statuses(log)

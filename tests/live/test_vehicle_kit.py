@@ -93,6 +93,17 @@ def test_an_object_comes_back_where_and_as_it_was_reported(kit, credentials):
     assert (seen.status, seen.witnesses) == (kit.Status.UNVERIFIED, 0)
 
 
+def test_uncertainty_comes_only_to_a_client_that_asks_and_follows_the_sensors(kit, credentials):
+    objects = [kit.Detection(20, 9, kit.Kind.TRUCK, sigma=1), kit.Detection(-20, 9, kit.Kind.BUS, sigma=0.1)]
+    sigmas = []
+    for asks in (True, False):
+        with kit.Client(credentials, uncertainty=asks) as client:
+            scene = scene_for(kit, client, convoy.lat_lon(1750, 0), objects)
+        sigmas.append({item.kind: item.sigma for item in scene.objects})
+    assert 0 < sigmas[0][kit.Kind.BUS] < sigmas[0][kit.Kind.TRUCK] < 2
+    assert set(sigmas[1].values()) == {None}
+
+
 def test_track_numbers_of_any_size_stay_apart_and_a_negative_one_is_none(kit):
     sent = [kit._struct_of(kit.Detection(1, 2, id=given)) for given in (7, 2**32 + 7, 2**70 + 7, -1, None)]
     assert [item.has_id for item in sent] == [True, True, True, False, False]

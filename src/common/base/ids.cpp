@@ -31,7 +31,8 @@ GroupId group_id(std::string_view group, std::string_view vehicle) {
 }
 
 MakeId make_id(std::string_view make) {
-  return make.empty() ? kDefaultMake : MakeId{hash_name("make:", absl::AsciiStrToLower(std::string(make)))};
+  const std::string name = absl::AsciiStrToLower(std::string(make));
+  return name.empty() || name == "default" ? kDefaultMake : MakeId{hash_name("make:", name)};
 }
 
 }  // namespace harborline

@@ -78,6 +78,7 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
   auto cluster = std::make_shared<Cluster>(std::move(content->cluster));
   cluster->authority = authority;
   cluster->sensor_model = trust::parse_sensor_model(content->sensor_model_json, "its sensor model");
+  cluster->sensor_model.hold_all_flags = cluster->hold_all_flags;
   const bool same_map = previous != nullptr && previous->city->plan() == content->plan;
   cluster->city = same_map ? previous->city : std::make_shared<const City>(std::move(content->plan));
   give_known_addresses(*cluster, previous);

@@ -15,7 +15,7 @@ std::string as_enrolled(Publication& next, Cohort cohort, const std::string& nam
 
 std::size_t vehicles_in(Publication& next, Cohort cohort, const std::string& name) {
   return std::ranges::count_if(next.registry().all(), [&](const auto& entry) {
-    return (cohort == Cohort::kMake ? entry.second.make : entry.second.group) == name;
+    return cohort == Cohort::kMake ? make_id(entry.second.make) == make_id(name) : entry.second.group == name;
   });
 }
 

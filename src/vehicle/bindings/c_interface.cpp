@@ -130,6 +130,10 @@ const char* hl_refusal(const hl_client* client) {
 
 bool hl_held(const hl_client* client) { return client->held(); }
 
+float hl_sigma(const hl_scene* scene, std::size_t index) {
+  return index < scene->object_count ? owner_of(scene)->placed.objects[index].sigma_m : 0;
+}
+
 double hl_age(const hl_scene* scene) { return seconds(owner_of(scene)->placed.age()); }
 bool hl_stale(const hl_scene* scene) { return owner_of(scene)->placed.stale(); }
 void hl_free(const hl_scene* scene) { delete owner_of(scene); }

@@ -37,7 +37,8 @@ PlacedObject place_object(const SceneObject& object, const Plane& plane) {
           .heading_deg = std::fmod(object.heading_deg - north_heading_deg + 360, 360.0F),
           .size = object.size,
           .existence = object.existence,
-          .age_s = object.age_s};
+          .age_s = object.age_s,
+          .sigma_m = object.sigma_m};
 }
 
 PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {

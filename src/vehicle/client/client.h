@@ -22,7 +22,8 @@ struct PlacedObject {
   float heading_deg = 0;
   Size size;
   float existence = 0;
-  float age_s = 0;  // From when a vehicle last saw it to the scene's time.
+  float age_s = 0;    // From when a vehicle last saw it to the scene's time.
+  float sigma_m = 0;  // Of the position, on each axis. Zero unless Options::uncertainty asks for it.
 };
 
 // The tag keeps a program that was built against an earlier layout from loading.

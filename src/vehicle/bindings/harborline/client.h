@@ -20,7 +20,7 @@ enum hl_status { HL_UNVERIFIED, HL_VERIFIED, HL_REFUTED };
 
 /* All zeros are the defaults. */
 struct hl_options {
-  bool uncertainty;       /* Ask for each object's, for hl_uncertainty_of. */
+  bool uncertainty;       /* Ask for each object's, for hl_sigma. */
   const char* frame_file; /* Keeps frames rising across restarts. NULL puts it beside the credentials. */
 };
 
@@ -91,6 +91,9 @@ const struct hl_scene* hl_read(struct hl_client* client, double timeout);
 const char* hl_refusal(const struct hl_client* client);
 /* Whether this vehicle has a flag that waits for an operator, as a node last said. */
 bool hl_held(const struct hl_client* client);
+
+/* The standard deviation of an object's position, on each axis. Zero unless the options asked for it. */
+float hl_sigma(const struct hl_scene* scene, size_t index);
 
 /* Both are judged at the call, so ask just before acting on the scene. */
 double hl_age(const struct hl_scene* scene); /* Since the report that it answers was submitted. */

@@ -8,7 +8,7 @@ import os
 import weakref
 import zlib
 from collections.abc import Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from typing import Any
 
 from . import _c
@@ -95,6 +95,7 @@ class SceneObject:
     height: float
     existence: float
     age: float
+    sigma: float | None = None  # Of the position, on each axis, if the client asked for uncertainty.
 
 
 class Scene:
@@ -109,7 +110,10 @@ class Scene:
         self.time: float = scene.time
         self.degraded: bool = scene.degraded
         self.truncated: bool = scene.truncated
-        self.objects: list[SceneObject] = [_object_of(item) for item in scene.objects[:scene.object_count]]
+        self.objects: list[SceneObject] = [
+            _object_of(scene.objects[index], library.hl_sigma(pointer, index))
+            for index in range(scene.object_count)
+        ]
 
     @property
     def age(self) -> float:
@@ -204,7 +208,7 @@ def _struct_of(detection: Detection) -> Any:
     return struct
 
 
-def _object_of(struct: _c.Object) -> SceneObject:
-    values: dict[str, Any] = {field.name: getattr(struct, field.name) for field in fields(SceneObject)}
-    values.update(kind=Kind(struct.kind), status=Status(struct.status))
+def _object_of(struct: _c.Object, sigma: float) -> SceneObject:
+    values: dict[str, Any] = {name: getattr(struct, name) for name, *_ in struct._fields_}
+    values.update(kind=Kind(struct.kind), status=Status(struct.status), sigma=sigma or None)
     return SceneObject(**values)

@@ -50,6 +50,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "hl_read": (POINTER(Scene), [c_void_p, c_double]),
     "hl_refusal": (c_char_p, [c_void_p]),
     "hl_held": (c_bool, [c_void_p]),
+    "hl_sigma": (c_float, [POINTER(Scene), c_size_t]),
     "hl_age": (c_double, [POINTER(Scene)]),
     "hl_stale": (c_bool, [POINTER(Scene)]),
     "hl_free": (None, [POINTER(Scene)]),
