@@ -37,3 +37,26 @@ look like a clock that is ahead.
 
 A client could correct a slow clock from the scenes' times. That was not built either. A node that is 300 ms fast passes for
 right, and would drag its vehicles out of step with those across the boundary.
+
+## Proof in place of plausibility
+
+The median age had three faults, all found on 0.3.0. Replayed first datagrams of 48 vehicles set a node back 67 s. A network slower than
+400 ms set right clocks back by up to 864 ms. And a node 350 ms fast passed for right. They are one fault: an age can't tell delay from
+offset, so any bound on it is wrong on one side.
+
+| option | why not |
+| --- | --- |
+| count only ticketed datagrams | it stops replays, and does nothing for the other two |
+| believe the other nodes' clocks | a cluster of one has none, and they are not the fleet's time line |
+| answer a late report with a frame, to get an echo | a vehicle would get a scene for a report that is not in it |
+| **bound the offset by an echo** | chosen |
+
+A request names the last frame that its client holds. It was made after that frame was cut and before it arrived, which bounds the offset within
+about 100 ms plus the round trip. Delay only widens the bounds. A node so far ahead that it refuses everything cuts no frame, so its `late`
+refusals carry a random steering digest, which every released client echoes. No change to the protocol was needed.
+
+Two wrong guesses. Leaving out down-weighted vehicles altogether left a region whose only vehicle was a liar with nothing to attest, and its heir
+missed 20 reports. They may now bear out the clock as it is, and can't move it. And bulletins seemed enough for a node with under three vehicles. They echo nothing, so
+they can't show that a clock is 350 ms fast. Regions' messages already carry round-trip bounds for leases, and now serve for this too.
+
+Views and strays carry ages, and are placed by those bounds, so two nodes' times of day need not agree.

@@ -57,3 +57,19 @@ A machine without power can't be told from one that is cut off and answering veh
 replaced, and a cluster of three has no whole scene meanwhile. That was once the reason not to do this. But a mark that is sometimes missing
 tells a vehicle nothing, and a killed process, which is the common case, is known by its refused links. A time limit on standing in would bound
 the marks, and would silence a region that has lost two machines.
+
+## One mark
+
+By 0.3.0 nine causes set the mark, through three timers. They are now one class, `Completeness`, kept for each source of reports: an instant up to
+which all have come, and the last gap. The region's own vehicles are a source like any neighbour, and what it attests is that source's mark.
+
+The mark excused everything, so a fault in a marked scene could not be seen. The checks now hold a marked scene to all that its own leader answered. That
+needed the last row of the table above mended: a report dated before an accepted one now shows. The fear was a liar that backdates its phantom. Judging
+such a report was worse, since its step in time is zero and it would have had weight. So it shows unjudged, and more than six at once, or one a second, cost the vehicle all its weight.
+
+The share of marked scenes under faults did not fall, and is about 40% in the simulator's storms. Nearly all come from a member that is silent and may be
+answering alone. The leader can't tell that from a dead machine, and the only ways to drop the mark are to stop lone followers from answering or to
+leave their answers out of the promise. Neither was taken.
+
+A region listened only to those whose tracked areas touched its roads, which is 80 m. An 80 m sensor sees into a 50 m scene margin from 130 m, and from 140 m with the
+hysteresis, so the radius is now that.
