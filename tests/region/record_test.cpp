@@ -49,6 +49,43 @@ TEST_F(RecordTest, ACrashLosesNoEvidence) {
   EXPECT_EQ(dossier_of("liar"), before);
 }
 
+TEST_F(RecordTest, ACrashBeforeAnArrivalIsSyncedLosesNoEvidence) {
+  const VehicleId liar = vehicle_id("liar");
+  gather(14.9F, 20s);
+  // Just after a sync beat, so that the next is far off.
+  wait(next_beat(now.mono, kSyncBeat) - now.mono);
+  gather(15.1F, 400ms);
+  wait(110ms);
+  ASSERT_FALSE(east.committed.contains(synced_dossier_key(liar)));
+  const Bytes before = trust::stored(east.region->holdings().all().at(liar).dossier);
+  fail_over(1);
+  wait(400ms);
+  EXPECT_EQ(trust::stored(east.region->holdings().all().at(liar).dossier), before);
+}
+
+// The first leaves a track that nobody reports again, and the second sees another object on its path.
+TEST(Takeover, SoonAfterAnotherItDegradesNoScene) {
+  for (Duration apart = 1800ms; apart <= 2800ms; apart += 100ms) {
+    Street street;
+    const auto pass_by = [&](float truck_north_m) {
+      Report report = street.report_at({-400, 0});
+      report.objects.push_back(
+          {.kind = ObjectClass::kTruck, .offset = {20, truck_north_m}, .velocity = Vec2{}});
+      street.send(0, "passer", report);
+    };
+    pass_by(0);
+    street.gather(-250, 200ms);
+    street.fail_over(0);
+    street.gather(-250, apart);
+    street.fail_over(0);
+    street.sites[0].stalled = true;
+    street.sites[0].answers.clear();
+    pass_by(6);
+    street.gather(-250, 200ms);
+    for (const auto& [ticket, scene] : street.sites[0].answers) ASSERT_FALSE(scene.degraded) << apart / 1ms;
+  }
+}
+
 TEST_F(RecordTest, APowerCutLosesUnderTwoSecondsOfEvidenceAndNoShownStamp) {
   gather(-250, 1s);
   for (int cut = 0; cut < 25; ++cut) {
