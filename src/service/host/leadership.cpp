@@ -45,7 +45,7 @@ void Leadership::settle(region::Finding finding) {
 // A member that is cut off looks just like one that has lost its power.
 bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) const {
   const bool silent = !follower.version || (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
-  return silent && follower.fitness != replica::Fitness::kFailedDisk &&
+  return silent && follower.may_be_active && follower.fitness != replica::Fitness::kFailedDisk &&
          !services_.router.has_stopped(follower.node);
 }
 
@@ -53,8 +53,9 @@ void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
   const auto followers = services_.registers.peers(id_);
-  const bool absent = std::ranges::any_of(
-      followers, [&](const replica::Peer& peer) { return may_answer_alone(peer, now.mono); });
+  const bool absent = std::ranges::any_of(services_.registers.all_peers(id_), [&](const replica::Peer& peer) {
+    return may_answer_alone(peer, now.mono);
+  });
   if (std::exchange(member_was_absent_, absent) || absent) region_.note_rival(now.mono);
   lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
   follow_lender();

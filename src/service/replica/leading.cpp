@@ -51,12 +51,18 @@ void Replica::rank_peers(Leading& leading) const {
   leading.active = 0;
   for (std::size_t dependable = 0; leading.active < leading.peers.size() && dependable < kActiveFollowers;)
     dependable += leading.peers[leading.active++].is_dependable(context_.now) ? 1 : 0;
+  for (Peer& peer : std::span(leading.peers).first(leading.active)) {
+    peer.told_standby = false;
+    peer.may_be_active = true;
+  }
 }
 
 std::span<const Peer> Replica::peers() const {
   const auto& leading = std::get<Leading>(role_);
   return std::span(leading.peers).first(leading.active);
 }
+
+std::span<const Peer> Replica::all_peers() const { return std::get<Leading>(role_).peers; }
 
 void Replica::propose(Changes changes) {
   invariant(can_propose(), "a leader proposes only when it can");
@@ -126,11 +132,10 @@ bool Replica::needs_election(const Leading& leading) const {
 // A follower has one request at a time, so a slow one gets the newest values and skips the rest.
 void Replica::replicate(Leading& leading) {
   rank_peers(leading);
-  for (std::size_t place = 0; place < leading.peers.size(); ++place) {
-    Peer& peer = leading.peers[place];
+  for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
     const bool wanted = peer.fitness != Fitness::kFailedDisk &&
-                        (place < leading.active || peer.awaits_admission() || is_successor);
+                        (peer.may_be_active || peer.awaits_admission() || is_successor);
     const bool is_due = is_behind(peer, leading) && (wanted || context_.now >= peer.refresh_at);
     if (peer.asked_at ? context_.now >= peer.remind_at : is_due) ask(leading, peer);
   }
@@ -142,12 +147,13 @@ void Replica::ask(Leading& leading, Peer& peer) {
   pb::Append& append = *message.mutable_append();
   const bool only_asks = peer.asked_at || !peer.life || peer.fitness == Fitness::kFailedDisk;
   offer_since(only_asks ? version() : peer.version, *append.mutable_patch());
+  describe(leading, peer.node, *append.mutable_alive());
   if (!peer.asked_at) {
+    peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();
     peer.asked_at = context_.now;
     peer.serial = ++leading.serial;
   }
   peer.remind_at = context_.now + kRetry;
-  describe(leading, peer.node, *append.mutable_alive());
   append.set_serial(peer.serial);
   append.set_beat(leading.beat);
   *append.mutable_committed() = committed_;
@@ -170,6 +176,7 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   peer->heard(sender, leading.beat);
   peer->beat = held == version() ? ack.beat() : 0;
   peer->answered(held, context_.now);
+  peer->may_be_active = !peer->told_standby;
   if (peer->beat != 0 || peer->fitness == Fitness::kFailedDisk)
     peer->refresh_at = context_.now + kStandbyInterval;
   progress(leading);

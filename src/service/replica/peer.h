@@ -28,6 +28,8 @@ struct Peer {
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
   Instant late_until;
+  bool told_standby = false;  // By the latest Append, with no promotion since.
+  bool may_be_active = true;  // In its own belief, so it may answer vehicles if it is cut off.
   Fitness fitness{};
   Instant last_well;                    // When it last answered with a sound disk.
   std::optional<Instant> steady_since;  // Every answer since then was prompt and fit.

@@ -159,6 +159,10 @@ void Registers::renew_epoch(RegionId region, Instant now) {
 
 std::span<const Peer> Registers::peers(RegionId region) const { return slots_.at(region)->replica.peers(); }
 
+std::span<const Peer> Registers::all_peers(RegionId region) const {
+  return slots_.at(region)->replica.all_peers();
+}
+
 bool Registers::follows(RegionId region, NodeId leader) const {
   const Replica* replica = find(region);
   return replica && replica->follows(leader);

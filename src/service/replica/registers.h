@@ -73,6 +73,7 @@ class Registers {
   void renew_epoch(RegionId region, Instant now);
   // While leading: what is known of the active followers.
   std::span<const Peer> peers(RegionId region) const;
+  std::span<const Peer> all_peers(RegionId region) const;  // The standbys too.
 
   // Whether this node's replica is an active follower that has recovered, and takes that node for its leader.
   bool follows(RegionId region, NodeId leader) const;

@@ -49,6 +49,7 @@ class Replica {
   Instant last_commit_started() const;
   void renew_epoch();
   std::span<const Peer> peers() const;
+  std::span<const Peer> all_peers() const;
   bool follows(NodeId leader) const { return is_active_follower() && leader_ == leader; }
   bool is_stranded(Instant now) const;
 
