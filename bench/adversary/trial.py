@@ -12,7 +12,7 @@ from .recipe import Recipe
 from .reports import MOST_OBJECTS, Report
 from .world import ADVERSARY, LINK_S
 
-# Processor time is noisy, so a cost past the limit is the least of this many runs.
+# Processor time is noisy, so a cost is a breach only if it is one against each of this many ordinary runs.
 COST_RUNS = 3
 
 
@@ -54,10 +54,12 @@ def ordinary_twin(recipe: Recipe, reports: list[Report]) -> list[Report]:
 
 
 def cost_of(product: Product, recipe: Recipe, reports: list[Report], cpu_s: float) -> Harm:
-    ordinary_s = product.replay(recipe.world, ordinary_twin(recipe, reports), read=False).cpu_s
-    for _ in range(COST_RUNS - 1):
-        if cpu_s > LIMITS["cost"][0] * ordinary_s:
-            cpu_s = min(cpu_s, product.replay(recipe.world, reports, read=False).cpu_s)
+    twin, ordinary_s = ordinary_twin(recipe, reports), 0.0
+    for _ in range(COST_RUNS):
+        ordinary_s = max(ordinary_s, product.replay(recipe.world, twin, read=False).cpu_s)
+        if cpu_s <= LIMITS["cost"][0] * ordinary_s:
+            break
+        cpu_s = min(cpu_s, product.replay(recipe.world, reports, read=False).cpu_s)
     return Harm(cpu_s / ordinary_s, f"{cpu_s:.2f} s against {ordinary_s:.2f} s")
 
 
