@@ -43,13 +43,14 @@ constexpr std::size_t kMissBytes = offsetof(PackedMiss, covered) + 1;
 struct Head {
   Vec2 standpoint;
   tracker::Alignment alignment;
+  float weight = 1;
   Heading ahead = 0;
   std::uint8_t interval = 0;
   bool displaced = false;
   bool on_trial = false;
   std::uint16_t claims = 0;
 
-  void fields(auto& io) { io(standpoint, alignment, ahead, interval, displaced, on_trial, claims); }
+  void fields(auto& io) { io(standpoint, alignment, weight, ahead, interval, displaced, on_trial, claims); }
 };
 
 PackedClaim pack(const Claim& claim, Vec2 standpoint) {
@@ -89,7 +90,7 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
 HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
   std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
   std::uint8_t* end = rows.data();
-  Head head{view.standpoint, view.alignment,
+  Head head{view.standpoint, view.alignment, view.weight,
             view.ahead,      static_cast<std::uint8_t>(view.interval / kIntervalStep),
             view.displaced,  view.sender.on_trial};
   // Areas overlap by more than a small correction.
@@ -132,6 +133,7 @@ bool read_view(VehicleId vehicle, GroupId group, Instant measured, ByteView byte
   view.measured = measured;
   view.alignment = head.alignment;
   view.standpoint = head.standpoint;
+  view.weight = std::clamp(head.weight, 1e-3F, 1.0F);
   view.ahead = head.ahead;
   view.interval = std::clamp<Duration>(head.interval * kIntervalStep, tracker::kShortestInterval,
                                        tracker::kLongestInterval);

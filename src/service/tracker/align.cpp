@@ -39,9 +39,25 @@ Alignment bounded(Column column) {
           std::clamp(column[3] / kLeverMps, -kMostLagS, kMostLeadS)};
 }
 
+float weight_of(const Alignment& alignment, Vec2 mean_residual) {
+  const Column needed = column_of(alignment) * column_of(alignment);
+  const float strain = (needed[0] + needed[1] + needed[2] + needed[3]) / square(kStrainedM);
+  return 1 / (1 + square(strain) + square(norm_squared(mean_residual) / square(kUnsettledM)));
+}
+
 // A vehicle on trial is aligned with the others on trial too.
 int witnesses_for(const View& view, const Track& track) {
   return track.tally.ballot.seen + (view.sender.on_trial ? track.tally.on_trial.seen : 0);
+}
+
+// Matches only say how vehicles differ, so with nothing else any bias would add up report by report, and the
+// fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should be none.
+Vec2 mean_correction(const View& view, const Claim& claim, const Tracks& tracks) {
+  const WeightedSum<4>& others = tracks[claim.slot].tally.position;
+  const auto sums = others.mean();
+  const float own_share = view.weight / (view.weight + claim.variance / others.variance());
+  return Vec2{sums[2], sums[3]} * (1 - own_share) +
+         view.bounded_correction(claim.position, tracks.velocity(claim.slot)) * own_share;
 }
 
 bool is_close(const Claim& claim, Vec2 position) {
@@ -51,55 +67,42 @@ bool is_close(const Claim& claim, Vec2 position) {
 
 }  // namespace
 
-float weight_with(const Alignment& alignment) {
-  const Column needed = column_of(alignment) * column_of(alignment);
-  return 1 / (1 + square((needed[0] + needed[1] + needed[2] + needed[3]) / square(kStrainedM)));
-}
-
-// The others' sightings are older, so a bias in velocities would put the track behind or ahead, for every
-// vehicle alike, and the whole fleet would drift after it. The vehicle's own last step has no such bias. This
-// is how much farther that would have carried the track.
-Vec2 Aligner::lag_of(const Claim& claim, Instant instant) const {
-  const SeenVote* last = associator_.last_vote(claim.slot);
-  const float step_s = in_seconds(instant - associator_.voter().instant);
-  if (last == nullptr || last->claim.age_s > 0 || step_s < kReportS / 2) return {};
-  const Vec2 beyond = claim.position - last->claim.position - tracks_.velocity(claim.slot) * step_s;
-  const float share = std::clamp(tracks_[claim.slot].tally.mean_age_s(instant) / step_s, -0.5F, 0.7F);
-  return beyond * (norm_squared(beyond) < square(kFollowToleranceM) ? share : 0);
-}
-
 // One robust least-squares step. Matches much farther off than the tolerance count for little, so one lie
 // moves nothing. Only the tracks' velocities say what a wrong clock would do, and never the vehicle's own.
 HARBORLINE_VECTORISED void Aligner::refit(View& view, float tolerance_m) const {
   const Instant instant = view.instant();
   std::array<Column, 4> normal{};
   Column pull{};
+  Vec2 residuals;
+  float matches = 0;
   for (const Claim& claim : view.claims) {
     if (claim.slot == kNoSlot || (claim.by_extent && tolerance_m <= kFollowToleranceM)) continue;
     const int witnesses = witnesses_for(view, tracks_[claim.slot]);
     if (witnesses == 0) continue;
-    const Vec2 miss = tracks_.position(claim.slot, instant) - claim.position + lag_of(claim, instant);
+    const Vec2 residual = tracks_.position(claim.slot, instant) - claim.position;
+    const Vec2 miss = residual - mean_correction(view, claim, tracks_) * kAnchorShare;
     const Vec2 lever = (claim.position - view.standpoint) * (1 / kLeverM);
     const Vec2 motion = tracks_.velocity(claim.slot) * (1 / kLeverMps);
     // Far objects, and fast ones, must not steer the fit alone.
     const float leverage = std::max((norm_squared(lever) + norm_squared(motion)) / 4, 1.0F);
     const float weight = 0.5F * static_cast<float>(std::min(witnesses, 2)) /
-                         (leverage * square(1 + norm_squared(miss) / square(tolerance_m)));
+                         (leverage * square(1 + norm_squared(residual) / square(tolerance_m)));
+    // Those far off count in full here, so that a report can't hide a shift by making it large.
+    residuals += residual;
+    ++matches;
     const Column east{1, 0, lever.y, motion.x};
     const Column north{0, 1, -lever.x, motion.y};
     for (std::size_t row = 0; row < 4; ++row)
       normal[row] += weight * east[row] * east + weight * north[row] * north;
     pull += weight * miss.x * east + weight * miss.y * north;
   }
-  // Matches only say how the vehicles differ. The anchor, a Huber prior, keeps their mean correction at none.
   const Column held = column_of(view.alignment);
   for (std::size_t row = 0; row < 4; ++row) {
-    const float anchor = (kLeastAnchor + kAnchorShares[row] * normal[row][row]) * kAnchorReachM /
-                         std::max(std::abs(held[row]), kAnchorReachM);
-    normal[row][row] += kInertia + anchor;
-    pull[row] -= anchor * held[row];
+    normal[row][row] += kInertia + kLeastAnchor;
+    pull[row] -= kLeastAnchor * held[row];
   }
   view.realign(bounded(held + solve(normal, pull)));
+  view.weight = weight_of(view.alignment, residuals * (1 / (matches + kInertia)));
 }
 
 Aligner::Support Aligner::support_with(const Alignment& alignment, View& view) {
@@ -172,6 +175,7 @@ Fit Aligner::fit_of(const View& view) {
 }
 
 Fit Aligner::align(View& view, bool searching, Instant now) {
+  view.weight = weight_of(view.alignment, {});
   choose_clock(view, now);
   if (searching) {
     search(view);

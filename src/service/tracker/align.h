@@ -28,7 +28,6 @@ class Aligner {
   Support support_with(const Alignment& alignment, View& view);
   void choose_clock(View& view, Instant now);
   void search(View& view);
-  Vec2 lag_of(const Claim& claim, Instant instant) const;
   void refit(View& view, float tolerance_m) const;
   Fit fit_of(const View& view);
 
@@ -37,8 +36,5 @@ class Aligner {
   std::vector<Vec2> lone_;
   std::vector<Slot> near_;
 };
-
-// From 1 down. A vehicle that needs much alignment has little say in places, so it can't drag the others.
-float weight_with(const Alignment& alignment);
 
 }  // namespace harborline::tracker

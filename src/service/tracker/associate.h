@@ -25,7 +25,6 @@ class Associator {
   // Notes a claim that was given its slot after the match.
   void assign(const View& view, std::size_t index);
 
-  const Voter& voter() const { return *voter_; }
   // The index of the claim on a track, or a negative number.
   int claim_on(Slot slot) const { return claim_on_[slot]; }
   // Whether a sighting that went to another track might as well be of this one.

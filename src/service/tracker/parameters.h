@@ -95,12 +95,14 @@ inline constexpr float kLeverM = 35;
 inline constexpr float kLeverMps = 8;
 // In matches. More holds the estimate steady when matches are few, and follows a jump more slowly.
 inline constexpr float kInertia = 3;
-// The pull towards no correction, as a share of the matches: of shift east and north, turn and lead. More
-// lets a bias drift the fleet less, and leaves more of each vehicle's own error in place.
-inline constexpr std::array<float, 4> kAnchorShares{0.07F, 0.07F, 0.07F, 0.2F};
-// The pull stops growing at the first, and a vehicle that needs the second has half the weight.
+// The share of the vehicles' mean correction that each fit takes back. A bias moves the scene by itself over
+// this. Less averages the errors of vehicles farther afield.
+inline constexpr float kAnchorShare = 0.5F;
+// No correction counts for more than this in that mean.
 inline constexpr float kAnchorReachM = 0.7F;
+// A report's places have half their weight if it needs the first, or came the second off its last alignment.
 inline constexpr float kStrainedM = 1.1F;
+inline constexpr float kUnsettledM = 0.35F;
 // How far off a match may be and still steer the fit: when following a vehicle, and when finding it.
 inline constexpr float kFollowToleranceM = 1.2F;
 inline constexpr std::array<float, 3> kSearchTolerancesM{4, 2.5F, 1.5F};

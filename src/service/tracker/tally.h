@@ -33,6 +33,7 @@ struct Vote {
 
 struct SeenVote : Vote {
   Claim claim;  // Its velocity is derived if none was given.
+  Vec2 correction;
   float velocity_variance = 0;
   std::int32_t position_weight = 0;
   std::int32_t velocity_weight = 0;
@@ -97,7 +98,7 @@ struct WeightedSum {
   }
 };
 
-constexpr Vec2 vector_of(std::array<float, 2> values) { return {values[0], values[1]}; }
+constexpr Vec2 vector_of(const auto& values) { return {values[0], values[1]}; }
 
 struct Tally {
   // A witness's vote for a class. Three that name none outvote one that does.
@@ -109,7 +110,7 @@ struct Tally {
   std::int16_t seconders = 0;
   std::array<std::uint16_t, kObjectClassCount> classes{};
   std::int16_t namers = 0;     // Reporters whose class is a detector's, and not a guess from their own size.
-  WeightedSum<2> position;     // Each at its own instant.
+  WeightedSum<4> position;     // Each at its own instant, and its correction.
   std::uint64_t instants = 0;  // With the positions' weights. It wraps, which differences survive.
   WeightedSum<2> velocity;
   WeightedSum<3> size;
@@ -136,7 +137,7 @@ struct Tally {
     const int names = claim.kind == ObjectClass::kUnknown ? kNamesNone : kNamesClass;
     classes[raw(claim.kind)] += sign * (claim.own_body ? 1 : witness ? names : 2);
     const std::int64_t weight = weighed(vote.position_weight);
-    position.add(weight, {claim.position.x, claim.position.y});
+    position.add(weight, {claim.position.x, claim.position.y, vote.correction.x, vote.correction.y});
     instants += static_cast<std::uint64_t>(weight) * instant.time_since_epoch().count();
     velocity.add(weighed(vote.velocity_weight), {claim.velocity.x, claim.velocity.y});
     size.add(weighed(vote.size_weight), {claim.size.length, claim.size.width, claim.size.height});

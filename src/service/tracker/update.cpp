@@ -72,6 +72,7 @@ HARBORLINE_VECTORISED void weigh(const Claim& claim, const SeenVote* last, const
   vote.slot = claim.slot;
   vote.generation = track.generation;
   vote.seen = true;
+  vote.correction = casting.view.bounded_correction(claim.position, tracks.velocity(claim.slot));
   find_velocity(last, casting, tracks, vote);
 
   const float age_s = claim.age_s + casting.mean_age_s;
@@ -102,7 +103,7 @@ HARBORLINE_VECTORISED void weigh(const Claim& claim, const SeenVote* last, const
           square(kHeadingScale));
     }
   }
-  vote.position_weight = steps_of(position * casting.weight);
+  vote.position_weight = steps_of(position * casting.view.weight);
   vote.velocity_weight = steps_of(velocity);
   vote.size_weight = claim.size.length > 0 ? steps_of(size) : 0;
   vote.heading_weight = claim.has_heading ? steps_of(heading) : 0;

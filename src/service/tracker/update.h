@@ -10,10 +10,10 @@ namespace harborline::tracker {
 
 // What the votes of one view have in common.
 struct Casting {
+  const View& view;
   Instant instant;
   float step_s = 0;      // Since the sender's last votes.
   float mean_age_s = 0;  // Of the votes while they stand.
-  float weight = 1;      // Of its places, by how much alignment they needed.
   bool witness = false;
 };
 

@@ -52,6 +52,7 @@ void place_report(const Identity& sender, const Report& report, Vec2 position, f
   view.sender = {sender.vehicle, sender.group, sender.thinned, sender.on_trial};
   view.measured = measured;
   view.alignment = {};
+  view.weight = 1;
   view.standpoint = position;
   view.ahead = heading_from_degrees(report.heading().value_or(0) + north_deg);
   view.displaced = false;

@@ -68,6 +68,7 @@ struct View {
   Sender sender;
   Instant measured;     // By the report's date.
   Alignment alignment;  // Places have had it added.
+  float weight = 1;  // Of its places. It falls if they needed much alignment, so that they drag nobody.
   Vec2 standpoint;
   Heading ahead = 0;                      // The way that an object lies if nobody knows better.
   Duration interval = kShortestInterval;  // Between the sender's reports.
@@ -82,6 +83,13 @@ struct View {
     const Vec2 offset = place - standpoint;
     return standpoint - alignment.shift +
            turned(offset, {-alignment.turn_rad, 1}) * (1 / (1 + square(alignment.turn_rad)));
+  }
+  // What alignment has added at a place, up to kAnchorReachM.
+  Vec2 bounded_correction(Vec2 place, Vec2 velocity) const {
+    const Vec2 lever = place - standpoint;
+    const Vec2 correction =
+        alignment.shift + Vec2{lever.y, -lever.x} * alignment.turn_rad + velocity * alignment.lead_s;
+    return correction * (kAnchorReachM / std::max(norm(correction), kAnchorReachM));
   }
   void realign(const Alignment& to);
 };
