@@ -78,7 +78,7 @@ inline constexpr float kScaleVariances = 4;
 inline constexpr float kSizeScale = 0.3F;     // As a share of each dimension.
 inline constexpr float kHeadingScale = 0.4F;  // As twice the sine of the angle: about 12 degrees.
 // Beside two witnesses or more, no sighting has more than this share of their precision.
-inline constexpr float kMostPrecisionShare = 0.5F;
+inline constexpr float kMostPrecisionShare = 0.4F;
 // Above this speed an object faces the way that it moves. One sensor's velocity may be off by the second.
 inline constexpr float kHeadingFromSpeedMps = 2;
 inline constexpr float kLoneSpeedErrorMps = 3;

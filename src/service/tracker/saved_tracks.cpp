@@ -76,6 +76,10 @@ struct Estimate {
   std::size_t claim = 0;
 };
 
+bool is_restored_and_moving(Slot slot, const Tracks& tracks) {
+  return tracks[slot].restored && norm_squared(tracks.velocity(slot)) > square(kVelocitySigmaMps);
+}
+
 std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot, const Tracks& tracks) {
   const Vec2 velocity = tracks.velocity(slot);
   const Vec2 offset = claim.position - tracks.position(slot, instant);
@@ -83,10 +87,11 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot,
   if (std::abs(more_s) > kMostMisdatedS || !confusable(claim.kind, tracks[slot].kind)) return {};
   const float unseen_s =
       std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
+  const float swerve_mps = is_small(tracks[slot].family) ? 0 : kManoeuvreMps2 * unseen_s;
   const float off_path_m = norm(offset - velocity * more_s);
   const float off_course_mps = claim.has_velocity ? norm(claim.velocity - velocity) : 0;
-  if (off_path_m > kOffPathM + kManoeuvreMps2 * square(unseen_s) / 2 ||
-      off_course_mps > kLoneSpeedErrorMps + kManoeuvreMps2 * unseen_s)
+  if (off_path_m > kOffPathM + swerve_mps * unseen_s / 2 ||
+      off_course_mps > kLoneSpeedErrorMps + swerve_mps)
     return {};
   const float misfit = square(off_path_m / kOffPathM) + square(off_course_mps / kLoneSpeedErrorMps) +
                        static_cast<float>(family_of(claim.kind) != tracks[slot].family);
@@ -168,10 +173,8 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
 float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   const Instant instant = view.instant();
   std::vector<Slot> moving;
-  for (const Slot slot : tracks.in_id_order()) {
-    if (tracks[slot].restored && norm_squared(tracks.velocity(slot)) > square(kVelocitySigmaMps))
-      moving.push_back(slot);
-  }
+  std::ranges::copy_if(tracks.in_id_order(), std::back_inserter(moving),
+                       [&](Slot slot) { return is_restored_and_moving(slot, tracks); });
   std::vector<Estimate> estimates;
   for (std::size_t index = 0; index < view.claims.size() && estimates.size() < kMostEstimates; ++index) {
     for (const Slot slot : moving) {
@@ -193,6 +196,25 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
     tracks.update_shape(slot, now);
   }
   return most;
+}
+
+Slot find_restored_track(const Claim& claim, Instant instant, const Associator& matches, Tracks& tracks) {
+  Slot best = kNoSlot;
+  float most = 0;
+  for (const Slot slot : tracks.in_id_order()) {
+    if (!is_restored_and_moving(slot, tracks) || matches.claim_on(slot) >= 0 ||
+        (claim.kind != ObjectClass::kUnknown && family_of(claim.kind) != tracks[slot].family))
+      continue;
+    const std::optional<Estimate> found = estimate(claim, instant, slot, tracks);
+    // Of a track and its duplicate, the one with the evidence matters.
+    const float worth =
+        found ? found->likeness * (1 + tracks[slot].belief.working.evidence()) / (1 + std::abs(found->more_s)) : 0;
+    if (worth > most) std::tie(best, most) = std::pair(slot, worth);
+  }
+  if (best == kNoSlot) return best;
+  tracks.place(best, claim.position, claim.has_velocity ? claim.velocity : tracks.velocity(best), instant);
+  tracks[best].seen = instant;
+  return best;
 }
 
 }  // namespace harborline::tracker

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "tracker/tracks.h"
+#include "tracker/associate.h"
 
 namespace harborline::tracker {
 
@@ -14,5 +14,9 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks);
 // same time. This finds the time that brings the most restored tracks to the view's claims, and moves them
 // all by it. It returns about how many claims bear that time out.
 float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
+
+// For a claim in no gate: the unclaimed restored track on whose path it lies best, moved there, or kNoSlot.
+// The tracks may be misdated yet, or the claim, since no witnesses are there to align it.
+Slot find_restored_track(const Claim& claim, Instant instant, const Associator& matches, Tracks& tracks);
 
 }  // namespace harborline::tracker

@@ -132,7 +132,8 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view.claims)) {
-      claim.slot = spawn(claim, view.ahead, view.instant(), voter_, now);
+      if (now < dating_until_) claim.slot = find_restored_track(claim, view.instant(), associator_, tracks_);
+      if (claim.slot == kNoSlot) claim.slot = spawn(claim, view.ahead, view.instant(), voter_, now);
       associator_.assign(view, index);
     }
   }
