@@ -39,8 +39,8 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     trio.run("publish", "--sensor-model", model)
     assert json.loads(trio.run("admit", "--make", "ACME", "--json").stdout)["makes"] == []
     trio.settle()
-    [acme] = [make for make in trio.status()["makes"] if make["make"] == "Acme"]
-    assert (acme["model"], acme["vehicles"]) == ("Acme", 6)
+    [acme] = [make for make in trio.status()["makes"] if make["make"] == "acme"]
+    assert (acme["model"], acme["vehicles"]) == ("acme", 6)
 
     log = convoy.drive_honestly(trio, seconds=3).finish()
     assert "verified" in statuses(log)
@@ -77,7 +77,9 @@ def test_a_vehicle_is_told_of_its_own_held_flag_and_of_nothing_less(trio, tmp_pa
     def held_flags():
         return json.loads(trio.run("flags list", "--held", "--json").stdout)["flags"]
 
-    convoy.catch_liars(trio)
+    # The drive outlasts the lies, since an episode that is cut short is held.
+    log = trio.drive(convoy.write_reports(tmp_path / "sent.jsonl", (1, 12)), tmp_path / "log.jsonl").finish()
+    assert {flag["vehicle"] for flag in log["flag"]} == LIARS
     assert held_flags() == [] and not told("hider")
     trio.run("flags hold", "--vehicle", "hider", "--reason", "seen on camera")
     [flag] = eventually(held_flags)

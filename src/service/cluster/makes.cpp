@@ -10,8 +10,8 @@ std::vector<MakeInUse> makes_in_use(const Cluster& cluster) {
   std::vector<MakeInUse> makes;
   makes.reserve(enrolled.size());
   for (const auto& [name, vehicles] : enrolled) {
-    makes.push_back({shown(name), shown(""),
-                     cluster.sensor_model == trust::SensorModel{} ? "built-in" : "fitted", vehicles,
+    const trust::MakeModel& model = cluster.sensor_model.of(make_id(name));
+    makes.push_back({shown(name), shown(model.name), model.version, vehicles,
                      cluster.trial_makes.contains(make_id(name))});
   }
   return makes;
