@@ -1,5 +1,6 @@
 """The runbook's path for a new fleet: enrol on trial, record, diagnose, calibrate, publish, admit."""
 
+import csv
 import importlib
 import json
 import time
@@ -45,8 +46,9 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     log = convoy.drive_honestly(trio, seconds=3).finish()
     assert "verified" in statuses(log)
     assert convoy.flagged_in(log) == LIARS
-    audit = trio.run("audit").stdout
-    assert [audit.count(f",{act},") for act in ("trial", "enrol", "publish", "admit")] == [1, 6, 1, 1]
+    acts = [row["type"] for row in csv.DictReader(trio.run("audit").stdout.splitlines())]
+    signed = [act for act in acts if act not in ("flag", "hold")]
+    assert signed == ["trial", *["enrol"] * 6, "publish", "admit"]
 
 
 def test_a_group_on_trial_loses_its_weight_while_it_drives(trio, tmp_path):
