@@ -127,5 +127,6 @@ def test_an_operator_has_no_authority_and_is_shut_out_once_revoked(trio, tmp_pat
     assert "authority.key" in harborline("publish", "--dir", desk, check=False).stderr
 
     trio.run("revoke", "--operator", "maria")
-    assert "does not accept this key" in harborline("status", "--dir", desk).stdout
+    refused = harborline("status", "--dir", desk, check=False)
+    assert refused.returncode == 2 and "refuse this operator's key" in refused.stderr
     assert "own operator" in trio.run("revoke", "--operator", "admin", check=False).stderr
