@@ -103,7 +103,7 @@ def test_a_flags_address_opens_it_in_another_tab_with_its_curves_explained(addre
     page.browser.get(address.split("#")[0] + "#/flag?id=c-hider-1")
     for text in ("Hidden truck", "borealis", "Nothing there"):
         page.shows("panel", text)
-    assert any("in nats" in text for text in page.texts(".key"))
+    assert any("adds evidence" in text for text in page.texts(".key"))
 
 
 def test_evidence_that_failed_to_load_is_fetched_again(page):

@@ -63,6 +63,7 @@ def test_a_flag_shows_what_was_claimed_and_what_witnesses_saw(cluster):
     first, last = flag["evidence"][0], flag["evidence"][-1]
     assert (flag["kind"], last["claimed"], last["reference"]["class"]) == ("hidden", None, "truck")
     assert sum(witness["saw"] for witness in last["witnesses"]) >= 2
+    assert (round(last["heading"]), last["range"], last["fov"]) == (90, 80, 360)
     assert last["sum"] > first["sum"] and last["trust"] < 0.5
     assert "truck" in cluster.run("flags show", flag["id"]).stdout
 

@@ -68,5 +68,5 @@ def test_a_recording_is_bounded_by_region_make_size_and_time(trio, sent, tmp_pat
         return trio.run("record", "--out", tmp_path / "none.jsonl", "--seconds", 0.2, *options, check=False)
 
     assert record().returncode == 1
-    assert "no region or segment" in record("--region", "r99").stderr
+    assert "no region is named" in record("--region", "r99").stderr
     assert "no vehicle is enrolled with the make" in record("--make", "acne").stderr

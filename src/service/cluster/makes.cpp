@@ -5,6 +5,7 @@ namespace harborline::cluster {
 std::vector<MakeInUse> makes_in_use(const Cluster& cluster) {
   std::map<std::string, std::size_t> enrolled{{"", 0}};
   for (const auto& [make, name] : cluster.trial_makes) enrolled[name] = 0;
+  for (const auto& [make, model] : cluster.sensor_model.makes) enrolled[model.name] = 0;
   for (const auto& [vehicle, enrolment] : cluster.vehicles) ++enrolled[enrolment.make];
   const auto shown = [](const std::string& name) { return name.empty() ? kDefaultMakeName : name; };
   std::vector<MakeInUse> makes;

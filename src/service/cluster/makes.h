@@ -15,7 +15,7 @@ struct MakeInUse {
   bool on_trial = false;
 };
 
-// The default make, and each that is enrolled or on trial, by name.
+// The default make, and each that is enrolled, on trial or has a model, by name.
 std::vector<MakeInUse> makes_in_use(const Cluster& cluster);
 
 }  // namespace harborline::cluster

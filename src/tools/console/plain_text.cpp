@@ -128,11 +128,11 @@ std::string evidence_report(const Json& evidence) {
       {"s before", "it claimed", "witnesses saw", "seen by", "boxes near", "sum", "pair score", "trust"}};
   for (const Json& sample : evidence["evidence"]) rows.push_back(row_of_sample(sample));
   return head + '\n' + columns(std::move(rows)) +
-         "\nEach look that disagrees with the witnesses adds evidence, in nats, to the sum. A high sum puts "
-         "the\n"
-         "pair under watch, and it is flagged when its score, the mean of its Beta, falls to a half. \"Boxes "
-         "near\"\n"
-         "counts the traffic on or near the vehicle's line of sight.\n";
+         "\nEach look that disagrees with the witnesses adds evidence to the sum, which only screens. The "
+         "pair is\n"
+         "flagged when its score, the mean of its Beta, falls to a half. \"Boxes near\" counts the traffic "
+         "on or\n"
+         "near the vehicle's line of sight.\n";
 }
 
 std::string dossier_report(const Json& dossier) {

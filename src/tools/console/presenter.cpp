@@ -32,6 +32,13 @@ Json event_of(const FlagEvent& event) {
           {"reason", event.by.empty() ? explanation_of(event.hold) : Json(event.reason)}};
 }
 
+// The witnessed agreement that its last flag still needs. Null if it has none, or one that is held.
+Json time_to_work_off(const trust::Dossier& dossier) {
+  if (dossier.open_flags.empty() || dossier.stamp().held) return nullptr;
+  return std::round(trust::kWorkOffS -
+                    std::ranges::min(dossier.open_flags, {}, &trust::OpenFlag::agreed_s).agreed_s);
+}
+
 Json silent_regions(const Ledger& ledger) {
   Json names = Json::array();
   for (const RegionId region : ledger.silent) names.push_back(region_name(region));
@@ -156,10 +163,9 @@ Json Presenter::evidence(const LedgerFlag& entry, const FlagEvidence& clip) {
 }
 
 Json Presenter::pair(const trust::Pair& disagreement) const {
-  constexpr std::array kTiers{"screened", "second", "flagged"};
-  Json json{{"tier", kTiers.at(disagreement.serial != 0     ? 2
-                               : disagreement.second_tier() ? 1
-                                                            : 0)},
+  Json json{{"tier", disagreement.serial != 0     ? "flagged"
+                     : disagreement.second_tier() ? "second"
+                                                  : "screened"},
             {"kind", name_of(disagreement.kind())},
             {"class", name_of(disagreement.object)},
             {"sum", rounded(disagreement.sum, 100)},
@@ -186,6 +192,7 @@ Json Presenter::dossier(const HeldDossier& held) {
           {"down_weighted", stamp.down_weighted()},
           {"flags", stamp.flags},
           {"flags_raised", held.dossier.flags_raised},
+          {"work_off_in_s", time_to_work_off(held.dossier)},
           {"version", stamp.version},
           {"broad_mean", rounded(held.dossier.broad.mean())},
           {"slow_sum", rounded(held.dossier.slow_sum)},

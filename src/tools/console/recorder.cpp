@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/vouching.h"
 #include "base/error.h"
 #include "cluster/makes.h"
 #include "console/arrival_order.h"
@@ -16,12 +17,9 @@ constexpr Duration kWriteGap = 100ms;
 // not.
 constexpr std::uint64_t kMostWaitingBytes = std::uint64_t{1} << 30;
 
-RegionId region_named(const City& city, const std::string& name) {
-  for (std::size_t index = 0; index < city.region_count(); ++index) {
-    if (region_name(static_cast<RegionId>(index)) == name) return static_cast<RegionId>(index);
-  }
-  if (const auto segment = city.segment_named(name)) return city.segment(*segment).region;
-  throw Error("'{}' is no region or segment. `harborline status --json` lists them", name);
+RegionId region_for(const City& city, const std::string& name) {
+  const auto segment = city.segment_named(name);
+  return segment ? city.segment(*segment).region : admin::region_named(city, name);
 }
 
 MakeId make_named(cluster::Registry& registry, const std::string& name) {
@@ -103,7 +101,7 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   Desk desk(directory, 0s);
   desk.client().require_any_node();
   host::Subscribe wanted{.scenes = false, .reports = true};
-  for (const std::string& name : plan.regions) wanted.regions.push_back(region_named(desk.city(), name));
+  for (const std::string& name : plan.regions) wanted.regions.push_back(region_for(desk.city(), name));
   for (const std::string& name : plan.makes) wanted.makes.push_back(make_named(desk.registry(), name));
 
   OutputFile file(plan.out);

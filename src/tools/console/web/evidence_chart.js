@@ -8,17 +8,15 @@ const SERIES = [
     field: "sum",
     label: "Cumulative sum",
     tone: "caution",
-    meaning:
-      "Each look that disagrees with the witnesses adds evidence, in nats (right axis): more if honest sensors " +
-      "of this make rarely err so in such a view. A high sum only puts the pair under watch."
+    meaning: "Each look that disagrees with the witnesses adds evidence (right axis), and more if honest " +
+      "sensors of this make rarely err so in such a view. The sum only screens, and never flags."
   },
   {
     field: "pair_score",
     label: "Pair score",
     tone: "witness",
-    meaning:
-      "The mean of the watched pair's Beta. That evidence pulls it down, and at a half (the dashed line) the " +
-      "pair is flagged."
+    meaning: "The mean of the pair's Beta. It falls as the disagreement grows strong and long, or keeps " +
+      "coming back. At a half (the dashed line) the pair is flagged."
   },
   {
     field: "trust",

@@ -3,8 +3,8 @@
 import {colour, freshContext, html} from "./dom.js";
 import {ROAD_WIDTH_M, drawDisc, drawLabel, isRoad, offsetOf} from "./symbols.js";
 
-const BORDER_PX = 30;
-const LEAST_SPAN_M = 30;
+const BORDER_PX = 44;
+const LEAST_SPAN_M = 24;
 const SURROUNDINGS_M = 600;
 const LEAST_BOX_PX = 7;
 const LONGEST_SCALE_PX = 90;
@@ -17,10 +17,12 @@ const angleOf = (heading) => ((heading - 90) * Math.PI) / 180;
 
 function key(flag) {
   const entry = (tone, text) => html("span", {class: tone}, text);
-  const hasView = flag.evidence.some((sample) => sample.range !== null);
+  const {range, fov} = flag.evidence.at(-1);
+  const hasView = range !== null;
   return html("p", {class: "muted key"},
-    entry(
-      "suspect", hasView ? "▲ the vehicle, its field of view and its claim" : "● the vehicle and its claim"),
+    entry("suspect",
+      hasView ? `▲ the vehicle, its claim and its view (${fov}° to ${range} m)`
+              : "● the vehicle and its claim"),
     " ", entry("witness", "● witnesses"), " ", entry("good", "■ what they saw"), " ",
     hasView && entry("warning", "■ traffic near its line of sight"), html("br"),
     "A line is dotted from one that reported nothing there.",
@@ -33,6 +35,8 @@ export class EvidencePlan {
   element;
   #flag;
   #ground;
+  /** Clockwise, in degrees. The plan is turned so that the vehicle looks at the place from the left. */
+  #turn;
   #low;
   #high;
 
@@ -40,15 +44,17 @@ export class EvidencePlan {
   constructor(flag, city) {
     this.element = html("div", {}, this.#canvas, key(flag));
     this.#flag = flag;
-    const places = flag.evidence.flatMap((sample) => [sample.standpoint, sample.claimed, sample.reference,
-                                           ...sample.witnesses.map((witness) => witness.standpoint)]);
-    const offsets = places.filter(Boolean).map((place) => offsetOf(place, flag));
+    const [east, north] = offsetOf(flag.evidence.at(-1).standpoint, flag);
+    this.#turn = 90 - (Math.atan2(-east, -north) * 180) / Math.PI;
+    // Witnesses may be far off, and would leave no room to see what stood in the way.
+    const places = flag.evidence.flatMap((sample) => [sample.standpoint, sample.claimed, sample.reference]);
+    const offsets = places.filter(Boolean).map((place) => this.#offsetOf(place));
     this.#low = [0, 1].map((axis) => Math.min(...offsets.map((offset) => offset[axis])));
     this.#high = [0, 1].map((axis) => Math.max(...offsets.map((offset) => offset[axis])));
     this.#ground = city.features
                      .map((feature) => ({
                        kind: isRoad(feature) ? "road" : feature.geometry.type,
-                       points: outlineOf(feature).map(([lon, lat]) => offsetOf({lat, lon}, flag))
+                       points: outlineOf(feature).map(([lon, lat]) => this.#offsetOf({lat, lon}))
                      }))
                      .filter(({kind, points}) => kind === "road" ||
                          points.some((point) => Math.hypot(...point) < SURROUNDINGS_M));
@@ -63,19 +69,22 @@ export class EvidencePlan {
     const fromMiddle = (offset, axis) => (offset[axis] - (this.#low[axis] + this.#high[axis]) / 2) * scale;
     const pixel = (offset) =>
       ({x: size[0] / 2 + fromMiddle(offset, 0), y: size[1] / 2 - fromMiddle(offset, 1)});
-    const at = (place) => pixel(offsetOf(place, this.#flag));
+    const at = (place) => pixel(this.#offsetOf(place));
     const suspect = at(sample.standpoint);
+    const turned = (thing) =>
+      ({...thing, heading: thing.heading === null ? null : thing.heading + this.#turn});
+    const box = (thing, tone) => drawBox(context, at(thing), turned(thing), scale, tone);
     this.#drawGround(context, pixel, scale);
-    if (sample.range !== null) drawFieldOfView(context, suspect, sample, scale);
+    if (sample.range !== null) drawFieldOfView(context, suspect, turned(sample), scale);
 
     const target = at(sample.reference ?? sample.claimed ?? this.#flag);
-    for (const box of sample.occluders) drawBox(context, at(box), box, scale, "warning");
+    for (const occluder of sample.occluders) box(occluder, "warning");
     for (const {standpoint, saw} of sample.witnesses)
       drawSightLine(context, at(standpoint), target, saw, "witness");
     drawSightLine(
       context, suspect, sample.claimed ? at(sample.claimed) : target, sample.claimed !== null, "suspect");
-    if (sample.reference) drawBox(context, target, sample.reference, scale, "good");
-    if (sample.claimed) drawBox(context, at(sample.claimed), sample.claimed, scale, "suspect");
+    if (sample.reference) box(sample.reference, "good");
+    if (sample.claimed) box(sample.claimed, "suspect");
 
     const label = ({x, y}, name, tone) =>
       drawLabel(context, {x, y: y + (y > target.y ? 19 : -11)}, name, tone);
@@ -84,9 +93,18 @@ export class EvidencePlan {
       label(at(standpoint), vehicle, "witness");
     }
     if (sample.range === null) drawDisc(context, suspect, 4.5, {fill: "suspect", stroke: "ground"});
-    else drawArrow(context, suspect, sample.heading);
+    else drawArrow(context, suspect, turned(sample).heading, "suspect");
     label(suspect, this.#flag.vehicle, "suspect");
-    drawScale(context, size, scale);
+    drawScale(context, size[1], scale);
+    drawArrow(context, {x: size[0] - 18, y: 18}, this.#turn, "muted");
+    drawLabel(context, {x: size[0] - 38, y: 22}, "N", "muted");
+  }
+
+  /** Metres to the right of the flag, and up from it. */
+  #offsetOf(place) {
+    const [east, north] = offsetOf(place, this.#flag);
+    const [sin, cos] = [Math.sin, Math.cos].map((ratio) => ratio((this.#turn * Math.PI) / 180));
+    return [east * cos + north * sin, north * cos - east * sin];
   }
 
   #drawGround(context, pixel, scale) {
@@ -137,14 +155,14 @@ function drawBox(context, at, {length, width, heading}, scale, tone) {
   context.restore();
 }
 
-function drawArrow(context, at, heading) {
+function drawArrow(context, at, heading, tone) {
   context.save();
   context.translate(at.x, at.y);
   context.rotate(angleOf(heading));
   context.beginPath();
   for (const [x, y] of [[10, 0], [-6, 6], [-3, 0], [-6, -6]]) context.lineTo(x, y);
   context.closePath();
-  tint(context, "suspect", 1, 1);
+  tint(context, tone, 1, 1);
   context.restore();
 }
 
@@ -157,7 +175,7 @@ function drawSightLine(context, from, to, saw, tone) {
   context.setLineDash([]);
 }
 
-function drawScale(context, [width, height], scale) {
+function drawScale(context, height, scale) {
   const metres = [200, 100, 50, 20, 10, 5, 2].find((length) => length * scale <= LONGEST_SCALE_PX) ?? 1;
   const [left, right, bottom] = [10, 10 + metres * scale, height - 8];
   context.beginPath();
@@ -165,5 +183,4 @@ function drawScale(context, [width, height], scale) {
     context.lineTo(x, y);
   tint(context, "text", 0, 1);
   drawLabel(context, {x: (left + right) / 2, y: bottom - 5}, `${metres} m`, "text");
-  drawLabel(context, {x: width - 18, y: 16}, "N ↑", "muted");
 }

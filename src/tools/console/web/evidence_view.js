@@ -13,7 +13,7 @@ const forms = new Map();
 
 const receipt = ({event, by, t, reason}) => html("div", {class: "receipt"},
   html("h3", {}, `${STATES[event].label}${by ? ` by ${by}` : ""} at ${when(t)}`),
-  reason && html("p", {}, reason));
+  reason && html("p", {}, by ? reason : `${capitalised(reason)}.`));
 
 const standing = (flag) => html("p", {class: "muted"},
   flag.open && flag.held_because ? `Held because ${flag.held_because}. ` : "", STATES[flag.state].meaning);
@@ -54,6 +54,7 @@ export function evidenceView(id, {queue, map, reload}) {
   const place = html("span", {class: "grow muted"});
   const head = html("div", {class: "stack"});
   const clip = html("div", {class: "stack"}, html("p", {class: "muted"}, "Fetching the evidence…"));
+  const byRule = html("div", {class: "stack"});
   const remarks = html("div");
   let fetched = null;
   let fetchAt = 0;
@@ -83,7 +84,8 @@ export function evidenceView(id, {queue, map, reload}) {
     if (!flag) return;
     if (!isOnMap) map.showFlag(flag);
     isOnMap = true;
-    update(head, heading(flag), standing(flag), ...flag.history.map(receipt));
+    update(head, heading(flag), standing(flag), ...flag.history.filter(({by}) => by).map(receipt));
+    update(byRule, ...flag.history.filter(({by}) => !by).map(receipt));
     const {offer, remark} = offerOn(flag, [...queue.flags.values()]);
     update(remarks, ...(remark.length > 0 ? [html("p", {class: "muted"}, ...remark)] : []));
     form.offer(offer, state.overview.operator);
@@ -92,7 +94,7 @@ export function evidenceView(id, {queue, map, reload}) {
   return {
     element: html("div", {class: "view"},
       html("div", {class: "bar steps"}, backButton(listAddress), place, previous, next),
-      html("div", {class: "body"}, html("div", {class: "pad"}, head, clip)),
+      html("div", {class: "body"}, html("div", {class: "pad"}, head, clip, byRule)),
       html("div", {class: "foot"}, remarks, form.element)),
     refresh,
     leave: () => form.dismissOutcome(),

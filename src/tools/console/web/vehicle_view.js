@@ -9,18 +9,24 @@ const standingOf = (dossier) => (dossier.behind ? pill("No weight: its record wa
     : dossier.on_trial                          ? pill("On trial", "caution")
                                                 : pill("Trusted", "good"));
 
+const verdictOf = (pair) => (pair.tier === "flagged" ? "flagged" : `score ${pair.pair_score.toFixed(2)}`);
+
+function outlookOf({held, work_off_in_s: seconds}) {
+  if (held) return ", held for an operator";
+  return seconds === null ? "" : `, worked off by ${seconds} s more of witnessed agreement`;
+}
+
 const dossierFacts = (dossier) => facts([
   ["Trust", html("span", {class: "bar"}, dossier.trust.toFixed(2), standingOf(dossier))],
-  ["Open flags", `${dossier.flags}${dossier.held ? ", held for an operator" : ""}`],
+  ["Open flags", `${dossier.flags}${outlookOf(dossier)}`],
   ["Flags ever raised", dossier.flags_raised],
   ["Agreement overall", dossier.broad_mean.toFixed(2)],
   [
     "Disputed objects",
     dossier.pairs.length === 0
       ? "none"
-      : html("div", {},
-          ...dossier.pairs.map(
-            (pair) => html("div", {}, `${titleOf(pair)}, score ${pair.pair_score.toFixed(2)}`)))
+      : html(
+          "div", {}, ...dossier.pairs.map((pair) => html("div", {}, `${titleOf(pair)}, ${verdictOf(pair)}`)))
   ],
   [
     "Position",
