@@ -21,7 +21,6 @@
 /* verify: -DRESTARTS=2 -DCANDIDATES=3 */
 /* verify: -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=3 */
 /* verify: -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=3 -DWORKING=1 */
-/* verify: -DRESTARTS=1 -DWITNESSES=24 */
 /* verify: -DFIRST=15 -DRESTARTS=2 */
 /* verify: -DFIRST=15 -DRESTARTS=2 -DFAILURES=1 -DCANDIDATES=3 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
@@ -91,11 +90,8 @@
 #ifndef WORKING
 #define WORKING 0
 #endif
-#ifndef WITNESSES
-#define WITNESSES 0 /* Members that store only promises and versions. */
-#endif
 #ifndef CANDIDATES
-#define CANDIDATES 7 /* The nodes that may stand. The others differ from these only in name. */
+#define CANDIDATES 7 /* The nodes that may stand. Fewer make the search smaller. */
 #endif
 
 #if (FIRST | SECOND | THIRD) > 31
@@ -141,7 +137,6 @@ byte pending, unsynced;
 byte covered[NODES]; /* Recovering replicas whose lives began before the current commit. */
 byte admitted[NODES]; /* The same, once it is committed. */
 byte offered[NODES]; /* A candidate's newest working state: twice its version's rank, plus the mark. */
-byte needed[NODES]; /* The highest version that a witness has told of. */
 
 /* The adversary's budget, and the history that the claims are about. */
 byte restarts, blackouts, failures, power_cuts, bad_disks, backup_of, delayed_from, delayed_admits;
@@ -171,7 +166,7 @@ inline sync(node) {
 
 inline forget_votes(node) {
   heard[node] = 0; sure[node] = 0; blanks[node] = 0; unpledged[node] = 0; covered[node] = 0;
-  offered[node] = 0; needed[node] = 0; REMOVE(pending, node)
+  offered[node] = 0; REMOVE(pending, node)
 }
 
 /* A candidate keeps the state that it has adopted only if it wins. */
@@ -240,7 +235,6 @@ inline try_commit() {
 #ifndef NO_LEADER_SYNC
   met = met && !HAS(unsynced, n);
 #endif
-  met = met && size[heard[n] & ~WITNESSES] >= 2;
   if
   :: met && HAS(pending, n) ->
     printf("%d commits %d.%d.%d\n", n, memory[n].epoch, memory[n].sequence, memory[n].round);
@@ -327,8 +321,7 @@ inline accept(state, admits) {
   revoke_promises(p);
   if
   :: IS_NEWER(state) ->
-    copy_state(memory[p], state); RAISE(memory[p].promise, state.epoch);
-    WHEN(HAS(WITNESSES, p), memory[p].marked = 0)
+    copy_state(memory[p], state); RAISE(memory[p].promise, state.epoch)
   :: else
   fi;
   WHEN(admits, recover(p));
@@ -401,10 +394,9 @@ inline prepare() {
     fi;
     count(p); offer_working_state(p);
 #ifndef NO_ADOPTION
-    WHEN(HAS(WITNESSES, p), RAISE(needed[n], VERSION(memory[p]) % 256));
-    WHEN(!HAS(WITNESSES, p) && VERSION(memory[p]) > VERSION(memory[n]), copy_state(memory[n], memory[p]));
+    WHEN(VERSION(memory[p]) > VERSION(memory[n]), copy_state(memory[n], memory[p]));
 #endif
-    test_quorum(); WHEN(met && VERSION(memory[n]) % 256 >= needed[n], win())
+    test_quorum(); WHEN(met, win())
   :: else
   fi
 }

@@ -96,6 +96,38 @@ TEST(Recovery, TwoOldDisksAndAnAbsentNodeRaiseAnAlarmUntilAnOperatorVouches) {
   }
 }
 
+TEST(Recovery, APromiseIsNotCountedOnceItsDiskIsRolledBack) {
+  Rig rig(5);
+  const auto old_disk = rig.disk(2);
+  for (const int node : {0, 4}) rig.kill(node);
+  rig.run_until([&] { return rig.status(1).role == Role::kCandidate; }, 1s);
+  const std::uint64_t sequence = rig.status(1).sequence;
+  rig.block(1, 3);
+  rig.run(20ms);
+  ASSERT_EQ(rig.status(1).waiting_on, (std::vector{NodeId{0}, NodeId{3}, NodeId{4}}));
+  rig.kill(2);
+  rig.disk(2) = old_disk;
+  rig.start(2);
+  rig.heal();
+  rig.run(1s);
+  EXPECT_EQ(rig.status(1).sequence, sequence);
+}
+
+TEST(Recovery, ADeposedLeaderAdmitsNobody) {
+  Rig rig(5);
+  for (const int near : {0, 1}) {
+    for (const int far : {2, 3, 4}) {
+      rig.block(near, far);
+      rig.block(far, near);
+    }
+  }
+  rig.run_until_led_by(2);
+  rig.kill(1);
+  rig.start(1);
+  rig.run(1s);
+  EXPECT_EQ(rig.status(1).role, Role::kRecovering);
+}
+
 TEST(Recovery, OneAndTwoNodesRestart) {
   for (const int nodes : {1, 2}) {
     Rig rig(nodes);
