@@ -132,10 +132,11 @@ bool Replica::needs_election(const Leading& leading) const {
 // A follower has one request at a time, so a slow one gets the newest values and skips the rest.
 void Replica::replicate(Leading& leading) {
   rank_peers(leading);
+  const bool is_overdue = leading.pending && context_.now - leading.pending->started >= kLate;
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
     const bool wanted = peer.fitness != Fitness::kFailedDisk &&
-                        (peer.may_be_active || peer.awaits_admission() || is_successor);
+                        (peer.may_be_active || is_overdue || peer.awaits_admission() || is_successor);
     const bool is_due = is_behind(peer, leading) && (wanted || context_.now >= peer.refresh_at);
     if (peer.asked_at ? context_.now >= peer.remind_at : is_due) ask(leading, peer);
   }

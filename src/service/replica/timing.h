@@ -15,10 +15,10 @@ inline constexpr Duration kIdle = 130ms;
 inline constexpr Duration kPulse = 1s;
 // A standby is brought up to date this often. Shorter costs more syncs, and longer a larger patch in a fault.
 inline constexpr Duration kStandbyInterval = 3s;
-// A follower that takes this long to answer is late, and a standby is asked too. Shorter hides a fault
-// sooner, and costs more syncs on a slow network.
-inline constexpr Duration kLate = 30ms;
-// The standby then stays active for this long.
+// A follower that takes this long to answer is late, and the standbys are asked too. It must exceed the three
+// beats of sleeping nodes that an answer takes, and leave a standby as long before the commit stalls.
+inline constexpr Duration kLate = 55ms;
+// A standby then stays active for this long.
 inline constexpr Duration kLateMemory = 1s;
 // A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
 // sooner, and depose more leaders that were only waiting for a processor.
