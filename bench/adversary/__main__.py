@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .harms import LIMITS
 from .product import Product
-from .recipe import Recipe
+from .recipe import Recipe, read_recipes
 from .search import Search
 from .trial import play
 
@@ -34,7 +34,8 @@ def pool_of(jobs: int) -> Executor:
 
 def search(product: Product, pool: Executor, options: argparse.Namespace) -> int:
     findings = 0
-    for kind, outcome in Search(product, options.seed, pool).run(options.trials):
+    earlier = [] if options.afresh else read_recipes(QUICK_SET)
+    for kind, outcome in Search(product, options.seed, pool, earlier).run(options.trials):
         findings += 1
         print(f"{outcome.recipe}  # {outcome.describe(kind)}", flush=True)
     print(f"{findings} distinct breaches in {options.trials} trials", file=sys.stderr)
@@ -42,8 +43,7 @@ def search(product: Product, pool: Executor, options: argparse.Namespace) -> int
 
 
 def check(product: Product, pool: Executor, options: argparse.Namespace) -> int:
-    texts = (line.partition("#")[0] for line in options.file.read_text().splitlines())
-    recipes = [Recipe.parse(text) for text in texts if text.strip()]
+    recipes = read_recipes(options.file)
     breaches = 0
     for outcome in pool.map(functools.partial(play, product), recipes):
         if outcome.breaches():
@@ -76,6 +76,7 @@ def main() -> int:
     searching = commands.add_parser("search", parents=[common], help="print each distinct breach as a recipe")
     searching.add_argument("--seed", type=int, default=1, help="of the layouts and of the search")
     searching.add_argument("--trials", type=int, default=2000)
+    searching.add_argument("--afresh", action="store_true", help="take no hints from the quick set")
     searching.set_defaults(command=search)
     checking = commands.add_parser("check", parents=[common], help="play a file of recipes")
     checking.add_argument("file", type=Path, nargs="?", default=QUICK_SET, help="the quick set, if none")

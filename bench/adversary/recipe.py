@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Iterator
 
 from .moves import MOVES, TIMING, Turn, Value
@@ -10,7 +11,7 @@ from .world import ADVERSARY, ATTACK_AT, END, SETTINGS, World, world_of
 
 MOST_STEPS = 5
 # The moves that the others most often serve are drawn this many times as often.
-WEIGHTS = {"hide": 4, "invent": 5, "shift": 2, "rate": 2}
+WEIGHTS = {"hide": 4, "invent": 5, "shift": 3, "rate": 2, "truth_first": 2, "misdate": 2, "relocate": 2}
 INVENTING = ("invent", "screen", "duplicate", "flood")
 
 
@@ -47,7 +48,9 @@ class Step:
     def drawn(draw: random.Random, beside: tuple["Step", ...]) -> "Step":
         """It often copies another's target or timing, since moves do most when they work together."""
         [name] = draw.choices(list(MOVES), [WEIGHTS.get(name, 1) for name in MOVES])
-        options = {key: draw.choice(menu) for key, menu in MOVES[name].menus.items()}
+        is_invented = any(other.move in INVENTING for other in beside)
+        options = {key: draw.choice([value for value in menu if value != "invented" or is_invented])
+                   for key, menu in MOVES[name].menus.items()}
         if beside:
             other = draw.choice(beside)
             shared = MOVES[other.move].plainest | dict(other.options)
@@ -129,3 +132,8 @@ class Recipe:
             reports += ([turn.before] if turn.before else []) + [turn.report] * turn.copies
             time += turn.wait
         return reports
+
+
+def read_recipes(path: Path) -> list[Recipe]:
+    texts = (line.partition("#")[0] for line in path.read_text().splitlines())
+    return [Recipe.parse(text) for text in texts if text.strip()]

@@ -3,6 +3,7 @@
 import functools
 import random
 from concurrent.futures import Executor
+from dataclasses import replace
 from typing import Iterator
 
 from .harms import LIMITS
@@ -21,8 +22,10 @@ def moves_of(outcome: Outcome) -> frozenset[str]:
 
 
 class Search:
-    def __init__(self, product: Product, seed: int, pool: Executor) -> None:
+    def __init__(self, product: Product, seed: int, pool: Executor, earlier: list[Recipe]) -> None:
+        """It also tries variations of the earlier breaches, which a narrow fix would leave open."""
         self._product, self._seed, self._pool = product, seed, pool
+        self._earlier = [replace(recipe, layout=seed) for recipe in earlier]
         self._draw = random.Random(seed)
         self._parents: dict[str, list[Outcome]] = {kind: [] for kind in STEERING}
         self._found: dict[str, list[frozenset[str]]] = {kind: [] for kind in LIMITS}
@@ -46,6 +49,8 @@ class Search:
         return not any(moves <= moves_of(outcome) for moves in self._found[kind])
 
     def _next_recipe(self) -> Recipe:
+        if self._earlier and self._draw.random() < 0.25:
+            return self._draw.choice(self._earlier).mutated(self._draw).mutated(self._draw)
         parents = self._parents[self._draw.choice(STEERING)]
         if not parents or self._draw.random() < 0.4:
             return Recipe.drawn(self._draw, self._seed)
