@@ -135,10 +135,32 @@ void stranding(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(world.now() + world.between(1s, 3s));
 }
 
-enum class Story : std::uint8_t { kStorm, kAmbush, kHandoffs, kHunt, kParking, kStranding, kOutage, kLoss };
-constexpr std::array<std::string_view, 8> kStoryNames{"storm",   "ambush",    "handoffs", "hunt",
-                                                      "parking", "stranding", "outage",   "loss"};
-constexpr std::array<int, kStoryNames.size()> kStoryPercent{60, 15, 2, 5, 10, 5, 2, 1};
+// Every vehicle is silent until every dossier is parked and every region asleep. Faults strike as they
+// return.
+void night(Testbed& testbed, Nemesis& nemesis) {
+  World& world = testbed.world;
+  world.run_for(world.between(500ms, 3s));
+  const Duration quiet = region::kParkAfter + world.between(4s, 6s);
+  for (Vehicle& vehicle : testbed.vehicles) vehicle.fall_silent(quiet + world.between(Duration{}, 300ms));
+  const Duration dawn = world.now() + quiet;
+  world.run_for(quiet - world.between(Duration{}, 2500ms));
+  nemesis.rage(dawn + world.between(300ms, 2s));
+}
+
+enum class Story : std::uint8_t {
+  kStorm,
+  kAmbush,
+  kHandoffs,
+  kHunt,
+  kParking,
+  kStranding,
+  kOutage,
+  kLoss,
+  kNight
+};
+constexpr std::array<std::string_view, 9> kStoryNames{"storm",     "ambush", "handoffs", "hunt", "parking",
+                                                      "stranding", "outage", "loss",     "night"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{56, 15, 2, 5, 10, 5, 2, 1, 4};
 
 Story draw_story(World& world) {
   std::size_t story = 0;
@@ -171,6 +193,8 @@ void play(World& world, const Town& town) {
     nemesis.silence(region::kParkAfter + world.between(-200ms, 2s));
     world.run_for(region::kParkAfter - world.between(Duration{}, 300ms));
     nemesis.rage(world.now() + world.between(1s, 4s));
+  } else if (story == Story::kNight) {
+    night(testbed, nemesis);
   } else if (story == Story::kStranding) {
     stranding(testbed, nemesis);
   } else if (story <= Story::kHunt) {

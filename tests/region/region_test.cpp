@@ -752,6 +752,29 @@ TEST_F(RegionTest, AnOperatorClearsOnlyTheFlagsThatTheyHaveSeen) {
   EXPECT_EQ(west.region->archive().events().at(0).by, "ada");
 }
 
+TEST_F(RegionTest, AnIdleRegionSleepsAndItsFirstAnswerIsNotDegraded) {
+  gather(-250, 1s);
+  wait(16s);
+  for (int second = 0; second < 5; ++second, wait(1s)) {
+    for (Site& site : sites) {
+      ASSERT_EQ(site.region->commit_due(), Instant::max());
+      site.region->confirm(now.mono);
+    }
+  }
+  west.answers.clear();
+  send(0, "v", report_at({-250, 0}));
+  wait(15ms);
+  EXPECT_FALSE(west.answers.at(0).second.degraded);
+}
+
+TEST_F(RegionTest, ASleepingLeaderThatHasLostItsMajorityAnswersDegraded) {
+  wait(5s);
+  west.stalled = true;
+  send(0, "v", report_at({-250, 0}));
+  wait(50ms);
+  EXPECT_TRUE(west.answers.at(0).second.degraded && west.answers.at(0).second.truncated);
+}
+
 TEST_F(RegionTest, AnIdleRegionWritesNothing) {
   gather(-250, 1s);
   wait(15s);

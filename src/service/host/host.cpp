@@ -228,7 +228,7 @@ void Host::sweep(Now now) {
   for (const auto& [id, leadership] : leaderships_) {
     leadership->send_bulletin(clock_.attested(now));
     const region::Region& region = leadership->region();
-    counters.regions_degraded += region.trusted(now.mono) ? 0 : 1;
+    counters.regions_degraded += region.has_majority(now.mono) ? 0 : 1;
     counters.dossiers_held += region.holdings().all().size();
     counters.second_tier_pairs += region.load().second_tier;
   }

@@ -67,7 +67,7 @@ void Host::report_status(const Asker& asker, Now now) {
   vitals_.describe(status, now.mono);
   status.rollbacks = rollbacks(now.wall);
   for (const auto& [region, leadership] : leaderships_) {
-    if (leadership->region().trusted(now.mono)) status.serving.push_back(region);
+    if (leadership->region().has_majority(now.mono)) status.serving.push_back(region);
   }
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
@@ -86,7 +86,7 @@ void Host::report_flags(const Asker& asker, Instant now) {
         reply.regions.emplace_back(RegionFlags{region,
                                                {archive.flags().begin(), archive.flags().end()},
                                                {archive.events().begin(), archive.events().end()}});
-    flags.in_doubt = !leadership->region().trusted(now);
+    flags.in_doubt = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
          item != state.end() && item->first.table == Table::kVouch; ++item) {

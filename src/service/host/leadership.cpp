@@ -49,15 +49,24 @@ bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) co
          !services_.router.has_stopped(follower.node);
 }
 
+// Returns when a member that is being asked now would count as silent.
+Instant Leadership::watch_members(Instant now) {
+  bool absent = false;
+  Instant next = Instant::max();
+  for (const replica::Peer& peer : services_.registers.all_peers(id_)) {
+    absent |= may_answer_alone(peer, now);
+    if (peer.asked_at && now - *peer.asked_at < kOutOfTouch)
+      next = std::min(next, *peer.asked_at + kOutOfTouch);
+  }
+  if (std::exchange(member_was_absent_, absent) || absent) region_.note_rival(now);
+  return next;
+}
+
 void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
-  const auto followers = services_.registers.peers(id_);
-  const bool absent = std::ranges::any_of(services_.registers.all_peers(id_), [&](const replica::Peer& peer) {
-    return may_answer_alone(peer, now.mono);
-  });
-  if (std::exchange(member_was_absent_, absent) || absent) region_.note_rival(now.mono);
-  lender_.overtake_the_silent(followers, !region_.trusted(now.mono), now.mono);
+  watch_members(now.mono);
+  lender_.overtake_the_silent(services_.registers.peers(id_), !region_.has_majority(now.mono), now.mono);
   follow_lender();
   region_.committed(now);
   answerer_.arrange(region_, now.mono);
@@ -66,6 +75,10 @@ void Leadership::follow_register(Now now) {
 
 Instant Leadership::work(Now now) {
   replica::Registers& registers = services_.registers;
+  if (region_.asleep()) {
+    region_.confirm(registers.last_commit_started(id_));
+    return std::min(watch_members(now.mono), region_.work(now));
+  }
   const Instant next = region_.work(now);
   if (region_.needs_new_block()) {
     lender_.take_next_block();

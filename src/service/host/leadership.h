@@ -40,6 +40,7 @@ class Leadership : private region::Outlet {
   void settle(region::Finding finding) override;
 
   bool may_answer_alone(const replica::Peer& follower, Instant now) const;
+  Instant watch_members(Instant now);
   void follow_lender();
 
   Services services_;

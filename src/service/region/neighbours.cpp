@@ -115,6 +115,11 @@ bool Neighbours::complete(Instant now) const {
   });
 }
 
+bool Neighbours::any_listens(Instant now) const {
+  return std::ranges::any_of(neighbours_,
+                             [now](const auto& entry) { return now < entry.second.listens_until; });
+}
+
 Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now) {
   const Instant due = anything_queued_ ? next_flush_ : next_pulse_;
   if (now.mono < due) return due;

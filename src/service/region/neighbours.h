@@ -29,6 +29,7 @@ class Neighbours {
 
   void listen(bool listening);
   bool complete(Instant now) const;
+  bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be. `own` is of this region's vehicles.
   Instant flush(const Completeness& own, Instant commit_sent, Now now);

@@ -67,6 +67,23 @@ void Region::note_rival(Instant now) {
 
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
 
+bool Region::has_majority(Instant now) const {
+  const bool resting = asleep_ || now < waking_until_;
+  return trusted(now) || (resting && now - std::max(commit_sent_, confirmed_) < kSleepingLease);
+}
+
+bool Region::may_sleep(Instant now) const {
+  return setup_.durable && is_idle(proposal_.sent) && holdings_.all().empty() && custody_.idle() &&
+         !unsynced_since_ && !custody_.has_changes() && !custody_.awaits_sync() && !sync_now_ &&
+         !neighbours_.any_listens(now) && trusted(now);
+}
+
+void Region::wake(Instant now) {
+  if (!std::exchange(asleep_, false)) return;
+  waking_until_ = now + kWakeWithin;
+  commit_early_ = true;
+}
+
 bool Region::is_down_weighted(VehicleId vehicle) const {
   const auto stamp = stamps_.highest(vehicle);
   return stamp && stamp->down_weighted();
@@ -80,6 +97,7 @@ std::size_t Region::dossiers_behind() const {
 Departure Region::receive(RegionId from, ByteView message, Now now) {
   auto envelope = schema::parse<pb::Envelope>(message);
   if (!envelope || raw(from) >= setup_.city.region_count()) return {};
+  wake(now.mono);
   const Departure departure = post_.read(from, envelope->postmark(), now);
   if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
@@ -95,7 +113,8 @@ Instant Region::work(Now now) {
   Instant next = Instant::max();
   neighbours_.listen(!is_idle(now.mono) && setup_.durable);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
-  if (!trusted(now.mono)) note_rival(now.mono);
+  if (!has_majority(now.mono)) note_rival(now.mono);
+  if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   if (std::exchange(has_shed_, false)) own_reports_.note_gap(now.mono);
   own_reports_.advance_to(std::min(now.mono, commit_sent_ + kAttestFor));
   if (!is_idle(now.mono)) {
@@ -136,6 +155,7 @@ void Region::publish_load(Now now) {
 }
 
 Instant Region::commit_due() const {
+  if (asleep_) return Instant::max();
   const Instant round_ends = next_beat(proposal_.sent, kRound, setup_.round_phase);
   return commit_early_ || sync_now_
              ? std::min(round_ends, next_beat(proposal_.sent + kEarlyCommitGap - kFrameGap, kFrameGap))
@@ -209,7 +229,11 @@ void Region::committed(Now now) {
     engine_.committed();
     for (const auto& [vehicle, stamp] : stamps_.committed()) engine_.restamp(vehicle, stamp);
   }
-  if (!proposal_.syncs) return;
+  if (proposal_.syncs) use_record(now);
+  asleep_ = may_sleep(now.mono);
+}
+
+void Region::use_record(Now now) {
   holdings_.synced();
   for (const Record& record : archive_.synced()) {
     counters_.flags += std::holds_alternative<FlagRecord>(record) ? 1 : 0;

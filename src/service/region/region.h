@@ -65,6 +65,12 @@ class Region {
 
   // Whether a majority has confirmed this leader recently enough for it to give weight.
   bool trusted(Instant now) const;
+  // With no vehicles, dossiers or listeners, a region makes no commits until something comes.
+  bool asleep() const { return asleep_; }
+  // While it is asleep, a majority confirmed this leader by a write that was sent then.
+  void confirm(Instant sent) { confirmed_ = sent; }
+  // Whether it is trusted or, if asleep, as sure of its majority as it need be.
+  bool has_majority(Instant now) const;
   bool is_down_weighted(VehicleId vehicle) const;
   // When the segment's frame was cut, if that was here and lately.
   std::optional<Instant> cut_at(SegmentId segment, FrameNumber frame) const {
@@ -125,6 +131,8 @@ class Region {
   // region.cpp
   void restore(const State& committed, Now now);
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
+  bool may_sleep(Instant now) const;
+  void wake(Instant now);
   void end_round(Now now);
   bool should_sync(Instant last_round, Instant now);
   bool checkpoint_due(Instant now) const {
@@ -132,6 +140,7 @@ class Region {
   }
   void save_record(Changes& changes, Now now);
   void save_round(Changes& changes, Now now);
+  void use_record(Now now);
 
   Setup setup_;
   Outlet& outlet_;
@@ -150,6 +159,9 @@ class Region {
   bool lacks_commits_ = false;  // So none of the dossiers that this leader found can be believed.
   Instant commit_sent_;         // Of the latest commit that a majority holds.
   Proposal proposal_;           // The latest commit begun.
+  bool asleep_ = false;
+  Instant confirmed_{-1h};
+  Instant waking_until_;  // Or until a commit.
   bool commit_early_ = false;
   bool sync_now_ = false;
   Instant next_sync_beat_;

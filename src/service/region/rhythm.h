@@ -51,6 +51,12 @@ inline constexpr Duration kIncompleteFor = kRound + kDeadline;
 inline constexpr Duration kJustHeard = 300ms;
 // A region with no input for this long has nothing left to show or to save.
 inline constexpr Duration kIdleAfter = 3s;
+// A sleeping region makes no commits, and its replicas confirm its leader once a second. After this long
+// without, it takes its majority for lost. It gives no weight on the strength of this.
+inline constexpr Duration kSleepingLease = 1400ms;
+// A region that wakes holds its frames for up to this long, so that its first commit can keep them from being
+// degraded.
+inline constexpr Duration kWakeWithin = 40ms;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each
 // round.
 inline constexpr Duration kParkAfter = 10s;
