@@ -155,6 +155,15 @@ TEST_F(CrowdedRegion, VehiclesThatAppearTogetherHaveFrontsBeforeTheirDossiersCom
   EXPECT_GE(second.datagrams[kFront] + second.datagrams[kOtherFront], 10 * kCars);
 }
 
+TEST_F(CrowdedRegion, ALeaderThatIsPastItsLimitStillAnswersItsFollowers) {
+  gather(300);
+  road_.costs.report = 500us;
+  road_.world.run_for(3s);
+  EXPECT_TRUE(node(kLeader).host().registers().leading(RegionId{kRegion}));
+  EXPECT_EQ(node(kHeir).host().counters().takeovers, 1) << "of its own region";
+  EXPECT_GT(next_second().fresh, 1500);
+}
+
 TEST_F(CrowdedRegion, ItIsServedAgainSoonAfterBothFrontsDie) {
   gather();
   node(kFront).alive = node(kOtherFront).alive = false;

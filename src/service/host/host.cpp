@@ -116,6 +116,12 @@ Instant Host::work(Now now) {
   follow_registers(now);
   if (now.mono >= next_sweep_) sweep(now);
   serve_queue(now);
+  // Frames wait a little for the rest of a beat's reports, which would otherwise miss them.
+  if (!queue_.empty() && now.mono < frames_wait_until_.value_or(Instant::max())) {
+    if (!frames_wait_until_) frames_wait_until_ = now.mono + region::kFrameGap / 2;
+    return now.mono;
+  }
+  frames_wait_until_.reset();
 
   Instant next = std::min(stand_ins_.work(now), next_sweep_);
   for (const auto& [region, leadership] : leaderships_) {

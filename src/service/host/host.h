@@ -112,6 +112,7 @@ class Host : private replica::Environment {
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::uint64_t sweeps_ = 0;
   Instant next_sweep_;
+  std::optional<Instant> frames_wait_until_;
 };
 
 }  // namespace harborline::host

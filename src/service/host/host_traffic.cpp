@@ -8,8 +8,8 @@ namespace {
 
 // A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
 constexpr std::uint8_t kMostRelays = 5;
-// Reports served in one turn by a lane that is behind. More spend less on turns, and keep frames and
-// followers waiting.
+// Reports served in one turn. More spend less on turns, and keep followers' probes waiting. It bounds those
+// that look new too, since nothing says how long a report lay in a link.
 constexpr int kSlice = 32;
 
 RegionId region_hint(ByteView datagram) {
@@ -92,12 +92,12 @@ void Host::enqueue(PendingReport report) {
 }
 
 void Host::serve_queue(Now now) {
-  for (int overdue = 0; overdue < kSlice && !queue_.empty();) {
+  for (int served = 0; served < kSlice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
       refuse(report.region, *dropped);
     } else {
-      overdue += now.mono - report.caller.arrived > ReportQueue::kBehindAfter ? 1 : 0;
+      ++served;
       serve_or_relay(std::move(report), now);
     }
   }

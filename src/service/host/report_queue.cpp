@@ -1,8 +1,12 @@
 #include "host/report_queue.h"
 
+#include "region/rhythm.h"
+
 namespace harborline::host {
 namespace {
 
+// A report that has waited this long shows that the lane is behind, and not only busy.
+constexpr Duration kBehindAfter = 2 * region::kFrameGap;
 // Leaves a report time to be fused, and its answer to travel.
 constexpr Duration kLongestWait = kDeadline - 20ms;
 // A lane is overloaded once no report has waited less than kShortWait for this long.

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "host/peer_messages.h"
-#include "region/rhythm.h"
 
 namespace harborline::host {
 
@@ -17,9 +16,6 @@ class ReportQueue {
     PendingReport report;
     std::optional<Refusal> dropped;  // Why it is not worth an answer.
   };
-
-  // A report that has waited this long shows that the lane is behind, and not only busy.
-  static constexpr Duration kBehindAfter = 2 * region::kFrameGap;
 
   // False if there is no room.
   bool add(PendingReport report);
