@@ -1,5 +1,6 @@
 """The runbook's path for a new fleet: enrol on trial, record, diagnose, calibrate, publish, admit."""
 
+import csv
 import importlib
 import json
 import time
@@ -39,14 +40,15 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     trio.run("publish", "--sensor-model", model)
     assert json.loads(trio.run("admit", "--make", "ACME", "--json").stdout)["makes"] == []
     trio.settle()
-    [acme] = [make for make in trio.status()["makes"] if make["make"] == "Acme"]
-    assert (acme["model"], acme["vehicles"]) == ("Acme", 6)
+    [acme] = [make for make in trio.status()["makes"] if make["make"] == "acme"]
+    assert (acme["model"], acme["vehicles"]) == ("acme", 6)
 
     log = convoy.drive_honestly(trio, seconds=3).finish()
     assert "verified" in statuses(log)
     assert convoy.flagged_in(log) == LIARS
-    audit = trio.run("audit").stdout
-    assert [audit.count(f",{act},") for act in ("trial", "enrol", "publish", "admit")] == [1, 6, 1, 1]
+    acts = [row["type"] for row in csv.DictReader(trio.run("audit").stdout.splitlines())]
+    signed = [act for act in acts if act not in ("flag", "hold")]
+    assert signed == ["trial", *["enrol"] * 6, "publish", "admit"]
 
 
 def test_a_group_on_trial_loses_its_weight_while_it_drives(trio, tmp_path):
@@ -77,7 +79,9 @@ def test_a_vehicle_is_told_of_its_own_held_flag_and_of_nothing_less(trio, tmp_pa
     def held_flags():
         return json.loads(trio.run("flags list", "--held", "--json").stdout)["flags"]
 
-    convoy.catch_liars(trio)
+    # The drive outlasts the lies, since an episode that is cut short is held.
+    log = trio.drive(convoy.write_reports(tmp_path / "sent.jsonl", (1, 12)), tmp_path / "log.jsonl").finish()
+    assert {flag["vehicle"] for flag in log["flag"]} == LIARS
     assert held_flags() == [] and not told("hider")
     trio.run("flags hold", "--vehicle", "hider", "--reason", "seen on camera")
     [flag] = eventually(held_flags)
