@@ -21,8 +21,9 @@ std::optional<Exposure> expose(const std::vector<Box>& boxes) {
   Shadows shadows;
   shadows.stand(1.6F);
   for (const Box& box : boxes) shadows.add(box);
+  shadows.project();
   Exposure exposure;
-  return shadows.expose(0, exposure) ? std::optional(exposure) : std::nullopt;
+  return shadows.expose(0, {}, exposure) ? std::optional(exposure) : std::nullopt;
 }
 
 TEST(Shadows, ATruckHidesACarAndIsNotHiddenByWhatIsBehindIt) {
@@ -54,8 +55,9 @@ TEST(Shadows, AWallHidesByItsHeight) {
     shadows.stand(1.6F);
     shadows.add(box_at({-30, 0}, kCar));
     shadows.add_wall({-10, -40}, {-10, 40}, height_m);
+    shadows.project();
     Exposure exposure;
-    EXPECT_EQ(shadows.expose(0, exposure) && exposure.shares[kFlat] == 1, shows) << height_m;
+    EXPECT_EQ(shadows.expose(0, {}, exposure) && exposure.shares[kFlat] == 1, shows) << height_m;
   }
 }
 
@@ -98,7 +100,8 @@ Reach reach_with(float fov_deg, std::optional<Vec2> ahead, const std::vector<flo
   std::vector<Listed> listed;
   listed.reserve(headings_deg.size());
   for (const float heading_deg : headings_deg) listed.push_back({direction_of(heading_deg) * 40, 1, true});
-  return reach_of({.range_m = 20, .fov_deg = fov_deg}, {}, ahead, listed);
+  Precedent precedent;
+  return reach_of({.range_m = 20, .fov_deg = fov_deg}, {}, ahead, listed, 0.1F, precedent);
 }
 
 TEST(Reach, ANarrowedClaimExcusesNothingThatTheVehicleSeesPast) {

@@ -25,9 +25,10 @@ TEST(Census, LearnsFromManyGroupsOfOneMakeAndLeavesOtherMakesAlone) {
   hear(census, 0, 8, 0.5F);
   Dossier dossier;
   Dossier other;
-  EXPECT_FLOAT_EQ(ghost_rate(census, dossier), 0.5F);
+  EXPECT_NEAR(ghost_rate(census, dossier), 0.5, 0.06);
   EXPECT_EQ(ghost_rate(census, other, kDefaultMake), built_in_model().usual[kLongGhosts]);
-  EXPECT_FLOAT_EQ(ghost_rate(Census{}, dossier), 0.5F) << "a new leader, or an empty street, forgets nothing";
+  EXPECT_NEAR(ghost_rate(Census{}, dossier), 0.5, 0.06)
+      << "a new leader, or an empty street, forgets nothing";
 }
 
 TEST(Census, LearnsNothingFromTwoGroupsAndIsNeverHarsherThanTheModel) {

@@ -22,12 +22,21 @@ struct Tree {
 using Forest = std::vector<Tree>;
 
 inline float odds_of_seeing_nats(const Forest& forest, const View& view) {
+  // Several walks at once, since each step of one waits for the last.
+  constexpr std::size_t kAtOnce = 8;
+  const auto step = [&](const Tree& tree, std::size_t node) {
+    return 2 * node + 1 + (view[tree.features[node]] >= tree.thresholds[node] ? 1 : 0);
+  };
   float nats = 0;
-  for (const Tree& tree : forest) {
-    std::size_t node = 0;
-    for (int level = 0; level < Tree::kDepth; ++level)
-      node = 2 * node + 1 + (view[tree.features[node]] >= tree.thresholds[node] ? 1 : 0);
-    nats += tree.leaves[node - Tree::kSplits];
+  for (std::size_t first = 0; first < forest.size(); first += kAtOnce) {
+    const Tree* trees = &forest[first];
+    const std::size_t count = std::min(kAtOnce, forest.size() - first);
+    std::array<std::size_t, kAtOnce> nodes{};
+    for (int level = 0; level < Tree::kDepth; ++level) {
+      for (std::size_t tree = 0; tree < kAtOnce; ++tree)
+        nodes[tree] = step(trees[tree < count ? tree : 0], nodes[tree]);
+    }
+    for (std::size_t tree = 0; tree < count; ++tree) nats += trees[tree].leaves[nodes[tree] - Tree::kSplits];
   }
   return nats;
 }

@@ -11,6 +11,11 @@ constexpr float kSeenPastDeg = 8;
 // straight behind it.
 constexpr float kBehindDeg = 125;
 
+// Of a precedent. Faster follows fog sooner, and lets a liar shed its range.
+constexpr float kFadeMps = 2;
+constexpr float kFadePerS = 0.1F;
+constexpr float kFullListShare = 0.5F;
+
 struct SecondGreatest {
   float first = 0;
   float second = 0;
@@ -50,7 +55,7 @@ float Reach::inside_deg(Vec2 offset) const {
 }
 
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
-               std::span<const Listed> listed) {
+               std::span<const Listed> listed, float step_s, Precedent& precedent) {
   Reach reach{.ahead = bearing_of(ahead.value_or(Vec2{})),
               .half_fov_deg = std::max(report.fov_deg, profile.min_fov_deg) / 2};
   SecondGreatest farthest;
@@ -66,6 +71,13 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   }
   reach.range_m = std::max({report.range_m, profile.min_range_m, std::sqrt(confirmed.second)});
   reach.listed_m = std::max(std::sqrt(farthest.second), profile.min_range_m);
+  precedent.confirmed_m = std::max(precedent.confirmed_m - kFadeMps * step_s, std::sqrt(confirmed.second));
+  precedent.listed = std::max(precedent.listed * (1 - kFadePerS * step_s), static_cast<float>(listed.size()));
+  // A list that is far shorter than its sender's others was not cut for want of room.
+  if (static_cast<float>(listed.size()) < kFullListShare * precedent.listed) {
+    reach.range_m = std::max(reach.range_m, precedent.confirmed_m);
+    reach.listed_m = std::max(reach.listed_m, precedent.confirmed_m);
+  }
   if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
     return reach;
 

@@ -26,9 +26,15 @@ struct Reach {
   float inside_deg(Vec2 offset) const;
 };
 
+// What a vehicle has lately shown that it can do. Both fade as it reports.
+struct Precedent {
+  float confirmed_m = 0;  // How far it has seen what others see.
+  float listed = 0;       // The length of its list.
+};
+
 // What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead`
 // is its heading, if it knows one.
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
-               std::span<const Listed> listed);
+               std::span<const Listed> listed, float step_s, Precedent& precedent);
 
 }  // namespace harborline::sight

@@ -1,7 +1,9 @@
 #include "sight/shadows.h"
 
 #include <bit>
-#include <cstring>
+#include <span>
+
+#include "base/vectorised.h"
 
 namespace harborline::sight {
 namespace {
@@ -33,162 +35,226 @@ Rays rays_between(int from, int to, float rays_per_bearing) {
   return static_cast<Rays>(below(to) & ~below(from));
 }
 
-std::uint16_t angle_of(float width_m, float range_m, float most) {
-  return static_cast<std::uint16_t>(std::min(width_m / range_m * kBearingsPerRadian, most));
+using Block = Shadows::Block;
+constexpr std::size_t kLanes = Shadows::kLanes;
+
+// From -32768 to 32767.
+constexpr int wrapped(int bearings) { return static_cast<int>(static_cast<unsigned>(bearings) << 16) >> 16; }
+
+HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
+  for (Block& __restrict block : blocks) {
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const Vec2 centre{block.x[lane], block.y[lane]};
+      const Vec2 axis{block.axis_x[lane], block.axis_y[lane]};
+      const Vec2 side{-axis.y, axis.x};
+      const Vec2 eye{-dot(centre, axis), -dot(centre, side)};
+      const Vec2 gap{std::abs(eye.x) - block.half_length[lane], std::abs(eye.y) - block.half_width[lane]};
+      const Vec2 along = axis * std::copysign(block.half_length[lane], eye.x);
+      const Vec2 across = side * std::copysign(block.half_width[lane], eye.y);
+      // Facing an end or a side, the sensor sees that alone. Otherwise it sees the diagonal.
+      const Vec2 one = centre + along + across * (gap.x > 0 ? -1.0F : 1.0F);
+      const Vec2 other = centre + across + along * (std::min(gap.x, -gap.y) > 0 ? 1.0F : -1.0F);
+      const float swap = cross(one, other) < 0 ? 1.0F : 0.0F;
+      const Vec2 right = one + (other - one) * swap;
+      const Vec2 left = other + (one - other) * swap;
+      const auto bearing = [](Vec2 way) { return static_cast<int>(turns_of(way.y, way.x) * 65536); };
+      const float bearings_per_m = kBearingsPerRadian / (norm(centre) + 0.1F);
+      const int first = bearing(right);
+      const int span = std::min(std::max(((bearing(left) - first + 64) & 0xFFFF) - 64, 1), 32767);
+      const int middle = wrapped(bearing(centre) - first);
+      const auto wider =
+          static_cast<int>(std::min((kWiderM + block.slack_m[lane]) * bearings_per_m, kMostWidening));
+      const auto round = static_cast<int>(std::min(block.half_length[lane] * bearings_per_m, kMostRound)) &
+                         -(block.half_width[lane] > 0);
+      const int from = std::min(-wider, middle - round);
+      block.right_x[lane] = right.x;
+      block.right_y[lane] = right.y;
+      block.left_x[lane] = left.x;
+      block.left_y[lane] = left.y;
+      block.near_m[lane] =
+          norm({std::max(gap.x, 0.0F), std::max(gap.y, 0.0F)}) + (block.matter[lane] == 0 ? 1e6F : 0.0F);
+      block.far_m[lane] = std::sqrt(std::max(norm_squared(right), norm_squared(left)));
+      block.first[lane] = first;
+      block.span[lane] = span;
+      block.centre[lane] = middle;
+      block.wide[lane] = static_cast<int>(std::min(kWideM * bearings_per_m, kMostWidening));
+      block.wider[lane] = wider;
+      block.round[lane] = round;
+      block.shadow_first[lane] = first + from;
+      block.shadow_span[lane] = std::max(span + wider, middle + round) - from;
+    }
+  }
 }
 
-std::uint16_t decimetres(float range_m) {
-  return static_cast<std::uint16_t>(std::min(range_m, 6000.0F) * 10);
+// The box whose outline the rays cross.
+struct Target {
+  Vec2 right, left;
+  float range_m, far_m, height_m, rays_per_bearing;
+  int first, span;
+};
+
+// These go only into the expected shares.
+enum InnerRule : std::uint8_t { kTallWide = kRuleCount, kPeopleAlone, kTallPeople, kInnerRuleCount };
+using Hidden = std::array<Rays, kInnerRuleCount>;
+
+// A bit for each box of the block that may be in the way.
+std::uint32_t candidates(const Block& block, const Target& target) {
+  static constexpr auto kBits = [] {
+    Shadows::Lanes<std::uint32_t> bits{};
+    for (std::size_t lane = 0; lane < kLanes; ++lane) bits[lane] = 1U << lane;
+    return bits;
+  }();
+  std::uint32_t found = 0;
+#pragma GCC unroll 1
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    const int apart = target.first - block.shadow_first[lane];
+    const bool meets = ((apart & 0xFFFF) <= block.shadow_span[lane]) | ((-apart & 0xFFFF) <= target.span);
+    found |= kBits[lane] & -static_cast<std::uint32_t>(meets & (block.near_m[lane] < target.far_m));
+  }
+  return found;
+}
+
+void shade(const Block& block, std::size_t lane, const Target& target, float sensor_height_m,
+           Hidden& hidden) {
+  const int span = block.span[lane];
+  const int from =
+      wrapped(block.first[lane] + span / 2 - target.first - target.span / 2) + target.span / 2 - span / 2;
+  const int to = from + span;
+  // One ray, through the middle of their common bearings, tells which of the two is in front.
+  const auto through = static_cast<float>(std::clamp(from, 0, target.span) + std::clamp(to, 0, target.span));
+  const Vec2 end =
+      target.right + (target.left - target.right) * (through * target.rays_per_bearing / (2 * kRayCount));
+  const Vec2 right{block.right_x[lane], block.right_y[lane]};
+  const Vec2 left{block.left_x[lane], block.left_y[lane]};
+  const float end_m = norm(end);
+  const float slant = std::max(cross(end, left - right), 1e-3F);
+  const float met_m = std::clamp(end_m * cross(right, left) / slant, block.near_m[lane],
+                                 std::max(block.far_m[lane], block.near_m[lane]));
+  const auto matter = static_cast<Matter>(block.matter[lane]);
+  const bool tall = block.height_m[lane] > kTallShare * target.height_m;
+  const auto hide = [&](int rule, Rays rays, bool applies) {
+    hidden[rule] |= rays & -static_cast<Rays>(applies);
+  };
+  if (matter == Matter::kVehicle && norm_squared({block.x[lane], block.y[lane]}) < square(target.range_m)) {
+    const int centre = from + block.centre[lane];
+    const Rays disc = rays_between(std::min(centre - block.round[lane], from),
+                                   std::max(centre + block.round[lane], to), target.rays_per_bearing);
+    hide(kRound, disc, true);
+    hide(kTallRound, disc, tall);
+  }
+  if (met_m >= end_m) return;
+
+  const auto widened = [&](int by) { return rays_between(from - by, to + by, target.rays_per_bearing); };
+  if (matter == Matter::kPerson) {
+    const Rays rays = widened(block.wide[lane]);
+    hide(kPeople, rays, true);
+    hide(kPeopleAlone, rays, true);
+    hide(kTallPeople, rays, tall || block.height_m[lane] > sensor_height_m);
+    return;
+  }
+  const Rays exact = widened(0);
+  if (matter == Matter::kDoubtful) {
+    hidden[kDoubtful] |= exact;
+    return;
+  }
+  const float rise_m = block.height_m[lane] - sensor_height_m;
+  const float levels_per_m = end_m / (std::max(met_m, 0.3F) * target.height_m);
+  const float level = sensor_height_m / target.height_m + rise_m * levels_per_m;
+  if (matter == Matter::kWall && level < kLowerRow) return;
+  const Rays wide = widened(block.wide[lane]);
+  const Rays wider = widened(block.wider[lane]);
+  hide(kFlat, exact, true);
+  hide(kFlatWide, wide, true);
+  hide(kFlatWider, wider, true);
+  hide(kRound, exact, true);
+  hide(kTallRound, exact, tall);
+  hide(kTallWide, wide, tall);
+  hide(kTall, exact, tall);
+  hide(kTallWider, wider, tall);
+  hide(kAboveSensor, exact, rise_m > -0.1F);
+  hide(kLowerThird, exact, level > kLowerRow);
+  hide(kMiddle, exact, level > kMiddleRow);
+  hide(kMiddleWider, wider, level > kMiddleRow);
+  hide(kTop, exact, level > kTopRow);
+  hide(kTopWider, wider, level > kTopRow);
+  hide(kIfTaller, wide, level + kTallerM * levels_per_m > kMiddleRow);
+  hide(kPeople, exact, true);
+  hide(kWallsWider, wider, matter == Matter::kWall);
+}
+
+HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, float sensor_height_m,
+                                      const Optics& optics, Exposure& exposure) {
+  const Block& own = blocks[box / kLanes];
+  const std::size_t lane = box % kLanes;
+  const Target target{{own.right_x[lane], own.right_y[lane]},
+                      {own.left_x[lane], own.left_y[lane]},
+                      norm({own.x[lane], own.y[lane]}),
+                      own.far_m[lane],
+                      own.height_m[lane],
+                      kRayCount / static_cast<float>(own.span[lane]),
+                      own.first[lane],
+                      own.span[lane]};
+  Hidden hidden{};
+  // Walls are added last, and hide most.
+  for (std::size_t index = blocks.size(); index-- > 0;) {
+    const Block& block = blocks[index];
+    for (std::uint32_t found = candidates(block, target) & ~(&block == &own ? 1U << lane : 0); found != 0;
+         found &= found - 1)
+      shade(block, std::countr_zero(found), target, sensor_height_m, hidden);
+    if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
+  }
+
+  for (std::size_t rule = 0; rule < kRuleCount; ++rule)
+    exposure.shares[rule] = static_cast<float>(std::popcount(~hidden[rule])) / kRayCount;
+  const Rays central = rays_between(own.centre[lane] - target.span / 8, own.centre[lane] + target.span / 8,
+                                    target.rays_per_bearing);
+  const auto share_of = [](Rays among, Rays shaded) {
+    return static_cast<float>(std::popcount(among & ~shaded)) /
+           static_cast<float>(std::max(std::popcount(among), 1));
+  };
+  const auto expected = [&](Rays among, Rays tall, Rays flat) {
+    const Rays surely =
+        tall | hidden[kTop] | hidden[kDoubtful] | (optics.round_shadows ? hidden[kTallRound] : 0);
+    const Rays if_blocked = surely | hidden[kMiddle] | hidden[kLowerThird] | hidden[kAboveSensor] |
+                            (optics.people_hide ? hidden[kTallPeople] : 0);
+    const Rays if_flat = if_blocked | flat | (optics.round_shadows ? hidden[kRound] : 0) |
+                         (optics.people_hide ? hidden[kPeopleAlone] : 0);
+    const float unblocked =
+        std::lerp(share_of(among, surely), share_of(among, if_blocked), optics.blocking_hides);
+    return std::lerp(unblocked, share_of(among, if_flat), optics.lower_hides);
+  };
+  exposure.expected = expected(~Rays{0}, hidden[kTallWide], hidden[kFlatWide]);
+  exposure.expected_wider = expected(~Rays{0}, hidden[kTallWider], hidden[kFlatWider]);
+  exposure.expected_centre = expected(central, hidden[kTallWide], hidden[kFlatWide]);
+  exposure.people_centre = share_of(central, hidden[kPeopleAlone]);
+  exposure.span_deg = static_cast<float>(target.span) / kBearingsPerDegree;
+  return true;
 }
 
 }  // namespace
 
 void Shadows::stand(float sensor_height_m) {
   sensor_height_m_ = sensor_height_m;
-  chords_.clear();
-  firsts_.clear();
-  spans_.clear();
-  nearest_dm_.clear();
-}
-
-void Shadows::add(const Box& box) {
-  const Vec2 side{-box.axis.y, box.axis.x};
-  const Vec2 half{box.size.length / 2, box.size.width / 2};
-  const Vec2 eye{-dot(box.centre, box.axis), -dot(box.centre, side)};
-  const Vec2 gap{std::abs(eye.x) - half.x, std::abs(eye.y) - half.y};
-  const Vec2 along = box.axis * std::copysign(half.x, eye.x);
-  const Vec2 across = side * std::copysign(half.y, eye.y);
-  // Facing an end or a side, the sensor sees that alone. Otherwise it sees the diagonal.
-  const Vec2 one = box.centre + (gap.x > 0 ? along - across : along + across);
-  const Vec2 other = box.centre + (gap.x > 0 && gap.y <= 0 ? along + across : across - along);
-  add_chord(one, other, norm({std::max(gap.x, 0.0F), std::max(gap.y, 0.0F)}), box);
+  count_ = 0;
 }
 
 void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
-  const Vec2 stretch = to - from;
-  const float nearest = std::clamp(-dot(from, stretch) / (norm_squared(stretch) + 1e-6F), 0.0F, 1.0F);
-  add_chord(from, to, norm(from + stretch * nearest),
-            {.centre = from + stretch * 0.5F,
-             .size = {0, 0, std::min(height_m, 1000.0F)},
-             .matter = Matter::kWall});
+  const float length_m = norm(to - from);
+  if (length_m > 0)
+    add({(from + to) * 0.5F,
+         (to - from) * (1 / length_m),
+         {length_m, 0, std::min(height_m, 1000.0F)},
+         0,
+         Matter::kWall});
 }
 
-void Shadows::add_chord(Vec2 right, Vec2 left, float near_m, const Box& box) {
-  if (cross(right, left) < 0) std::swap(right, left);
-  const float range_m = norm(box.centre) + 0.1F;
-  const Bearing first = bearing_of(right);
-  const Chord chord{right,
-                    left,
-                    near_m,
-                    std::sqrt(std::max(norm_squared(right), norm_squared(left))),
-                    box.size.height,
-                    first,
-                    static_cast<Bearing>(
-                        std::clamp<int>(static_cast<Bearing>(bearing_of(left) - first + 64) - 64, 1, 32767)),
-                    bearing_of(box.centre),
-                    angle_of(kWideM, range_m, kMostWidening),
-                    angle_of(kWiderM + box.slack_m, range_m, kMostWidening),
-                    angle_of(box.size.length / 2, range_m, kMostRound),
-                    box.matter};
-  const int centre = turn_between(first, chord.centre);
-  const int from = std::min(-chord.wider, centre - chord.round);
-  const int to = std::max(chord.span + chord.wider, centre + chord.round);
-  chords_.push_back(chord);
-  firsts_.push_back(static_cast<Bearing>(first + from));
-  spans_.push_back(static_cast<Bearing>(std::min(to - from, 65535)));
-  nearest_dm_.push_back(box.matter == Matter::kNone ? UINT16_MAX : decimetres(near_m));
+void Shadows::project() {
+  while (count_ % kLanes != 0) add({.axis = {1, 0}});
+  project_all(std::span(blocks_).first(count_ / kLanes));
 }
 
-bool Shadows::expose(std::size_t box, Exposure& exposure) {
-  const Chord object = chords_[box];
-  const std::size_t count = chords_.size();
-  const std::uint16_t far_dm = decimetres(object.far_m);
-  overlaps_.assign(count + sizeof(std::uint64_t), 0);
-  {
-    std::uint8_t* __restrict overlaps = overlaps_.data();
-    const std::uint16_t* firsts = firsts_.data();
-    const std::uint16_t* spans = spans_.data();
-    const std::uint16_t* nearest_dm = nearest_dm_.data();
-    for (std::size_t index = 0; index < count; ++index) {
-      overlaps[index] = ((static_cast<Bearing>(object.first - firsts[index]) <= spans[index]) |
-                         (static_cast<Bearing>(firsts[index] - object.first) <= object.span)) &
-                        (nearest_dm[index] < far_dm);
-    }
-    overlaps[box] = 0;
-  }
-
-  const float rays_per_bearing = kRayCount / static_cast<float>(object.span);
-  const auto middle = static_cast<Bearing>(object.first + object.span / 2);
-  std::array<Rays, kRuleCount> hidden{};
-  const auto shade = [&](const Chord& chord) {
-    const int from = turn_between(middle, chord.first + chord.span / 2) + object.span / 2 - chord.span / 2;
-    const int to = from + chord.span;
-    // One ray, through the middle of their common bearings, tells which of the two is in front.
-    const float through = 0.5F * static_cast<float>(std::clamp<int>(from, 0, object.span) +
-                                                    std::clamp<int>(to, 0, object.span));
-    const Vec2 end = object.right + (object.left - object.right) * (through * rays_per_bearing / kRayCount);
-    const float end_m = norm(end);
-    const float slant = cross(end, chord.left - chord.right);
-    const float met_m =
-        slant > 1e-3F ? std::clamp(end_m * cross(chord.right, chord.left) / slant, chord.near_m, chord.far_m)
-                      : chord.far_m;
-    if (met_m >= end_m) return;
-
-    const Rays exact = rays_between(from, to, rays_per_bearing);
-    const Rays wide = rays_between(from - chord.wide, to + chord.wide, rays_per_bearing);
-    if (chord.matter == Matter::kDoubtful) {
-      hidden[kDoubtful] |= exact;
-      return;
-    }
-    const float rise_m = chord.height_m - sensor_height_m_;
-    const float level = (sensor_height_m_ + rise_m * end_m / std::max(met_m, 0.3F)) / object.height_m;
-    const bool tall = chord.height_m > kTallShare * object.height_m;
-    if (chord.matter == Matter::kPerson) {
-      hidden[kPeople] |= wide;
-      return;
-    }
-    if (chord.matter == Matter::kWall && level < kLowerRow) return;
-    const Rays wider = rays_between(from - chord.wider, to + chord.wider, rays_per_bearing);
-    const int centre = from + turn_between(chord.first, chord.centre);
-    const auto hide = [&](Rule rule, Rays rays, bool applies) { hidden[rule] |= applies ? rays : 0; };
-    hide(kFlat, exact, true);
-    hide(kFlatWide, wide, true);
-    hide(kFlatWider, wider, true);
-    hide(kRound, exact | rays_between(centre - chord.round, centre + chord.round, rays_per_bearing), true);
-    hide(kTall, exact, tall);
-    hide(kTallWider, wider, tall);
-    hide(kAboveSensor, exact, rise_m > -0.1F);
-    hide(kLowerThird, exact, level > kLowerRow);
-    hide(kMiddle, exact, level > kMiddleRow);
-    hide(kMiddleWider, wider, level > kMiddleRow);
-    hide(kTop, exact, level > kTopRow);
-    hide(kTopWider, wider, level > kTopRow);
-    hide(kIfTaller, wide, level + kTallerM * end_m / (std::max(met_m, 0.3F) * object.height_m) > kMiddleRow);
-    hide(kPeople, exact, true);
-    hide(kWallsWider, wider, chord.matter == Matter::kWall);
-  };
-  for (std::size_t start = 0; start < count; start += sizeof(std::uint64_t)) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, &overlaps_[start], sizeof word);
-    for (; word != 0; word &= word - 1) {
-      shade(chords_[start + std::countr_zero(word) / 8]);
-      if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
-    }
-  }
-
-  for (std::size_t rule = 0; rule < kRuleCount; ++rule)
-    exposure.shares[rule] = static_cast<float>(std::popcount(~hidden[rule])) / kRayCount;
-  const int centre = turn_between(object.first, object.centre);
-  const Rays central = rays_between(centre - object.span / 8, centre + object.span / 8, rays_per_bearing);
-  const auto share_of_centre = [&](Rule rule) {
-    return static_cast<float>(std::popcount(central & ~hidden[rule])) /
-           static_cast<float>(std::popcount(central | 1));
-  };
-  exposure.flat_centre = share_of_centre(kFlatWide);
-  exposure.tall_centre = share_of_centre(kTallWider);
-  exposure.people_centre = share_of_centre(kPeople);
-  exposure.span_deg = static_cast<float>(object.span) / kBearingsPerDegree;
-  return true;
+bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure) const {
+  return expose_one(std::span(blocks_).first(count_ / kLanes), box, sensor_height_m_, optics, exposure);
 }
 
 }  // namespace harborline::sight

@@ -22,12 +22,13 @@ struct Box {
 // Sensors differ on what hides what, so a view is measured by several rules, and a make's model weighs them.
 // Each names what hides a ray.
 enum Rule : std::uint8_t {
-  kFlat,         // Any vehicle or wall.
-  kFlatWide,     // The same, a little wider.
-  kFlatWider,    // And wider still, with its slack.
-  kRound,        // The same, taken for a disc as wide as it is long.
-  kTall,         // What is nearly as tall as the object.
-  kTallWider,    //
+  kFlat,       // Any vehicle or wall.
+  kFlatWide,   // The same, a little wider.
+  kFlatWider,  // And wider still, with its slack.
+  kRound,      // The same, taken for a disc as wide as it is long.
+  kTall,       // What is nearly as tall as the object.
+  kTallWider,  //
+  kTallRound,
   kAboveSensor,  // What reaches the sensor's height.
   kLowerThird,   // What blocks the line of sight to that height of the object.
   kMiddle,       //
@@ -41,43 +42,69 @@ enum Rule : std::uint8_t {
   kRuleCount
 };
 
+// Which rules a make's sensors are taken to follow, each from 0 to 1.
+struct Optics {
+  float lower_hides = 1;      // A lower vehicle hides all that is behind it.
+  float blocking_hides = 1;   // It does so if it blocks part of the line of sight.
+  bool round_shadows = true;  // A long vehicle hides more than its box.
+  bool people_hide = true;
+};
+
 struct Exposure {
   std::array<float, kRuleCount> shares{};  // Of its outline that shows, by each rule.
-  float flat_centre = 0;                   // The same for the rays near its centre, by kFlatWide.
-  float tall_centre = 0;                   // And by kTallWider.
-  float people_centre = 0;                 // And by kPeople.
+  // The same by the make's optics: with narrow margins, with wide ones, and for the rays near its centre.
+  float expected = 0;
+  float expected_wider = 0;
+  float expected_centre = 0;
+  float people_centre = 0;  // By kPeople.
   float span_deg = 0;
 };
 
 // An angular depth buffer: each box is the chord between its outermost corners, over a range of bearings.
 class Shadows {
  public:
+  static constexpr std::size_t kLanes = 16;
+  template <class T>
+  using Lanes = std::array<T, kLanes>;
+
+  // Boxes, laid out for vector instructions.
+  struct alignas(64) Block {
+    Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height_m, slack_m;
+    Lanes<std::int32_t> matter;
+    Lanes<float> right_x, right_y, left_x, left_y, near_m, far_m;
+    Lanes<std::int32_t> first, span, centre;  // Bearings. The last is counted from the first.
+    Lanes<std::int32_t> wide, wider, round;   // How far it is widened on each side, and its disc's half span.
+    Lanes<std::int32_t> shadow_first, shadow_span;  // By the widest rule.
+  };
+
   // Starts again, with no boxes.
   void stand(float sensor_height_m);
   // Boxes are numbered from zero as they are added.
-  void add(const Box& box);
+  void add(const Box& box) {
+    if (count_ == blocks_.size() * kLanes) blocks_.emplace_back();
+    Block& block = blocks_[count_ / kLanes];
+    const std::size_t lane = count_++ % kLanes;
+    block.x[lane] = box.centre.x;
+    block.y[lane] = box.centre.y;
+    block.axis_x[lane] = box.axis.x;
+    block.axis_y[lane] = box.axis.y;
+    block.half_length[lane] = box.size.length / 2;
+    block.half_width[lane] = box.size.width / 2;
+    block.height_m[lane] = box.size.height;
+    block.slack_m[lane] = box.slack_m;
+    block.matter[lane] = static_cast<std::int32_t>(box.matter);
+  }
   void add_wall(Vec2 from, Vec2 to, float height_m);
+  // Works out the bearings. Call it once, after the last box is added.
+  void project();
 
   // False, and quickly, if next to nothing of the box shows by any rule.
-  bool expose(std::size_t box, Exposure& exposure);
+  bool expose(std::size_t box, const Optics& optics, Exposure& exposure) const;
 
  private:
-  struct Chord {
-    Vec2 right, left;
-    float near_m, far_m, height_m;
-    Bearing first, span, centre;
-    // How far it is widened on each side, and the half span of its disc.
-    std::uint16_t wide, wider, round;
-    Matter matter;
-  };
-
-  void add_chord(Vec2 right, Vec2 left, float near_m, const Box& box);
-
   float sensor_height_m_ = 0;
-  std::vector<Chord> chords_;
-  // The widest bearings of each chord's shadow and its nearest range, apart, for a vectorised search.
-  std::vector<std::uint16_t> firsts_, spans_, nearest_dm_;
-  std::vector<std::uint8_t> overlaps_;
+  std::size_t count_ = 0;
+  std::vector<Block> blocks_;
 };
 
 }  // namespace harborline::sight

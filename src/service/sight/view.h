@@ -10,8 +10,9 @@ namespace harborline::sight {
 
 // The first kRuleCount are the shares that show.
 enum Feature : std::uint8_t {
-  kFlatCentre = kRuleCount,
-  kTallCentre,
+  kExpected = kRuleCount,
+  kExpectedWider,
+  kExpectedCentre,
   kPeopleCentre,
   kSpanDeg,
   kRangeM,
@@ -21,10 +22,14 @@ enum Feature : std::uint8_t {
   kListLength,
   kFamily,
   kMeasured,  // Witnesses give the object's box.
-  // How often the make's vehicles now miss objects: in this kind of view, in the open, and partly hidden.
+  // How often the make's vehicles now miss objects: in this kind of view, and in the kinds that tell most.
   kMissedLikeThis,
   kMissedInOpen,
   kMissedInPart,
+  kMissedOverLower,
+  kMissedBehindLower,
+  kMissedBesideLong,
+  kMissedBehindPeople,
   kFeatureCount
 };
 
@@ -36,14 +41,42 @@ struct FeatureTraits {
 };
 
 inline constexpr std::array<FeatureTraits, kFeatureCount> kFeatures{{
-    {"flat", -1},          {"flat_wide", -1},      {"flat_wider", -1},    {"round", -1},
-    {"tall", -1},          {"tall_wider", -1},     {"above_sensor", -1},  {"lower_third", -1},
-    {"middle", -1},        {"middle_wider", -1},   {"top", -1},           {"top_wider", -1},
-    {"if_taller", -1},     {"people", -1},         {"doubtful", -1},      {"walls_wider", -1},
-    {"flat_centre", -1},   {"tall_centre", -1},    {"people_centre", -1}, {"span_deg", 0},
-    {"range_m", 1},        {"inside_range_m", -1}, {"inside_list_m", -1}, {"inside_field_deg", -1},
-    {"list_length", 1},    {"family", 0},          {"measured", 0},       {"missed_like_this", 1},
-    {"missed_in_open", 1}, {"missed_in_part", 1},
+    {"flat", -1},
+    {"flat_wide", -1},
+    {"flat_wider", -1},
+    {"round", -1},
+    {"tall", -1},
+    {"tall_wider", -1},
+    {"tall_round", -1},
+    {"above_sensor", -1},
+    {"lower_third", -1},
+    {"middle", -1},
+    {"middle_wider", -1},
+    {"top", -1},
+    {"top_wider", -1},
+    {"if_taller", -1},
+    {"people", -1},
+    {"doubtful", -1},
+    {"walls_wider", -1},
+    {"expected", -1},
+    {"expected_wider", -1},
+    {"expected_centre", -1},
+    {"people_centre", -1},
+    {"span_deg", 0},
+    {"range_m", 1},
+    {"inside_range_m", -1},
+    {"inside_list_m", -1},
+    {"inside_field_deg", -1},
+    {"list_length", 1},
+    {"family", 0},
+    {"measured", 0},
+    {"missed_like_this", 1},
+    {"missed_in_open", 1},
+    {"missed_in_part", 1},
+    {"missed_over_lower", 1},
+    {"missed_behind_lower", 1},
+    {"missed_beside_long", 1},
+    {"missed_behind_people", 1},
 }};
 
 }  // namespace harborline::sight

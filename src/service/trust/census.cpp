@@ -24,25 +24,26 @@ void Census::end_round() {
 
 // A trimmed mean of the groups' rates, each weighted by its samples up to a full say.
 void Census::Make::count() {
-  std::vector<std::pair<float, float>> says;
-  says.reserve(groups.size());
+  std::vector<std::pair<float, float>> voices;
+  voices.reserve(groups.size());
   for (std::size_t rate = 0; rate < kRateCount; ++rate) {
-    says.clear();
+    voices.clear();
     float total = 0;
     for (const auto& [group, voice] : groups) {
       const Tally& tally = voice.tallies[rate];
       if (tally.samples <= 0) continue;
-      says.emplace_back(tally.sum / tally.samples, std::min(tally.samples / kRateTraits[rate].enough, 1.0F));
-      total += says.back().second;
+      voices.emplace_back(tally.sum / tally.samples,
+                          std::min(tally.samples / kRateTraits[rate].enough, 1.0F));
+      total += voices.back().second;
     }
-    std::ranges::sort(says);
+    std::ranges::sort(voices);
     const float trimmed = std::max(kTrimmedShare * total, kTrimmedGroups);
     const float kept = total - 2 * trimmed;
-    sureness[rate] = std::clamp(kept, 0.0F, 1.0F);
+    says[rate] = std::max(kept, 0.0F);
     if (kept <= 0) continue;
     float below = 0;
     float sum = 0;
-    for (const auto& [value, weight] : says) {
+    for (const auto& [value, weight] : voices) {
       sum += value * (std::clamp(below + weight, trimmed, total - trimmed) -
                       std::clamp(below, trimmed, total - trimmed));
       below += weight;
@@ -56,11 +57,12 @@ Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier&
   Rates rates;
   for (std::size_t rate = 0; rate < kRateCount; ++rate) {
     float& remembered = dossier.make_rates[rate];
-    float value = remembered > 0 ? remembered : model.usual[rate];
-    const float sureness = make == makes_.end() ? 0 : make->second.sureness[rate];
-    if (sureness > 0) value += sureness * (make->second.rates[rate] - value);
-    rates[rate] = std::max(value, model.least[rate]);
-    if (sureness >= 1) remembered = rates[rate];
+    const float says = make == makes_.end() ? 0 : make->second.says[rate];
+    const float usual = model.usual[rate];
+    const float learnt =
+        says > 0 ? std::lerp(usual, make->second.rates[rate], says / (says + kPriorGroups)) : usual;
+    rates[rate] = std::max(says < 1 && remembered > 0 ? remembered : learnt, model.least[rate]);
+    if (says >= 1) remembered = rates[rate];
   }
   return rates;
 }

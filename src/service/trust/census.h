@@ -29,7 +29,7 @@ class Census {
   struct Make {
     absl::btree_map<GroupId, Voice> groups;
     Rates rates{};
-    Rates sureness{};  // From 0 to 1.
+    Rates says{};  // The groups that each rate rests on.
 
     void count();
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "sight/reach.h"
 #include "trust/pair.h"
 
 namespace harborline::trust {
@@ -59,6 +60,7 @@ struct Dossier {
   float slow_sum = 0;  // Gathers what is left of runs that never convicted. It flags at 1.
   std::vector<Pair> pairs;
   Bearings bearings;
+  sight::Precedent precedent;
   WallTime judged;  // The last judged report's own time.
 
   Tallies tallies{};      // Its own errors, which teach a region about its make.

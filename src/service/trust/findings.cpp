@@ -76,8 +76,9 @@ float apartness(std::span<const Look> looks, const Look& look, const Figure& fig
 }  // namespace
 
 const Findings& Finder::find(const Examination& examination, const MakeModel& model, const Rates& rates,
-                             Tallies* tallies) {
-  survey_.run(examination, model, rates, tallies);
+                             bool sampling, Dossier& dossier) {
+  survey_.run(examination, model, rates, sampling, dossier);
+  Tallies* tallies = sampling ? &dossier.tallies : nullptr;
   findings_.against.clear();
   findings_.agreeing = 0;
   missed_.clear();

@@ -30,9 +30,10 @@ class Finder {
  public:
   Finder(const City& city, Observer* observer) : survey_(city, observer) {}
 
-  // Fills in the looks' votes. With `tallies`, it counts the vehicle's errors too. Valid until the next call.
+  // Fills in the looks' votes. When `sampling`, it tallies the vehicle's errors too. Valid until the next
+  // call.
   const Findings& find(const Examination& examination, const MakeModel& model, const Rates& rates,
-                       Tallies* tallies);
+                       bool sampling, Dossier& dossier);
   const Survey& survey() const { return survey_; }
 
  private:

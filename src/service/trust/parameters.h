@@ -33,6 +33,11 @@ inline constexpr float kMastM = 0.1F;          // Of the sensor above the roof.
 inline constexpr float kLeastVoteNats = 1.2F;  // A less surprising miss casts no vote.
 inline constexpr float kCoveredNats = 3.5F;    // From here, a miss counts among a scene's witnesses.
 inline constexpr float kMostNats = 10;         // No view is surer than this.
+inline constexpr float kRuleHolds[]{
+    0.03F, 0.4F};  // The excess of misses from which a rule of occlusion counts, and in full.
+inline constexpr int kManyWitnesses =
+    5;  // An object with fewer gets votes from every report. More casts more rays.
+inline constexpr float kVotedOnForS = 0.35F;  // After its last sighting.
 inline constexpr float kShadowLingersS =
     0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
 
@@ -120,8 +125,11 @@ inline constexpr float kHeldHistory = 1.4F;  // A flag that follows this many is
 
 // Live learning.
 inline constexpr float kSampleEveryS = 0.5F;   // Less learns sooner, and casts more rays.
-inline constexpr float kTrimmedShare = 0.25F;  // Of the groups at each end, which teach nothing.
+inline constexpr float kTrimmedShare = 0.06F;  // Of the groups at each end, which teach nothing.
 inline constexpr float kTrimmedGroups = 2;     // And at least this many.
+
+inline constexpr float kPriorGroups =
+    0.2F;  // The say of the model's own rate, so that a low rate takes many groups.
 
 struct RateTraits {
   float prior;   // Assumed until enough groups have been heard.

@@ -95,6 +95,7 @@ std::optional<Dossier> read(const pb::Dossier& in) {
                   .slow_sum = numbers.from_zero(in.slow_sum()),
                   .bearings = {.recovery_s = numbers.from_zero(in.recovery_s()),
                                .lost_s = numbers.from_zero(in.lost_s())},
+                  .precedent = {numbers.from_zero(in.confirmed_m()), numbers.from_zero(in.listed())},
                   .judged = schema::time_of(in.judged_us()),
                   .unsampled_s = numbers.from_zero(in.unsampled_s())};
   for (const pb::Dossier::Flag& flag : in.open_flags()) {
@@ -156,6 +157,8 @@ Bytes stored(const Dossier& dossier) {
   out.set_lied_s(dossier.lied_s);
   out.set_history(dossier.history);
   out.set_behind(dossier.behind);
+  out.set_confirmed_m(dossier.precedent.confirmed_m);
+  out.set_listed(dossier.precedent.listed);
 
   Bytes bytes(kMark.size() + out.ByteSizeLong());
   out.SerializeWithCachedSizesToArray(std::ranges::copy(kMark, bytes.data()).out);

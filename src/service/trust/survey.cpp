@@ -1,5 +1,7 @@
 #include "trust/survey.h"
 
+#include "base/ramp.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -58,22 +60,36 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
       std::min(view[kInsideRangeM], view[kInsideListM] + (view[kListLength] < 24 ? 100.0F : 0)) < 2 ||
       view[kInsideFieldDeg] < 8;
   if (view[kFlat] >= 0.9F) {
-    if (view[kRound] < 0.55F) return {kMissBesideLong, !edge && !small};
-    if (view[kPeople] < 0.55F) return {kMissBehindPeople, !edge};
-    const bool far = view[kRangeM] > (small ? 25 : 38);
+    if (view[kRound] < 0.6F) return {kMissBesideLong, !edge && !small && view[kTallRound] < 0.6F};
+    if (view[kPeopleCentre] < 0.4F)
+      return {kMissBehindPeople,
+              !edge && family != Family::kLarge && view[kPeople] < 0.5F && view[kRangeM] < 38};
+    const bool far = view[kRangeM] > (small ? 25.0F : 38.0F);
     const Rate rate = small ? (far ? kMissFarSmall : kMissOpenSmall) : (far ? kMissFar : kMissOpen);
     return {rate, !edge && view[kFlatWide] >= 0.9F && view[kRound] >= 0.9F && view[kPeople] >= 0.9F};
   }
   if (view[kTall] > view[kFlat] + 0.15F) {
-    const bool pure = !edge && view[kFlat] < 0.5F && view[kTall] >= 0.9F;
-    return {view[kMiddle] >= 0.75F ? kMissOverLower : kMissBehindLower, pure};
+    const bool pure = !edge && !small && view[kFlat] < 0.5F && view[kTall] >= 0.9F &&
+                      view[kTallRound] >= 0.8F && view[kTop] >= 0.8F;
+    return {view[kLowerThird] >= 0.6F && view[kAboveSensor] >= 0.6F ? kMissOverLower : kMissBehindLower,
+            pure};
   }
-  return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.7F};
+  return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.75F};
+}
+
+// A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
+bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
+  if (look.others.seen == 0) return look.age_s < kVotedOnForS;
+  if (look.others.seen < kManyWitnesses || look.before != Before::kUnlisted || family == Family::kLarge)
+    return true;
+  return std::ranges::any_of(pairs, [&](const Pair& pair) {
+    return norm_squared(pair.position - look.reference.position) < square(kFarthestMoveM);
+  });
 }
 
 }  // namespace
 
-void Survey::cast_shadows(const Examination& examination) {
+void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
   int shared = 0;
   for (const Look& look : examination.looks) {
@@ -84,7 +100,8 @@ void Survey::cast_shadows(const Examination& examination) {
     shared += look.others.seen > 0 ? 1 : 0;
   }
   const auto ahead = examination.ahead == Vec2{} ? std::nullopt : std::optional(examination.ahead);
-  reach_ = sight::reach_of(examination.report, examination.sender.profile, ahead, listed_);
+  reach_ = sight::reach_of(examination.report, examination.sender.profile, ahead, listed_,
+                           std::min(examination.elapsed_s, kLongestStepS), dossier.precedent);
   levels_.reset();
   if (city_.has_levels_near(examination.position, kLookRangeM))
     levels_ = city_.levels_at(examination.position, ahead);
@@ -104,6 +121,7 @@ void Survey::cast_shadows(const Examination& examination) {
   city_.walls_near(examination.position, kJudgedRangeM, walls_, levels_.value_or(kGround));
   for (const Wall& wall : walls_)
     shadows_.add_wall(wall.from - examination.position, wall.to - examination.position, wall.height_m);
+  shadows_.project();
 }
 
 Levels Survey::levels_of(const Figure& figure) const {
@@ -120,11 +138,12 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < 1) return false;
   const float inside_deg = reach_.inside_deg(offset);
   Exposure exposure;
-  if (inside_deg <= kFieldMarginDeg || !shadows_.expose(index, exposure)) return false;
+  if (inside_deg <= kFieldMarginDeg || !shadows_.expose(index, optics_, exposure)) return false;
   if (levels_ && !levels_->is_surely(levels_of(figure))) return false;
   std::ranges::copy(exposure.shares, view.begin());
-  view[kFlatCentre] = exposure.flat_centre;
-  view[kTallCentre] = exposure.tall_centre;
+  view[kExpected] = exposure.expected;
+  view[kExpectedWider] = exposure.expected_wider;
+  view[kExpectedCentre] = exposure.expected_centre;
   view[kPeopleCentre] = exposure.people_centre;
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
@@ -138,25 +157,37 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   return true;
 }
 
-void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates,
-                 Tallies* tallies) {
-  cast_shadows(examination);
+void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
+                 Dossier& dossier) {
+  cast_shadows(examination, dossier);
+  // Each rule holds as far as views that test it are missed more often than open ones.
+  const auto holds = [&](Rate rate) {
+    return ramp(rates[rate] - rates[kMissOpen], kRuleHolds[0], kRuleHolds[1]);
+  };
+  optics_ = {holds(kMissOverLower) * holds(kMissBehindLower), holds(kMissBehindLower),
+             holds(kMissBesideLong) > 0.3F, holds(kMissBehindPeople) > 0.1F};
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   miss_rates_.assign(examination.looks.size(), 1);
   if (blinded_) return;
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     Look& look = examination.looks[index];
     const bool missed = look.listing == Listing::kNone;
-    const bool sampled = tallies != nullptr && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
+    const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
     if (!missed && !sampled) continue;
     const auto family = family_of(look.reference);
     sight::View view;
-    if (!family || !view_of(examination, index, *family, view)) continue;
+    if (!family || !(sampled || matters(look, *family, dossier.pairs)) ||
+        !view_of(examination, index, *family, view))
+      continue;
     const auto [rate, pure] = kind_of(view, *family);
     view[sight::kMissedLikeThis] = miss_rates_[index] = rates[rate];
     view[sight::kMissedInOpen] = rates[is_small(*family) ? kMissOpenSmall : kMissOpen];
     view[sight::kMissedInPart] = rates[kMissInPart];
-    if (sampled && pure) (*tallies)[rate].add(missed ? 1 : 0, 1, kRateTraits[rate].memory);
+    view[sight::kMissedOverLower] = rates[kMissOverLower];
+    view[sight::kMissedBehindLower] = rates[kMissBehindLower];
+    view[sight::kMissedBesideLong] = rates[kMissBesideLong];
+    view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
+    if (sampled && pure) dossier.tallies[rate].add(missed ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);

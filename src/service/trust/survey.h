@@ -26,8 +26,10 @@ class Survey {
  public:
   Survey(const City& city, Observer* observer) : city_(city), observer_(observer) {}
 
-  // Fills in the votes of the looks that the vehicle didn't list. With `tallies`, it counts its views of all.
-  void run(const Examination& examination, const MakeModel& model, const Rates& rates, Tallies* tallies);
+  // Fills in the votes of the looks that the vehicle didn't list. When `sampling`, it tallies its views of
+  // all.
+  void run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
+           Dossier& dossier);
 
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
@@ -35,7 +37,7 @@ class Survey {
   float miss_rate(std::size_t look) const { return miss_rates_[look]; }
 
  private:
-  void cast_shadows(const Examination& examination);
+  void cast_shadows(const Examination& examination, Dossier& dossier);
   Levels levels_of(const Figure& figure) const;
   // False if the vehicle can't be expected to see the object at all.
   bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
@@ -43,6 +45,7 @@ class Survey {
   const City& city_;
   Observer* observer_;
   sight::Reach reach_;
+  sight::Optics optics_;
   sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
   bool blinded_ = false;

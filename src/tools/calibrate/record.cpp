@@ -117,7 +117,10 @@ void thin_out(std::vector<Sample>& samples, std::size_t most) {
   for (float lightest = 1; samples.size() > most; lightest *= 2) {
     bool dropped = false;
     std::erase_if(samples, [&](Sample& sample) {
-      if (sample.weight > lightest * (sample.blind ? 0.25F : 1)) return false;
+      // Blind samples and trucks are few, and matter most.
+      const float worth =
+          (sample.blind ? 8.0F : 1.0F) * (sample.view[sight::kFamily] == raw(Family::kLarge) ? 4.0F : 1.0F);
+      if (sample.weight * worth > lightest) return false;
       sample.weight *= 2;
       return dropped = !dropped;
     });
