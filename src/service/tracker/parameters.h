@@ -99,9 +99,9 @@ inline constexpr float kInertia = 3;
 // this. Less averages the errors of vehicles farther afield.
 inline constexpr float kAnchorShare = 0.3F;
 // No correction counts for more than this in that mean.
-inline constexpr float kAnchorReachM = 0.9F;
+inline constexpr float kAnchorReachM = 0.75F;
 // A report's places have half their weight if it needs the first, or came the second off its last alignment.
-inline constexpr float kStrainedM = 1.5F;
+inline constexpr float kStrainedM = 1.4F;
 inline constexpr float kUnsettledM = 0.35F;
 // How far off a match may be and still steer the fit: when following a vehicle, and when finding it.
 inline constexpr float kFollowToleranceM = 1.2F;
