@@ -9,6 +9,8 @@ namespace {
 
 // On so few, the nodes reach their limit long before one thread does, and a second only wakes as often again.
 constexpr std::size_t kFewCores = 4;
+// Two threads are three quarters full with 4,000 vehicles, and fall behind when they all start together.
+constexpr std::size_t kManyCores = 16;
 
 Action declare(CLI::App& app) {
   auto options = std::make_shared<drive::Options>();
@@ -16,6 +18,7 @@ Action declare(CLI::App& app) {
   app.add_option("--reports", options->reports, "The recording, as JSON Lines")->required();
   app.add_option("--out", options->log, "Where to write the log")->required();
   if (available_cores() <= kFewCores) options->fleet.threads = 1;
+  if (available_cores() >= kManyCores) options->fleet.threads = 4;
   add_client_options(app, options->fleet);
   return [options] {
     drive::play(*options);
