@@ -10,8 +10,8 @@ using trust::Look;
 
 // A flood of reports doesn't shorten a clip.
 constexpr Duration kLeastSampleGap = 80ms;
-// No vehicle sees farther, so the search for testimony skips those beyond.
-constexpr float kFarthestWitnessM = 150;
+// Few vehicles see farther, so the search for testimony skips those beyond.
+constexpr float kFarthestWitnessM = 100;
 // A pair is of a track or a clip this near, and a moved object's claim is within the second.
 constexpr float kSamePlaceM = 3;
 constexpr float kMovedWithinM = 10;
@@ -30,9 +30,8 @@ Sighting sighting_of(const trust::Figure& figure) {
 const Look* nearest(std::span<const Look> looks, Vec2 place, float within_m, auto suits) {
   const Look* best = nullptr;
   for (const Look& look : looks) {
-    const float distance_m = norm(look.reference.position - place);
-    if (distance_m >= within_m || !suits(look)) continue;
-    within_m = distance_m;
+    if (norm_squared(look.reference.position - place) >= square(within_m) || !suits(look)) continue;
+    within_m = norm(look.reference.position - place);
     best = &look;
   }
   return best;

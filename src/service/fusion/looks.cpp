@@ -179,14 +179,10 @@ void Looks::excuse_groups(const tracker::View& view) {
 }
 
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {
-  out.resize(unlisted_.size());
-  tracker::Miss* end = out.data();
-  for (std::size_t index = 0; index < unlisted_.size(); ++index) {
+  for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
     const Look& look = unlisted_[index];
-    *end = {look.reference.position, look.object, look.miss_nats, slots_[index], look.covered};
-    end += (look.listing == Listing::kNone) & ((look.miss_nats > 0) | look.covered);
+    if (look.miss_nats > 0) out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
   }
-  out.resize(std::min<std::size_t>(end - out.data(), kMaxMisses));
 }
 
 }  // namespace harborline::fusion

@@ -10,12 +10,14 @@ namespace {
 
 float length_of(const Claim& claim) { return size_or_typical(claim.size, claim.kind).length; }
 
-// What a claim adds to a track's reach.
-float reach_m(const Claim& claim) {
-  const float length_m = length_of(claim);
+// What a claim adds to a track's reach. `long_ones` counts the long boxes of its report.
+float reach_m(const Claim& claim, int& long_ones) {
+  const float length_m = std::min(length_of(claim), kLongestVehicleM);
+  const bool is_long = claim.own_body | (length_m >= kLongestCarM);
+  long_ones += is_long;
   // A gate is at least a metre, so this bounds what the claim's variance adds to it.
   const float reach = std::min(kGateVariances * claim.variance / 2, 1.5F);
-  return reach + length_m / 2 * static_cast<float>(claim.own_body | (length_m >= kLongestCarM));
+  return reach + length_m / 2 * static_cast<float>(is_long & (long_ones <= kMostLongBoxes));
 }
 
 // A report doesn't name its sender's class, so any that could carry a sensor will do.
@@ -155,7 +157,7 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
   std::array<float, 64> reaches_m;
   for (std::size_t bit = 0; bit < batch.size(); ++bit) {
     places[bit] = view.claims[batch[bit]].position;
-    reaches_m[bit] = reach_m(view.claims[batch[bit]]) + slack_m_;
+    reaches_m[bit] = reach_m(view.claims[batch[bit]], long_ones_) + slack_m_;
     bounds.add(Bounds::around(places[bit], reaches_m[bit]));
   }
   Strips strips(bounds);
@@ -198,23 +200,31 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
   }
 }
 
-// Most claims are right on one track that no other is near, and need no price.
+// Most claims are right on one track, with no other claim or track close to either, and need no price.
 HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
   suitors_.assign(tracks_.slots(), 0);
-  choices_.assign(view.claims.size(), 0);
+  choices_.assign(view.claims.size(), {});
   for (const Candidate& candidate : candidates_) {
-    ++suitors_[candidate.slot];
-    ++choices_[candidate.claim];
+    const bool close = candidate.squared_m < square(kRivalM);
+    suitors_[candidate.slot] += close;
+    choices_[candidate.claim].close += close;
+    ++choices_[candidate.claim].all;
   }
-  // A claim or a track with a second candidate is never sure, so each of these is written once or not at all.
   keep_if(candidates_, [&](const Candidate& candidate) {
+    const Choices choices = choices_[candidate.claim];
     const bool sure = (candidate.squared_m < square(kUnlikeGateM)) & (suitors_[candidate.slot] == 1) &
-                      (choices_[candidate.claim] == 1) & (claim_on_[candidate.slot] == kUnclaimed);
-    view.claims[candidate.claim].slot = sure * (candidate.slot + 1) - 1;
+                      (choices.close == 1) & (claim_on_[candidate.slot] == kUnclaimed) &
+                      ((choices.all == 1) | (tracks_[candidate.slot].tally.ballot.seen >= 2));
+    // Both start one below zero.
+    view.claims[candidate.claim].slot += sure * (candidate.slot + 1);
     claim_on_[candidate.slot] += sure * (candidate.claim + 1);
     return !sure;
   });
-  for (const Candidate& candidate : candidates_) tracks_.hint_standing(candidate.slot);
+  // A sure claim may still excuse a miss.
+  keep_if(candidates_, [&](const Candidate& candidate) {
+    return (view.claims[candidate.claim].slot == kNoSlot) |
+           ((claim_on_[candidate.slot] < 0) & (candidate.squared_m < square(kByFamily.back().merge_m)));
+  });
   options_.resize(candidates_.size());
   Option* end = options_.data();
   for (const auto [squared_m, slot, index] : candidates_) {
@@ -243,7 +253,7 @@ void Associator::assign_cheapest_first(View& view) {
       *least = std::min(*least, option.cost);
   }
   keep_if(options_, [&](const Option& option) {
-    return (choices_[option.claim] <= kMostChoices) | (option.cost < least_for_claim_[option.claim] + kCrowdedCost);
+    return (choices_[option.claim].all <= kMostChoices) | (option.cost < least_for_claim_[option.claim] + kCrowdedCost);
   });
   contested_ = options_;
   keep_if(contested_, [&](const Option& option) {
@@ -279,6 +289,7 @@ void Associator::match(View& view, float slack_m) {
   instant_ = view.instant();
   slack_m_ = slack_m;
   has_parts_ = false;
+  long_ones_ = 0;
   claim_on_.assign(tracks_.slots(), kUnclaimed);
   unmatched_.clear();
   candidates_.clear();

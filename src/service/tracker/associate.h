@@ -61,6 +61,10 @@ class Associator {
     Slot slot = kNoSlot;
     std::int16_t claim = 0;
   };
+  struct Choices {
+    std::uint16_t all = 0;
+    std::uint16_t close = 0;
+  };
   // A track, and the bits of a batch's claims whose strips it shares.
   struct Lead {
     std::uint64_t claims = 0;
@@ -81,6 +85,7 @@ class Associator {
   float slack_m_ = 0;
   bool holds_a_spot_ = false;
   bool has_parts_ = false;
+  int long_ones_ = 0;
   std::vector<const SeenVote*> lone_movers_;  // Last sightings of fast objects that nobody else lists.
   // These four are by slot.
   std::vector<std::int16_t> last_vote_on_;
@@ -88,7 +93,7 @@ class Associator {
   std::vector<std::uint16_t> suitors_;
   std::vector<float> least_for_track_;
   // These two are by claim.
-  std::vector<std::uint16_t> choices_;
+  std::vector<Choices> choices_;
   std::vector<float> least_for_claim_;
   std::vector<std::int16_t> unmatched_;
   std::vector<Slot> near_;

@@ -46,6 +46,8 @@ inline constexpr float kMostRestoredM2 = 150;
 // The gate between classes that no detector confuses, unless their lengths are within the share.
 inline constexpr float kUnlikeGateM = 1.1F;
 inline constexpr float kSameBoxShare = 0.3F;
+// A claim that near a witnessed track is of it, if neither has a rival this near. More prices more claims.
+inline constexpr float kRivalM = 1.7F;
 // A box fits in a longer one if it sticks out by less than this. It is a part if shorter than the share.
 inline constexpr float kExtentGateM = 1.2F;
 inline constexpr float kPartShare = 0.75F;
@@ -141,9 +143,11 @@ inline constexpr std::size_t kMaxTracks = 8192;
 // About how many tracks a sender may take up, that nobody else lists, in one track's lifetime. The rest are
 // shown, and end as soon as it stops listing them.
 inline constexpr float kShareOfTracks = 512;
-// A sighting with so many of its report's this near is a repeat, and starts no track.
+// A box seeks tracks along this much of its length at most, and only so many of one report's do.
+inline constexpr float kLongestVehicleM = 26;
+inline constexpr int kMostLongBoxes = 24;
+// A sighting with so many of its report's within the distance of a merge is a repeat, and starts no track.
 inline constexpr int kMostOnOneSpot = 3;
-inline constexpr float kOneSpotM = 0.7F;
 
 // ---- Scenes
 

@@ -17,9 +17,10 @@ constexpr float kMissGateM = 1;
 constexpr float kSafelyShownM = 2.2F;
 
 bool is_repeat(const Claim& claim, std::span<const Claim> claims) {
+  const float spot_m = kByFamily[raw(family_of(apparent_class(claim.kind, claim.size.length)))].merge_m;
   int tracked = 0;
   for (const Claim& other : claims)
-    tracked += (other.slot != kNoSlot) & (norm_squared(other.position - claim.position) < square(kOneSpotM));
+    tracked += (other.slot != kNoSlot) & (norm_squared(other.position - claim.position) < square(spot_m));
   return tracked >= kMostOnOneSpot;
 }
 
@@ -225,22 +226,25 @@ bool Tracker::stands_for(Slot slot, Vec2 place, Instant time, float within_m) co
 // draw a thinly held track away. Such a sighting gets a track there too, so nothing reported is ever missing.
 void Tracker::keep_shown(const View& view, Instant now) {
   for (const Claim& claim : view.claims) {
-    if (claim.slot == kNoSlot || claim.age_s > 0) continue;
+    if (claim.age_s > 0) continue;
+    const Vec2 place = view.as_reported(claim.position);
+    if (claim.slot == kNoSlot) {
+      show_as_reported(claim, place, view.measured, voter_, now);
+      continue;
+    }
     Track& track = tracks_[claim.slot];
     track.rounds_to_show = kRoundsToShow;
-    const Vec2 place = view.as_reported(claim.position);
     if (track.tally.ballot.seen >= 3 && stands_for(claim.slot, place, view.measured, kSafelyShownM)) continue;
-    Claim reported = claim;
-    reported.position = place;
     if (stands_for(claim.slot, place, view.measured, kShownWithinM)) {
-      watched_.push_back({reported, view.measured, view.sender.vehicle, track.generation, kRoundsToShow});
+      watched_.push_back({claim, place, view.measured, view.sender.vehicle, track.generation, kRoundsToShow});
     } else {
-      show_as_reported(reported, view.measured, voter_, now);
+      show_as_reported(claim, place, view.measured, voter_, now);
     }
   }
 }
 
-void Tracker::show_as_reported(Claim claim, Instant measured, Voter* sender, Instant now) {
+void Tracker::show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now) {
+  claim.position = place;
   tracks_.near(Bounds::around(claim.position, kShownWithinM), measured, near_);
   const auto found = std::ranges::find_if(near_, [&](Slot slot) {
     return (shows(tracks_[slot], now) || tracks_[slot].belief.working.evidence() == 0) &&
@@ -266,9 +270,9 @@ void Tracker::end_round(Instant now) {
   std::erase_if(watched_, [&](Watched& sighting) {
     const Slot slot = sighting.claim.slot;
     if (tracks_.holds(slot, sighting.generation) &&
-        stands_for(slot, sighting.claim.position, sighting.measured, kStaysWithinM))
+        stands_for(slot, sighting.place, sighting.measured, kStaysWithinM))
       return --sighting.rounds == 0;
-    show_as_reported(sighting.claim, sighting.measured, voters_.find(sighting.vehicle), now);
+    show_as_reported(sighting.claim, sighting.place, sighting.measured, voters_.find(sighting.vehicle), now);
     return true;
   });
   tracks_.end_round(now);

@@ -41,6 +41,7 @@ class Tracker {
   // A sighting as it was reported, whose track may yet stray from it.
   struct Watched {
     Claim claim;
+    Vec2 place;
     Instant measured;
     VehicleId vehicle{};
     std::uint16_t generation = 0;
@@ -60,7 +61,7 @@ class Tracker {
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
   bool stands_for(Slot slot, Vec2 place, Instant time, float within_m) const;
   void keep_shown(const View& view, Instant now);
-  void show_as_reported(Claim claim, Instant measured, Voter* sender, Instant now);
+  void show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now);
 
   RegionId region_;
   std::size_t regions_;

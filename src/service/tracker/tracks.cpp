@@ -122,7 +122,9 @@ void Tracks::update_shape(Slot slot, Instant now) {
     update_heading(track, velocity(slot));
   }
   const float gate_m = std::sqrt(squared_gate(track, velocity(slot), now + kReachHolds));
-  reach_[slot] = track.is_long() ? std::max(gate_m, track.size.length / 2) : gate_m;
+  // One vehicle's word makes no box that every other sighting near it must be priced against.
+  const float half_m = track.is_long() && track.shared ? std::min(track.size.length, kLongestVehicleM) / 2 : 0;
+  reach_[slot] = std::max(gate_m, half_m);
 }
 
 void Tracks::enter(Slot slot, ObjectId id) {
