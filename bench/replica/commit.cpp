@@ -82,7 +82,7 @@ void measure(std::size_t round_bytes, std::size_t cold_bytes) {
   const std::clock_t began = std::clock();
   for (int commit = 0; commit < kCommits; ++commit) {
     Changes round;
-    round.push_back({{Table::kRound}, Bytes(round_bytes, static_cast<std::uint8_t>(commit))});
+    round.push_back({{Table::kWorking}, Bytes(round_bytes, static_cast<std::uint8_t>(commit))});
     trio.commit(std::move(round));
   }
   const double cpu_us = 1e6 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
