@@ -81,3 +81,24 @@ Those ran at a load average of 13 to 17, and the first at an unrecorded one. At 
 The price is that ten stalls of 160 ms now cost ten takeovers, where they cost two. With seven probes, the test of a leader that
 is busy for 80 ms in every 100 had more takeovers than it allows. So after stalls, a death still costs
 some reports.
+
+## Which ways to doubt earn their place
+
+Each was switched off alone, in the register's rig with five members. I expected to delete two or three. Each turned out to be the only
+thing that meets some fault, so all stay.
+
+| switched off | the fault that shows it | with | without |
+| --- | --- | --- | --- |
+| 150 ms of silence | a paused leader with no clients | 151 ms | never |
+| a client's resend | a paused leader | 50 ms | 151 ms |
+| another member's doubt | the same, since a standby hears nothing for seconds | 50 ms | 2,851 ms |
+| a broken link | a killed leader | 10 ms | 151 ms |
+| the leader's own word | its disk fails | 10 ms | 40 ms |
+| a stalled commit | a leader that sends and can't hear | 301 ms | never |
+| stepping aside after three stalled writes | a disk that takes 120 ms | 660 ms | never |
+| trying one's own disk first | every disk takes 400 ms | over 40 commits in 40 s | 4 |
+| more probes for a new leader | any leader is busy 80 ms in 100, 100 times | 1 takeover | 100 |
+| more probes after a slow answer | 30 stalls of 75 ms | 2 takeovers | 30 |
+| no handing back for 15 s | 10 stalls of 160 ms | 10 takeovers | 20 |
+
+The leader's own word gains least, and is one line. The last three changed nothing in `takeover_bench`, which has no stalls.

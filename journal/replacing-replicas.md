@@ -1,5 +1,7 @@
 # Replacing replicas when any disk may be old
 
+This is the rule of 0.3.0. [Five members](five-members.md) replaced it with joint quorums.
+
 ## The problem
 
 A restarted replica doubts its disk, and restores its pledges from the other two. That argument needs it to know who the

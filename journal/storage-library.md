@@ -55,3 +55,33 @@ recovers as blank. Salvaging the sound regions would save one transfer, from a d
 
 A failed sync leaves the kernel's cache in doubt, so the store is never used again in place. Once a probe file syncs, the
 node starts afresh inside the same process and doubts its disk, as after any start.
+
+## The record moves to a log
+
+All the above is about formats 1 and 2. Once [only the record is synced](sync-only-the-record.md), a sync carries a few small
+keys, and a B-tree's pages are nearly all of what it writes. Both stores were run side by side, with 500 vehicles on 16 nodes,
+each cluster on an ext4 loop device of its own whose sectors were counted for 60 s.
+
+| store | GB a day a node | CPU a report |
+| --- | --- | --- |
+| 0.3.0, run later | 62 | 240 us |
+| the record in SQLite, and working state in files (31214d8) | 36 | 203 us |
+| the record in an append-only log, the same (a72115a) | 4.9 | 195 us |
+
+SQLite was far worse than the 7 to 16 GB that a prototype had suggested. My guess is that a checkpoint touches
+many leaves, now that each dossier is a row. I neither confirmed that nor tuned it.
+
+The log is two files that take turns, and not one ring, because a record can outgrow a ring. Each entry names the oldest that is
+still needed, so a gap is damage and only the last entry may be torn. Records are copied a few with each sync, so no commit waits
+for a whole store. Entries are padded to pages. Writing single sectors would lower the count at the device and spare no flash.
+
+| where to hold working state | why not |
+| --- | --- |
+| in the log, unsynced | the next sync writes it all |
+| in /dev/shm | no writes at all, but a container's restart loses it, and it outlives a deleted data folder |
+| in a mapped file, from the lane | saves a thread's wake-up, but a page fault can wait for the disk on a report's path |
+
+None of those was built. Two overwritten files for each replica cost about 0.6 GB a day in write-back, by their sizes.
+
+The aim of 3 GB is missed. Of a node's log, 62% was checkpoints of dossiers at 335 bytes each, and a third was padding. Deflating
+each entry of two real logs saved 18% of their pages, which would not reach the aim, so it is not done.

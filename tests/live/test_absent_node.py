@@ -3,11 +3,13 @@
 import subprocess
 import time
 
+import convoy
 import pytest
 from convoy import START
 from platoons import Platoons
 from promises import is_fresh
-from rig import PROGRAM, Cluster
+from rig import PROGRAM, Cluster, eventually
+from test_upgrade import RELEASED
 from trial import Trial, copy_disk, end, flagged_vehicles, swap_disk
 
 SERVED_WITHIN_S = 5
@@ -63,5 +65,43 @@ def test_a_power_cut_leaves_one_node_off_and_another_with_an_old_disk(tmp_path, 
             assert all(segment["leader"] for segment in cluster.status()["segments"])
         assert_trusted(trial, began + SERVED_WITHIN_S - 1, began + SERVED_WITHIN_S)
         assert "hider0" in flagged_vehicles(cluster)
+    for process in restarted:
+        process.wait()
+
+
+@pytest.mark.parametrize("release", RELEASED)
+def test_regions_of_three_members_grow_by_themselves_and_then_spare_a_node(tmp_path, city, release):
+    with Cluster(tmp_path, city, nodes=6, program=RELEASED[release]) as cluster:
+        convoy.catch_liars(cluster)
+        cluster.run("down")
+        cluster.program = PROGRAM
+        cluster.run("up")
+        eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {5}, timeout=10)
+        end(cluster, *cluster.names)
+        restarted = start(cluster, *cluster.names[1:])
+        eventually(lambda: all(one["leader"] for one in cluster.status()["segments"]), SERVED_WITHIN_S)
+        convoy.assert_liars_remembered(cluster)
+    for process in restarted:
+        process.wait()
+
+
+def test_old_disks_that_outvote_an_absent_node_raise_an_alarm_when_it_returns(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=4) as cluster:
+        absent, *restored = cluster.segment("road-0")["replicas"]
+        copies = {node: copy_disk(cluster, node) for node in restored}
+        convoy.catch_liars(cluster)
+        end(cluster, *cluster.names)
+        for node, copy in copies.items():
+            swap_disk(cluster, node, copy)
+        restarted = start(cluster, *restored)
+        eventually(lambda: all(one["leader"] for one in cluster.status()["segments"]))
+        restarted += start(cluster, absent)
+
+        def alarms():
+            return "commits that are lost" in cluster.run("status", check=False).stdout
+
+        eventually(alarms)
+        cluster.run("vouch", "--all-stuck", "--reason", "three backups were restored by mistake")
+        eventually(lambda: not alarms())
     for process in restarted:
         process.wait()

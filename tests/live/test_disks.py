@@ -52,6 +52,17 @@ def test_a_full_disk_takes_its_replicas_out_and_they_return_once_it_has_room(tri
     convoy.assert_liars_remembered(trio)
 
 
+def test_a_full_disk_still_shows_once_its_regions_have_gone_on_without_it(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=5) as cluster:
+        resource.prlimit(cluster.pid("n0"), resource.RLIMIT_FSIZE, (8192, resource.RLIM_INFINITY))
+        convoy.catch_liars(cluster)
+        eventually(lambda: all("n0" not in one["replicas"] for one in cluster.status()["segments"]))
+        assert cluster.node("n0")["state"] == "out"
+
+        resource.prlimit(cluster.pid("n0"), resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        eventually(lambda: all("n0" in one["replicas"] for one in cluster.status()["segments"]))
+
+
 def test_two_blank_disks_stop_for_an_operator_who_vouches(trio):
     convoy.catch_liars(trio)
     trio.run("down")

@@ -19,10 +19,6 @@ struct ReplicaStatus {
   std::string trouble;             // Empty, or what is stuck, in an operator's words.
   bool disk_failed = false;
   bool lacks_commits = false;  // A leader's: a member knew of commits that its state lacks.
-
-  void fields(auto& io) {
-    io(route, role, sequence, has_majority, blank, waiting_on, trouble, disk_failed, lacks_commits);
-  }
 };
 
 }  // namespace harborline::replica

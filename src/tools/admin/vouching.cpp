@@ -12,6 +12,14 @@ constexpr Duration kFailoverTimeout = 2s;
 constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kRestartTimeout = 10s;
 
+bool lacks_commits(const Survey& survey, RegionId region) {
+  return std::ranges::any_of(survey.nodes, [region](const NodeView& view) {
+    return view.status && std::ranges::any_of(view.status->replicas, [region](const auto& replica) {
+             return replica.route.region == region && replica.lacks_commits;
+           });
+  });
+}
+
 // Empty if one of the region's replicas took it.
 std::string offer(link::OperatorClient& client, const Survey& survey, const host::Vouch& order) {
   std::string refusal = "none of its replicas answers: start one";
@@ -34,7 +42,8 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_served);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
-      if (!survey.regions[index].leader) regions.push_back(static_cast<RegionId>(index));
+      const auto region = static_cast<RegionId>(index);
+      if (!survey.regions[index].leader || lacks_commits(survey, region)) regions.push_back(region);
     }
   }
   std::vector<Vouched> outcomes;

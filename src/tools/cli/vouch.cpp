@@ -39,7 +39,7 @@ Action declare(CLI::App& app) {
   add_directory(app, options->directory);
   CLI::App* which = app.add_option_group("Which regions")->require_option(1);
   which->add_option("--region", options->regions, "As `status` names them");
-  which->add_flag("--all-stuck")->description("Every region that is not served");
+  which->add_flag("--all-stuck")->description("Every region that is not served, or has lost commits");
   app.add_option("--reason", options->reason, "Why the missing disks won't return, for the record")
       ->required();
   options->outcome.add_to(app);
