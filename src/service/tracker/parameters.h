@@ -164,6 +164,8 @@ inline constexpr std::uint8_t kRoundsToShow = 2;
 // occlusions, and keeps what has gone.
 inline constexpr Duration kBelievedLinger = 600ms;
 inline constexpr Duration kDoubtedLinger = 300ms;
+// To be believed for that, it needs more than these rounds of one witness, which most ghosts never have.
+inline constexpr float kRoundsToLinger = 2;
 // The existence Beta's prior, and its memory, in rounds of one witness. More memory rides out a lapse, and is
 // slower to change its mind.
 inline constexpr float kExistencePrior = 0.25F;

@@ -45,7 +45,8 @@ Status status_of(const Track& track, int witnesses, Instant now) {
 }  // namespace
 
 bool shows(const Track& track, Instant now) {
-  const Duration linger = track.belief.committed > kVerifiedAbove ? kBelievedLinger : kDoubtedLinger;
+  const bool believed = (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
+  const Duration linger = believed ? kBelievedLinger : kDoubtedLinger;
   return (track.tally.reporters > 0) | (track.rounds_to_show > 0) | (now - track.seen <= linger);
 }
 
