@@ -68,6 +68,8 @@ class Storing final : public Recording {
   }
 
   const City& city() const override { return city_; }
+  std::string describe() const override { return made_->describe(); }
+  std::string explain(VehicleId vehicle, Vec2 place) const override { return made_->explain(vehicle, place); }
   bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) override {
     if (!made_->advance(truth, reports)) {
       keep();

@@ -70,7 +70,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                    : trust::Alignment{view.alignment.shift, view.alignment.turn_rad, view.alignment.lead_s};
   held.load = load_of(verdict, dossier);
 
-  Judgement judgement{verdict.lost ? std::nullopt : std::optional(committed),
+  Judgement judgement{verdict.lost && !committed.down_weighted() ? std::nullopt : std::optional(committed),
                       held.clips.record({tracker_, examination, verdict, dossier, now}),
                       std::move(verdict.events)};
   if (!verdict.lost && !committed.down_weighted()) looks_.list_misses(view.misses);

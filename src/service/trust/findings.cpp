@@ -40,12 +40,14 @@ Vec2 error_of(const Figure& claim, const Look& look) {
   return error - axis * std::clamp(dot(error, axis), -slack_m, slack_m);
 }
 
-// Whether one's centre lies so far within the other's box that they can't be two objects.
+// Whether the two are boxes of one sort that share so much ground that they can't be two objects.
 bool overlap(const Figure& claim, const Figure& reference) {
   const Vec2 apart = claim.position - reference.position;
-  const Size size = size_or_typical(reference.size, reference.kind);
-  if (reference.axis == Vec2{}) return norm(apart) < std::max(size.length / 2, kCrowdM);
-  return std::abs(dot(apart, reference.axis)) < std::max(0.75F * size.length, kCrowdM) &&
+  const float length_m = reference.size.length > 0
+                             ? reference.size.length
+                             : std::min(typical_size(reference.kind).length, kLongestCarM - 1);
+  if (reference.axis == Vec2{}) return norm(apart) < kCrowdM;
+  return std::abs(dot(apart, reference.axis)) < std::max(0.75F * length_m, kCrowdM) &&
          std::abs(cross(apart, reference.axis)) < kCrowdM;
 }
 
@@ -53,10 +55,13 @@ bool overlap(const Figure& claim, const Figure& reference) {
 float refusal_of(const Look& look) {
   const Ballot& others = look.others;
   if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
-  const float nats = others.miss_nats - kSharedNats * others.missed;
-  return is_refuted(others) ? std::clamp(nats / (kRefusalNats + kSeconderNats * others.seen), kLoneRefusal,
-                                         kStrongestRefusal)
-                            : kLoneRefusal;
+  if (!is_refuted(others)) return kLoneRefusal;
+  const Figure& figure = claims(look) ? look.claim : look.reference;
+  const float needed_nats =
+      kRefusalNats[raw(family_of(figure).value_or(Family::kCar))] +
+      kSeconderNats * (others.seen + (look.since_witnessed_s < kOnceWitnessedS ? 2.0F : 0.0F));
+  return std::clamp((others.miss_nats - kSharedNats * others.missed) / needed_nats, kLoneRefusal,
+                    kStrongestRefusal);
 }
 
 // Far and long objects are placed worse. It is 1 for a car at 30 m.
@@ -81,6 +86,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
   findings_.against.clear();
   findings_.agreeing = 0;
+  if (survey_.blinded()) return findings_;
   missed_.clear();
   lone_.clear();
   const std::span<const Look> looks = examination.looks;
@@ -116,18 +122,29 @@ void Finder::find_moves(const Examination& examination, const Rates& rates) {
       const Look& look = looks[*missed];
       if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
       const float apart_m = norm(error_of(lone.claim, look));
-      if (apart_m >= nearest_m || (apart_m > kCrowdM && !confusable(lone.claim, look.reference))) continue;
+      const bool on_it = norm(lone.claim.position - look.reference.position) < kCrowdM;
+      if (apart_m >= nearest_m ||
+          (!on_it && family_of(lone.claim) != family_of(look.reference) && apart_m > 2 * kCrowdM) ||
+          (!on_it && !confusable(lone.claim, look.reference)))
+        continue;
       // If there is room for both, the sighting may be of another object that only this vehicle sees.
-      const float sureness = overlap(lone.claim, look.reference)
-                                 ? 1
-                                 : std::min(refusal_of(lone), 1.0F) * ramp(look.miss_nats, 0, kCoveredNats);
+      const float sureness =
+          on_it || (overlap(lone.claim, look.reference) && family_of(lone.claim) == family_of(look.reference))
+              ? 1
+              : ramp(look.miss_nats +
+                         std::max(lone.others.miss_nats - kSharedNats * lone.others.missed, 0.0F) -
+                         kSeconderNats * lone.others.seen,
+                     0, kMoveNats);
       if (sureness < 0.5F && apart_m > 2 * kCrowdM) continue;
       std::tie(nearest, nearest_m, nearest_sureness) = std::tuple(missed, apart_m, sureness);
     }
     if (nearest == missed_.end()) return false;
     const std::size_t first = findings_.against.size();
     find_alterations(examination, looks[*nearest], lone.claim, rates, nullptr);
-    for (Finding& finding : std::span(findings_.against).subspan(first)) finding.strength *= nearest_sureness;
+    for (Finding& finding : std::span(findings_.against).subspan(first)) {
+      finding.strength *= nearest_sureness;
+      finding.vanished = looks[*nearest].before != Before::kUnlisted;
+    }
     missed_.erase(nearest);
     return true;
   });
@@ -135,20 +152,22 @@ void Finder::find_moves(const Examination& examination, const Rates& rates) {
 
 void Finder::find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model) {
   const Look& look = looks[index];
-  if (look.miss_nats == 0) return;
+  const Miss& miss = survey_.miss(index);
+  if (miss.nats == 0) return;
   const Family family = *family_of(look.reference);
   // An object that others miss too is a hard one, whatever the views.
   const float firmness =
       ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F);
-  const float strength = std::min(look.miss_nats / model.clear_nats[raw(family)], kStrongestMiss) * firmness *
+  const float strength = miss.nats / model.clear_nats[raw(family)] / (1 + kOnsetShare) * firmness *
                          apartness(looks, look, look.reference,
                                    [](const Look& other) { return other.listing != Listing::kNone; });
   if (strength < kWeakestMiss) return;
   const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
   findings_.against.push_back({Lie::kHidden, look.reference.kind, family, look.object,
                                look.reference.position, look.reference.velocity, strength, 0,
-                               by_size * ramp(strength, 0.8F, 1.1F) *
-                                   ramp(survey_.miss_rate(index), kSteadyMissRates[0], kSteadyMissRates[1])});
+                               by_size * ramp(strength * (1 + kOnsetShare), 1, 1.3F) *
+                                   ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]),
+                               look.before != Before::kUnlisted, miss.shared ? kSharedPace : 1});
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look) {
@@ -158,15 +177,19 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
-  const float strength = refusal * apartness(examination.looks, look, claim,
-                                             [](const Look& other) { return other.others.seen >= 2; });
+  const float strength = refusal * apartness(examination.looks, look, claim, [](const Look& other) {
+                           return other.others.seen >= 2 || other.listing == Listing::kOwnBody;
+                         });
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
-  const float pace = std::lerp(
-      1.0F, kFarPace, ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
+  const float pace =
+      look.listing == Listing::kOwnBody
+          ? kSharedPace
+          : std::lerp(1.0F, kFarPace,
+                      ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
   findings_.against.push_back({Lie::kPhantom, claim.kind, *family, look.object,
                                claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s, 0,
-                               pace});
+                               false, pace});
 }
 
 void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,
@@ -180,6 +203,9 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   }
   const std::size_t before = findings_.against.size();
   const auto find = [&](Lie lie, float strength) {
+    if (strength > kDrift)
+      strength *= apartness(examination.looks, look, reference,
+                            [](const Look& other) { return other.others.seen > 0; });
     if (strength > kDrift)
       findings_.against.push_back(
           {lie, reference.kind, *family, look.object, reference.position, reference.velocity, strength});

@@ -17,7 +17,8 @@ struct Finding {
   float ago_s = 0;     // The sighting was this long before the report, and witnesses have only now looked.
   // From 0 to 1: how far honest sensors hold such an object without flicker, so that a short miss counts.
   float steadiness = 0;
-  float pace = 1;  // The share of its time that counts.
+  bool vanished = false;  // The vehicle listed the object in its last report, as far as is known.
+  float pace = 1;         // The share of its time that counts.
 };
 
 struct Findings {

@@ -31,6 +31,8 @@ struct Pair {
   float limit_s = 1;         // That the run was last measured against.
   float quiet_s = 0;         // Of reports since the vehicle last disagreed.
   float returns = 0;         // The account of runs that come back. It flags at 1.
+  float onset = 0;           // What the way that the run began adds to each look's strength.
+  float lapsed_s = 0;        // The time left in which an earlier lapse makes a new one no surprise.
   float steadiness = 0;      // The least in the current run.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 

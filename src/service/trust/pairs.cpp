@@ -38,8 +38,8 @@ class Update {
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       const Pair& pair = pairs_[index];
-      const bool spent =
-          pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.returns <= 0;
+      const bool spent = pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS
+                                          : pair.length_s == 0 && pair.returns <= 0 && pair.lapsed_s <= 0;
       if (spent) continue;
       if (pair.serial == 0 && convicts(pair))
         charges_.push_back({pair.lie, pair.object, pair.position, tracks_[index].value_or(ObjectId{}),
@@ -118,9 +118,18 @@ class Update {
     pair.position = finding.position + finding.velocity * finding.ago_s;
     pair.velocity = finding.velocity;
     pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
-    lengthen(pair, finding.strength, std::max(span_s, 0.0F) * finding.pace);
+    // A vehicle that has just seen an object has shown that the view works, unless it keeps losing that
+    // object.
+    if (begins)
+      pair.onset = finding.vanished && (pair.lapsed_s == 0 || finding.steadiness >= 1)
+                       ? kOnsetShare * finding.strength
+                       : 0;
+    const float strength =
+        std::min(finding.strength + (pair.length_s < kHorizon * pair.limit_s || begins ? pair.onset : 0),
+                 pair.lie == Lie::kHidden ? kStrongestMiss : kStrongestRefusal);
+    lengthen(pair, strength, std::max(span_s, 0.0F) * finding.pace);
     pair.quiet_s = finding.ago_s;
-    if (pair.serial != 0 && finding.strength >= 1) dossier_.lied_s += scales_.step_s;
+    if (pair.serial != 0 && finding.strength + pair.onset >= 1) dossier_.lied_s += scales_.step_s;
   }
 
   void lengthen(Pair& pair, float strength, float span_s) {
@@ -166,7 +175,10 @@ class Update {
         pair.returns += pair.steadiness * (kReturnShare + std::min(pair.window.mean(), 1.0F) / 2);
       end_run(pair);
     }
-    if (pair.length_s == 0) pair.returns = std::max(pair.returns - kReturnDrainPerS * step_s, 0.0F);
+    if (pair.length_s > 0) return;
+    pair.returns = std::max(pair.returns - kReturnDrainPerS * step_s, 0.0F);
+    pair.lapsed_s =
+        nearest == nullptr && pair.quiet_s > kPairMemoryS ? 0 : std::max(pair.lapsed_s - step_s, 0.0F);
   }
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
@@ -179,6 +191,7 @@ class Update {
         dossier_.slow_sum = 0;
       }
     }
+    if (pair.lie == Lie::kHidden && pair.length_s >= kLongRunS[0]) pair.lapsed_s = kLapseMemoryS;
     pair.window = {};
     pair.sum = pair.length_s = 0;
   }

@@ -9,7 +9,7 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // built_in_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kClearNats{5.5F, 5.5F, 6, 5};
+inline constexpr ByFamily<float> kClearNats{6.5F, 6.5F, 6.5F, 5.2F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {4.5F, 6, 3.4F, 2.2F},     // Hidden.
     {2.6F, 3.4F, 3.4F, 2.8F},  // Phantom.
@@ -26,13 +26,17 @@ inline constexpr float kLongestStepS =
 inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
-inline constexpr float kJudgedRangeM = 52;     // Nobody answers for what is farther off.
-inline constexpr float kRangeMarginM = 1;      // Nor for the very edge of a range or a field of view,
-inline constexpr float kFieldMarginDeg = 4;    // where an error of pose decides what is seen.
-inline constexpr float kMastM = 0.1F;          // Of the sensor above the roof.
-inline constexpr float kLeastVoteNats = 1.2F;  // A less surprising miss casts no vote.
-inline constexpr float kCoveredNats = 3.5F;    // From here, a miss counts among a scene's witnesses.
-inline constexpr float kMostNats = 10;         // No view is surer than this.
+inline constexpr float kJudgedRangeM = 52;           // Nobody answers for what is farther off.
+inline constexpr float kRangeMarginM = 1;            // Nor for the very edge of a range or a field of view,
+inline constexpr float kFieldMarginDeg = 4;          // where an error of pose decides what is seen.
+inline constexpr float kMastM = 0.1F;                // Of the sensor above the roof.
+inline constexpr float kLeastVoteNats = 1.2F;        // A less surprising miss casts no vote.
+inline constexpr float kCoveredNats = 3.5F;          // From here, a miss counts among a scene's witnesses.
+inline constexpr float kMostNats = 10;               // No view is surer than this.
+inline constexpr float kFarM = 38;                   // From here, misses are counted apart.
+inline constexpr float kSmallFarM = 25;              // The same for pedestrians and riders.
+inline constexpr float kSharedShadowCosine = 0.97F;  // Two misses on bearings this near may have one cause,
+inline constexpr float kSharedPace = 0.35F;          // so their runs count at this pace.
 inline constexpr float kRuleHolds[]{
     0.03F, 0.4F};  // The excess of misses from which a rule of occlusion counts, and in full.
 inline constexpr int kManyWitnesses =
@@ -50,16 +54,23 @@ inline constexpr float kFarthestMoveM =
     6.5F;  // A sighting farther from a missed object is a phantom, and no move.
 
 // The strength of a look. At 1, a run convicts when it has lasted its horizon.
-inline constexpr float kHorizon = 1.27F;          // In limits. More lets weaker looks convict, later.
+inline constexpr float kHorizon = 1.27F;  // In limits. More lets weaker looks convict, later.
+inline constexpr float kOnsetShare =
+    0.6F;  // Of its first look, which a run that begins with a vanishing adds to each.
+inline constexpr float kLapseMemoryS = 15;        // Not so soon after another lapse of that object.
 inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
-inline constexpr float kWeakestMiss = 0.4F;       // A weaker look neither lengthens a run nor ends it.
+inline constexpr float kWeakestMiss = 0.25F;      // A weaker look neither lengthens a run nor ends it.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
-inline constexpr float kRefusalNats = 5;          // Of the witnesses' misses together, for a strength of 1.
+inline constexpr float kOnceWitnessedS = 60;      // What two saw this lately needs a stronger refusal.
+inline constexpr ByFamily<float> kRefusalNats{5, 9, 12,
+                                              12};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =
     1.5F;  // Taken off each miss, since one cause may blind all the witnesses.
 inline constexpr float kFarPhantomM[]{46, 58};  // Far sightings are misplaced for long, so their runs count
 inline constexpr float kFarPace = 0.15F;        // at this pace.
-inline constexpr float kSeconderNats = 4;       // More, for each that sees it too.
+inline constexpr float kMoveNats =
+    14;  // Of its own miss and the others' together, for a far move's full strength.
+inline constexpr float kSeconderNats = 4;           // More, for each that sees it too.
 inline constexpr float kMovedSigmas[]{5.5F, 8.5F};  // Where strength begins, and is full.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
@@ -86,7 +97,7 @@ inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFreeShare = 0.22F;        // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kFreeShare = 0.3F;         // Of a run, which the vehicle's slow sum doesn't take.
 inline constexpr float kMostFolded = 0.35F;       // So that no two honest runs add up to a flag.
 inline constexpr float kSlowDrain = 0.0012F;      // For each second of agreement about one object.
 

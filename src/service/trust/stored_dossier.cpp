@@ -42,6 +42,8 @@ void write(const Pair& pair, pb::Dossier::Pair& out) {
   out.set_limit_s(pair.limit_s);
   out.set_quiet_s(pair.quiet_s);
   out.set_returns(pair.returns);
+  out.set_onset(pair.onset);
+  out.set_lapsed_s(pair.lapsed_s);
   out.set_steadiness(pair.steadiness);
   out.set_serial(pair.serial);
 }
@@ -75,6 +77,8 @@ Pair read(const pb::Dossier::Pair& in, Numbers& numbers) {
             .limit_s = std::max(numbers.from_zero(in.limit_s()), kReportS),
             .quiet_s = numbers.from_zero(in.quiet_s()),
             .returns = numbers.from_zero(in.returns()),
+            .onset = numbers.from_zero(in.onset()),
+            .lapsed_s = numbers.from_zero(in.lapsed_s()),
             .steadiness = numbers.from_zero(in.steadiness()),
             .serial = in.serial()};
   for (int slice = 0; slice < std::min<int>(in.slices_size(), Window::kSlices + 1); ++slice)

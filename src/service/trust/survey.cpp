@@ -10,9 +10,12 @@ using sight::Matter;
 // No box casts a larger shadow than a real object of its family could.
 constexpr ByFamily<Size> kLargest{{{2, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, {22, 3, 4.5F}}};
 // How far an unmeasured object may reach beyond its class's usual box.
-constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.3F, 2.5F};
+constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.2F, 2};
+constexpr float kLeastHeightShare = 0.65F;
+constexpr float kOwnHalfLengthM = 2;
+constexpr float kOverlapM = 0.3F;
 // A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
-constexpr int kSightingsOfTheSighted = 6;
+constexpr int kSightingsOfTheSighted = 12;
 
 // A thinned list's earlier sightings still stand.
 bool lists(const Look& look) {
@@ -32,23 +35,30 @@ sight::Box box_of(const Look& look, const Examination& examination) {
   const Figure& figure = lists(look) && look.others.seen == 0 ? look.claim : look.reference;
   const bool nameless = figure.kind == ObjectClass::kUnknown && figure.size.length == 0;
   const Family family = nameless ? Family::kCar : family_of(figure).value_or(Family::kPedestrian);
-  const Size size = size_or_typical(figure.size, nameless ? ObjectClass::kCar : figure.kind);
+  const Size typical = typical_size(nameless ? ObjectClass::kCar : figure.kind);
+  // A box far too low for its class is another object's.
+  const bool measured = figure.size.length > 0 &&
+                        (figure.size.height == 0 || figure.size.height > kLeastHeightShare * typical.height);
+  Size size = measured ? size_or_typical(figure.size, figure.kind) : typical;
+  const float slack_m = measured ? 0 : kUnmeasuredSlackM[raw(family)];
   const Size& largest = kLargest[raw(family)];
+  size = {std::min(size.length + 2 * slack_m, largest.length), std::min(size.width, largest.width),
+          std::clamp(size.height, 0.5F, largest.height)};
   const bool oriented = figure.axis != Vec2{};
   // With no known heading it lies along the vehicle's own road.
   const Vec2 axis = oriented ? figure.axis : examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
-  return {figure.position - examination.position,
-          axis,
-          {std::min(size.length, largest.length), std::min(size.width, largest.width),
-           std::clamp(size.height, 0.5F, largest.height)},
-          (figure.size.length > 0 ? 0 : kUnmeasuredSlackM[raw(family)]) +
-              (oriented ? 0 : (size.length - size.width) / 4),
+  const Vec2 centre = figure.position - examination.position;
+  // In the vehicle's own lane, too long a box must not swallow the sensor.
+  const float along_m = std::abs(dot(centre, axis));
+  if (std::abs(cross(centre, axis)) < size.width / 2 + kOverlapM && along_m > kOwnHalfLengthM + 1)
+    size.length = std::min(size.length, 2 * (along_m - kOwnHalfLengthM));
+  return {centre, axis, size, slack_m / 2 + (oriented ? 0 : (size.length - size.width) / 4),
           matter_of(look, family)};
 }
 
 bool holds_sensor(const sight::Box& box) {
   return std::abs(dot(box.centre, box.axis)) < box.size.length / 2 &&
-         std::abs(cross(box.centre, box.axis)) < box.size.width / 2 + 0.2F;
+         std::abs(cross(box.centre, box.axis)) < box.size.width / 2 + kOverlapM;
 }
 
 // The kind of view whose live rate of misses says most about this one, and whether it is a pure example of
@@ -63,8 +73,8 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
     if (view[kRound] < 0.6F) return {kMissBesideLong, !edge && !small && view[kTallRound] < 0.6F};
     if (view[kPeopleCentre] < 0.4F)
       return {kMissBehindPeople,
-              !edge && family != Family::kLarge && view[kPeople] < 0.5F && view[kRangeM] < 38};
-    const bool far = view[kRangeM] > (small ? 25.0F : 38.0F);
+              !edge && family != Family::kLarge && view[kPeople] < 0.5F && view[kRangeM] < kFarM};
+    const bool far = view[kRangeM] > (small ? kSmallFarM : kFarM);
     const Rate rate = small ? (far ? kMissFarSmall : kMissOpenSmall) : (far ? kMissFar : kMissOpen);
     return {rate, !edge && view[kFlatWide] >= 0.9F && view[kRound] >= 0.9F && view[kPeople] >= 0.9F};
   }
@@ -157,6 +167,25 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   return true;
 }
 
+bool Survey::shares_a_shadow(const Examination& examination, std::size_t index) {
+  const Vec2 way = examination.looks[index].reference.position - examination.position;
+  for (std::size_t other = 0; other < examination.looks.size(); ++other) {
+    const Look& look = examination.looks[other];
+    const Vec2 offset = look.reference.position - examination.position;
+    const float ahead = dot(way, offset);
+    if (look.listing != Listing::kNone || look.others.sure < 2 || ahead < 0 ||
+        square(ahead) < square(kSharedShadowCosine) * norm_squared(way) * norm_squared(offset) ||
+        other == index)
+      continue;
+    const auto family = family_of(look.reference);
+    sight::View view;
+    if (family && view_of(examination, other, *family, view) && view[sight::kExpected] >= 0.9F &&
+        view[sight::kInsideListM] > 0 && (!is_small(*family) || view[sight::kRangeM] < kSmallFarM))
+      return true;
+  }
+  return false;
+}
+
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
                  Dossier& dossier) {
   cast_shadows(examination, dossier);
@@ -167,7 +196,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   optics_ = {holds(kMissOverLower) * holds(kMissBehindLower), holds(kMissBehindLower),
              holds(kMissBesideLong) > 0.3F, holds(kMissBehindPeople) > 0.1F};
   in_view_ = static_cast<std::uint32_t>(listed_.size());
-  miss_rates_.assign(examination.looks.size(), 1);
+  misses_.assign(examination.looks.size(), {});
   if (blinded_) return;
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     Look& look = examination.looks[index];
@@ -180,7 +209,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
         !view_of(examination, index, *family, view))
       continue;
     const auto [rate, pure] = kind_of(view, *family);
-    view[sight::kMissedLikeThis] = miss_rates_[index] = rates[rate];
+    view[sight::kMissedLikeThis] = rates[rate];
     view[sight::kMissedInOpen] = rates[is_small(*family) ? kMissOpenSmall : kMissOpen];
     view[sight::kMissedInPart] = rates[kMissInPart];
     view[sight::kMissedOverLower] = rates[kMissOverLower];
@@ -192,8 +221,10 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     if (!missed) continue;
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
     if (nats < kLeastVoteNats) continue;
-    look.miss_nats = nats;
-    look.covered = nats >= kCoveredNats;
+    const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
+    misses_[index] = {nats, shared, view[sight::kExpectedWider] >= 0.95F ? rates[rate] : 1};
+    look.miss_nats = shared ? nats / 2 : nats;
+    look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;
   }
 }

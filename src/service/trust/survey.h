@@ -22,6 +22,13 @@ inline bool is_refuted(const Ballot& others) {
          others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight);
 }
 
+// A vehicle's view of an object that it didn't list.
+struct Miss {
+  float nats = 0;       // The odds that an honest sensor would have seen it. Zero if they are poor.
+  bool shared = false;  // It misses another on that bearing, so something unknown may be in the way.
+  float flicker = 1;    // How often honest sensors miss an object in such a view, if only for a report.
+};
+
 class Survey {
  public:
   Survey(const City& city, Observer* observer) : city_(city), observer_(observer) {}
@@ -33,12 +40,14 @@ class Survey {
 
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
-  // How often the make misses objects in a view like that of this unlisted one, if only for a report.
-  float miss_rate(std::size_t look) const { return miss_rates_[look]; }
+  const Miss& miss(std::size_t look) const { return misses_[look]; }
+  // Another vehicle's box overlaps its own, so nobody can say what it sees.
+  bool blinded() const { return blinded_; }
 
  private:
   void cast_shadows(const Examination& examination, Dossier& dossier);
   Levels levels_of(const Figure& figure) const;
+  bool shares_a_shadow(const Examination& examination, std::size_t index);
   // False if the vehicle can't be expected to see the object at all.
   bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
 
@@ -52,7 +61,7 @@ class Survey {
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   std::vector<Wall> walls_;
-  std::vector<float> miss_rates_;
+  std::vector<Miss> misses_;
 };
 
 }  // namespace harborline::trust
