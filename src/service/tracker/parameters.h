@@ -78,7 +78,7 @@ inline constexpr float kScaleVariances = 4;
 inline constexpr float kSizeScale = 0.3F;     // As a share of each dimension.
 inline constexpr float kHeadingScale = 0.4F;  // As twice the sine of the angle: about 12 degrees.
 // Beside two witnesses or more, no sighting has more than this share of their precision.
-inline constexpr float kMostPrecisionShare = 0.5F;
+inline constexpr float kMostPrecisionShare = 0.4F;
 // Above this speed an object faces the way that it moves. One sensor's velocity may be off by the second.
 inline constexpr float kHeadingFromSpeedMps = 2;
 inline constexpr float kLoneSpeedErrorMps = 3;
@@ -97,11 +97,11 @@ inline constexpr float kLeverMps = 8;
 inline constexpr float kInertia = 3;
 // The share of the vehicles' mean correction that each fit takes back. A bias moves the scene by itself over
 // this. Less averages the errors of vehicles farther afield.
-inline constexpr float kAnchorShare = 0.5F;
+inline constexpr float kAnchorShare = 0.3F;
 // No correction counts for more than this in that mean.
-inline constexpr float kAnchorReachM = 0.7F;
+inline constexpr float kAnchorReachM = 0.75F;
 // A report's places have half their weight if it needs the first, or came the second off its last alignment.
-inline constexpr float kStrainedM = 1.1F;
+inline constexpr float kStrainedM = 1.4F;
 inline constexpr float kUnsettledM = 0.35F;
 // How far off a match may be and still steer the fit: when following a vehicle, and when finding it.
 inline constexpr float kFollowToleranceM = 1.2F;
