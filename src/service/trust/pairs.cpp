@@ -88,6 +88,9 @@ class Update {
     }
     // A sighting that was charged in its own report is not charged again.
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
+    if (finding.lie == Lie::kHidden &&
+        finding.strength * (finding.vanished ? 1 + kOnsetShare : 1) < kWeakestOpening)
+      return -1;
     if (pairs_.size() < kMaxPairs) {
       pairs_.push_back({.lie = finding.lie});
       return static_cast<int>(pairs_.size()) - 1;

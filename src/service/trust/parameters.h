@@ -60,6 +60,7 @@ inline constexpr float kOnsetShare =
 inline constexpr float kLapseMemoryS = 15;        // Not so soon after another lapse of that object.
 inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
 inline constexpr float kWeakestMiss = 0.25F;      // A weaker look neither lengthens a run nor ends it.
+inline constexpr float kWeakestOpening = 0.65F;   // Less keeps more pairs that could never convict.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
 inline constexpr float kOnceWitnessedS = 60;      // What two saw this lately needs a stronger refusal.
 inline constexpr ByFamily<float> kRefusalNats{5, 9, 12,
