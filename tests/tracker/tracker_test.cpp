@@ -134,6 +134,18 @@ TEST_F(TrackerTest, ATrackThatBecomesATruckDropsACarsBoxThatNobodyStillGives) {
   EXPECT_EQ(tracks[slot].size, typical_size(ObjectClass::kTruck));
 }
 
+TEST_F(TrackerTest, TheOnlyBoxOfATruckThatThreeNameIsTakenOnlyIfATruckCouldHaveIt) {
+  Claim truck = claim_of(ObjectClass::kTruck, {20, 0});
+  truck.size = {};
+  const Slot slot = add(truck);
+  for (const auto& [given_m, shown_m] : {std::pair(16.0F, 16.0F), std::pair(1.0F, 10.0F)}) {
+    truck.size = {given_m, 2.5F, 3.5F};
+    send(1, {truck});
+    end_round();
+    EXPECT_NEAR(tracks[slot].size.length, shown_m, 0.01);
+  }
+}
+
 TEST_F(TrackerTest, TwoCarsThatOneVehicleTookForATruckComeApart) {
   for (int round = 0; round < 10; ++round) {
     send(1, {claim_of(ObjectClass::kTruck, {20, 0})});

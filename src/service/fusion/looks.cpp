@@ -1,7 +1,6 @@
 #include "fusion/looks.h"
 
 #include "base/vectorised.h"
-
 #include "fusion/view_codec.h"
 
 namespace harborline::fusion {
@@ -48,8 +47,8 @@ void take_shape(const tracker::Tally& others, Look& look) {
   look.reference.size = {length, width, height};
 }
 
-// Writes all but the listing, the claim and its confidence. Flags are factors, since no processor could predict
-// them from track to track.
+// Writes all but the listing, the claim and its confidence. Flags are factors, since no processor could
+// predict them from track to track.
 [[gnu::always_inline]] inline void look_at(const Onlooker& onlooker, Slot slot, Look& look) {
   const tracker::Tracks& tracks = onlooker.tracker.tracks();
   const Track& track = tracks[slot];
@@ -60,14 +59,16 @@ void take_shape(const tracker::Tally& others, Look& look) {
   look.reference.position = onlooker.forecast[slot];
   look.reference.velocity = tracks.velocity(slot);
   look.reference.axis = track.axis() * static_cast<float>(track.has_heading);
-  look.reference.size = {track.size.length * measured, track.size.width * measured, track.size.height * measured};
+  look.reference.size = {track.size.length * measured, track.size.width * measured,
+                         track.size.height * measured};
   look.reference.kind = track.kind;
   look.reference.has_velocity = track.covariance.velocity < square(kKnownVelocityMps);
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
   look.age_s = std::max(in_seconds(onlooker.instant - track.seen), 0.0F);
   // If it has been listing the object, it may have been one of two witnesses.
-  look.since_witnessed_s = in_seconds(onlooker.now - std::array{track.seen_by_two, track.seen_by_three}[listed_before]) *
-                           static_cast<float>(track.tally.ballot.seen < 2);
+  look.since_witnessed_s =
+      in_seconds(onlooker.now - std::array{track.seen_by_two, track.seen_by_three}[listed_before]) *
+      static_cast<float>(track.tally.ballot.seen < 2);
   look.miss_nats = 0;
   look.covered = false;
   take_ballot(track.tally.ballot, look.others);
@@ -80,9 +81,11 @@ void mend_ballot(const Onlooker& onlooker, Slot slot, Look& look) {
   const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
   tracker::Ballot ballot = others.ballot;
   if (voter.sender.on_trial) {
-    for (const auto count : {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::sized, &tracker::Ballot::missed})
+    for (const auto count :
+         {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::sized, &tracker::Ballot::missed})
       ballot.*count += others.on_trial.*count;
-    for (const auto sum : {&tracker::Ballot::seen_trust, &tracker::Ballot::missed_trust, &tracker::Ballot::nats})
+    for (const auto sum :
+         {&tracker::Ballot::seen_trust, &tracker::Ballot::missed_trust, &tracker::Ballot::nats})
       ballot.*sum += others.on_trial.*sum;
   }
   take_ballot(ballot, look.others);
@@ -108,8 +111,8 @@ bool group_holds(Size size, Vec2 axis, Vec2 offset) {
 
 }  // namespace
 
-HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
-                            Instant now) {
+HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
+                                                  const Area& area, Instant now) {
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
@@ -132,21 +135,26 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     // With fewer witnesses nothing is judged by the shape.
     if (look.others.seen >= 2) take_shape(tracks[claim.slot].tally, look);
     if (!plain) mend_ballot(onlooker, claim.slot, look);
-    look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
-    look.claim = {claim.position, claim.velocity, kDirections[claim.heading] * static_cast<float>(claim.has_heading),
-                  claim.size,     claim.kind,     claim.has_velocity};
+    look.listing = claim.age_s > 0  ? Listing::kExcused
+                   : claim.own_body ? Listing::kOwnBody
+                                    : Listing::kListed;
+    look.claim = {
+        claim.position, claim.velocity, kDirections[claim.heading] * static_cast<float>(claim.has_heading),
+        claim.size,     claim.kind,     claim.has_velocity};
     look.confidence = claim.confidence;
   }
 
   // What a thinned list gave before it was first heard here is not known.
-  const bool may_stand = view.sender.thinned &&
-                         (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
+  const bool may_stand =
+      view.sender.thinned &&
+      (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
     look_at(onlooker, slot, look);
     if (!plain) mend_ballot(onlooker, slot, look);
-    look.listing = std::array{Listing::kNone, Listing::kExcused}[may_stand | tracker.matches().is_excused(slot)];
+    look.listing =
+        std::array{Listing::kNone, Listing::kExcused}[may_stand | tracker.matches().is_excused(slot)];
     look.claim = {};
     look.confidence = 1;
   }
@@ -181,7 +189,8 @@ void Looks::excuse_groups(const tracker::View& view) {
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {
   for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
     const Look& look = unlisted_[index];
-    if (look.miss_nats > 0) out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
+    if (look.miss_nats > 0)
+      out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
   }
 }
 

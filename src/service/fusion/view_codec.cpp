@@ -90,17 +90,22 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
 HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
   std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
   std::uint8_t* end = rows.data();
-  Head head{view.standpoint, view.alignment, view.weight,
-            view.ahead,      static_cast<std::uint8_t>(view.interval / kIntervalStep),
-            view.displaced,  view.sender.on_trial};
+  Head head{view.standpoint,
+            view.alignment,
+            view.weight,
+            view.ahead,
+            static_cast<std::uint8_t>(view.interval / kIntervalStep),
+            view.displaced,
+            view.sender.on_trial};
   // Areas overlap by more than a small correction.
-  const float reach_m = (kSmallCorrectionM - norm(view.alignment.shift)) / (std::abs(view.alignment.turn_rad) + 1e-9F);
+  const float reach_m =
+      (kSmallCorrectionM - norm(view.alignment.shift)) / (std::abs(view.alignment.turn_rad) + 1e-9F);
   std::array<const Claim*, tracker::kMaxClaims + 1> inside;
   for (const Claim& claim : view.claims) {
     inside[head.claims] = &claim;
-    head.claims += area.contains(claim.position) |
-                   (norm_squared(claim.position - view.standpoint) > square(reach_m) &&
-                    area.contains(view.as_reported(claim.position)));
+    head.claims +=
+        area.contains(claim.position) | (norm_squared(claim.position - view.standpoint) > square(reach_m) &&
+                                         area.contains(view.as_reported(claim.position)));
   }
   for (const Claim* claim : std::span(inside).first(head.claims)) {
     const PackedClaim packed = pack(*claim, view.standpoint);

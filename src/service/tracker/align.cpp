@@ -51,11 +51,13 @@ int witnesses_for(const View& view, const Track& track) {
 }
 
 // Matches only say how vehicles differ, so with nothing else any bias would add up report by report, and the
-// fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should be none.
+// fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should be
+// none.
 Vec2 mean_correction(const View& view, const Claim& claim, const Tracks& tracks) {
   const Tally& tally = tracks[claim.slot].tally;
   const auto sums = tally.position.mean();
-  const float own_share = view.weight / (view.weight + static_cast<float>(witnesses_for(view, tracks[claim.slot])));
+  const float own_share =
+      view.weight / (view.weight + static_cast<float>(witnesses_for(view, tracks[claim.slot])));
   return Vec2{sums[2], sums[3]} * (1 - own_share) +
          view.bounded_correction(claim.position, tracks.velocity(claim.slot)) * own_share;
 }

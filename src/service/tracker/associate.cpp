@@ -229,7 +229,8 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
   Option* end = options_.data();
   for (const auto [squared_m, slot, index] : candidates_) {
     const bool stayed = squared_m == kWhereItWas;
-    *end = price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
+    *end =
+        price(view, index, slot, stayed ? last_vote(slot)->claim.position : tracks_.position(slot, instant_));
     end->cost += stayed ? kExtentCost : 0;
     end += end->cost < kNoFit;
   }
@@ -253,7 +254,8 @@ void Associator::assign_cheapest_first(View& view) {
       *least = std::min(*least, option.cost);
   }
   keep_if(options_, [&](const Option& option) {
-    return (choices_[option.claim].all <= kMostChoices) | (option.cost < least_for_claim_[option.claim] + kCrowdedCost);
+    return (choices_[option.claim].all <= kMostChoices) |
+           (option.cost < least_for_claim_[option.claim] + kCrowdedCost);
   });
   contested_ = options_;
   keep_if(contested_, [&](const Option& option) {
@@ -340,8 +342,9 @@ void Associator::assign(const View& view, std::size_t index) {
 
 void Associator::rivals(const View& view, std::vector<Rivals>& out) const {
   out.resize(options_.size());
-  std::ranges::transform(options_, out.begin(),
-                         [&](const Option& option) { return Rivals{view.claims[option.claim].slot, option.slot}; });
+  std::ranges::transform(options_, out.begin(), [&](const Option& option) {
+    return Rivals{view.claims[option.claim].slot, option.slot};
+  });
   keep_if(out, [](Rivals rivals) { return (rivals.taken != rivals.other) & (rivals.taken != kNoSlot); });
 }
 

@@ -79,6 +79,8 @@ inline constexpr float kLongestGroupM = 8;
 inline constexpr float kScaleVariances = 4;
 inline constexpr float kSizeScale = 0.3F;     // As a share of each dimension.
 inline constexpr float kHeadingScale = 0.4F;  // As twice the sine of the angle: about 12 degrees.
+// A box suits a class within this factor of its typical one.
+inline constexpr float kSizeSpread = 2.1F;
 // Beside two witnesses or more, no sighting has more than this share of their precision.
 inline constexpr float kMostPrecisionShare = 0.4F;
 // Above this speed an object faces the way that it moves. One sensor's velocity may be off by the second.

@@ -90,8 +90,7 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot,
   const float swerve_mps = is_small(tracks[slot].family) ? 0 : kManoeuvreMps2 * unseen_s;
   const float off_path_m = norm(offset - velocity * more_s);
   const float off_course_mps = claim.has_velocity ? norm(claim.velocity - velocity) : 0;
-  if (off_path_m > kOffPathM + swerve_mps * unseen_s / 2 ||
-      off_course_mps > kLoneSpeedErrorMps + swerve_mps)
+  if (off_path_m > kOffPathM + swerve_mps * unseen_s / 2 || off_course_mps > kLoneSpeedErrorMps + swerve_mps)
     return {};
   const float misfit = square(off_path_m / kOffPathM) + square(off_course_mps / kLoneSpeedErrorMps) +
                        static_cast<float>(family_of(claim.kind) != tracks[slot].family);
@@ -208,7 +207,8 @@ Slot find_restored_track(const Claim& claim, Instant instant, const Associator& 
     const std::optional<Estimate> found = estimate(claim, instant, slot, tracks);
     // Of a track and its duplicate, the one with the evidence matters.
     const float worth =
-        found ? found->likeness * (1 + tracks[slot].belief.working.evidence()) / (1 + std::abs(found->more_s)) : 0;
+        found ? found->likeness * (1 + tracks[slot].belief.working.evidence()) / (1 + std::abs(found->more_s))
+              : 0;
     if (worth > most) std::tie(best, most) = std::pair(slot, worth);
   }
   if (best == kNoSlot) return best;

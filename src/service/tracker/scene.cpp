@@ -45,13 +45,14 @@ Status status_of(const Track& track, int witnesses, Instant now) {
 }  // namespace
 
 bool shows(const Track& track, Instant now) {
-  const bool believed = (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
+  const bool believed =
+      (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
   const Duration linger = believed ? kBelievedLinger : kDoubtedLinger;
   return (track.tally.reporters > 0) | (track.rounds_to_show > 0) | (now - track.seen <= linger);
 }
 
 HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
-               std::vector<SceneObject>& objects) {
+                                     std::vector<SceneObject>& objects) {
   const Marks& inside = tracks.inside(area, now);
   objects.clear();
   for (const Slot slot : tracks.in_id_order()) {

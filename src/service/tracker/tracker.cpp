@@ -171,7 +171,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   take_spot(view, stamp, now);
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
-                         weighs && !view.sender.on_trial};
+                        weighs && !view.sender.on_trial};
   sightings_.resize(std::max(sightings_.size(), view.claims.size()));
   SeenVote* end = sightings_.data();
   for (Claim& claim : view.claims) {

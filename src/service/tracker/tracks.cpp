@@ -49,6 +49,16 @@ void age(Track& track, Instant now) {
   count_down(track.rounds_apart);
 }
 
+bool suits(Size size, ObjectClass kind) {
+  const Size typical = typical_size(kind);
+  const auto near = [](float one, float other) {
+    return std::max(one, other) < kSizeSpread * std::min(one, other);
+  };
+  return kind == ObjectClass::kUnknown ||
+         (near(size.length, typical.length) && near(size.width, typical.width) &&
+          near(size.height, typical.height));
+}
+
 void update_heading(Track& track, Vec2 velocity) {
   const Tally& tally = track.tally;
   const float doubt =
@@ -118,12 +128,16 @@ void Tracks::update_shape(Slot slot, Instant now) {
       track.size = {length, width, height};
       track.measured = true;
     }
+    // Nor does a box that two don't give outweigh a class that three do, or outlast its giver against one.
+    if (tally.ballot.sized < 2 && (tally.ballot.seen >= 3 || tally.size.weight == 0))
+      track.measured &= suits(track.size, kind);
     track.set_class(kind);
     update_heading(track, velocity(slot));
   }
   const float gate_m = std::sqrt(squared_gate(track, velocity(slot), now + kReachHolds));
   // One vehicle's word makes no box that every other sighting near it must be priced against.
-  const float half_m = track.is_long() && track.shared ? std::min(track.size.length, kLongestVehicleM) / 2 : 0;
+  const float half_m =
+      track.is_long() && track.shared ? std::min(track.size.length, kLongestVehicleM) / 2 : 0;
   reach_[slot] = std::max(gate_m, half_m);
 }
 

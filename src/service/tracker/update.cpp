@@ -64,8 +64,8 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& t
 
 }  // namespace
 
-HARBORLINE_VECTORISED void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks,
-           SeenVote& vote) {
+HARBORLINE_VECTORISED void weigh(const Claim& claim, const SeenVote* last, const Casting& casting,
+                                 const Tracks& tracks, SeenVote& vote) {
   const Track& track = tracks[claim.slot];
   const Tally& others = track.tally;
   vote.claim = claim;

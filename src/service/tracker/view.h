@@ -68,7 +68,7 @@ struct View {
   Sender sender;
   Instant measured;     // By the report's date.
   Alignment alignment;  // Places have had it added.
-  float weight = 1;  // Of its places. It falls if they needed much alignment, so that they drag nobody.
+  float weight = 1;     // Of its places. It falls if they needed much alignment, so that they drag nobody.
   Vec2 standpoint;
   Heading ahead = 0;                      // The way that an object lies if nobody knows better.
   Duration interval = kShortestInterval;  // Between the sender's reports.
