@@ -73,3 +73,9 @@ leave their answers out of the promise. Neither was taken.
 
 A region listened only to those whose tracked areas touched its roads, which is 80 m. An 80 m sensor sees into a 50 m scene margin from 130 m, and from 140 m with the
 hysteresis, so the radius is now that.
+
+With five members, the simulator found one more. A deposed leader that the new one ranked as a standby was not watched for silence, and answered a report while cut off. Every member now
+counts until it has acknowledged that it is a standby.
+
+A planned handover marks about 300 ms of scenes in its region and its neighbours, since the old leader's last reports are in no commit. On 4 km with a hot junction, seven moves for load marked 1.65% of a
+14 s run, against none without the junction. A last commit that carries the neighbours' batch numbers would close that gap. It was not built.

@@ -9,8 +9,8 @@
 #include "base/progress.h"
 #include "calibrate/boosting.h"
 #include "calibrate/limits.h"
-#include "replay/intake.h"
 #include "replay/replay.h"
+#include "replay/report_pipeline.h"
 
 namespace harborline::calibrate {
 namespace {
@@ -106,20 +106,20 @@ std::filesystem::path spool(const std::filesystem::path& path) {
 
 }  // namespace
 
-Calibration calibrate(const City& city, const Source& source, replay::Crew* crew) {
+Calibration calibrate(const City& city, const Source& source, replay::WorkerPool* pool) {
   Calibration calibration;
   double longest_s = 0;
-  for (auto& [make, record] : record_makes(city, {}, source, crew)) {
+  for (auto& [make, record] : record_makes(city, {}, source, pool)) {
     calibration.driven_s[record.name] = record.driven_s;
     longest_s = std::max(longest_s, record.driven_s);
     if (record.driven_s >= kLeastDrivenS)
       calibration.model.put(
-          fit_views(record, crew != nullptr ? static_cast<int>(replay::threads_for(city)) : 1));
+          fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1));
   }
   if (calibration.model.makes.empty())
     throw Error("no make has over {:.0f} s of driving on this city's roads, and a fit needs {:.0f} s",
                 longest_s, kLeastDrivenS);
-  const auto records = record_makes(city, calibration.model, source, crew);
+  const auto records = record_makes(city, calibration.model, source, pool);
   for (auto& [make, model] : calibration.model.makes) fit_limits(records.at(make), model);
   return calibration;
 }
@@ -128,23 +128,23 @@ Calibration calibrate_file(const City& city, const std::filesystem::path& report
   const bool once_only = reports == "-" || std::filesystem::is_fifo(reports);
   const std::filesystem::path path = once_only ? spool(reports) : reports;
   records::VehicleNames names;
-  std::array intakes{replay::Intake(path, names), replay::Intake(path, names)};
+  std::array inputs{replay::ReportPipeline(path, names), replay::ReportPipeline(path, names)};
   std::atomic<std::size_t> pass = 0;
-  replay::Crew crew(replay::threads_for(city),
-                    [&] { return intakes[std::min<std::size_t>(pass, 1)].parse_some(); });
+  replay::WorkerPool pool(replay::threads_for(city),
+                          [&] { return inputs[std::min<std::size_t>(pass, 1)].parse_some(); });
   Progress progress;
   const Source source = [&](const std::function<void(RecordedReport)>& take) {
-    replay::Intake& intake = intakes[pass];
+    replay::ReportPipeline& input = inputs[pass];
     const auto feed = [&](RecordedReport& report) {
       take(std::move(report));
-      progress.show("pass {} of 2: read {} reports", pass + 1, intake.reports());
+      progress.show("pass {} of 2: read {} reports", pass + 1, input.reports());
     };
-    intake.drain(crew, feed, [] {});
+    input.drain(pool, feed, [] {});
     if (pass++ == 0)
-      fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", intake.reports(),
-                 intake.broken_lines());
+      fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", input.reports(),
+                 input.broken_lines());
   };
-  return calibrate(city, source, &crew);
+  return calibrate(city, source, &pool);
 }
 
 }  // namespace harborline::calibrate

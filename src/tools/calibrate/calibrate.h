@@ -15,9 +15,9 @@ struct Calibration {
   std::map<std::string, double> driven_s;  // By make, those with too little for a model included.
 };
 
-// It reads the source twice: to fit the trees, and to measure the runs that they leave. The crew may be null.
+// It reads the source twice: to fit the trees, and to measure the runs that they leave. The pool may be null.
 // Throws Error if no make has enough driving on the city's roads.
-Calibration calibrate(const City& city, const Source& source, replay::Crew* crew = nullptr);
+Calibration calibrate(const City& city, const Source& source, replay::WorkerPool* pool = nullptr);
 
 // The same for a file, naming its broken lines and showing progress on standard error.
 Calibration calibrate_file(const City& city, const std::filesystem::path& reports);

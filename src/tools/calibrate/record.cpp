@@ -128,11 +128,11 @@ void thin_out(std::vector<Sample>& samples, std::size_t most) {
 }
 
 std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
-                                          const Source& source, replay::Crew* crew) {
+                                          const Source& source, replay::WorkerPool* pool) {
   std::deque<std::map<MakeId, MakeRecord>> regions;
   std::map<MakeId, MakeRecord> makes;
   replay::Replay replay(
-      city, model, [&] { return std::make_unique<Recorder>(model, regions.emplace_back()); }, crew);
+      city, model, [&] { return std::make_unique<Recorder>(model, regions.emplace_back()); }, pool);
   absl::flat_hash_map<std::string, bool> named;
   source([&](RecordedReport report) {
     if (named.try_emplace(report.make).second)

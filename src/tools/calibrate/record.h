@@ -5,7 +5,7 @@
 #include <map>
 
 #include "city/city.h"
-#include "replay/crew.h"
+#include "replay/worker_pool.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
 
@@ -34,9 +34,9 @@ struct MakeRecord {
   std::map<std::pair<VehicleId, std::int64_t>, LongestRuns> drives;
 };
 
-// Replays the recording with nobody blamed. The crew may be null.
+// Replays the recording with nobody blamed. The pool may be null.
 std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
-                                          const Source& source, replay::Crew* crew);
+                                          const Source& source, replay::WorkerPool* pool);
 
 // Keeps at most about this many, and weights them to stand for the rest.
 void thin_out(std::vector<Sample>& samples, std::size_t most);

@@ -31,13 +31,13 @@ std::size_t threads_for(const City& city) {
 }
 
 Replay::Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer,
-               Crew* crew)
-    : city_(city), model_(model), make_observer_(std::move(make_observer)), crew_(crew) {}
+               WorkerPool* pool)
+    : city_(city), model_(model), make_observer_(std::move(make_observer)), pool_(pool) {}
 
 void Replay::feed(RecordedReport report) {
   if (ahead_) {
     const bool misdated = ahead_->arrives > report.arrives + kMisdated;
-    if (stages_.empty()) start(misdated ? report.arrives : ahead_->arrives);
+    if (runners_.empty()) start(misdated ? report.arrives : ahead_->arrives);
     place(std::move(*ahead_), misdated);
   }
   ahead_ = std::move(report);
@@ -47,12 +47,12 @@ void Replay::count_malformed() { ++malformed_; }
 
 void Replay::finish() {
   if (!ahead_) return;
-  if (stages_.empty()) start(ahead_->arrives);
+  if (runners_.empty()) start(ahead_->arrives);
   place(*std::exchange(ahead_, std::nullopt), false);
   advance_to(last_arrival_ + kRunOut);
-  for (const auto& stage : stages_) {
-    stage->region().publish_load(stage->now());
-    collect(*stage);
+  for (const auto& runner : runners_) {
+    runner->region().publish_load(runner->now());
+    collect(*runner);
   }
 }
 
@@ -63,8 +63,8 @@ void Replay::start(WallTime time) {
   for_each(city_.region_count(), true,
            [&](std::size_t id) { city_.tracked_area(static_cast<RegionId>(id)); });
   for (std::size_t id = 0; id < city_.region_count(); ++id)
-    stages_.push_back(
-        std::make_unique<Stage>(city_, model_, static_cast<RegionId>(id), time, make_observer_));
+    runners_.push_back(
+        std::make_unique<RegionRunner>(city_, model_, static_cast<RegionId>(id), time, make_observer_));
 }
 
 void Replay::place(RecordedReport report, bool misdated) {
@@ -81,9 +81,9 @@ void Replay::place(RecordedReport report, bool misdated) {
     const auto segment = city_.segment_at(city_.plane().to_plane(report.report.position));
     steering_[sender.vehicle] = segment ? city_.segment(*segment).region : RegionId{};
   }
-  Stage& stage = *stages_[raw(steering_[sender.vehicle])];
-  for (; malformed_ > 0; --malformed_) stage.region().count_refusal(Refusal::kMalformed);
-  stage.arrivals.push_back({last_arrival_, sender, std::move(report.report)});
+  RegionRunner& runner = *runners_[raw(steering_[sender.vehicle])];
+  for (; malformed_ > 0; --malformed_) runner.region().count_refusal(Refusal::kMalformed);
+  runner.arrivals.push_back({last_arrival_, sender, std::move(report.report)});
 }
 
 void Replay::advance_to(WallTime time) {
@@ -91,51 +91,51 @@ void Replay::advance_to(WallTime time) {
     step(step_ends_);
     if (step_ends_ - last_arrival_ > kSettled && time - step_ends_ > 1s) {
       step_ends_ += std::chrono::floor<std::chrono::seconds>(time - step_ends_ - kStep);
-      for (const auto& stage : stages_) stage->skip_to(step_ends_);
+      for (const auto& runner : runners_) runner->skip_to(step_ends_);
     }
   }
 }
 
 void Replay::step(WallTime until) {
   busy_.clear();
-  for (const auto& stage : stages_) {
-    if (stage->has_work_by(until)) busy_.push_back(stage.get());
+  for (const auto& runner : runners_) {
+    if (runner->has_work_by(until)) busy_.push_back(runner.get());
   }
   // The step lasts at least as long as its busiest region takes, so that one starts first.
   busiest_first_ = busy_;
-  std::ranges::sort(busiest_first_, std::greater{}, &Stage::backlog);
+  std::ranges::sort(busiest_first_, std::greater{}, &RegionRunner::backlog);
   for_each(busy_.size(), queued_ + busy_.size() >= kLeastToShare,
            [&](std::size_t index) { busiest_first_[index]->run(until); });
   queued_ = 0;
-  for (Stage* stage : busy_) collect(*stage);
+  for (RegionRunner* runner : busy_) collect(*runner);
 }
 
 void Replay::for_each(std::size_t count, bool is_worth_sharing, absl::FunctionRef<void(std::size_t)> work) {
-  if (crew_ != nullptr && is_worth_sharing) return crew_->step(count, work);
+  if (pool_ != nullptr && is_worth_sharing) return pool_->step(count, work);
   for (std::size_t index = 0; index < count; ++index) work(index);
 }
 
-void Replay::collect(Stage& stage) {
-  for (Stage::Mail& mail : stage.outbox)
-    stages_[raw(mail.peer)]->inbox.push_back({stage.id(), std::move(mail.message)});
-  for (const auto& [vehicle, region] : stage.steered) steering_[vehicle] = region;
-  for (auto& [region, arrival] : stage.misdirected) {
+void Replay::collect(RegionRunner& runner) {
+  for (RegionRunner::Mail& mail : runner.outbox)
+    runners_[raw(mail.peer)]->inbox.push_back({runner.id(), std::move(mail.message)});
+  for (const auto& [vehicle, region] : runner.steered) steering_[vehicle] = region;
+  for (auto& [region, arrival] : runner.misdirected) {
     steering_[arrival.sender.vehicle] = region;
-    stages_[raw(region)]->arrivals.push_back(std::move(arrival));
+    runners_[raw(region)]->arrivals.push_back(std::move(arrival));
   }
-  std::move(stage.records.begin(), stage.records.end(), std::back_inserter(records_));
-  stage.outbox.clear();
-  stage.steered.clear();
-  stage.misdirected.clear();
-  stage.records.clear();
+  std::move(runner.records.begin(), runner.records.end(), std::back_inserter(records_));
+  runner.outbox.clear();
+  runner.steered.clear();
+  runner.misdirected.clear();
+  runner.records.clear();
 }
 
 std::array<std::uint64_t, kRefusalNames.size()> Replay::refusals() const {
   std::array<std::uint64_t, kRefusalNames.size()> total{};
   total[raw(Refusal::kMalformed)] = malformed_;
-  for (const auto& stage : stages_) {
+  for (const auto& runner : runners_) {
     for (std::size_t cause = 0; cause < total.size(); ++cause)
-      total[cause] += stage->counters().refused[cause];
+      total[cause] += runner->counters().refused[cause];
   }
   return total;
 }

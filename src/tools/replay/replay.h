@@ -2,12 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "replay/crew.h"
-#include "replay/stage.h"
+#include "replay/region_runner.h"
+#include "replay/worker_pool.h"
 
 namespace harborline::replay {
 
-// The size of crew that suits a replay of this city here.
+// The size of pool that suits a replay of this city here.
 std::size_t threads_for(const City& city);
 
 // Runs every region of a city over a stream of reports, with commits that are instant and nothing that fails.
@@ -16,10 +16,10 @@ std::size_t threads_for(const City& city);
 // sender. So the same reports give the same records on any number of threads.
 class Replay {
  public:
-  // The city, the model and the crew must outlive it. With no crew, all runs on the caller's thread.
+  // The city, the model and the pool must outlive it. With no pool, all runs on the caller's thread.
   // Observers are made there, in order of region.
   Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer = {},
-         Crew* crew = nullptr);
+         WorkerPool* pool = nullptr);
 
   // In order of arrival. A vehicle is enrolled with the default profile and the group of its first report.
   void feed(RecordedReport report);
@@ -39,13 +39,13 @@ class Replay {
   void advance_to(WallTime time);
   void step(WallTime until);
   void for_each(std::size_t count, bool is_worth_sharing, absl::FunctionRef<void(std::size_t)> work);
-  void collect(Stage& stage);
+  void collect(RegionRunner& runner);
 
   const City& city_;
   const trust::SensorModel& model_;
   trust::ObserverMaker make_observer_;
-  Crew* crew_;
-  std::vector<std::unique_ptr<Stage>> stages_;
+  WorkerPool* pool_;
+  std::vector<std::unique_ptr<RegionRunner>> runners_;
   absl::flat_hash_map<std::string, Identity> enrolled_;
   absl::flat_hash_map<VehicleId, RegionId> steering_;
   std::optional<RecordedReport> ahead_;  // Held back one report, to tell a gap in time from one wrong date.
@@ -53,8 +53,8 @@ class Replay {
   WallTime last_arrival_;
   std::size_t queued_ = 0;
   std::size_t malformed_ = 0;
-  std::vector<Stage*> busy_;
-  std::vector<Stage*> busiest_first_;
+  std::vector<RegionRunner*> busy_;
+  std::vector<RegionRunner*> busiest_first_;
   std::vector<Record> records_;
 };
 

@@ -1,4 +1,4 @@
-#include "replay/crew.h"
+#include "replay/worker_pool.h"
 
 #include "base/time.h"
 
@@ -23,16 +23,16 @@ bool watch(auto&& attempt) {
 
 }  // namespace
 
-Crew::Crew(std::size_t threads, Chore chore) : chore_(std::move(chore)) {
+WorkerPool::WorkerPool(std::size_t threads, Task task) : task_(std::move(task)) {
   while (followers_.size() + 1 < threads) followers_.emplace_back([this] { follow(); });
 }
 
-Crew::~Crew() {
+WorkerPool::~WorkerPool() {
   stopping_ = true;
   wake(followers_.size());
 }
 
-void Crew::step(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
+void WorkerPool::step(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
   part_ = &part;
   count_ = count;
   unended_ = count;
@@ -44,14 +44,14 @@ void Crew::step(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
   throw_failure();
 }
 
-void Crew::help_until(absl::FunctionRef<bool()> done) {
+void WorkerPool::help_until(absl::FunctionRef<bool()> done) {
   work_until([&] { return failed_ || done(); });
   throw_failure();
 }
 
-void Crew::work_until(absl::FunctionRef<bool()> done) {
+void WorkerPool::work_until(absl::FunctionRef<bool()> done) {
   for (int idle_watches = 0; !done();) {
-    if (watch([&] { return done() || do_chore(); })) {
+    if (watch([&] { return done() || do_task(); })) {
       idle_watches = 0;
     } else if (++idle_watches >= kWatchesBeforeNap) {
       std::this_thread::sleep_for(kNap);
@@ -59,7 +59,7 @@ void Crew::work_until(absl::FunctionRef<bool()> done) {
   }
 }
 
-bool Crew::take_part() {
+bool WorkerPool::take_part() {
   std::size_t left = unbegun_;
   while (left > 0 && !unbegun_.compare_exchange_weak(left, left - 1)) {
   }
@@ -73,14 +73,14 @@ bool Crew::take_part() {
   return true;
 }
 
-bool Crew::do_chore() try { return !failed_ && chore_(); } catch (...) {
+bool WorkerPool::do_task() try { return !failed_ && task_(); } catch (...) {
   keep_failure();
   return false;
 }
 
-void Crew::follow() {
+void WorkerPool::follow() {
   for (std::uint32_t seen = news_; !stopping_; seen = news_) {
-    if (watch([this] { return take_part() || do_chore(); })) continue;
+    if (watch([this] { return take_part() || do_task(); })) continue;
     std::unique_lock lock(sleeping_);
     ++sleepers_;
     woken_.wait(lock, [&] { return news_ != seen; });
@@ -88,7 +88,7 @@ void Crew::follow() {
   }
 }
 
-void Crew::wake(std::size_t threads) {
+void WorkerPool::wake(std::size_t threads) {
   ++news_;
   if (sleepers_ == 0) return;
   // Once the lock is free, each sleeper that missed the news is waiting.
@@ -97,12 +97,12 @@ void Crew::wake(std::size_t threads) {
   for (; threads > 0; --threads) woken_.notify_one();
 }
 
-void Crew::keep_failure() {
+void WorkerPool::keep_failure() {
   std::call_once(first_failure_, [this] { failure_ = std::current_exception(); });
   failed_ = true;
 }
 
-void Crew::throw_failure() {
+void WorkerPool::throw_failure() {
   if (failed_) std::rethrow_exception(failure_);
 }
 

@@ -12,37 +12,37 @@
 namespace harborline::replay {
 
 // Threads for work that comes in short steps, each of which must end before the next begins. A thread with no
-// part of a step does a chore rather than wait, and the parts of the next step come before any other chore.
+// part of a step does a task rather than wait, and the parts of the next step come before any other task.
 //
-// One thread leads, and alone calls the members. What a part or a chore throws is thrown to it.
-class Crew {
+// One thread leads, and alone calls the members. What a part or a task throws is thrown to it.
+class WorkerPool {
  public:
   // Does one piece of work, which is short beside a step, and says whether there was any. Threads call it at
   // the same time.
-  using Chore = std::function<bool()>;
+  using Task = std::function<bool()>;
 
   // `threads` counts the leader.
-  Crew(std::size_t threads, Chore chore);
-  ~Crew();
+  WorkerPool(std::size_t threads, Task task);
+  ~WorkerPool();
 
   // Calls `part` once with each index below `count`, beginning them in order, and returns when all have
   // ended.
   void step(std::size_t count, absl::FunctionRef<void(std::size_t)> part);
-  // Does chores until `done`, which only a chore may bring about.
+  // Does tasks until `done`, which only a task may bring about.
   void help_until(absl::FunctionRef<bool()> done);
-  // There is another chore to do.
+  // There is another task to do.
   void nudge() { wake(1); }
 
  private:
   void work_until(absl::FunctionRef<bool()> done);
   bool take_part();
-  bool do_chore();
+  bool do_task();
   void follow();
   void wake(std::size_t threads);
   void keep_failure();
   void throw_failure();
 
-  Chore chore_;
+  Task task_;
   const absl::FunctionRef<void(std::size_t)>* part_ = nullptr;
   std::size_t count_ = 0;
   alignas(64) std::atomic<std::size_t> unbegun_ = 0;  // Publishes the two above.

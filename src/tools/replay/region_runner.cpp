@@ -1,12 +1,12 @@
-#include "replay/stage.h"
+#include "replay/region_runner.h"
 
 #include "base/overloaded.h"
 #include "base/prefetch.h"
 
 namespace harborline::replay {
 
-Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
-             const trust::ObserverMaker& make_observer)
+RegionRunner::RegionRunner(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
+                           const trust::ObserverMaker& make_observer)
     : id_(id),
       start_(start),
       now_(at(start)),
@@ -19,13 +19,13 @@ Stage::Stage(const City& city, const trust::SensorModel& model, RegionId id, Wal
               {}, now_.mono, *this, counters_, now_),
       due_(now_.mono) {}
 
-Now Stage::at(WallTime time) const { return {Instant{1h + (time - start_)}, time}; }
+Now RegionRunner::at(WallTime time) const { return {Instant{1h + (time - start_)}, time}; }
 
-bool Stage::has_work_by(WallTime time) const {
+bool RegionRunner::has_work_by(WallTime time) const {
   return !arrivals.empty() || !inbox.empty() || due_ <= at(time).mono;
 }
 
-void Stage::run(WallTime until) {
+void RegionRunner::run(WallTime until) {
   // Another thread parsed them.
   if (!arrivals.empty()) hint_items(arrivals.front().report.objects);
   for (Arrival& arrival : arrivals) {
@@ -49,12 +49,12 @@ void Stage::run(WallTime until) {
   work();
 }
 
-void Stage::skip_to(WallTime time) {
+void RegionRunner::skip_to(WallTime time) {
   now_ = at(time);
   work();
 }
 
-void Stage::work() {
+void RegionRunner::work() {
   if (now_.mono >= region_.commit_due()) {
     region_.prepare_commit(now_);
     region_.committed(now_);

@@ -8,18 +8,18 @@
 namespace harborline::replay {
 
 // Formats and writes a log behind its making, in short pieces, on whichever threads have time.
-class Scribe {
+class LogPipeline {
  public:
-  explicit Scribe(records::LogWriter& writer);
+  explicit LogPipeline(records::LogWriter& writer);
 
-  // Chores, for any thread. The second throws Error if the file can't be written.
+  // Tasks, for any thread. The second throws Error if the file can't be written.
   bool format_some();
   bool write_some();
 
-  // The rest are for one thread. Add only while there is room. True if it made a chore.
+  // The rest are for one thread. Add only while there is room. True if it made a task.
   bool has_room() const { return !pieces_.full(); }
   bool add(Record record);
-  // Makes a chore of what has been added, however little.
+  // Makes a task of what has been added, however little.
   void end_piece();
   bool all_written() const { return pieces_.empty(); }
 

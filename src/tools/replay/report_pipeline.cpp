@@ -1,4 +1,4 @@
-#include "replay/intake.h"
+#include "replay/report_pipeline.h"
 
 #include "records/report_reader.h"
 
@@ -12,10 +12,10 @@ constexpr std::size_t kPiecesAhead = 128;
 
 }  // namespace
 
-Intake::Intake(const std::filesystem::path& path, records::VehicleNames& names)
+ReportPipeline::ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names)
     : reader_(path), order_(reader_.name()), names_(names), pieces_(kPiecesAhead) {}
 
-bool Intake::parse_some() {
+bool ReportPipeline::parse_some() {
   if (ended_ || pieces_.full()) return false;
   std::unique_lock lock(reading_, std::try_to_lock);
   if (!lock || pieces_.full()) return false;
@@ -41,10 +41,10 @@ bool Intake::parse_some() {
   return true;
 }
 
-void Intake::drain(Crew& crew, absl::FunctionRef<void(RecordedReport&)> on_report,
-                   absl::FunctionRef<void()> on_broken_line) {
+void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedReport&)> on_report,
+                           absl::FunctionRef<void()> on_broken_line) {
   while (true) {
-    crew.help_until([this] { return pieces_.front() != nullptr || (ended_ && pieces_.empty()); });
+    pool.help_until([this] { return pieces_.front() != nullptr || (ended_ && pieces_.empty()); });
     Piece* piece = pieces_.front();
     if (piece == nullptr) return;
     for (auto& line : *piece) {
@@ -58,7 +58,7 @@ void Intake::drain(Crew& crew, absl::FunctionRef<void(RecordedReport&)> on_repor
       }
     }
     pieces_.pop();
-    crew.nudge();
+    pool.nudge();
   }
 }
 

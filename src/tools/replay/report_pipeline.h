@@ -8,20 +8,20 @@
 #include "records/broken_lines.h"
 #include "records/recording_lines.h"
 #include "records/vehicle_names.h"
-#include "replay/crew.h"
 #include "replay/ordered_queue.h"
+#include "replay/worker_pool.h"
 
 namespace harborline::replay {
 
 // Parses a recording ahead of its use, in short pieces, on whichever threads have time.
-class Intake {
+class ReportPipeline {
  public:
-  Intake(const std::filesystem::path& path, records::VehicleNames& names);
+  ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names);
 
-  // One of the crew's chores. Throws Error if the file can't be read.
+  // One of the pool's tasks. Throws Error if the file can't be read.
   bool parse_some();
-  // For the crew's leader. Passes on each report in order, and names each broken line on standard error.
-  void drain(Crew& crew, absl::FunctionRef<void(RecordedReport&)> on_report,
+  // For the pool's leader. Passes on each report in order, and names each broken line on standard error.
+  void drain(WorkerPool& pool, absl::FunctionRef<void(RecordedReport&)> on_report,
              absl::FunctionRef<void()> on_broken_line);
 
   std::uint64_t reports() const { return reports_; }

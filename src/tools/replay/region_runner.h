@@ -5,7 +5,7 @@
 namespace harborline::replay {
 
 // One region of a replay, with what goes in and comes out during a step.
-class Stage : private region::Outlet {
+class RegionRunner : private region::Outlet {
  public:
   struct Arrival {
     WallTime time;
@@ -18,8 +18,8 @@ class Stage : private region::Outlet {
     Bytes message;
   };
 
-  Stage(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
-        const trust::ObserverMaker& make_observer);
+  RegionRunner(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
+               const trust::ObserverMaker& make_observer);
 
   bool has_work_by(WallTime time) const;
   // Roughly how long the next run will take.

@@ -1,4 +1,4 @@
-#include "replay/scribe.h"
+#include "replay/log_pipeline.h"
 
 namespace harborline::replay {
 namespace {
@@ -16,9 +16,9 @@ std::size_t items_in(const Record& record) {
 
 }  // namespace
 
-Scribe::Scribe(records::LogWriter& writer) : writer_(writer), pieces_(kPiecesBehind) {}
+LogPipeline::LogPipeline(records::LogWriter& writer) : writer_(writer), pieces_(kPiecesBehind) {}
 
-bool Scribe::add(Record record) {
+bool LogPipeline::add(Record record) {
   gathered_items_ += items_in(record);
   gathered_.push_back(std::move(record));
   if (gathered_items_ < kItemsInAPiece) return false;
@@ -26,14 +26,14 @@ bool Scribe::add(Record record) {
   return true;
 }
 
-void Scribe::end_piece() {
+void LogPipeline::end_piece() {
   // Reserving offers the piece, so it is in its place first.
   std::swap(pieces_[pieces_.reserved()].records, gathered_);
   pieces_.reserve();
   gathered_items_ = 0;
 }
 
-bool Scribe::format_some() {
+bool LogPipeline::format_some() {
   std::size_t place = next_to_format_;
   do {
     if (place == pieces_.reserved()) return false;
@@ -45,7 +45,7 @@ bool Scribe::format_some() {
   return true;
 }
 
-bool Scribe::write_some() {
+bool LogPipeline::write_some() {
   if (pieces_.front() == nullptr) return false;
   const std::unique_lock lock(writing_, std::try_to_lock);
   Piece* piece = lock ? pieces_.front() : nullptr;
