@@ -62,6 +62,7 @@ void Channel::store_sequences(Writes& writes) const {
 pb::Parcel Channel::pop(Writes& writes) {
   pb::Parcel oldest = std::move(outbox_.front());
   outbox_.pop_front();
+  ++open_.dropped;
   writes[outbox_key(acknowledged())] = std::nullopt;
   return oldest;
 }

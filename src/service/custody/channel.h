@@ -49,6 +49,7 @@ class Channel {
   struct Numbers {
     Sequence issued = 0;
     Sequence accepted = 0;
+    Sequence dropped = 0;  // From the outbox, by this leader.
 
     bool operator==(const Numbers&) const = default;
   };

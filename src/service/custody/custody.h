@@ -62,7 +62,7 @@ class Custody {
   void tick(Instant now);
   bool idle() const { return busy_.empty() && unanswered_.empty(); }
 
-  // Whether a letter is waiting for a sync.
+  // Whether a letter, or the end of a transfer, is waiting for a sync.
   bool awaits_sync() const;
   // Changes that no letter waits for can ride on any later sync.
   bool has_changes() const { return !writes_.empty(); }
