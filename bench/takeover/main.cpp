@@ -57,7 +57,7 @@ void run(const Case& one, double slowdown, std::uint64_t seed, Result& result) {
 }  // namespace
 }  // namespace harborline::faults
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) try {
   using namespace harborline;
   using namespace harborline::faults;
   const double slowdown = count > 1 ? std::stod(arguments[1]) : 1.5;
@@ -71,4 +71,7 @@ int main(int count, char** arguments) {
                result.gaps[result.gaps.size() / 2] / 1ms, result.gaps.back() / 1ms,
                result.missed / std::ssize(result.gaps));
   }
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
 }

@@ -179,8 +179,10 @@ class LongRoad {
    private:
     void report() {
       const Now now = road_.now();
-      const float offset_m = road_.spacing_m * static_cast<float>(number_ / kLanes % kRows - kRows / 2);
-      const float lane_m = road_.spacing_m * static_cast<float>(number_ % kLanes - kLanes / 2);
+      const int row = number_ / kLanes % kRows - kRows / 2;
+      const int lane = number_ % kLanes - kLanes / 2;
+      const float offset_m = road_.spacing_m * static_cast<float>(row);
+      const float lane_m = road_.spacing_m * static_cast<float>(lane);
       const Vec2 place{(static_cast<float>(region) + 0.5F) * kRegionM + offset_m, lane_m};
       core_.submit(
           {now.wall, road_.cluster->city->plane().to_lat_lon(place), 90, 0, 0.4F, {4, 2, 2}, 80, 120},

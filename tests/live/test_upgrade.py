@@ -102,7 +102,12 @@ def test_power_cuts_during_the_migration_change_no_dossier_flag_or_region(tmp_pa
                 process.kill()
                 process.communicate()
         upgrade(cluster)
-        assert stored() == before
+        after = stored()
+        assert after[:2] == before[:2]
+        # Shown trust is rounded down to a step, under a version of its own.
+        for (version, trust, flags), was in zip(after[2], before[2], strict=True):
+            assert (version, trust, flags) == was or (version > was[0] and was[1] - 0.1 < trust <= was[1])
+            assert flags == was[2]
 
 
 def test_a_mixed_cluster_refuses_to_link_and_says_why(cluster):

@@ -187,6 +187,7 @@ void Host::announce_serving(RegionId region, Epoch epoch) {
 void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
   std::vector<Balancer::Seat> seats;
   const std::vector<RegionId> fronted = relay_.crowds(now);
+  seats.reserve(fronted.size() + replicas.size());
   for (const RegionId region : fronted) seats.push_back({.region = region, .serves_crowd = true});
   for (const replica::ReplicaStatus& status : replicas) {
     const RegionId region = status.route.region;

@@ -95,7 +95,7 @@ std::vector<PendingReport> Relay::take_unsent(RegionId region, NodeId leader, In
     return kept.report.region != region || kept.leader == leader;
   });
   std::vector<PendingReport> unsent;
-  for (Kept& kept : std::ranges::subrange(first, kept_.end())) unsent.push_back(std::move(kept.report));
+  for (auto kept = first; kept != kept_.end(); ++kept) unsent.push_back(std::move(kept->report));
   kept_.erase(first, kept_.end());
   return unsent;
 }

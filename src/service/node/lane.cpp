@@ -25,14 +25,20 @@ Lane::Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
            std::vector<replica::StoredReplica> replicas)
     : shared_(shared),
       lane_(lane),
+      phase_(wire::random_number() % region::kFrameGap.count()),
       socket_(io_, shared.local, lane),
       mesh_(io_, {shared.key, lane.index}, link::kBetweenNodes, std::move(file), *this),
       mailbox_(io_,
                [this](const MessageLabel& label, ByteView message) {
-                 host_->on_message(label.from, label.region, message, read_clocks());
+                 host_->on_message(label.from, label.region, message, clocks());
                }),
       to_sessions_(shared.sessions.replies()),
       replicas_(std::move(replicas)) {}
+
+Now Lane::clocks() const {
+  const Now now = read_clocks();
+  return {now.mono + phase_, now.wall};
+}
 
 void Lane::start() {
   for (const auto& lane : shared_.lanes) to_lanes_.emplace_back(lane->mailbox_);
@@ -49,15 +55,15 @@ void Lane::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), fmt::format("lane {}", lane_.index).c_str());
   const auto keep_running = asio::make_work_guard(io_);
   host_.emplace(mesh_.cluster_file().cluster, shared_.self, shared_.key, lane_, std::move(replicas_),
-                static_cast<host::Driver&>(*this), read_clocks());
+                static_cast<host::Driver&>(*this), clocks());
   bool busy = false;
   while (!stop.stop_requested()) {
-    const Instant began = read_clocks().mono;
+    const Instant began = clocks().mono;
     const Intake intake = take_input();
     const Instant due = work();
     flush();
     if (began >= feed_due_) flush_replies(began);
-    const Instant ended = read_clocks().mono;
+    const Instant ended = clocks().mono;
     counters_.turn_time.add(ended - began);
     if (intake.more_waiting || due <= ended) continue;
     // Waking costs as much as a report does, so while input keeps coming the lane takes it on a beat.
@@ -67,7 +73,7 @@ void Lane::run(const std::stop_token& stop) {
     } else {
       flush_replies(ended);
       wait_for_input(due);
-      busy = read_clocks().mono - ended < beat;
+      busy = clocks().mono - ended < beat;
     }
   }
 }
@@ -79,6 +85,7 @@ Lane::Intake Lane::take_input() {
   for (std::size_t batch = 0; batch < kMaxBatchesOfDatagrams; ++batch) {
     Now now;
     const auto datagrams = socket_.receive(now);
+    now.mono += phase_;
     for (const auto& [from, bytes, waited] : datagrams) host_->on_datagram(from, bytes, waited, now);
     intake.count += datagrams.size();
     if (datagrams.size() < VehicleSocket::kBatch) return intake;
@@ -91,7 +98,7 @@ Instant Lane::work() {
   auto& own_mail = to_lanes_[lane_.index];
   for (int round = 0; round < kMaxRoundsOfOwnMail; ++round) {
     own_mail.deliver_now();
-    const Instant due = host_->work(read_clocks());
+    const Instant due = host_->work(clocks());
     if (own_mail.empty()) return due;
   }
   return Instant::min();
@@ -114,14 +121,14 @@ void Lane::flush_replies(Instant now) {
 
 void Lane::nap_until(Instant end) {
   std::unique_lock lock(nap_mutex_);
-  nap_ended_.wait_for(lock, end - BootClock::now(), [this] { return std::exchange(roused_, false); });
+  nap_ended_.wait_for(lock, end - clocks().mono, [this] { return std::exchange(roused_, false); });
 }
 
 void Lane::wait_for_input(Instant due) {
   // An alarm that rings early costs one idle turn, and moving it would cost as much.
   if (!alarm_due_ || due < *alarm_due_) {
     alarm_due_ = due;
-    alarm_.expires_after(due - BootClock::now());
+    alarm_.expires_after(due - clocks().mono);
     alarm_.async_wait([this](asio::error_code moved) {
       if (!moved) alarm_due_.reset();
     });
@@ -131,7 +138,7 @@ void Lane::wait_for_input(Instant due) {
 }
 
 void Lane::with_host(std::function<void(host::Host&, Now)> action) {
-  asio::post(io_, [this, action = std::move(action)] { action(*host_, read_clocks()); });
+  asio::post(io_, [this, action = std::move(action)] { action(*host_, clocks()); });
 }
 
 // A handoff or a flag waits for a sync. Working state can wait for the beat.
@@ -205,7 +212,7 @@ void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery de
 }
 
 void Lane::write(replica::DiskWrite write) {
-  if (!write.changes) awake_until_ = read_clocks().mono + kVigil;  // A promise, or a step of a recovery.
+  if (!write.changes) awake_until_ = clocks().mono + kVigil;  // A promise, or a step of a recovery.
   if (write.sync) last_sync_ = write.id;
   writes_.push_back(std::move(write));
 }
@@ -216,7 +223,7 @@ void Lane::log(std::string_view event) { spdlog::info(event); }
 
 void Lane::on_message(NodeId from, RegionId region, ByteView message) {
   if (!lane_.has(region)) return pass_on({from, region}, message, host::Delivery::kOrdered);
-  host_->on_message(from, region, message, read_clocks());
+  host_->on_message(from, region, message, clocks());
 }
 
 void Lane::on_link_lost(NodeId peer, const std::string& cause, bool news) {

@@ -61,6 +61,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     bool more_waiting = false;
   };
 
+  Now clocks() const;
   void run(const std::stop_token& stop);
   Intake take_input();
   Instant work();
@@ -89,6 +90,8 @@ class Lane final : private host::Driver, private link::Mesh::Events {
 
   const Shared shared_;
   const host::Lane lane_;
+  // Added to the lane's monotonic clock, so that the lanes of one machine don't all wake at once.
+  const Duration phase_;
   asio::io_context io_{1};
   asio::steady_timer alarm_{io_};
   std::optional<Instant> alarm_due_;
