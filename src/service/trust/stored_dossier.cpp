@@ -1,4 +1,6 @@
 #include <bit>
+#include <span>
+#include <utility>
 
 #include "schema/message.h"
 #include "trust/dossier.pb.h"
@@ -24,28 +26,43 @@ float unpack(char byte) {
   return code == 0 ? 0 : std::bit_cast<float>(static_cast<std::uint32_t>(code + kLeastCode) << 20);
 }
 
-void write(const Pair& pair, pb::Dossier::Pair& out) {
-  out.set_lie(raw(pair.lie));
-  out.set_object(raw(pair.object));
-  out.set_family(raw(pair.family));
-  out.set_east_m(pair.position.x);
-  out.set_north_m(pair.position.y);
-  out.set_east_mps(pair.velocity.x);
-  out.set_north_mps(pair.velocity.y);
-  out.set_sum(pair.sum);
+constexpr float kStepsPerM = 32;
+constexpr float kStepsPerMps = 16;
+constexpr float kStepsPerUnit = 1000;  // Of a second or a share.
+
+// Each is rounded the way that loses no evidence. The allowance keeps a stored number as it is.
+enum class Rounding : std::int8_t { kDown = -1, kNearest, kUp };
+constexpr double kRoundingReach = 0.48;
+constexpr std::array<std::pair<float Pair::*, Rounding>, 8> kPairNumbers{
+    {{&Pair::sum, Rounding::kUp},
+     {&Pair::length_s, Rounding::kUp},
+     {&Pair::limit_s, Rounding::kDown},
+     {&Pair::quiet_s, Rounding::kNearest},
+     {&Pair::returns, Rounding::kUp},
+     {&Pair::onset, Rounding::kUp},
+     {&Pair::lapsed_s, Rounding::kNearest},
+     {&Pair::steadiness, Rounding::kUp}}};
+
+using Column = google::protobuf::RepeatedField<std::int32_t>;
+
+void write(const Pair& pair, Vec2 vehicle, Column& out) {
+  const auto put = [&](float value, float steps, Rounding rounding = Rounding::kNearest) {
+    const double scaled = double{value} * steps + kRoundingReach * static_cast<int>(rounding);
+    out.Add(static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5)));
+  };
   const auto& slices = pair.window.slices;
-  out.mutable_slices()->Add(slices.begin(), std::find_if(slices.rbegin(), slices.rend(), [](float slice) {
-                                              return slice != 0;
-                                            }).base());
-  out.set_filled(pair.window.filled);
-  out.set_length_s(pair.length_s);
-  out.set_limit_s(pair.limit_s);
-  out.set_quiet_s(pair.quiet_s);
-  out.set_returns(pair.returns);
-  out.set_onset(pair.onset);
-  out.set_lapsed_s(pair.lapsed_s);
-  out.set_steadiness(pair.steadiness);
-  out.set_serial(pair.serial);
+  const auto used =
+      std::find_if(slices.rbegin(), slices.rend(), [](float slice) { return slice != 0; }).base();
+  out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 |
+          static_cast<int>(used - slices.begin()) << 9);
+  out.Add(static_cast<std::int32_t>(pair.serial));
+  put(pair.position.x - vehicle.x, kStepsPerM);
+  put(pair.position.y - vehicle.y, kStepsPerM);
+  put(pair.velocity.x, kStepsPerMps);
+  put(pair.velocity.y, kStepsPerMps);
+  for (const auto& [number, rounding] : kPairNumbers) put(pair.*number, kStepsPerUnit, rounding);
+  put(pair.window.filled, kStepsPerUnit);
+  std::for_each(slices.begin(), used, [&](float slice) { put(slice, kStepsPerUnit, Rounding::kUp); });
 }
 
 // Damaged state must not put a number that isn't one into the judge.
@@ -59,35 +76,42 @@ class Numbers {
     sound_ &= value >= 0 && value <= most;
     return value;
   }
+  void require(bool holds) { sound_ &= holds; }
   bool sound() const { return sound_; }
 
  private:
   bool sound_ = true;
 };
 
-Pair read(const pb::Dossier::Pair& in, Numbers& numbers) {
-  Pair pair{.lie = schema::enum_of<Lie>(in.lie()),
-            .object = schema::enum_of<ObjectClass>(in.object()),
-            .family = schema::enum_of<Family>(in.family()),
-            .position = {numbers.any(in.east_m()), numbers.any(in.north_m())},
-            .velocity = {numbers.any(in.east_mps()), numbers.any(in.north_mps())},
-            .sum = numbers.any(in.sum()),
-            .window = {.filled = numbers.from_zero(in.filled(), 1)},
-            .length_s = numbers.from_zero(in.length_s()),
-            .limit_s = std::max(numbers.from_zero(in.limit_s()), kReportS),
-            .quiet_s = numbers.from_zero(in.quiet_s()),
-            .returns = numbers.from_zero(in.returns()),
-            .onset = numbers.from_zero(in.onset()),
-            .lapsed_s = numbers.from_zero(in.lapsed_s()),
-            .steadiness = numbers.from_zero(in.steadiness()),
-            .serial = in.serial()};
-  for (int slice = 0; slice < std::min<int>(in.slices_size(), Window::kSlices + 1); ++slice)
-    pair.window.slices[slice] = numbers.from_zero(in.slices(slice));
+// Takes one pair off the front of the column.
+Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& numbers) {
+  const auto next = [&] {
+    numbers.require(!column.empty());
+    return column.empty() ? 0 : std::exchange(column, column.subspan(1)).front();
+  };
+  const auto get = [&](float steps) { return static_cast<float>(next()) / steps; };
+  const auto kinds = static_cast<std::uint32_t>(next());
+  Pair pair{.lie = schema::enum_of<Lie>(kinds & 7),
+            .object = schema::enum_of<ObjectClass>(kinds >> 3 & 7),
+            .family = schema::enum_of<Family>(kinds >> 6 & 7),
+            .serial = static_cast<std::uint32_t>(next())};
+  pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
+  pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
+  for (const auto& [number, rounding] : kPairNumbers) {
+    pair.*number = get(kStepsPerUnit);
+    numbers.require(pair.*number >= 0 || number == &Pair::sum);
+  }
+  pair.limit_s = std::max(pair.limit_s, kReportS);
+  pair.window.filled = numbers.from_zero(get(kStepsPerUnit), 1);
+  const std::size_t slices = kinds >> 9;
+  numbers.require(slices <= pair.window.slices.size());
+  for (float& slice : std::span(pair.window.slices).first(numbers.sound() ? slices : 0))
+    slice = numbers.from_zero(get(kStepsPerUnit));
   return pair;
 }
 
 std::optional<Dossier> read(const pb::Dossier& in) {
-  if (in.pairs_size() > int{kMaxPairs} || in.open_flags_size() > int{kMaxOpenFlags}) return std::nullopt;
+  if (in.open_flags_size() > int{kMaxOpenFlags}) return std::nullopt;
   Numbers numbers;
   Dossier dossier{.version = in.version(),
                   .flags_raised = in.flags_raised(),
@@ -107,12 +131,16 @@ std::optional<Dossier> read(const pb::Dossier& in) {
                                   schema::enum_of(flag.hold(), HoldCause::kUpgrade),
                                   numbers.from_zero(flag.agreed_s())});
   }
-  for (const pb::Dossier::Pair& pair : in.pairs()) dossier.pairs.push_back(read(pair, numbers));
   if (const auto& values = in.alignment(); values.size() == 4)
     dossier.bearings.alignment = {
         {numbers.any(values[0]), numbers.any(values[1])}, numbers.any(values[2]), numbers.any(values[3])};
   if (in.position_size() == 2)
     dossier.bearings.position = Vec2{numbers.any(in.position(0)), numbers.any(in.position(1))};
+  for (std::span<const std::int32_t> column(in.pairs().data(), in.pairs().size());
+       !column.empty() && numbers.sound();) {
+    dossier.pairs.push_back(read_pair(column, dossier.bearings.position.value_or(Vec2{}), numbers));
+    numbers.require(dossier.pairs.size() <= kMaxPairs);
+  }
   for (std::size_t rate = 0; rate < std::min<std::size_t>(in.rates().size() / 3, kRateCount); ++rate) {
     const float samples = unpack(in.rates()[3 * rate + 1]);
     dossier.tallies[rate] = {unpack(in.rates()[3 * rate]) * samples, samples};
@@ -140,7 +168,8 @@ Bytes stored(const Dossier& dossier) {
   }
   out.set_recovery_s(bearings.recovery_s);
   out.set_lost_s(bearings.lost_s);
-  for (const Pair& pair : dossier.pairs) write(pair, *out.add_pairs());
+  for (const Pair& pair : dossier.pairs)
+    write(pair, bearings.position.value_or(Vec2{}), *out.mutable_pairs());
   out.set_slow_sum(dossier.slow_sum);
   std::string& rates = *out.mutable_rates();
   rates.reserve(3 * std::size_t{kRateCount});
