@@ -35,6 +35,14 @@ bool closed_on_record(const State& state, VehicleId vehicle, std::uint32_t seria
                      });
 }
 
+std::string pairs_of(const trust::Dossier& dossier) {
+  std::string text;
+  for (const trust::Pair& pair : dossier.pairs)
+    text += fmt::format(" {} {} for {:.1f} s, guilt {:.2f};", name_of(pair.kind()), name_of(pair.object),
+                        pair.length_s, pair.guilt());
+  return text;
+}
+
 float suspicion_in(const trust::Dossier& dossier) {
   float nats = dossier.slow_sum;
   for (const trust::Pair& pair : dossier.pairs) nats += pair.sum;
@@ -176,8 +184,8 @@ void Ledger::follow_evidence(const Copy& copy, Record& record) const {
             raw(copy.vehicle));
   }
   if (static_cast<int>(suspicion_in(latest)) != static_cast<int>(suspicion_in(before)))
-    world_.trace("v{} has {:.1f} nats against it, in {} pairs", raw(copy.vehicle), suspicion_in(latest),
-                 latest.pairs.size());
+    world_.trace("v{} has a sum of {:.1f} against it:{}", raw(copy.vehicle), suspicion_in(latest),
+                 pairs_of(latest));
 }
 
 void Ledger::check_message(ByteView message) const {

@@ -171,6 +171,14 @@ TEST_F(RecordTest, VehiclesThatCrossABoundaryShareTheSyncBeatAndKeepTheirWeight)
       const float seconds_driven = static_cast<float>(round) / 10 + static_cast<float>(car) / (10 * kCars);
       Report report = report_at({-60 - 6.1F * static_cast<float>(car) + kSpeedMps * seconds_driven, 0});
       report.speed_mps = kSpeedMps;
+      for (int other = std::max(car - 13, 0); other <= std::min(car + 13, kCars - 1); ++other) {
+        const Vec2 offset{6.1F * static_cast<float>(car - other), 0};
+        if (other != car)
+          report.objects.push_back({.kind = ObjectClass::kCar,
+                                    .offset = offset,
+                                    .velocity = Vec2{kSpeedMps, 0},
+                                    .heading_deg = 90});
+      }
       const auto accepted = std::get<Accepted>(send(steered.at(car), fmt::format("car{}", car), report));
       steered.at(car) = accepted.next == region_of(0) ? 0 : 1;
       if (car % 2 == 1) wait(5ms);
