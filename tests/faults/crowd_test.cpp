@@ -178,6 +178,15 @@ TEST_F(CrowdedRegion, ALeaderAndAFrontMayDieTogether) {
   EXPECT_EQ(next_second().fresh, 10 * kCars);
 }
 
+TEST_F(CrowdedRegion, ALeaderWithNoReserveLeavesItsVehiclesAWayPastItselfAndItsFronts) {
+  gather();
+  node(kReserve).cut_off = true;
+  road_.world.run_for(1s);
+  node(kReserve).cut_off = node(kLeader).alive = node(kFront).alive = node(kOtherFront).alive = false;
+  EXPECT_LE(next_second().missed, 3 * kCars);
+  EXPECT_EQ(next_second().missed, 0);
+}
+
 TEST_F(CrowdedRegion, ALoneFollowerIsFoundThroughTheFronts) {
   gather();
   node(kLeader).alive = node(kHeir).alive = node(kReserve).alive = false;

@@ -67,13 +67,14 @@ void Crowd::choose_fronts(const std::vector<NodeId>& spares, Instant now) {
 
 // The fronts carry reports through a takeover, so the members are spared the vehicles' copies. They are
 // named when a front is missing, or when one of them may have the majority that this leader lacks.
+// With no reserve, the last follower is named: the leader may be the one that is cut off, with its fronts.
 Route Crowd::route_of_half(std::size_t half, bool trusted) const {
   if (!fronts_[half]) return own_;
   Route route{.region = own_.region, .leader = fronts_[half], .members = own_.members};
   std::erase(route.members, context_.self);
   route.members.push_back(context_.self);
   if (const auto other = fronts_[1 - half]; other && trusted)
-    route.members = {*other, reserve_.value_or(context_.self)};
+    route.members = {*other, reserve_.value_or(own_.members.back())};
   return route;
 }
 
