@@ -58,6 +58,9 @@ TEST_F(Promises, ALongVehicleReportedByOneEndIsShownByItsBox) {
   EXPECT_THAT(run.breaches(), Contains("object_missing"));
   for (SceneRecord& record : run.scenes) record.scene.objects[0].size = {16, 2.5F, 4};
   EXPECT_THAT(run.breaches(), IsEmpty());
+  for (RecordedReport& report : run.reports)
+    for (Detection& object : report.report.objects) object.kind = ObjectClass::kPedestrian;
+  EXPECT_THAT(run.breaches(), Contains("object_missing")) << "a person is no part of it";
 }
 
 TEST_F(Promises, ASegmentsCounterThatStartsAgainIsABreach) {

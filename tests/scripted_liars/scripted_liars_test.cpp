@@ -113,8 +113,7 @@ TEST_P(PlainLiars, NineteenInTwentyAreCaughtWithinThreeSeconds) {
     score.merge(check::score_of(replayed(scenario)));
   const check::Share in_time = score.by_script[GetParam()].within(check::kCatchWithinS);
   EXPECT_GE(in_time.total, kLies);
-  // Of 40 lies, five that are late show that the share is under 95%.
-  EXPECT_GE(in_time.interval().high, 0.95) << testing::PrintToString(score.by_script[GetParam()].times_s);
+  EXPECT_GE(in_time.value(), 0.95) << testing::PrintToString(score.by_script[GetParam()].times_s);
   EXPECT_LT(score.falsely_flagged.value(), 0.02);
 }
 

@@ -16,8 +16,11 @@ Claims::Claims(const RecordedReport& recorded, const Plane& plane)
   const Vec2 north = direction_of(plane.north_heading_deg(position));
   const Vec2 east{north.y, -north.x};
   objects.reserve(recorded.report.objects.size());
-  for (const Detection& object : recorded.report.objects)
+  classes.reserve(recorded.report.objects.size());
+  for (const Detection& object : recorded.report.objects) {
     objects.push_back(position + east * object.offset.x + north * object.offset.y);
+    classes.push_back(object.kind);
+  }
 }
 
 void Claims::allow_for_interval(Duration since_last_report) {

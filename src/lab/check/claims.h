@@ -23,6 +23,7 @@ struct Claims {
   bool thinned;
   Duration unrepeated{};  // How long the sender may go on seeing these objects without listing them again.
   std::vector<Vec2> objects;
+  std::vector<ObjectClass> classes;  // Of those.
 };
 
 }  // namespace harborline::check

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "model/family.h"
+
 namespace harborline::check {
 namespace {
 
@@ -26,12 +28,14 @@ constexpr float kPartingMps = 35;  // More slack, for a sender that lists an obj
 constexpr float kBoxMarginM = 1.5F;
 constexpr float kLongestHalfM = 30;  // A tram's.
 
-bool has_object_for(const SceneObjects& shown, Vec2 place, WallTime time) {
+// A long vehicle's box shows what was listed as a part of it, but not a person beside it.
+bool has_object_for(const SceneObjects& shown, Vec2 place, ObjectClass kind, WallTime time) {
+  const bool may_be_part = kind == ObjectClass::kUnknown || !is_small(family_of(kind));
   const auto is_there = [&](const SceneObject& object) {
     return stands_for(object, shown.position_of(object, time), place, kShownGateM);
   };
   return shown.nearest(place, time, kShownGateM) != nullptr ||
-         shown.nearest(place, time, kLongestHalfM, is_there) != nullptr;
+         (may_be_part && shown.nearest(place, time, kLongestHalfM, is_there) != nullptr);
 }
 
 }  // namespace
@@ -142,7 +146,8 @@ const DeliveryRecord* CoverCheck::answer_to(const Claims& claims) const {
 }
 
 // Empty if the log can't say.
-std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const {
+std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
+                                      ObjectClass kind) const {
   const std::optional<SegmentId> segment = segments_.at(place);
   if (!segment) return std::nullopt;
   // Live, the report may never have got to that segment. Otherwise the segment owes a scene.
@@ -151,7 +156,7 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
   if (const auto recent = recent_.find(*segment); recent != recent_.end()) {
     for (const Shown& shown : recent->second) {
       if (shown.objects->time() < claims.arrives) continue;
-      if (has_object_for(*shown.objects, place, claims.measured)) return true;
+      if (has_object_for(*shown.objects, place, kind, claims.measured)) return true;
       if (shown.truncated) return std::nullopt;
       if (answer == nullptr) continue;
       listed_throughout &= std::ranges::binary_search(shown.vehicles, claims.vehicle);
@@ -163,8 +168,9 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
   return owed ? std::optional(false) : std::nullopt;
 }
 
-void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place) {
-  const std::optional<bool> shown = shows(claims, answer, place);
+void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
+                             ObjectClass kind) {
+  const std::optional<bool> shown = shows(claims, answer, place, kind);
   if (!shown) return;
   summary_.accuracy.reported_shown.add(*shown);
   if (*shown) return;
@@ -194,8 +200,9 @@ void CoverCheck::advance_to(WallTime time) {
     if (listed == last_listed_.end() || listed->second < claims.arrives) continue;
     if (!summary_.options.live) check_scene_followed(claims);
     const DeliveryRecord* answer = answer_to(claims);
-    if (claims.is_object) check_shown(claims, answer, claims.position);
-    for (const Vec2 place : claims.objects) check_shown(claims, answer, place);
+    if (claims.is_object) check_shown(claims, answer, claims.position, ObjectClass::kUnknown);
+    for (std::size_t index = 0; index < claims.objects.size(); ++index)
+      check_shown(claims, answer, claims.objects[index], claims.classes[index]);
   }
 }
 

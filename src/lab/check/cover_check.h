@@ -63,11 +63,12 @@ class CoverCheck {
   };
 
   static int possible_witnesses(const SceneObject& object, std::span<const Listed> by_group);
-  void check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place);
+  void check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place, ObjectClass kind);
   void check_scene_followed(const Claims& claims);
   void check_thin_cover(const SceneRecord& record);
   const DeliveryRecord* answer_to(const Claims& claims) const;
-  std::optional<bool> shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place) const;
+  std::optional<bool> shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
+                            ObjectClass kind) const;
 
   const City& city_;
   SegmentMap& segments_;

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxVersions = 64;
 constexpr Duration kFlagSpreadsIn = 300ms;
 // No report stays in a frame this long, so a version that was replaced that long ago has come back.
 constexpr Duration kVersionRetiresIn = 2s;
+// Ten minutes, by a vehicle's clock that may be a hundredth fast.
+constexpr Duration kQuickestWorkOff = 594s;
 
 void note(VehicleSummary& vehicle, const std::optional<Stamp>& stamp, WallTime time) {
   const Period seen = vehicle.seen.value_or(Period{time, time});
@@ -122,9 +124,12 @@ void TrustCheck::add(const FlagEvent& event) {
   };
   for (OpenFlag& flag : history.open_flags) {
     if (!is_covered(flag)) continue;
-    if (flag.held && event.kind == FlagEventKind::kWorkedOff) {
-      summary_.breaches.add(Breach::kFlagsFell, {event.time, event.vehicle,
-                                                 fmt::format("held flag {} was worked off", flag.serial)});
+    const bool early = summary_.options.clocks_right && event.time < flag.raised + kQuickestWorkOff;
+    if ((flag.held || early) && event.kind == FlagEventKind::kWorkedOff) {
+      summary_.breaches.add(Breach::kFlagsFell,
+                            {event.time, event.vehicle,
+                             fmt::format("flag {} was worked off {}", flag.serial,
+                                         flag.held ? "though held" : "in under ten minutes")});
     }
     flag.held |= !event.closes();
   }
