@@ -188,10 +188,10 @@ def test_the_second_operator_to_clear_a_flag_is_told_who_was_first(cluster, addr
 def test_a_second_operator_finds_a_new_vehicle_by_name_until_revoked(cluster, tmp_path):
     with console(cluster.dir.parent / "bo") as printed, open_page(printed) as page:
         page.shows("operator", "bo")
-        cluster.run("enrol", "a-hider", "--make", "acme", "--out", tmp_path)
+        cluster.run("enrol", "a-hider-too", "--make", "acme", "--out", tmp_path)
         page.shows("panel", "a-hider-1 · acme")
         page.press("/", "a-hid")
-        page.until(lambda _: listed(page) == ["a-hider-1"] and "a-hider" in page.texts("a.link"))
+        page.until(lambda _: listed(page) == ["a-hider-1"] and "a-hider-too" in page.texts("a.link"))
         assert "a-hider-1" in as_bo(cluster, "flags list").stdout
 
         cluster.run("revoke", "--operator", "bo")
@@ -231,3 +231,6 @@ def test_in_an_outage_the_load_is_unknown_and_an_export_says_that_it_is_incomple
     page.click("Regions")
     page.until(lambda _: ["unknown" in row for row in page.texts("tbody tr")] == [True] * 6)
     page.shows("figures", "REPORTS\nunknown")
+    page.shows("figures", "NULL TRUST\nunknown")
+    page.click("r2")
+    page.shows("scene-note", "Traffic unknown in r2")

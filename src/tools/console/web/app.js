@@ -107,15 +107,19 @@ async function refresh() {
 
 function sceneNote(answers, regionsInView) {
   if (!map.showsScenes) return ["Zoom in for the live scene"];
+  // Their roads look empty, whatever is on them.
+  const unserved = regionsInView.filter((index) => state.overview?.regions[index].health === "down");
+  const missing = `Traffic unknown in ${unserved.map((index) => `r${index}`).join(" ")}`;
   const marks = ["stale", "degraded", "truncated"].filter((mark) => answers.some(({scene}) => scene[mark]));
   const tallied = ([status, total]) =>
     html("span", {class: STATUS_TONES[status]}, `${count(total)} ${status}`);
   const parts = [
     ...Object.entries(scenes.tally()).map(tallied),
     ...marks.map((mark) => html("b", {class: "warning"}, `${capitalised(mark)} scenes`)),
+    ...(unserved.length > 0 ? [html("b", {class: "bad"}, missing)] : []),
   ];
   // Or the roads that were left out would look empty.
-  const extent = regionsInView > MOST_REGIONS ? `Live in the middle ${MOST_REGIONS} regions` : "Live";
+  const extent = regionsInView.length > MOST_REGIONS ? `Live in the middle ${MOST_REGIONS} regions` : "Live";
   return [extent, ...parts.flatMap((part) => [" · ", part])];
 }
 
@@ -123,7 +127,7 @@ async function refreshScenes() {
   const regions = document.hidden ? [] : map.regionsInView();
   const answers = regions.length > 0 ? await get("scenes", {regions: regions.slice(0, MOST_REGIONS)}) : [];
   scenes.show(answers);
-  byId("scene-note").replaceChildren(...sceneNote(answers, regions.length));
+  byId("scene-note").replaceChildren(...sceneNote(answers, regions));
 }
 
 const showLegend = () => byId("legend").replaceChildren(...legend(state.measure, map.showsScenes));

@@ -32,6 +32,7 @@ export function figures({regions, nodes, open_flags: open, held_flags: held, nul
   const total = (field) => regions.reduce((sum, region) => sum + region[field], 0);
   const load = (name, value, tone, unit, ...rest) =>
     figure(name, atLeast(value, isWhole), tone, (isWhole || value > 0) && html("small", {}, unit), ...rest);
+  const nullShare = !isWhole ? "unknown" : nullTrust === null ? "–" : percent(nullTrust);
   const slowest =
     regions.reduce((worst, region) => (region.slowest_answer_ms > worst.slowest_answer_ms ? region : worst));
   return [
@@ -42,7 +43,7 @@ export function figures({regions, nodes, open_flags: open, held_flags: held, nul
     load("Slowest answer", slowest.slowest_answer_ms ?? 0, isWhole ? bandOf("Latency", slowest).tone : "",
       "ms", sparkline(histories.slowest, slowest.slowest_answer_ms ?? 0)),
     load("Refused", total("refused"), total("refused") > 0 ? "caution" : "", "/s"),
-    figure("Null trust", nullTrust === null ? "–" : percent(nullTrust), nullTrust > 0.01 ? "caution" : ""),
+    figure("Null trust", nullShare, nullTrust > 0.01 ? "caution" : ""),
     figure("Held flags", atLeast(held, ledger.silent_regions.length === 0), held > 0 ? "suspect" : "",
       html("small", {}, `of ${count(open)} open`)),
   ];
