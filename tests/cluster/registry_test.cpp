@@ -24,6 +24,15 @@ TEST_F(RegistryTest, GivesAGroupOneSpellingWhateverItsLetterCase) {
             (Enrolment{"bus-2", "S\u00FCd", "Acme"}));
 }
 
+TEST_F(RegistryTest, NorDoSpacesOrWideLettersMakeAnotherGroup) {
+  Registry registry(directory);
+  registry.enrol({"bus-1", "City Transit"});
+  for (const char* spelling : {" city  transit ", "City\u00A0Transit", "\uFF23ity Transit"})
+    EXPECT_EQ(registry.enrol({spelling, spelling}).group, "City Transit");
+  registry.enrol({"cab-1", " "});
+  EXPECT_EQ(registry.enrol({"cab-2"}).group, "");
+}
+
 TEST_F(RegistryTest, BelievesTheClusterFileBeforeItsOwn) {
   Registry registry(directory);
   registry.enrol({"bus-1", "old"});

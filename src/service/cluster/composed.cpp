@@ -1,5 +1,6 @@
 #include "cluster/composed.h"
 
+#include <absl/strings/ascii.h>
 #include <unicase.h>
 #include <uninorm.h>
 
@@ -25,9 +26,12 @@ std::string composed(std::string_view text) {
 }
 
 std::string folded(std::string_view text) {
-  return converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
-    return u8_casefold(bytes, text.size(), nullptr, UNINORM_NFC, nullptr, size);
+  std::string plain = converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
+    return u8_casefold(bytes, text.size(), nullptr, UNINORM_NFKC, nullptr, size);
   });
+  absl::RemoveExtraAsciiWhitespace(&plain);
+  // A name of spaces alone must not become the spelling of no name at all.
+  return plain.empty() ? std::string(text) : plain;
 }
 
 }  // namespace harborline::cluster

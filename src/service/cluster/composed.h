@@ -9,7 +9,7 @@ namespace harborline::cluster {
 // tell them apart.
 std::string composed(std::string_view text);
 
-// The same for all spellings that differ only in that form or in letter case.
+// The same for all spellings that differ only in letter case, in spare spaces or in the form of a character.
 std::string folded(std::string_view text);
 
 }  // namespace harborline::cluster
