@@ -1,6 +1,6 @@
 #include "sim/scenario.h"
 
-#include "base/file.h"
+#include "base/wide_text.h"
 #include "sim/street_plan.h"
 #include "sim/toml_section.h"
 
@@ -200,7 +200,7 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
 
 void read_file(const Path& file, int bases_left, Scenario& scenario) {
   InputFile input(file);
-  const toml::table document = parse(input.read_all(kMaxFileBytes), input.name());
+  const toml::table document = parse(read_text(input, kMaxFileBytes), input.name());
   if (document.empty()) throw Error("{}: the scenario is empty", input.name());
   read_document(document, file.parent_path(), bases_left, scenario);
 }

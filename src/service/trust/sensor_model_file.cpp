@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/wide_text.h"
 
 namespace harborline::trust {
 namespace {
@@ -237,7 +237,7 @@ SensorModel parse_sensor_model(std::string_view text, std::string_view source) {
 
 SensorModel read_sensor_model(const std::filesystem::path& path) {
   InputFile file(path);
-  return parse_sensor_model(file.read_all(kMaxFileBytes), file.name());
+  return parse_sensor_model(read_text(file, kMaxFileBytes), file.name());
 }
 
 std::string to_json(const SensorModel& model) {

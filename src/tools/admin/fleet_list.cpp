@@ -11,7 +11,7 @@
 #include "admin/table.h"
 #include "base/contains.h"
 #include "base/error.h"
-#include "base/file.h"
+#include "base/wide_text.h"
 #include "cluster/composed.h"
 
 namespace harborline::admin {
@@ -156,7 +156,7 @@ FleetList parse_fleet_list(std::string_view text, std::string_view source) {
 
 FleetList read_fleet_list(const std::filesystem::path& path) {
   InputFile file(path);
-  return parse_fleet_list(file.read_all(kMaxFileBytes), file.name());
+  return parse_fleet_list(read_text(file, kMaxFileBytes), file.name());
 }
 
 }  // namespace harborline::admin

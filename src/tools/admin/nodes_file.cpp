@@ -7,7 +7,7 @@
 #include "admin/table.h"
 #include "base/contains.h"
 #include "base/error.h"
-#include "base/file.h"
+#include "base/wide_text.h"
 
 namespace harborline::admin {
 namespace {
@@ -85,7 +85,7 @@ std::pair<Columns, std::size_t> layout_of(const std::vector<std::string>& lines)
 
 std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
   InputFile file(path);
-  std::vector<std::string> lines = absl::StrSplit(plain_lines(file.read_all(kMaxFileBytes)), '\n');
+  std::vector<std::string> lines = absl::StrSplit(plain_lines(read_text(file, kMaxFileBytes)), '\n');
   for (std::string& line : lines) line.resize(std::min(line.find('#'), line.size()));
   const auto [columns, first] = layout_of(lines);
   std::vector<cluster::Node> nodes;
