@@ -3,6 +3,7 @@
 `test_format.py FORMAT PROGRAM` writes one afresh. Give it the release that first wrote that format.
 """
 
+import json
 import shutil
 import sys
 import tempfile
@@ -22,6 +23,18 @@ def test_a_kept_directory_still_serves_and_remembers_its_liars(tmp_path, city, k
     with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
         convoy.assert_liars_remembered(cluster)
         assert cluster.run("flags show", "hider-1").stdout
+
+
+@pytest.mark.parametrize("kept", ["format-1", "format-2"])
+def test_a_new_map_does_not_rename_the_segment_of_a_kept_flag(tmp_path, city, kept):
+    shutil.copytree(HERE / kept, tmp_path / "cluster")
+    with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
+        city.write_text(city.read_text().replace("road-0", "new-quay"))
+        cluster.run("publish", "--city", city)
+        cluster.run("down")
+        cluster.run("up")
+        flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
+        assert {(flag["segment"], flag["hold"]) for flag in flags} == {("road-0", "upgrade")}
 
 
 def write_kept_directory(kept, program):
