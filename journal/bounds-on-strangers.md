@@ -22,5 +22,10 @@ ports taint 12% of 4,096.
 
 There are now three budgets, for clean addresses, clean ports of a failing address, and failing ports, in exact tables that the
 budgets themselves bound. In the unit test, at 5,000 forgeries a second, every newcomer from another address gets in, and so does
-every one behind the forger's address once its 500 ports have each failed, which takes 2.5 s. A forger that never reuses a port
-still delays newcomers at its own address, and only there.
+every one behind the forger's address once its 500 ports have each failed, which takes 2.5 s. 
+
+A forger that never reuses a port still delayed newcomers at its own address, and no budget by source can tell the two apart.
+So the cluster file lists a 16-byte hash of each certificate issued, and a listed one needs neither a budget nor a check of its
+signature. A copy of it, sent without its key, costs the one key agreement that its owner would have. Listing keys instead was
+rejected on paper, since it would have let an altered certificate in. The budgets remain for certificates that no publication
+has listed yet.

@@ -9,12 +9,14 @@ that neither can order against the other's, and the client's memory of its last 
 | nodes remember what each vehicle was given | the nodes that matter are those that can't hear each other |
 | numbers from the time of day | order would rest on clocks |
 | a new client takes no degraded scene until it has had a trusted one | a vehicle that starts in an outage gets nothing |
-| **a file on the vehicle** | one 32-byte write for each scene, and somewhere to write |
+| **a file on the vehicle** | one 32-byte write for each new source of frames, and somewhere to write |
 
 The file is the default, and the third option serves a vehicle with nowhere to write. The first two were rejected on paper.
 
-A write before each delivery covers a crash of the process. A sync for each scene would put flash on the scene's path, and is
-not needed: one source's numbers rise by themselves, so only a change of source must outlast a power cut. A thread syncs
-then. A cut within that one sync can still lose the change. Entries are keyed by the vehicle's key as well as the segment.
-Without that, a test cluster founded again at the same path would find every scene too old. The price is that a rekeyed
-vehicle starts with no memory.
+One source's numbers rise by themselves, so only a change of source is written, before its first frame is delivered. A thread
+syncs it, and a power cut within that one sync can still lose it. We first wrote every frame, which was too many system calls
+for `drive`'s thousands of vehicles, and so left `drive` with no memory. It now shares the mechanism, without the syncs.
+
+Entries must say which city they are of, or a cluster founded again would find every scene too old. The first version used the
+vehicle's key for that, and a rekey wiped the memory. The credentials can't name the authority, since 0.3.0's library would
+refuse them, and their seeds change with the membership. So a client asks the node, and its first answer has 8 more bytes.

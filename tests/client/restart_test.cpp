@@ -8,10 +8,19 @@
 namespace harborline::client {
 namespace {
 
+constexpr auto kOtherSource = 1ULL << 22;
+
 TEST(ClientRestart, DeliversNoFrameAtOrBelowAnEarlierRunsLast) {
-  Rig rig;
-  rig.frame_before_restart = FrameNumber{1000};
-  for (const std::uint64_t frame : {999, 1000, 1001}) {
+  const ScratchFolder scratch;
+  FrameFile before(scratch.path() / "frames");
+  Rig earlier(20, {.memory = &before});
+  for (const std::uint64_t frame : {7ULL, kOtherSource + 1000}) {
+    for (Rig::Node& node : earlier.nodes) node.stuck_at = FrameNumber{frame};
+    earlier.drive(3);
+  }
+  FrameFile after(scratch.path() / "frames");
+  Rig rig(20, {.memory = &after});
+  for (const std::uint64_t frame : {8ULL, kOtherSource + 999, kOtherSource + 1000, kOtherSource + 1001}) {
     EXPECT_TRUE(rig.scenes.empty());
     for (Rig::Node& node : rig.nodes) node.stuck_at = FrameNumber{frame};
     rig.drive(3);
@@ -47,41 +56,43 @@ class FrameFileTest : public testing::Test {
  protected:
   ScratchFolder scratch_;
   const std::filesystem::path path_ = scratch_.path() / "frames";
-  const wire::PublicKey key_{1};
+  const FrameSeries quay_{.segment = "quay"};
+  const FrameSeries pier_{.segment = "pier"};
 };
 
-TEST_F(FrameFileTest, KeepsOneEntryForEachSegmentAndKey) {
+TEST_F(FrameFileTest, KeepsOneEntryForEachCityVehicleAndSegment) {
   for (std::uint64_t run = 1; run <= 3; ++run) {
-    FrameFile file(path_, key_);
-    file.keep("quay", FrameNumber{run});
-    file.keep("pier", FrameNumber{run << 30});
+    FrameFile file(path_);
+    file.keep(quay_, FrameNumber{run});
+    file.keep(pier_, FrameNumber{run << 30});
   }
-  EXPECT_EQ(FrameFile(path_, key_).last("quay"), FrameNumber{3});
-  EXPECT_EQ(FrameFile(path_, key_).last("pier"), FrameNumber{3ULL << 30});
-  EXPECT_EQ(FrameFile(path_, {2}).last("quay"), std::nullopt);
+  EXPECT_EQ(FrameFile(path_).last(quay_), FrameNumber{3});
+  EXPECT_EQ(FrameFile(path_).last(pier_), FrameNumber{3ULL << 30});
+  EXPECT_EQ(FrameFile(path_).last({.city = wire::CityId{2}, .segment = quay_.segment}), std::nullopt);
+  EXPECT_EQ(FrameFile(path_).last({.vehicle = VehicleId{2}, .segment = quay_.segment}), std::nullopt);
   EXPECT_EQ(std::filesystem::file_size(path_), 64);
 }
 
 TEST_F(FrameFileTest, TwoProgramsThatShareItKeepEachOthersSegments) {
-  FrameFile first(path_, key_);
-  FrameFile second(path_, key_);
-  first.keep("quay", FrameNumber{5});
-  second.keep("pier", FrameNumber{6});
-  second.keep("quay", FrameNumber{4});
-  EXPECT_EQ(FrameFile(path_, key_).last("quay"), FrameNumber{5});
-  EXPECT_EQ(FrameFile(path_, key_).last("pier"), FrameNumber{6});
+  FrameFile first(path_);
+  FrameFile second(path_);
+  first.keep(quay_, FrameNumber{5});
+  second.keep(pier_, FrameNumber{6});
+  second.keep(quay_, FrameNumber{4});
+  EXPECT_EQ(FrameFile(path_).last(quay_), FrameNumber{5});
+  EXPECT_EQ(FrameFile(path_).last(pier_), FrameNumber{6});
 }
 
 TEST_F(FrameFileTest, ADamagedEntryNeverBlocksScenes) {
-  FrameFile(path_, key_).keep("quay", FrameNumber{5});
+  FrameFile(path_).keep(quay_, FrameNumber{5});
   std::fstream(path_, std::ios::in | std::ios::out).seekp(20) << "high, and then a torn tail";
-  EXPECT_EQ(FrameFile(path_, key_).last("quay"), std::nullopt);
-  FrameFile(path_, key_).keep("quay", FrameNumber{6});
-  EXPECT_EQ(FrameFile(path_, key_).last("quay"), FrameNumber{6});
+  EXPECT_EQ(FrameFile(path_).last(quay_), std::nullopt);
+  FrameFile(path_).keep(quay_, FrameNumber{6});
+  EXPECT_EQ(FrameFile(path_).last(quay_), FrameNumber{6});
 }
 
 TEST_F(FrameFileTest, APlaceThatWasAskedForMustBeWritable) {
-  EXPECT_THROW(FrameFile(path_ / "missing", key_), Error);
+  EXPECT_THROW(FrameFile(path_ / "missing"), Error);
 }
 
 }  // namespace

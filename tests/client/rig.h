@@ -79,7 +79,6 @@ class Rig final : Driver {
   std::uint64_t random() override { return random_(); }
   void deliver(const Delivered& scene) override { scenes.push_back(scene); }
   void told_held(bool told) override { held = told; }
-  std::optional<FrameNumber> earlier_frame(std::string_view) override { return frame_before_restart; }
   void settle(const DeliveryRecord& record) override { records.push_back(record); }
 
   void fly(ByteView datagram, const std::function<void(ByteView)>& land) {
@@ -138,7 +137,6 @@ class Rig final : Driver {
   std::vector<DeliveryRecord> records;
   Bytes last_answer;
   std::optional<bool> held;
-  std::optional<FrameNumber> frame_before_restart;
 };
 
 }  // namespace harborline::client

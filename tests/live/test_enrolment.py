@@ -4,6 +4,8 @@ import json
 import stat
 
 import convoy
+import pytest
+from rig import harborline
 
 
 def answered(log):
@@ -95,3 +97,26 @@ def test_a_revoked_liar_is_shut_out_and_rekeying_keeps_its_flag(trio, tmp_path):
 
     trio.run("rekey", "hider", "--out", tmp_path)
     convoy.assert_liars_remembered(trio)
+
+
+def test_another_operator_has_the_names_of_vehicles_that_only_drive_enrolled(trio, tmp_path):
+    desk = tmp_path / "maria"
+    trio.run("operators add", "maria", "--out", desk)
+    convoy.catch_liars(trio)
+    flags = json.loads(harborline("flags", "list", "--dir", desk, "--json").stdout)["flags"]
+    assert {flag["vehicle"] for flag in flags} == {"hider", "inventor"}
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be"])
+def test_any_file_in_utf_16_is_refused_with_the_cause(trio, city, tmp_path, encoding):
+    wide = tmp_path / "wide"
+    wide.write_text("name\n", encoding=encoding)
+    for command in (
+        ["enrol", "--dir", trio.dir, "--out", tmp_path, "--csv"],
+        ["publish", "--dir", trio.dir, "--sensor-model"],
+        ["publish", "--dir", trio.dir, "--city"],
+        ["init", "--dir", tmp_path / "other", "--city", city, "--nodes-file"],
+        ["simulate", "--city", "-", "--scenario"],
+    ):
+        refusal = harborline(*command, wide, check=False)
+        assert refusal.returncode == 2 and "it is UTF-16" in refusal.stderr, command

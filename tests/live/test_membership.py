@@ -112,6 +112,16 @@ def test_a_new_map_is_served_with_rising_frames_and_the_same_flags(trio, city):
     assert min(frames(after, "road-1")) > max(frames(before, "road-1"))
 
 
+def test_a_drive_logs_a_segment_that_a_new_map_adds_while_it_plays(trio, city):
+    drive = convoy.drive_honestly(trio, seconds=8)
+    drive.wait_until(2)
+    city.write_text(city.read_text().replace("road-1", "new-road"))
+    trio.run("publish", "--city", city)
+    log = drive.finish()
+    for kind in ("scene", "delivery"):
+        assert {"road-1", "new-road"} <= {record.get("segment") for record in log[kind]}
+
+
 def test_a_directory_restored_from_backup_builds_on_the_newest_cluster_file(trio):
     backup = (trio.dir / "cluster").read_bytes()
     trio.run("nodes add", "n3")

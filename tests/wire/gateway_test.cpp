@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "client/sealer.h"
 #include "tests/wire/samples.h"
 #include "wire/report_codec.h"
@@ -21,11 +23,14 @@ Datagrams split(ByteView joined) {
 class GatewayTest : public testing::Test {
  protected:
   Gateway start_node(std::uint8_t node = 0) {
-    return {NodeId{node}, samples::key(node), samples::authority().public_key(),
+    return {NodeId{node},
+            samples::key(node),
+            samples::authority().public_key(),
             [this](const Certificate& given) {
               return given.identity.vehicle == revoked_ ? std::nullopt : std::optional(given.identity);
             },
-            std::ref(random_)};
+            std::ref(random_),
+            [this](const Certificate& given) { return listed_.contains(fingerprint_of(given)); }};
   }
   client::Sealer start_vehicle(const Credentials& credentials) {
     return {credentials.key, credentials.certificate, std::ref(random_)};
@@ -72,6 +77,7 @@ class GatewayTest : public testing::Test {
 
   std::mt19937_64 random_{1};
   VehicleId revoked_{};
+  std::set<Fingerprint> listed_;
   Instant now_{1h};
   std::uint32_t sequence_ = 0;
   const Contact node_ = samples::contact(0);
@@ -269,6 +275,32 @@ TEST_F(GatewayTest, ForgeriesFromManyPortsOfOneAddressKeepNoNewcomerOut) {
   flood(1s, 500, {.port = 1});  // Behind the forger's own NAT.
   flood(1s, 60'000, elsewhere);
   EXPECT_LT(gateway_.certificates_checked() - newcomers, 6 * 500);
+}
+
+TEST_F(GatewayTest, NoFloodFromItsOwnAddressDelaysAListedNewcomer) {
+  const Bytes forged = forgery();
+  std::uint16_t port = 1000;
+  for (int newcomers = 0; newcomers < 50; ++newcomers) {
+    const Credentials issued = samples::credentials(std::to_string(newcomers));
+    listed_.insert(fingerprint_of(issued.certificate));
+    client::Sealer copier = start_vehicle({samples::key(99), issued.certificate});
+    const Bytes copied = request(copier).at(0);
+    for (int count = 0; count < 100; ++count, now_ += 200us)
+      EXPECT_EQ(outcome(count % 2 == 0 ? forged : copied, ++port), "unauthenticated");
+    client::Sealer newcomer = start_vehicle(issued);
+    EXPECT_EQ(outcome(request(newcomer).at(0), ++port), "accepted");
+  }
+  EXPECT_LE(gateway_.certificates_checked(), 50 + 220);
+}
+
+TEST_F(GatewayTest, ListingAdmitsNoAlteredOrRevokedCertificate) {
+  Credentials issued = samples::credentials("v1");
+  listed_.insert(fingerprint_of(issued.certificate));
+  issued.certificate.identity.thinned = true;
+  client::Sealer altered = start_vehicle(issued);
+  EXPECT_EQ(outcome(request(altered).at(0)), "unauthenticated");
+  revoked_ = vehicle_.vehicle();
+  EXPECT_EQ(outcome(request(vehicle_).at(0)), "revoked");
 }
 
 TEST_F(GatewayTest, ForgeriesFromEverNewAddressesCostBoundedChecks) {

@@ -1,5 +1,7 @@
 #include "wire/certificate.h"
 
+#include <sodium.h>
+
 #include "base/codec.h"
 
 namespace harborline::wire {
@@ -27,6 +29,13 @@ Certificate certify(const SigningKey& authority, const Identity& identity, const
 
 bool verify(const PublicKey& authority, const Certificate& certificate) {
   return verify(authority, purpose_of(certificate), signed_part(certificate), certificate.signature);
+}
+
+Fingerprint fingerprint_of(const Certificate& certificate) {
+  const Bytes bytes = encode(std::tuple{certificate.signature, signed_part(certificate)});
+  Fingerprint fingerprint{};
+  crypto_generichash(fingerprint.data(), fingerprint.size(), bytes.data(), bytes.size(), nullptr, 0);
+  return fingerprint;
 }
 
 }  // namespace harborline::wire

@@ -23,4 +23,8 @@ struct Certificate {
 Certificate certify(const SigningKey& authority, const Identity& identity, const PublicKey& key);
 bool verify(const PublicKey& authority, const Certificate& certificate);
 
+// A hash of every field, which costs a hundredth of a check of the signature.
+using Fingerprint = std::array<std::uint8_t, 16>;
+Fingerprint fingerprint_of(const Certificate& certificate);
+
 }  // namespace harborline::wire

@@ -29,6 +29,7 @@ struct Gateway::Run {
   ReplayWindow window;
   std::optional<std::uint32_t> last_sequence;
   bool wants_held = false;
+  bool wants_city = false;
   Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
 };
 
@@ -43,13 +44,14 @@ struct Gateway::Sender {
 };
 
 Gateway::Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of,
-                 Random random)
+                 Random random, IsListed is_listed)
     : self_(self),
       key_(key),
       public_key_(key.public_key()),
       authority_(authority),
       holder_of_(std::move(holder_of)),
       random_(std::move(random)),
+      is_listed_(std::move(is_listed)),
       counter_(static_cast<std::uint32_t>(random_())) {}
 
 Gateway::~Gateway() = default;
@@ -100,13 +102,17 @@ std::variant<Gateway::Sender*, Refusal> Gateway::admit(const Certificate& certif
   const std::optional<Identity> holder = holder_of_(certificate);
   if (!holder) return Refusal::kRevoked;
 
-  if (!checks_.allows(from, now)) return Refusal::kUnauthenticated;
+  // A listed certificate costs one key agreement however often it is copied, so it needs no budget, and no
+  // forger can spend what its owner needs.
+  const bool is_listed_newcomer = sender == nullptr && is_listed_ && is_listed_(certificate);
+  if (!is_listed_newcomer && !checks_.allows(from, now)) return Refusal::kUnauthenticated;
   if (sender == nullptr && senders_.size() == kMaxSenders) return Refusal::kOverloaded;
   ++certificates_checked_;
-  const auto keys =
-      verify(authority_, certificate) ? agree_as_node(key_, public_key_, certificate.key) : std::nullopt;
-  // Certificates travel in the clear, so one changes nothing here until it comes with proof of its key.
-  if (!keys || !open_piece(sealed, keys->receive, buffer_)) {
+  const auto keys = is_listed_newcomer || verify(authority_, certificate)
+                        ? agree_as_node(key_, public_key_, certificate.key)
+                        : std::nullopt;
+  // Certificates travel in the clear, so any other changes nothing here until it comes with proof of its key.
+  if (!keys || (!is_listed_newcomer && !open_piece(sealed, keys->receive, buffer_))) {
     checks_.charge(from, now);
     return Refusal::kUnauthenticated;
   }
@@ -118,6 +124,7 @@ std::variant<Gateway::Sender*, Refusal> Gateway::admit(const Certificate& certif
   sender->certificate = certificate;
   sender->identity = *holder;
   sender->keys = *keys;
+  sender->last_heard = now;
   return sender;
 }
 
@@ -148,12 +155,13 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   request_.region = region;
   run.last_sequence = request_.sequence;
   run.wants_held = request_.wants_held;
+  run.wants_city = request_.wants_city;
   return &request_;
 }
 
 void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   const auto known = senders_.find(vehicle);
-  if (known == senders_.end()) return;
+  if (known == senders_.end() || known->second->runs.empty()) return;
   const Sender& sender = *known->second;
   // Runs start their sequences at random, so the one that asked is the one whose sequence is near.
   const Run& run = *std::ranges::min_element(sender.runs, {}, [&](const Run& candidate) -> std::int64_t {
@@ -165,6 +173,7 @@ void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   writer(run.ticket);
   Answer head = answer;
   if (!run.wants_held) head.held.reset();
+  if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);
   writer.append(answer.scene.data(), answer.scene.size());
   seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out);

@@ -22,8 +22,11 @@ class Gateway {
   using Opened = std::variant<const Request*, Incomplete, Refusal>;
   // Who a certificate's holder is today, or nothing if it is revoked.
   using HolderOf = std::function<std::optional<Identity>(const Certificate&)>;
+  // Whether the signed cluster file lists a certificate, which then needs no check of its own.
+  using IsListed = std::function<bool(const Certificate&)>;
 
-  Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of, Random random);
+  Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of, Random random,
+          IsListed is_listed = {});
   ~Gateway();
 
   // The request is valid until the next call. A refusal here is to be counted, and never answered.
@@ -60,6 +63,7 @@ class Gateway {
   PublicKey authority_;
   HolderOf holder_of_;
   Random random_;
+  IsListed is_listed_;
 
   absl::flat_hash_map<VehicleId, std::unique_ptr<Sender>> senders_;
   absl::flat_hash_map<Ticket, Sender*> tickets_;

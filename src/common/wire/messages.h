@@ -26,6 +26,9 @@ void flag_byte(auto& io, std::same_as<bool> auto&... flags) {
   }
 }
 
+// The start of the authority's key. Frames are comparable only within one city.
+enum class CityId : std::uint64_t {};
+
 // The last scene that the client holds whole, which the answer may build on.
 struct Acknowledged {
   SegmentId segment{};
@@ -54,6 +57,7 @@ struct Request {
   WallTime sent;  // The vehicle's time of day when it sealed this copy.
   bool wants_held = false;
   bool wants_uncertainty = false;
+  bool wants_city = false;
 
   void fields(auto& io) {
     head_fields(io);
@@ -62,7 +66,7 @@ struct Request {
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
   void head_fields(auto& io) {
     io(sequence, sent, route_digest);
-    flag_byte(io, resent, wants_held, wants_uncertainty);
+    flag_byte(io, resent, wants_held, wants_uncertainty, wants_city);
     io(acknowledged);
   }
 };
@@ -94,14 +98,17 @@ struct Answer {
   std::optional<Steering> steering;  // Only when the client's is out of date.
   ByteView scene;                    // From a SceneEncoder. Empty with a refusal.
   std::optional<bool> held;          // Whether the vehicle has a held flag, if its dossier is at hand.
+  std::optional<CityId> city;        // Only for a client that asked.
 
   // What a node sends between the ticket and the scene.
   void head_fields(auto& io) {
     bool held_known = held.has_value();
     bool is_held = held.value_or(false);
+    bool names_city = city.has_value();
     io(sequence);
-    flag_byte(io, stale, held_known, is_held);
+    flag_byte(io, stale, held_known, is_held, names_city);
     io(refusal, steering);
+    if (names_city) io(city.emplace(city.value_or(CityId{})));
     held = held_known ? std::optional(is_held) : std::nullopt;
   }
 };

@@ -53,9 +53,9 @@ class Run {
         registry_(directory_),
         world_(scenario, in_city(options.world, *cluster_->city)),
         scorer_(*cluster_->city, {.live = true, .clocks_right = options.clocks_right}),
-        clients_(options.clients),
+        clients_(options.clients, directory_.frames_path()),
         garage_(directory_, cluster_, registry_, clients_) {
-    if (!options.log.empty()) log_.emplace(options.log, *cluster_->city, registry_);
+    if (!options.log.empty()) log_.emplace(options.log, directory_, *cluster_->city, registry_);
   }
 
   Outcome play() {

@@ -67,6 +67,8 @@ struct Cluster {
   Placement placement;
   // The enrolments so far. One here outranks the vehicle's certificate, and any directory's registry.
   std::map<VehicleId, Enrolment> vehicles;
+  // Of every certificate issued to those. A node admits these whatever a flood of false ones costs it.
+  std::set<wire::Fingerprint> certificates;
   // For each vehicle that was ever revoked or rekeyed, the one key that still speaks for it, if any. Naming
   // the good key shuts out every other, including those of which no record is left.
   std::map<VehicleId, std::optional<wire::PublicKey>> sole_keys;

@@ -10,8 +10,9 @@ namespace {
 
 using schema::field_of;
 
-wire::PublicKey key_in(const std::string& text) {
-  wire::PublicKey key{};
+template <class Key = wire::PublicKey>
+Key key_in(const std::string& text) {
+  Key key{};
   std::copy_n(text.begin(), std::min(text.size(), key.size()), key.begin());
   return key;
 }
@@ -100,6 +101,7 @@ Bytes encode_content(const Cluster& cluster) {
     for (const NodeId node : preferred) entry.add_nodes(raw(node));
   }
   for (const auto& [id, enrolment] : cluster.vehicles) write(enrolment, *message.add_vehicles());
+  for (const wire::Fingerprint& each : cluster.certificates) message.add_certificates(field_of(each));
   for (const auto& [vehicle, key] : cluster.sole_keys) write(vehicle, key, *message.add_sole_keys());
   for (const auto& [vehicle, key] : cluster.revoked_keys) write(vehicle, key, *message.add_revoked_keys());
   message.set_hold_all_flags(cluster.hold_all_flags);
@@ -123,6 +125,8 @@ std::optional<Content> decode_content(ByteView bytes) {
   }
   for (const pb::Enrolment& entry : message.vehicles())
     cluster.vehicles[vehicle_id(entry.name())] = read(entry);
+  for (const std::string& each : message.certificates())
+    cluster.certificates.insert(key_in<wire::Fingerprint>(each));
   for (const pb::VehicleKey& entry : message.sole_keys()) {
     cluster.sole_keys[VehicleId{entry.vehicle()}] =
         entry.has_key() ? std::optional(key_in(entry.key())) : std::nullopt;

@@ -4,6 +4,7 @@
 //   authority.key       signs the cluster file and vehicles' certificates
 //   operator.key        opens the operator's links to the nodes
 //   vehicles.jsonl      the registry of enrolled vehicles
+//   vehicles.frames     the frames that `drive` was given, which its next run must pass
 //   nodes/NAME/key      the node's secret
 //   nodes/NAME/cluster  a newer cluster file, once the node has been passed one
 //   nodes/NAME/data/    its replicas
@@ -52,6 +53,7 @@ class Directory {
   const std::filesystem::path& root() const { return root_; }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
   std::filesystem::path registry_path() const { return root_ / "vehicles.jsonl"; }
+  std::filesystem::path frames_path() const { return root_ / "vehicles.frames"; }
   std::filesystem::path nodes_path() const { return root_ / "nodes"; }
   NodeFolder node(std::string_view name) const { return NodeFolder(nodes_path() / name); }
   std::vector<NodeFolder> node_folders() const;

@@ -17,7 +17,10 @@ Door::Door(Context& context, const wire::SecretKey& key)
           [&context](const wire::Certificate& certificate) {
             return context.cluster->holder_of(certificate);
           },
-          [&context] { return context.driver.random(); }) {}
+          [&context] { return context.driver.random(); },
+          [&context](const wire::Certificate& certificate) {
+            return context.cluster->certificates.contains(wire::fingerprint_of(certificate));
+          }) {}
 
 std::optional<wire::Steering> Door::steering(const Route& route, std::uint32_t client_digest) const {
   wire::Steering steering{.region = route.region, .digest = wire::route_digest(route)};

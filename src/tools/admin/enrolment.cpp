@@ -96,6 +96,12 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
   return {issue(next, enrolments, folder), std::move(survey)};
 }
 
+void publish_enrolments(const cluster::Directory& directory) {
+  Publication next(directory);
+  const bool most_answer = 2 * nodes_behind(next.before()).size() < next.before().nodes.size();
+  if (most_answer && next.registry().all().size() > next.draft().vehicles.size()) next.publish();
+}
+
 void revoke_vehicle(Publication& next, const std::string& name, Risk risk) {
   const std::string enrolled = next.registry().name_as_enrolled(name);
   if (risk == Risk::kRefuse && !next.registry().find(vehicle_id(enrolled)))

@@ -22,6 +22,10 @@ struct Enrolled {
 Enrolled enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,
                const std::filesystem::path& folder);
 
+// Publishes the enrolments that only the directory has, so that every operator has their names. Unless most
+// nodes answer, they wait for the next publication.
+void publish_enrolments(const cluster::Directory& directory);
+
 // Shuts out every key that the vehicle was ever given, in the draft. A name that is not on record is taken
 // for a slip, unless the risk is accepted.
 void revoke_vehicle(Publication& next, const std::string& name, Risk risk);

@@ -66,13 +66,24 @@ void Publication::note(std::string kind, std::string subject, std::string detail
                             std::move(subject), std::move(detail)});
 }
 
+void Publication::list_vehicles() {
+  draft_.vehicles.merge(registry_.all());
+  const cluster::Issuer issuer(authority_, before_.cluster);
+  for (const auto& [id, enrolment] : draft_.vehicles) {
+    const auto listed = before_.cluster->vehicles.find(id);
+    if (listed != before_.cluster->vehicles.end() && listed->second == enrolment) continue;
+    draft_.certificates.insert(wire::fingerprint_of(
+        wire::certify(authority_, enrolment.identity(), issuer.key_of(enrolment).public_key())));
+  }
+}
+
 Survey Publication::publish(Risk risk) {
   const auto is_here = [this](const NodeView& view) { return has_folder(directory_, view); };
   if (risk == Risk::kRefuse && !reaches_any_node(before_) && !std::ranges::all_of(before_.nodes, is_here))
     throw Error(
         "no node answers, so this directory's cluster file may be out of date. Try again once one does");
   ++draft_.version;
-  draft_.vehicles.merge(registry_.all());
+  list_vehicles();
   write_cluster(directory_, draft_, authority_);
   for (const auto& step : steps_) step();
   return survey_in_agreement(directory_);

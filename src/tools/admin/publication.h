@@ -36,6 +36,8 @@ class Publication {
   Survey publish(Risk risk = Risk::kRefuse);
 
  private:
+  void list_vehicles();
+
   cluster::Directory directory_;
   wire::SigningKey authority_;
   FileHandle lock_;

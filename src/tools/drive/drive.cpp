@@ -35,8 +35,8 @@ class Run {
         cluster_(directory_.cluster_file().cluster),
         registry_(directory_),
         reader_(options.reports),
-        log_(options.log, *cluster_->city, registry_),
-        fleet_(options.fleet),
+        log_(options.log, directory_, *cluster_->city, registry_),
+        fleet_(options.fleet, directory_.frames_path()),
         garage_(directory_, cluster_, registry_, fleet_) {}
 
   void play() {
@@ -48,6 +48,7 @@ class Run {
       registry_.sync();
     }
     log_.flush();
+    garage_.publish();
     sum_up();
   }
 
@@ -81,6 +82,7 @@ class Run {
   void play_with_feed(std::vector<RecordedReport> opening) {
     link::OperatorClient operators(directory_);
     operators.require_any_node();
+    garage_.publish();
     operators.subscribe({}, [this](NodeId, Record&& record) { log_.on_feed(record); });
     fleet_.wait();
 

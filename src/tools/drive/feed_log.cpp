@@ -11,15 +11,32 @@ constexpr Duration kLongestFeedDelay = 5s;
 
 }  // namespace
 
-FeedLog::FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry)
-    : file_(path), registry_(registry), format_{city, names_} {}
+FeedLog::FeedLog(const std::filesystem::path& path, const cluster::Directory& directory, const City& city,
+                 cluster::Registry& registry)
+    : file_(path), directory_(directory), registry_(registry), format_{city, names_} {}
 
 void FeedLog::begin(WallTime start, Duration shift) {
   format_.time_shift = shift;
   start_ = start;
 }
 
+// A map may be published during the run. It keeps every segment's id, and adds more.
+void FeedLog::append(const auto& record, SegmentId segment, std::string& out) try {
+  std::unique_lock lock(naming_);
+  const auto is_known = [&] { return raw(segment) < format_.city.segments().size(); };
+  if (!is_known()) format_.city = *directory_.cluster_file().cluster->city;
+  if (!is_known())
+    throw Error("the nodes have a newer map than {}: run `harborline publish`", directory_.root().string());
+  const records::LogFormat format = format_;
+  lock.unlock();
+  format.append(record, out);
+} catch (const Error&) {
+  const std::lock_guard lock(writing_);
+  failure_ = std::current_exception();
+}
+
 void FeedLog::on_feed(const Record& record) {
+  SegmentId segment{};
   const WallTime start = start_;
   if (const auto* flag = std::get_if<FlagRecord>(&record)) {
     if (!is_new(*flag, start)) return;
@@ -30,11 +47,12 @@ void FeedLog::on_feed(const Record& record) {
     return;
   } else if (const auto* scene = std::get_if<SceneRecord>(&record)) {
     if (!follows_last(scene->scene)) return;
+    segment = scene->scene.segment;
     for (const Contributor& contributor : scene->vehicles) learn_name(contributor.vehicle);
   }
   thread_local std::string line;
   line.clear();
-  format_.append(record, line);
+  append(record, segment, line);
   put(line);
 }
 
@@ -42,7 +60,7 @@ void FeedLog::write(std::span<const DeliveryRecord> deliveries) {
   std::string lines;
   for (const DeliveryRecord& delivery : deliveries) {
     learn_name(delivery.vehicle);
-    format_.append(delivery, lines);
+    append(delivery, delivery.segment, lines);
   }
   put(lines);
 }

@@ -18,7 +18,8 @@ inline constexpr Duration kFeedTail = 400ms;
 // order, and the deliveries.
 class FeedLog {
  public:
-  FeedLog(const std::filesystem::path& path, const City& city, cluster::Registry& registry);
+  FeedLog(const std::filesystem::path& path, const cluster::Directory& directory, const City& city,
+          cluster::Registry& registry);
 
   // The feed is dropped until `start`. `shift` is added to every time written. Call it once.
   void begin(WallTime start, Duration shift);
@@ -32,6 +33,7 @@ class FeedLog {
   std::uint64_t flags() const { return flags_; }
 
  private:
+  void append(const auto& record, SegmentId segment, std::string& out);
   void put(std::string_view lines);
   bool is_new(const FlagRecord& flag, WallTime start);
   bool follows_last(const Scene& scene);
@@ -40,6 +42,7 @@ class FeedLog {
   std::mutex writing_;
   OutputFile file_;
   std::exception_ptr failure_;
+  const cluster::Directory& directory_;
   cluster::Registry& registry_;
   records::VehicleNames names_;
   records::LogFormat format_;

@@ -1,10 +1,16 @@
 #include "drive/garage.h"
 
+#include <utility>
+
+#include "admin/enrolment.h"
+#include "base/error.h"
+
 namespace harborline::drive {
 
 Garage::Garage(const cluster::Directory& directory, std::shared_ptr<const cluster::Cluster> cluster,
                cluster::Registry& registry, client::Fleet& fleet)
-    : cluster_(std::move(cluster)),
+    : directory_(directory),
+      cluster_(std::move(cluster)),
       registry_(registry),
       issuer_(directory.authority(), cluster_),
       fleet_(fleet) {
@@ -22,7 +28,14 @@ VehicleId Garage::enrol(const RecordedReport& report) {
   const cluster::Enrolment enrolment =
       registry_.enrol({report.vehicle, report.group, report.make, report.station, report.thinned});
   fleet_.enrol(issuer_.credentials_of(enrolment), std::move(steering));
+  any_unlisted_ |= !cluster_->vehicles.contains(vehicle_id(report.vehicle));
   return vehicles_[report.vehicle] = vehicle_id(report.vehicle);
+}
+
+void Garage::publish() try {
+  if (std::exchange(any_unlisted_, false)) admin::publish_enrolments(directory_);
+} catch (const Error& error) {
+  fmt::print(stderr, "The new vehicles' names wait for the next publication: {}\n", error.what());
 }
 
 }  // namespace harborline::drive

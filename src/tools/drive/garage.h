@@ -15,14 +15,19 @@ class Garage {
 
   // A new vehicle is pointed at the nodes of the region where it stands, as if it had driven there.
   VehicleId enrol(const RecordedReport& report);
+  // Tells the cluster the names of the vehicles that are new to it. Every node then reads a new cluster file,
+  // so don't call it while reports are being timed.
+  void publish();
   std::size_t size() const { return vehicles_.size(); }
 
  private:
+  const cluster::Directory& directory_;
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry& registry_;
   cluster::Issuer issuer_;
   client::Fleet& fleet_;
   absl::flat_hash_map<std::string, VehicleId> vehicles_;
+  bool any_unlisted_ = false;
 };
 
 }  // namespace harborline::drive

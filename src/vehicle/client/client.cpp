@@ -19,13 +19,6 @@ constexpr Duration kLongestSleep = 25ms;
 // After this, a leader that was deposed before the client started marks all its scenes degraded.
 constexpr Duration kLongestLease = 300ms;
 
-// Unlike the steady clock, this one runs on while the machine is suspended.
-Instant read_boot_clock() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return Instant{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
-}
-
 PlacedObject place_object(const SceneObject& object, const Plane& plane) {
   const float north_heading_deg = plane.north_heading_deg(object.position);
   return {.id = object.id,
@@ -57,8 +50,8 @@ PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
 
 }  // namespace
 
-Duration PlacedScene::age() const { return read_boot_clock() - freshness.due; }
-bool PlacedScene::stale() const { return freshness.stale(read_boot_clock()); }
+Duration PlacedScene::age() const { return BootClock::now() - freshness.due; }
+bool PlacedScene::stale() const { return freshness.stale(BootClock::now()); }
 
 class Client::Connection final : Driver {
  public:
@@ -67,12 +60,13 @@ class Client::Connection final : Driver {
         core_(credentials, *this,
               {.wants_held = true,
                .wants_uncertainty = options.uncertainty,
+               .memory = frames_.get(),
                .earlier_frames_unknown = !frames_}),
         socket_(credentials.seeds.front().endpoint),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   void submit(const Report& report) {
-    const Instant now = read_boot_clock();
+    const Instant now = BootClock::now();
     const std::lock_guard lock(mutex_);
     if (const auto fault = core_.submit(report, now, {now, read_clocks().wall}))
       throw Error("the report is refused: {}", *fault);
@@ -101,11 +95,7 @@ class Client::Connection final : Driver {
   std::uint64_t random() override { return wire::random_number(); }
   void refused(Refusal cause) override { refusal_ = cause; }
   void told_held(bool held) override { held_ = held; }
-  std::optional<FrameNumber> earlier_frame(std::string_view segment) override {
-    return frames_ ? frames_->last(segment) : std::nullopt;
-  }
   void deliver(const Delivered& scene) override {
-    if (frames_) frames_->keep(scene.held->setting.segment_name, scene.held->frame.head.number);
     unread_ = scene;
     refusal_.reset();
     arrival_.notify_one();
@@ -114,7 +104,7 @@ class Client::Connection final : Driver {
   void run(const std::stop_token& stop) {
     for (Duration sleep{}; !stop.stop_requested(); socket_.await_input(sleep)) {
       const std::lock_guard lock(mutex_);
-      const Instant now = read_boot_clock();
+      const Instant now = BootClock::now();
       socket_.receive([&](ByteView datagram) { core_.on_datagram(datagram, now); });
       core_.tick(now);
       socket_.flush();
@@ -138,9 +128,8 @@ Client::Client(const std::filesystem::path& credentials) : Client(credentials, {
 
 Client::Client(const std::filesystem::path& credentials, const Options& options) {
   const wire::Credentials read = wire::read_credentials(credentials);
-  auto frames = options.frame_file.empty()
-                    ? default_frame_file(credentials, read.certificate.key)
-                    : std::make_unique<FrameFile>(options.frame_file, read.certificate.key);
+  auto frames = options.frame_file.empty() ? default_frame_file(credentials)
+                                           : std::make_unique<FrameFile>(options.frame_file);
   if (!frames) std::this_thread::sleep_for(kLongestLease);
   connection_ = std::make_unique<Connection>(read, std::move(frames), options);
 }

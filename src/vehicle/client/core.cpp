@@ -34,6 +34,8 @@ constexpr Duration kContactsOutrankSeeds = 1s;
 constexpr Duration kIntroduceWithin = 1s;
 // A node that restarts forgets. Shorter reminds it sooner, for two datagrams each time.
 constexpr Duration kIntroduceEvery = 30s;
+// Two sources of frames never share the bits above these.
+constexpr int kBitsOfOneSource = 16;
 
 }  // namespace
 
@@ -79,6 +81,7 @@ void Core::on_datagram(ByteView datagram, Instant now) {
     return;
   }
   answered_by_ = opened->node;
+  if (answer.city) city_ = answer.city;
   note_answer(*pending, *opened, now);
   if (answer.refusal) {
     on_refusal(*pending, *opened, *answer.refusal, now);
@@ -144,7 +147,8 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
                      .resent = !pending.attempts.empty(),
                      .sent = clocks_.wall + (now - clocks_.mono),
                      .wants_held = options_.wants_held,
-                     .wants_uncertainty = options_.wants_uncertainty};
+                     .wants_uncertainty = options_.wants_uncertainty,
+                     .wants_city = options_.memory != nullptr && !city_};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
@@ -251,11 +255,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
-  if (head.number > last) {
-    last = head.number;
-    base_ = std::make_shared<const wire::HeldFrame>(std::move(*decoded));
-    driver_.deliver({base_, freshness});
-  }
+  if (head.number > last) deliver(std::move(*decoded), freshness, last);
   if (!pending.record.latency || !head.degraded) {
     pending.record = {sealer_.vehicle(),    pending.record.time, now - pending.due,
                       head.segment,         head.number,         head.digest,
@@ -270,8 +270,19 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
 
 std::optional<FrameNumber>& Core::last_frame_of(const std::string& segment) {
   const auto [entry, is_new] = last_frames_.try_emplace(segment);
-  if (is_new) entry->second = driver_.earlier_frame(segment);
+  if (is_new && options_.memory != nullptr && city_)
+    entry->second = options_.memory->last({*city_, sealer_.vehicle(), segment});
   return entry->second;
+}
+
+void Core::deliver(wire::HeldFrame frame, Freshness freshness, std::optional<FrameNumber>& last) {
+  const FrameNumber number = frame.frame.head.number;
+  const bool new_source = !last || raw(*last) >> kBitsOfOneSource != raw(number) >> kBitsOfOneSource;
+  if (new_source && options_.memory != nullptr && city_)
+    options_.memory->keep({*city_, sealer_.vehicle(), frame.setting.segment_name}, number);
+  last = number;
+  base_ = std::make_shared<const wire::HeldFrame>(std::move(frame));
+  driver_.deliver({base_, freshness});
 }
 
 void Core::served_by(NodeId node) {

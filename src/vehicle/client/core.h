@@ -6,6 +6,7 @@
 
 #include "client/contact_list.h"
 #include "client/copy_budget.h"
+#include "client/frame_memory.h"
 #include "client/freshness.h"
 #include "client/round_trip.h"
 #include "client/sealer.h"
@@ -33,13 +34,12 @@ class Driver {
   virtual void refused(Refusal /*cause*/) {}
   virtual void resent() {}
   virtual void told_held(bool /*held*/) {}
-  // The last frame of the segment that an earlier run delivered, if any.
-  virtual std::optional<FrameNumber> earlier_frame(std::string_view /*segment*/) { return std::nullopt; }
 };
 
 struct CoreOptions {
   bool wants_held = false;
   bool wants_uncertainty = false;
+  FrameMemory* memory = nullptr;
   // An earlier run may have delivered frames of which nothing is known. Only a leader that has its majority
   // is sure to be past those, so each segment starts with a scene that is not degraded.
   bool earlier_frames_unknown = false;
@@ -97,6 +97,7 @@ class Core {
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
   void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
   std::optional<FrameNumber>& last_frame_of(const std::string& segment);
+  void deliver(wire::HeldFrame frame, Freshness freshness, std::optional<FrameNumber>& last);
   void served_by(NodeId node);
   void settle_oldest(std::size_t count);
 
@@ -110,6 +111,7 @@ class Core {
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.
   std::shared_ptr<const wire::HeldFrame> base_;
+  std::optional<wire::CityId> city_;  // Asked for only by a client with a memory.
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
   absl::flat_hash_map<std::string, std::optional<FrameNumber>> last_frames_;
   Now clocks_;  // At the last report, for the time of day at a resend.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "model/records.h"
@@ -45,7 +46,8 @@ class FleetWorker;
 // is due, whatever became of the last. Any thread may call, but a vehicle is enrolled before it submits.
 class Fleet {
  public:
-  explicit Fleet(const FleetOptions& options);
+  // With a `frame_file`, each vehicle's frames go on rising from those of an earlier run.
+  explicit Fleet(const FleetOptions& options, const std::filesystem::path& frame_file = {});
   ~Fleet();
 
   // Introduces the vehicle to the nodes. With `steering`, its first report goes straight to its region, and

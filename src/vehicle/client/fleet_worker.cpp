@@ -19,8 +19,12 @@ constexpr int kBatchesPerTurn = 8;
 
 }  // namespace
 
-FleetWorker::FleetWorker(const Radio& radio)
-    : radio_(radio), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+FleetWorker::FleetWorker(const Radio& radio, const std::filesystem::path& frame_file)
+    : radio_(radio),
+      // A fleet's syncs would slow the disk of any node beside it.
+      frames_(frame_file.empty() ? nullptr
+                                 : std::make_unique<FrameFile>(frame_file, FrameFile::Outlasts::kCrash)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void FleetWorker::enrol(Enrolment enrolment) {
   if (enrolment.credentials.seeds.empty()) throw Error("a vehicle has no node to report to");
@@ -185,7 +189,9 @@ void FleetWorker::enrol_next() {
   invariant(!enrolments_.empty(), "a vehicle is enrolled before it submits");
   Enrolment& enrolment = enrolments_.front();
   Driver& driver = *this;
-  Core& core = *vehicles_.emplace_back(Vehicle{std::make_unique<Core>(enrolment.credentials, driver)}).core;
+  const CoreOptions options{.memory = frames_.get()};
+  Core& core =
+      *vehicles_.emplace_back(Vehicle{std::make_unique<Core>(enrolment.credentials, driver, options)}).core;
   by_id_[enrolment.credentials.certificate.identity.vehicle] = by_run_[core.run()] = vehicles_.size() - 1;
   core.prepare(std::move(enrolment.steering), now_);
   socket_->flush();

@@ -8,6 +8,7 @@
 
 #include "client/core.h"
 #include "client/fleet.h"
+#include "client/frame_file.h"
 #include "client/udp_socket.h"
 
 namespace harborline::client {
@@ -25,7 +26,7 @@ class FleetWorker final : Driver {
     Report report;
   };
 
-  explicit FleetWorker(const Radio& radio);
+  FleetWorker(const Radio& radio, const std::filesystem::path& frame_file);
 
   void enrol(Enrolment enrolment);
   void submit(Submission submission);
@@ -76,6 +77,7 @@ class FleetWorker final : Driver {
 
   // The thread's own.
   Radio radio_;
+  std::unique_ptr<FrameFile> frames_;
   UdpSocket* socket_ = nullptr;
   Instant now_;
   std::vector<Vehicle> vehicles_;

@@ -5,16 +5,11 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <utility>
-
 #include "base/codec.h"
 #include "base/error.h"
 
 namespace harborline::client {
 namespace {
-
-// A node's frames are 10 ms apart at the least, and another node's numbers are millions away.
-constexpr std::uint64_t kLeastLeapToNewSource = 1 << 16;
 
 std::uint64_t hash_of(const auto&... values) {
   const Bytes bytes = encode(std::tie(values...));
@@ -22,6 +17,10 @@ std::uint64_t hash_of(const auto&... values) {
   crypto_generichash(reinterpret_cast<std::uint8_t*>(hash.data()), sizeof hash, bytes.data(), bytes.size(),
                      nullptr, 0);
   return hash[0];
+}
+
+std::uint64_t key_of(const FrameSeries& series) {
+  return hash_of(series.city, series.vehicle, std::string(series.segment));
 }
 
 // Its size divides a disk's sector, so that a power cut tears none.
@@ -44,27 +43,23 @@ FileHandle open_or_create(const std::filesystem::path& path) {
 
 }  // namespace
 
-FrameFile::FrameFile(const std::filesystem::path& path, const wire::PublicKey& vehicle)
-    : vehicle_(vehicle), file_(open_or_create(path)) {
+FrameFile::FrameFile(const std::filesystem::path& path, Outlasts outlasts) : file_(open_or_create(path)) {
   Entry entry;
   for (off_t offset = 0; std::fread(&entry, sizeof entry, 1, file_.get()) == 1; offset += kEntryBytes) {
     if (entry.is_whole() && entry.frame >= slots_[entry.key].frame) slots_[entry.key] = {entry.frame, offset};
   }
-  syncer_ = std::jthread([this](const std::stop_token& stop) { sync_when_asked(stop); });
+  if (outlasts == Outlasts::kPowerCut)
+    syncer_ = std::jthread([this](const std::stop_token& stop) { sync_when_asked(stop); });
 }
 
-std::uint64_t FrameFile::key_of(std::string_view segment) const {
-  return hash_of(vehicle_, std::string(segment));
-}
-
-std::optional<FrameNumber> FrameFile::last(std::string_view segment) const {
-  const auto slot = slots_.find(key_of(segment));
+std::optional<FrameNumber> FrameFile::last(const FrameSeries& series) const {
+  const auto slot = slots_.find(key_of(series));
   return slot == slots_.end() ? std::nullopt : std::optional(slot->second.frame);
 }
 
 // A full disk is no reason to withhold a scene, so a write that fails is left for the next to mend.
-void FrameFile::keep(std::string_view segment, FrameNumber frame) {
-  const Entry entry{.key = key_of(segment), .frame = frame};
+void FrameFile::keep(const FrameSeries& series, FrameNumber frame) {
+  const Entry entry{.key = key_of(series), .frame = frame};
   const int file = fileno(file_.get());
   const auto [slot, is_new] = slots_.try_emplace(entry.key);
   if (is_new) {
@@ -73,9 +68,8 @@ void FrameFile::keep(std::string_view segment, FrameNumber frame) {
   }
   const bool written = pwrite(file, &entry, sizeof entry, slot->second.offset) == kEntryBytes;
   if (is_new) flock(file, LOCK_UN);
-  const std::uint64_t leap = raw(frame) - raw(std::exchange(slot->second.frame, frame));
+  slot->second.frame = frame;
   if (is_new && !written) slots_.erase(slot);
-  if (!written || (!is_new && leap < kLeastLeapToNewSource)) return;
   const std::lock_guard lock(mutex_);
   sync_due_ = true;
   asked_.notify_one();
@@ -91,8 +85,7 @@ void FrameFile::sync_when_asked(const std::stop_token& stop) {
   }
 }
 
-std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials,
-                                              const wire::PublicKey& vehicle) {
+std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials) {
   const std::string name = credentials.filename().string() + ".frames";
   std::vector<std::filesystem::path> folders{std::filesystem::absolute(credentials).parent_path()};
   if (const char* state = secure_getenv("XDG_STATE_HOME")) {
@@ -103,7 +96,7 @@ std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& crede
   for (const std::filesystem::path& folder : folders) {
     try {
       std::filesystem::create_directories(folder);
-      return std::make_unique<FrameFile>(folder / name, vehicle);
+      return std::make_unique<FrameFile>(folder / name);
     } catch (const std::runtime_error&) {
       continue;
     }

@@ -9,23 +9,20 @@
 #include <thread>
 
 #include "base/file.h"
-#include "base/ids.h"
-#include "wire/keys.h"
+#include "client/frame_memory.h"
 
 namespace harborline::client {
 
-// The last frame that a vehicle was given of each segment, kept so that its frames go on rising after a
-// restart. Each is written before it is delivered, which a crash of the process can't undo. Against a power
-// cut, a thread syncs the file once a segment has a new source of frames: one source's numbers rise by
-// themselves.
-class FrameFile {
+// A FrameMemory on disk, which several programs may share. One thread at a time may use each object.
+class FrameFile final : public FrameMemory {
  public:
-  // Entries of another key, which may be another city's, are passed over. Throws Error.
-  FrameFile(const std::filesystem::path& path, const wire::PublicKey& vehicle);
+  enum class Outlasts : std::uint8_t { kCrash, kPowerCut };
 
-  // One thread at a time may call these two.
-  std::optional<FrameNumber> last(std::string_view segment) const;
-  void keep(std::string_view segment, FrameNumber frame);
+  // Against a power cut, a thread syncs each write. Throws Error.
+  explicit FrameFile(const std::filesystem::path& path, Outlasts outlasts = Outlasts::kPowerCut);
+
+  std::optional<FrameNumber> last(const FrameSeries& series) const override;
+  void keep(const FrameSeries& series, FrameNumber frame) override;
 
  private:
   struct Slot {
@@ -33,10 +30,8 @@ class FrameFile {
     off_t offset = 0;
   };
 
-  std::uint64_t key_of(std::string_view segment) const;
   void sync_when_asked(const std::stop_token& stop);
 
-  wire::PublicKey vehicle_;
   FileHandle file_;
   absl::flat_hash_map<std::uint64_t, Slot> slots_;
   std::mutex mutex_;
@@ -46,7 +41,6 @@ class FrameFile {
 };
 
 // Beside the credentials or, if that can't be written, in the user's folder for state. Null if neither can.
-std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials,
-                                              const wire::PublicKey& vehicle);
+std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials);
 
 }  // namespace harborline::client
