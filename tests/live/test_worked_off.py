@@ -42,7 +42,8 @@ def test_an_open_flag_is_worked_off_on_the_record_and_a_held_one_is_not(trio, tm
     log = drive.finish()
 
     [event] = [each for each in log["flag_event"] if each["event"] == "worked_off"]
-    assert event["vehicle"] == "hider" and event["t"] - flags()["hider"]["t"] >= 600
+    [raised] = [flag["t"] for flag in log["flag"] if flag["vehicle"] == "hider"]
+    assert event["vehicle"] == "hider" and event["t"] - raised >= 600
     trio.run("down")
     trio.run("up")
     assert (flags()["hider"]["state"], flags()["inventor"]["state"]) == ("worked_off", "held")
