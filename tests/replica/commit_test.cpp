@@ -119,6 +119,19 @@ TEST(Commit, StandbysCostLittleAndStepInAtOnce) {
   EXPECT_EQ(rig.epoch(), 1);
 }
 
+TEST(Commit, ATakeoverBringsOneStandbyUpToDateAndLeavesTheOtherForLater) {
+  Rig rig(5);
+  rig.put(kHot, Bytes(kLarge));
+  rig.run(200ms);
+  rig.traffic = {};
+  rig.kill(0);
+  rig.run(200ms);
+  EXPECT_EQ(rig.leader(), 1);
+  EXPECT_LT(rig.traffic.bytes, 2 * kLarge);
+  rig.run(300ms);
+  EXPECT_TRUE(stored(rig, 4).contains(kHot));
+}
+
 TEST(Commit, ColdValuesAreNotSentAgainEvenInATakeover) {
   Rig rig;
   rig.put(kCold, Bytes(kLarge));

@@ -144,7 +144,8 @@ bool Replica::is_quorum(const Promises& promises) const {
   return membership_after(promises).is_quorum(votes);
 }
 
-// Whoever promised is admitted with the epoch's first Append.
+// Whoever promised is admitted with the epoch's first Append. A standby that isn't needed waits for the
+// warm-up.
 void Replica::win(Standing standing, const Promises& promises) {
   const pb::Patch* newest = newest_patch(promises);
   const Version adopted = newest != nullptr ? read(newest->version()) : copy_.version();
@@ -159,7 +160,11 @@ void Replica::win(Standing standing, const Promises& promises) {
   Leading& leading = lead(std::move(opening));
   for (Peer& peer : leading.peers) {
     const auto promise = standing.promises.find(peer.node);
-    if (promise == standing.promises.end()) continue;
+    peer.refresh_at = context_.now + kWarmUp;
+    if (promise == standing.promises.end()) {
+      peer.late_until = context_.now + kLate;
+      continue;
+    }
     peer.heard(promise->second.sender, leading.beat);
     if (contains(promises, &promise->second)) peer.admit_at_beat = 0;
     if (const auto& patch = promise->second.patch) peer.version = version_in(*patch);

@@ -123,7 +123,7 @@ void Replica::link_lost(NodeId peer) {
     const auto lost = std::ranges::find(leading->peers, peer, &Peer::node);
     if (lost == leading->peers.end() || lost->asked_at) return;
     lost->late_until = context_.now + kLateMemory;
-    ask(*leading, *lost);
+    ask(*leading, *lost, false);
   }
 }
 

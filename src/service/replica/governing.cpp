@@ -102,6 +102,7 @@ void Replica::commit_membership(Leading& leading, Membership membership) {
   }
   membership_ = std::move(membership);
   seat_peers(leading);
+  for (Peer& peer : leading.peers) peer.refresh_at = context_.now;
   write_record({});
   start_commit(leading, false);
 }

@@ -32,15 +32,12 @@ Leading& Replica::lead(Changes opening) {
   return leading;
 }
 
-// Every voter is asked next, standbys too.
 void Replica::seat_peers(Leading& leading) {
   for (const NodeId voter : membership_.voters()) {
     if (voter == context_.self || contains(leading.peers, voter, &Peer::node)) continue;
     const auto absent = absent_since_.extract(voter);
     leading.peers.push_back({.node = voter, .last_well = absent ? absent.mapped() : context_.now});
   }
-  for (Peer& peer : leading.peers) peer.refresh_at = context_.now;
-  rank_peers(leading);
 }
 
 // A standby is active for as long as those before it are too few to depend on.
@@ -135,19 +132,24 @@ void Replica::replicate(Leading& leading) {
   const bool is_overdue = leading.pending && context_.now - leading.pending->started >= kLate;
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
-    const bool wanted = peer.fitness != Fitness::kFailedDisk &&
-                        (peer.may_be_active || is_overdue || peer.awaits_admission() || is_successor);
-    const bool is_due = is_behind(peer, leading) && (wanted || context_.now >= peer.refresh_at);
-    if (peer.asked_at ? context_.now >= peer.remind_at : is_due) ask(leading, peer);
+    const bool is_needed =
+        contains(peers(), peer.node, &Peer::node) || is_overdue || is_successor || peer.awaits_admission();
+    const bool has_disk = peer.fitness != Fitness::kFailedDisk;
+    if (peer.asked_at) {
+      if (context_.now >= peer.remind_at) ask(leading, peer, false);
+    } else if (is_behind(peer, leading) && ((is_needed && has_disk) || context_.now >= peer.refresh_at)) {
+      ask(leading, peer, peer.life && has_disk);
+    } else if (peer.may_be_active && has_disk && !is_needed) {
+      ask(leading, peer, false);  // Only to tell it that it is a standby.
+    }
   }
 }
 
-// A reminder carries no changes: it draws an answer that says what the follower has.
-void Replica::ask(Leading& leading, Peer& peer) {
+// Without changes, it draws an answer that says what the follower has.
+void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   pb::Message message;
   pb::Append& append = *message.mutable_append();
-  const bool only_asks = peer.asked_at || !peer.life || peer.fitness == Fitness::kFailedDisk;
-  offer_since(only_asks ? version() : peer.version, *append.mutable_patch());
+  offer_since(with_changes ? peer.version : version(), *append.mutable_patch());
   describe(leading, peer.node, *append.mutable_alive());
   if (!peer.asked_at) {
     peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();

@@ -138,7 +138,7 @@ class Replica {
   void write_record(Changes changes);
   void progress(Leading& leading);
   void replicate(Leading& leading);
-  void ask(Leading& leading, Peer& peer);
+  void ask(Leading& leading, Peer& peer, bool with_changes);
   void count_acks(Leading& leading);
   bool needs_election(const Leading& leading) const;
   void on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack);

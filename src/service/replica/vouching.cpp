@@ -24,7 +24,8 @@ std::string Replica::vouch(VouchRecord record) {
     if (!serving_epoch() || !state().contains({Table::kLoss}))
       throw Error("the region is being served, so there is nothing to vouch for");
     const std::string why = record.by + " vouches for its state";
-    stand(promise_, why, vouch_for_own_copy(std::move(record), Epoch{raw(promise_) + 1}));
+    const std::uint32_t epoch = raw(promise_) + kVouchLeap;
+    stand(Epoch{epoch - 1}, why, vouch_for_own_copy(std::move(record), Epoch{epoch}));
     return "the region's vehicles have weight again, with the records that are left";
   }
   const auto* following = std::get_if<Following>(&role_);
