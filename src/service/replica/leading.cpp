@@ -129,7 +129,11 @@ bool Replica::needs_election(const Leading& leading) const {
 // A follower has one request at a time, so a slow one gets the newest values and skips the rest.
 void Replica::replicate(Leading& leading) {
   rank_peers(leading);
-  const bool is_overdue = leading.pending && context_.now - leading.pending->started >= kLate;
+  const auto is_on_its_way = [this](const Peer& peer) {
+    return peer.asked_at && !peer.is_late(context_.now);
+  };
+  const bool is_overdue = leading.pending && context_.now - leading.pending->started >= kLate &&
+                          std::ranges::none_of(peers(), is_on_its_way);
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
     const bool is_needed =
@@ -154,6 +158,7 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   if (!peer.asked_at) {
     peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();
     peer.asked_at = context_.now;
+    peer.late_at = context_.now + kLate + static_cast<int>(append.ByteSizeLong() / 1000) * kLatePerKilobyte;
     peer.serial = ++leading.serial;
   }
   peer.remind_at = context_.now + kRetry;
@@ -228,8 +233,7 @@ Instant Replica::deadline(const Leading& leading) const {
   if (!leading.pending && !leading.handing) earliest = next_pulse(leading);
   for (const Peer& peer : leading.peers) {
     if (!peer.asked_at) continue;
-    earliest =
-        std::min(earliest, peer.is_late(leading.progressed_at) ? peer.remind_at : *peer.asked_at + kLate);
+    earliest = std::min(earliest, peer.is_late(leading.progressed_at) ? peer.remind_at : peer.late_at);
   }
   return earliest;
 }

@@ -29,7 +29,7 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   version = held;
 }
 
-bool Peer::is_late(Instant now) const { return asked_at && now - *asked_at >= kLate; }
+bool Peer::is_late(Instant now) const { return asked_at && now >= late_at; }
 
 bool Peer::is_dependable(Instant now) const {
   return recovery == Recovery::kRecovered && fitness == Fitness::kFit && !is_late(now) && now >= late_until;

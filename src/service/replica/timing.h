@@ -18,6 +18,8 @@ inline constexpr Duration kStandbyInterval = 3s;
 // A follower that takes this long to answer is late, and the standbys are asked too. It must exceed the three
 // beats of sleeping nodes that an answer takes, and leave a standby as long before the commit stalls.
 inline constexpr Duration kLate = 55ms;
+// A large request is allowed longer, or a second standby would get a copy only because the first was long.
+inline constexpr Duration kLatePerKilobyte = 100us;
 // A standby then stays active for this long.
 inline constexpr Duration kLateMemory = 1s;
 // A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
