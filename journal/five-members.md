@@ -52,6 +52,20 @@ the other in a single disk, which may be the old one. So a change needs quorums 
 - **A dead member may as well keep its place.** Three alive of four tolerate nothing, and three of three tolerate a death. So it is
   dropped after 30 s. On four nodes that has a price: if it returns in the very power cut that leaves another off, the region waits.
 
+## A takeover's burst
+
+A standby is up to 3 s behind, so the opening commit of a crowd's new leader carries a large patch, and it went to both standbys.
+These are reports missed for each fault in `takeover_bench 1.5 6`, with fronts, without, and with a slow lossy radio.
+
+| | missed |
+| --- | --- |
+| both standbys are brought up to date at once | 144, 280, 345 |
+| only the one that the quorum needs | 171, 300, 400 |
+| the same, and a large request is allowed longer before it counts as late | 96, 80, 351 |
+
+The second was worse, I think because the long patch made its standby late, and the other then got a copy at a worse moment. The bench is
+chaotic: on an earlier commit, with two seeds, the three could not be told apart.
+
 ## Lost commits
 
 Two old disks are past the assumption, but a member that was absent may know better. Each state carries its last eight
