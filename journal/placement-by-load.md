@@ -23,4 +23,7 @@ The price is that a slow machine is taken for as good as a fast one.
 whenever a better-ranked guest had room again, and then home a few seconds later. A guest now stays until its own leader takes it back (5b62cb6), which
 keeps within the 60 of one move out and one back for each of a crowd's five nodes. A crowd that stands still causes no move after its first seconds.
 
+On one-core machines the handback after a fault cost a crowd as many reports as the fault (about 2,400 against 245 in one case, and 319 against 1,277 in another), so
+a crowd now stays with its heir.
+
 A move is not free: its scenes are marked truncated for a moment, and its vehicles get whole scenes once.

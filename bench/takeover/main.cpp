@@ -1,5 +1,5 @@
 // What a change of leader costs a crowd of 300 on small machines, in simulated time, so the same on any
-// computer. The leader goes silent for a second, four times in each run, and is handed the region back.
+// computer. The leader goes silent for a second, four times in each run.
 //
 //   takeover_bench [SLOWDOWN [SEEDS]]
 #include "tests/faults/long_road.h"

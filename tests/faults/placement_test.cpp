@@ -63,6 +63,20 @@ TEST_F(PlacementByLoad, ACrowdsReplicasLeadNothingElseAndThenNothingMoves) {
   EXPECT_EQ(missed(), 0);
 }
 
+TEST_F(PlacementByLoad, ACrowdIsHandedBackOnlyOnceItHasDispersed) {
+  gather(5);
+  road_.world.run_for(7s);
+  LongRoad::Node& own_leader = road_.preferred_node(5, 0);
+  own_leader.alive = false;
+  road_.world.run_for(1s);
+  own_leader.revive();
+  road_.world.run_for(20s);
+  EXPECT_EQ(leader_of(5), road_.preferred_node(5, 1).number());
+  for (int car = 0; car < kCrowd; ++car) crowd_[car]->region = car % kRegions;
+  road_.world.run_for(30s);
+  EXPECT_EQ(leader_of(5), own_leader.number());
+}
+
 TEST_F(PlacementByLoad, ACrowdThatCrossesTheCityIsFollowedAndLeavesAllAsItWas) {
   gather(3);
   const std::uint64_t before = takeovers();

@@ -52,7 +52,7 @@ TEST(Balancer, ANodeThatDeclinesIsRankedLastAmongTheMembersWhileItSaysSo) {
   EXPECT_FALSE(balancer.note_declined(NodeId{0}, kSmall, Instant{2s}));
   EXPECT_THAT(balancer.order(kSmall, preferred, 3), ElementsAre(NodeId{1}, NodeId{2}, NodeId{0}, NodeId{3}));
   EXPECT_EQ(balancer.order(kLarge, preferred, 3), preferred);
-  EXPECT_TRUE(balancer.forget_old(Instant{6s}));
+  EXPECT_TRUE(balancer.refresh(Instant{6s}));
   EXPECT_EQ(balancer.order(kSmall, preferred, 3), preferred);
 }
 

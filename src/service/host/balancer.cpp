@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <tuple>
+#include <utility>
 
 namespace harborline::host {
 namespace {
@@ -27,8 +28,10 @@ std::vector<RegionId> Balancer::decide(std::vector<Seat> seats, std::size_t capa
   std::vector<RegionId> declined;
   std::size_t used = 0;
   led_.clear();
+  std::set<RegionId> crowds_led;
   for (const Seat& seat : seats) {
     if (seat.leads) led_.insert(seat.region);
+    if (seat.leads && seat.serves_crowd) crowds_led.insert(seat.region);
     Choice& choice = choices_[seat.region];
     const std::size_t weight = seat.serves_crowd ? capacity : seat.vehicles;
     const bool fits = used == 0 || used + weight <= (choice.declined ? capacity - capacity / 4 : capacity);
@@ -38,6 +41,7 @@ std::vector<RegionId> Balancer::decide(std::vector<Seat> seats, std::size_t capa
     if (choice.times_overruled >= patience) choice = {.declined = !choice.declined};
     if (choice.declined) declined.push_back(seat.region);
   }
+  crowds_changed_ |= std::exchange(crowds_led_, crowds_led) != crowds_led;
   return declined;
 }
 
@@ -45,16 +49,20 @@ bool Balancer::note_declined(NodeId node, RegionId region, Instant now) {
   return declined_.insert_or_assign({region, node}, now).second;
 }
 
-bool Balancer::forget_old(Instant now) {
-  return std::erase_if(declined_, [now](const auto& word) { return now - word.second > kDeclinedFor; }) > 0;
+bool Balancer::refresh(Instant now) {
+  const auto lapsed =
+      std::erase_if(declined_, [now](const auto& word) { return now - word.second > kDeclinedFor; });
+  return std::exchange(crowds_changed_, false) || lapsed > 0;
 }
 
 std::vector<NodeId> Balancer::order(RegionId region, std::vector<NodeId> preferred,
                                     std::size_t members) const {
   if (members == 0) return preferred;
-  const bool is_guest = led_.contains(region) && declined_.contains({region, preferred.front()});
-  const auto rank = [&, home = preferred.front()](NodeId node) {
-    return std::tuple(declined_.contains({region, node}), node != home, !(is_guest && node == self_));
+  // Handing a crowd back would cost its vehicles as much as the fault that moved it.
+  const bool stays = crowds_led_.contains(region) ||
+                     (led_.contains(region) && declined_.contains({region, preferred.front()}));
+  const auto rank = [&](NodeId node) {
+    return std::pair(declined_.contains({region, node}), !(stays && node == self_));
   };
   std::ranges::stable_sort(std::span(preferred).first(members), {}, rank);
   return preferred;

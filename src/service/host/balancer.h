@@ -32,9 +32,9 @@ class Balancer {
 
   // A node, which may be this one, declines the region. These two return whether any order has changed.
   bool note_declined(NodeId node, RegionId region, Instant now);
-  bool forget_old(Instant now);
+  bool refresh(Instant now);
   // Moves those that decline the region behind the rest of its first `members` preferred nodes. A region
-  // that is led here as a guest stays until its own leader takes it back.
+  // that is led here as a guest stays until its own leader takes it back, and a crowd until it disperses.
   std::vector<NodeId> order(RegionId region, std::vector<NodeId> preferred, std::size_t members) const;
 
  private:
@@ -45,6 +45,8 @@ class Balancer {
 
   NodeId self_;
   std::set<RegionId> led_;
+  std::set<RegionId> crowds_led_;
+  bool crowds_changed_ = false;
   std::map<RegionId, Choice> choices_;
   std::map<std::pair<RegionId, NodeId>, Instant> declined_;
 };

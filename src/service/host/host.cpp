@@ -210,7 +210,7 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
     for (const NodeId member : context_.cluster->members_of(region))
       context_.send(member, region, declined, Delivery::kFleeting);
   }
-  if (balancer_.forget_old(now)) follow_placement(now);
+  if (balancer_.refresh(now)) follow_placement(now);
 }
 
 void Host::sweep(Now now) {
