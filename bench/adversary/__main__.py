@@ -17,6 +17,7 @@ from .search import Search
 from .trial import play
 
 QUICK_SET = Path(__file__).with_name("quick.txt")
+OPEN_SET = Path(__file__).with_name("open.txt")
 
 
 def take_a_core(cores: "SimpleQueue[int]") -> None:
@@ -34,7 +35,7 @@ def pool_of(jobs: int) -> Executor:
 
 def search(product: Product, pool: Executor, options: argparse.Namespace) -> int:
     findings = 0
-    earlier = [] if options.afresh else read_recipes(QUICK_SET)
+    earlier = [] if options.afresh else read_recipes(QUICK_SET) + read_recipes(OPEN_SET)
     for kind, outcome in Search(product, options.seed, pool, earlier).run(options.trials):
         findings += 1
         print(f"{outcome.recipe}  # {outcome.describe(kind)}", flush=True)
@@ -76,7 +77,7 @@ def main() -> int:
     searching = commands.add_parser("search", parents=[common], help="print each distinct breach as a recipe")
     searching.add_argument("--seed", type=int, default=1, help="of the layouts and of the search")
     searching.add_argument("--trials", type=int, default=2000)
-    searching.add_argument("--afresh", action="store_true", help="take no hints from the quick set")
+    searching.add_argument("--afresh", action="store_true", help="take no hints from earlier breaches")
     searching.set_defaults(command=search)
     checking = commands.add_parser("check", parents=[common], help="play a file of recipes")
     checking.add_argument("file", type=Path, nargs="?", default=QUICK_SET, help="the quick set, if none")
