@@ -137,7 +137,8 @@ void Aligner::choose_clock(View& view, Instant now) {
     const Alignment slow{best.shift, best.turn_rad, -std::min(age_s, kMostLagS)};
     const Support if_slow = support_with(slow, view);
     // One object alone might be a lie.
-    if (if_slow.total - if_slow.greatest > support_with(best, view).total) best = slow;
+    const int firm = if_slow.total - if_slow.greatest;
+    if (firm > 0 && firm > support_with(best, view).total) best = slow;
   }
   view.realign(best);
 }

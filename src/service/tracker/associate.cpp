@@ -209,6 +209,7 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
     suitors_[candidate.slot] += close;
     choices_[candidate.claim].close += close;
     ++choices_[candidate.claim].all;
+    choices_[candidate.claim].nearest_m2 = std::min(choices_[candidate.claim].nearest_m2, candidate.squared_m);
   }
   keep_if(candidates_, [&](const Candidate& candidate) {
     const Choices choices = choices_[candidate.claim];
@@ -222,6 +223,10 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
   });
   // A sure claim may still excuse a miss.
   keep_if(candidates_, [&](const Candidate& candidate) {
+    const Choices choices = choices_[candidate.claim];
+    if (choices.all > kMostChoices && candidate.squared_m > choices.nearest_m2 + kCrowdedM2 &&
+        tracks_[candidate.slot].tally.ballot.seen < 2)
+      return 0;
     return (view.claims[candidate.claim].slot == kNoSlot) |
            ((claim_on_[candidate.slot] < 0) & (candidate.squared_m < square(kByFamily.back().merge_m)));
   });
@@ -253,10 +258,6 @@ void Associator::assign_cheapest_first(View& view) {
     for (float* least : {&least_for_track_[option.slot], &least_for_claim_[option.claim]})
       *least = std::min(*least, option.cost);
   }
-  keep_if(options_, [&](const Option& option) {
-    return (choices_[option.claim].all <= kMostChoices) |
-           (option.cost < least_for_claim_[option.claim] + kCrowdedCost);
-  });
   contested_ = options_;
   keep_if(contested_, [&](const Option& option) {
     return (option.cost == least_for_claim_[option.claim]) & (option.cost == least_for_track_[option.slot]);
@@ -266,8 +267,9 @@ void Associator::assign_cheapest_first(View& view) {
   }
   contested_ = options_;
   keep_if(contested_, [&](const Option& option) { return view.claims[option.claim].slot == kNoSlot; });
-  std::ranges::sort(contested_, [](const Option& a, const Option& b) {
-    return std::tie(a.cost, a.claim, a.slot) < std::tie(b.cost, b.claim, b.slot);
+  // No cost is negative, so their bits are in order.
+  std::ranges::sort(contested_, {}, [](const Option& option) {
+    return std::uint64_t{std::bit_cast<std::uint32_t>(option.cost)} << 32 | option.claim << 16 | option.slot;
   });
   for (const Option& option : contested_) {
     const Claim& claim = view.claims[option.claim];

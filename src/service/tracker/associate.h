@@ -41,9 +41,6 @@ class Associator {
  private:
   static constexpr std::int16_t kUnclaimed = -1;
   static constexpr std::int16_t kExcused = -2;
-  // A claim with more choices than this keeps those within this cost of its best, or a heap would cost more.
-  static constexpr int kMostChoices = 8;
-  static constexpr float kCrowdedCost = 1;
   static constexpr float kNoFit = 1e9F;
   static constexpr float kWhereItWas = 2e9F;  // In place of a distance from where the track is now.
 
@@ -64,6 +61,7 @@ class Associator {
   struct Choices {
     std::uint16_t all = 0;
     std::uint16_t close = 0;
+    float nearest_m2 = kNoFit;
   };
   // A track, and the bits of a batch's claims whose strips it shares.
   struct Lead {

@@ -145,9 +145,17 @@ inline constexpr std::size_t kMaxTracks = 8192;
 // About how many tracks a sender may take up, that nobody else lists, in one track's lifetime. The rest are
 // shown, and end as soon as it stops listing them.
 inline constexpr float kShareOfTracks = 512;
+// A claim with more tracks near it than this is priced only against the witnessed ones, and those within the
+// second of the nearest.
+inline constexpr int kMostChoices = 8;
+inline constexpr float kCrowdedM2 = 0.5F;
 // A box seeks tracks along this much of its length at most, and only so many of one report's do.
 inline constexpr float kLongestVehicleM = 26;
 inline constexpr int kMostLongBoxes = 24;
+// Of a report longer than the first, each square of this side keeps so many sightings.
+inline constexpr std::size_t kLongReport = 64;
+inline constexpr float kHeapCellM = 0.8F;
+inline constexpr int kMostInACell = 2;
 // A sighting with so many of its report's within the distance of a merge is a repeat, and starts no track.
 inline constexpr int kMostOnOneSpot = 3;
 

@@ -1,5 +1,7 @@
 #include "tracker/view.h"
 
+#include <absl/container/flat_hash_map.h>
+
 namespace harborline::tracker {
 namespace {
 
@@ -33,6 +35,15 @@ Claim own_body(const Report& report, const SensorProfile& profile, const View& v
           .has_heading = heading_deg.has_value(),
           .own_body = true,
           .sure = true};
+}
+
+// No street has more, and every further one would be priced against all the others' tracks.
+void drop_heaps(std::vector<Claim>& claims, Vec2 standpoint) {
+  absl::flat_hash_map<std::pair<int, int>, int> counts(claims.size());
+  std::erase_if(claims, [&](const Claim& claim) {
+    const Vec2 cell = (claim.position - standpoint) * (1 / kHeapCellM);
+    return ++counts[{static_cast<int>(std::floor(cell.x)), static_cast<int>(std::floor(cell.y))}] > kMostInACell;
+  });
 }
 
 }  // namespace
@@ -74,6 +85,7 @@ void place_report(const Identity& sender, const Report& report, Vec2 position, f
     claim.heading = heading_from_degrees(object.heading_deg.value_or(0) + north_deg);
     claim.sure = object.confidence >= sender.profile.min_confidence;
   }
+  if (view.claims.size() > kLongReport) drop_heaps(view.claims, position);
 }
 
 }  // namespace harborline::tracker
