@@ -31,14 +31,14 @@ inline constexpr float kSigmaFloorM = 0.25F;
 inline constexpr float kSigmaFloorPerM = 0.004F;
 inline constexpr float kVelocitySigmaMps = 0.5F;
 // The share of a sighting's variance that differs between two reports. More smooths derived velocities.
-inline constexpr float kJitterShare = 0.15F;
+inline constexpr float kJitterShare = 0.3F;
 // A velocity is not believed if its object should have moved this far between reports, and moved under half.
 inline constexpr float kBeliedAfterM = 1.2F;
 
 // ---- Association. Costs are in square metres, and add to the squared distance.
 
 // gate^2 = gate_m^2 + kGateVariances * (the track's variance + the sighting's).
-inline constexpr float kGateVariances = 3;
+inline constexpr float kGateVariances = 4;
 // The most that coasting adds to a track's variance in its gate, and the same for a restored track, which
 // may have turned a corner. More finds an object again after longer, and gives more ids to the wrong one.
 inline constexpr float kMostCoastingM2 = 2;
@@ -98,7 +98,7 @@ inline constexpr float kMostLagS = 0.55F;  // It covers the oldest report that a
 inline constexpr float kLeverM = 35;
 inline constexpr float kLeverMps = 8;
 // In matches. More holds the estimate steady when matches are few, and follows a jump more slowly.
-inline constexpr float kInertia = 3;
+inline constexpr float kInertia = 6;
 // The share of the vehicles' mean correction that each fit takes back. A bias moves the scene by itself over
 // this. Less averages the errors of vehicles farther afield.
 inline constexpr float kAnchorShare = 0.3F;
