@@ -80,7 +80,8 @@ HARBORLINE_VECTORISED void Aligner::refit(View& view, float tolerance_m) const {
   for (const Claim& claim : view.claims) {
     if (claim.slot == kNoSlot || (claim.by_extent && tolerance_m <= kFollowToleranceM)) continue;
     const int witnesses = witnesses_for(view, tracks_[claim.slot]);
-    if (witnesses == 0) continue;
+    // One vehicle alone may draw another a little way, and never by a leap.
+    if (witnesses < (tolerance_m > kFollowToleranceM ? 2 : 1)) continue;
     const Vec2 residual = tracks_.position(claim.slot, instant) - claim.position;
     const Vec2 miss = residual - mean_correction(view, claim, tracks_) * kAnchorShare;
     const Vec2 lever = (claim.position - view.standpoint) * (1 / kLeverM);
