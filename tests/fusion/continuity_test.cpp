@@ -54,6 +54,16 @@ INSTANTIATE_TEST_SUITE_P(, Takeover,
                          testing::Combine(testing::Values(200ms, 1s, 1900ms),
                                           testing::Values(0s, 500ms, 1s, 2s, -1s, 1h, -1h)));
 
+// No time brings both to their tracks, as when the vehicles that see them have different clocks.
+TEST_P(Takeover, SoDoesOneThatIsFartherAlongItsPathThanTheRest) {
+  const auto [outage, clock_error] = GetParam();
+  const std::vector<SceneObject> before = shown();
+  things.back().place.x -= 7;
+  fail_over(outage, outage + clock_error);
+  for (auto& [name, driver] : drivers) send(name, driver);
+  EXPECT_EQ(objects_near(things.back().place, 2).at(0).existence, before.back().existence);
+}
+
 TEST(SavedTracks, AreSmallAndDamagedOnesChangeNothing) {
   Junction junction;
   junction.run(1s);
@@ -81,7 +91,8 @@ class Edge : public testing::Test {
     ASSERT_TRUE(
         engines_[region].write_last_view(city_.tracked_area(static_cast<RegionId>(1 - region)), view));
     if (shared) engines_[1 - region].fuse_view(sender.vehicle, sender.group, view, now_, std::nullopt, now_);
-    now_ += 50ms;
+    now_ += 100ms;
+    for (Engine& engine : engines_) engine.end_round(now_);
   }
   std::vector<ObjectId> walkers_in(std::size_t region) {
     std::vector<SceneObject> objects;
@@ -114,6 +125,12 @@ TEST_F(Edge, RegionsThatEachGaveAnIdAgreeOnOneAfterAViewEachWay) {
   ASSERT_NE(walkers_in(0), walkers_in(1));
   report(0);
   report(1);
+  EXPECT_THAT(walkers_in(0), testing::AllOf(testing::SizeIs(1), walkers_in(1)));
+}
+
+TEST_F(Edge, ARegionWhoseOwnVehiclesHaveLostAnObjectTakesTheIdOfOneThatSeesIt) {
+  report(0, false);
+  for (int turn = 0; turn < 10; ++turn) report(1);
   EXPECT_THAT(walkers_in(0), testing::AllOf(testing::SizeIs(1), walkers_in(1)));
 }
 

@@ -91,11 +91,11 @@ class RobustnessTest : public testing::Test, protected Junction {
   // New ones in each report, well away from everything real.
   static void add_phantoms(Report& report, int round) {
     for (int index = 0; report.objects.size() < kMaxDetections; ++index) {
-      const int spot = round % 32 * 245 + index;
-      report.objects.push_back({.kind = ObjectClass::kPedestrian,
-                                .offset = {static_cast<float>(spot % 90 * 3 - 110),
-                                           static_cast<float>(60 + spot / 90 * 3)},  // NOLINT(*-division)
-                                .velocity = Vec2{}});
+      const auto [row, column] = std::div(round % 32 * 245 + index, 90);
+      report.objects.push_back(
+          {.kind = ObjectClass::kPedestrian,
+           .offset = {static_cast<float>(column * 3 - 110), static_cast<float>(60 + row * 3)},
+           .velocity = Vec2{}});
     }
   }
 };
@@ -111,6 +111,20 @@ TEST_F(RobustnessTest, AVehicleThatCreepsOutOfPlaceDragsNobodyWithIt) {
     run(100ms);
     ASSERT_THAT(objects_near(kTruck, 0.4F), testing::SizeIs(1))
         << round << ": " << objects_near(kTruck, 3).at(0).position.y;
+  }
+}
+
+// Its own alignment can fit only the mean of the two, so the one that stands is always off the same way.
+TEST_F(RobustnessTest, ATrueReportAndThenAShiftedOneWalkNobodyOff) {
+  for (int round = 0; round < 200; ++round) {
+    liar().dossier = {.bearings = liar().dossier.bearings, .judged = liar().dossier.judged};
+    liar().tamper = {};
+    send("liar", liar());
+    liar().tamper = [this](Report& report, int) {
+      report.position = city.plane().to_lat_lon(liar().place + Vec2{0, 1.5F});
+    };
+    run(100ms);
+    ASSERT_THAT(objects_near(kTruck, 0.4F), testing::SizeIs(1)) << round;
   }
 }
 

@@ -209,7 +209,8 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
     suitors_[candidate.slot] += close;
     choices_[candidate.claim].close += close;
     ++choices_[candidate.claim].all;
-    choices_[candidate.claim].nearest_m2 = std::min(choices_[candidate.claim].nearest_m2, candidate.squared_m);
+    choices_[candidate.claim].nearest_m2 =
+        std::min(choices_[candidate.claim].nearest_m2, candidate.squared_m);
   }
   keep_if(candidates_, [&](const Candidate& candidate) {
     const Choices choices = choices_[candidate.claim];

@@ -139,6 +139,9 @@ inline constexpr Duration kSpotGrace = 240ms;
 // Tracks that one report listed both of don't merge for so many rounds. More lets a ghost split an object.
 inline constexpr std::uint8_t kRoundsApart = 10;
 
+// A track takes a neighbour's newer id once nobody has used its own for so many rounds.
+inline constexpr std::uint8_t kRoundsIdHeld = 4;
+
 // ---- Bounds
 
 inline constexpr std::size_t kMaxTracks = 8192;

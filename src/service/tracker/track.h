@@ -70,6 +70,7 @@ struct alignas(kCacheLineBytes) Track {
   std::uint8_t rounds = 0;  // Since birth. This and the next two saturate.
   std::uint8_t rounds_corroborated = 0;
   std::uint8_t rounds_unwitnessed = 0;
+  std::uint8_t rounds_id_held = 0;  // Counts down from a sighting that came here with its id, or with none.
   std::uint8_t rounds_to_show = 0;  // Counts down from a sighting's arrival, however late.
   std::uint8_t rounds_apart = 0;    // Counts down from a report that listed it and another on its spot.
 

@@ -63,9 +63,7 @@ void Tracker::locate_aligned(View& view, Instant now) {
   note_rivals(view);
   associator_.join_parts(view);
   for (const Claim& claim : view.claims) {
-    if (claim.slot == kNoSlot) continue;
-    tracks_.adopt(claim.slot, claim.object);
-    if (claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
+    if (claim.slot != kNoSlot && claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
   }
   locate_misses(view);
 }
@@ -104,6 +102,7 @@ void Tracker::add_standing_sightings(View& view) {
         norm_squared(vote.claim.velocity * (age_s - step_s)) > square(kThinnedTravelM))
       continue;
     Claim& claim = view.claims.emplace_back(vote.claim);
+    claim.object = {};
     claim.position += claim.velocity * step_s;
     claim.age_s = std::max(age_s, 0.01F);
     associator_.assign(view, view.claims.size() - 1);
@@ -181,6 +180,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
     const Instant seen = instant - Duration{static_cast<int>(claim.age_s * 1e6F)};
     track.seen = track.restored ? seen : std::max(track.seen, seen);
     track.restored = false;
+    tracks_.adopt(claim.slot, claim.object);
     claim.object = track.id;
     claim.apart = track.rounds_apart > kRoundsToShow + 1;
   }

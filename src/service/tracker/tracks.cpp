@@ -47,6 +47,7 @@ void age(Track& track, Instant now) {
   if (ballot.seen > 0) track.rounds_unwitnessed = 0;
   count_down(track.rounds_to_show);
   count_down(track.rounds_apart);
+  count_down(track.rounds_id_held);
 }
 
 bool suits(Size size, ObjectClass kind) {
@@ -192,9 +193,14 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
 }
 
 void Tracks::adopt(Slot slot, ObjectId id) {
-  if (id == ObjectId{} || !IdSource::is_older(id, tracks_[slot].id) || by_id_.contains(id)) return;
-  leave(slot);
-  enter(slot, id);
+  Track& track = tracks_[slot];
+  if (id != ObjectId{} && id != track.id) {
+    // A region that has only a neighbour's sightings sends none back, so the neighbour can't learn its id.
+    if ((track.rounds_id_held > 0 && !IdSource::is_older(id, track.id)) || by_id_.contains(id)) return;
+    leave(slot);
+    enter(slot, id);
+  }
+  track.rounds_id_held = kRoundsIdHeld;
 }
 
 // The votes on the track that ends are void. Their vehicles' next reports bring them to the other.

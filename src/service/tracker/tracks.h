@@ -79,7 +79,8 @@ class Tracks {
 
   // Starts a track with no votes, under the claim's id if that is free. kNoSlot if the table is full.
   Slot spawn(const Claim& claim, Heading ahead, Instant time);
-  // Gives the track this id, if that is older than its own and free.
+  // Notes the id that a sighting came with, if any. The track takes it if it is free, and older or the only
+  // one in use.
   void adopt(Slot slot, ObjectId id);
   // Ends the lesser of two tracks of one object.
   void merge(Slot one, Slot other);

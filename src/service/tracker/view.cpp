@@ -42,7 +42,8 @@ void drop_heaps(std::vector<Claim>& claims, Vec2 standpoint) {
   absl::flat_hash_map<std::pair<int, int>, int> counts(claims.size());
   std::erase_if(claims, [&](const Claim& claim) {
     const Vec2 cell = (claim.position - standpoint) * (1 / kHeapCellM);
-    return ++counts[{static_cast<int>(std::floor(cell.x)), static_cast<int>(std::floor(cell.y))}] > kMostInACell;
+    return ++counts[{static_cast<int>(std::floor(cell.x)), static_cast<int>(std::floor(cell.y))}] >
+           kMostInACell;
   });
 }
 
