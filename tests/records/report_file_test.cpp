@@ -1,4 +1,6 @@
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -84,6 +86,12 @@ TEST(Reports, AFileSortedByVehicleOrJoinedIsReadInOrderOfArrival) {
   const std::vector<WallTime> joined = arrivals_in(two_vehicles(false, 0) + two_vehicles(false, 0));
   EXPECT_EQ(joined.size(), 140);
   EXPECT_TRUE(std::ranges::is_sorted(joined));
+}
+
+TEST(Reports, SoIsOneThatHasTheNewestFirst) {
+  const std::vector<std::string> lines = absl::StrSplit(two_vehicles(false, 0), '\n');
+  EXPECT_EQ(arrivals_in(absl::StrJoin(lines.rbegin(), lines.rend(), "\n")),
+            arrivals_in(two_vehicles(false, 0)));
 }
 
 TEST(Reports, AWrongClockIsNoDisorder) {

@@ -13,10 +13,12 @@ constexpr int kLeastReports = 5;
 
 bool ArrivalOrder::goes_back(const RecordedReport& recorded, std::uint64_t line) {
   const WallTime arrives = recorded.arrives;
-  const auto [own, is_new] = latest_.try_emplace(recorded.vehicle, arrives);
+  const auto [entry, is_new] = senders_.try_emplace(recorded.vehicle, Sender{arrives});
+  Sender& own = entry->second;
+  own.falls = arrives < own.latest ? own.falls + 1 : 0;
   // A vehicle with a slow clock is always behind, and its own times go on rising.
-  const bool starts_afresh = is_new || arrives < own->second - kSlack;
-  own->second = arrives;
+  const bool starts_afresh = is_new || arrives < own.latest - kSlack || own.falls >= kLeastReports;
+  own.latest = arrives;
   front_ = std::max(front_, std::min(arrives, std::exchange(previous_, arrives)));
 
   if (arrives >= front_ - kSlack) {

@@ -6,8 +6,8 @@
 
 namespace harborline::records {
 
-// Tells a recording that is sorted by vehicle, or is several joined end to end, from one in which a few
-// vehicles have wrong clocks. Played as it is, most of the former would be refused as late.
+// Tells a recording that is sorted by vehicle or newest first, or is several joined end to end, from one in
+// which a few vehicles have wrong clocks. Played as it is, most of the former would be refused as late.
 class ArrivalOrder {
  public:
   // Several writers of one file may disorder it by this much.
@@ -28,8 +28,13 @@ class ArrivalOrder {
     int reports = 0;
   };
 
+  struct Sender {
+    WallTime latest;
+    int falls = 0;  // Reports in a row that were earlier than its last.
+  };
+
   std::string file_;
-  absl::flat_hash_map<std::string, WallTime> latest_;  // By vehicle.
+  absl::flat_hash_map<std::string, Sender> senders_;
   WallTime previous_;
   WallTime front_;  // The latest time that two reports in a row have reached.
   std::optional<Setback> setback_;
