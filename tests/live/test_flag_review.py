@@ -144,6 +144,9 @@ def test_the_command_line_counts_holds_and_confirms_by_make_and_place(cluster):
     assert {group["make"]: group["vehicles"] for group in groups} == {"acme": 6, "borealis": 4}
     assert "filters" in cluster.run("flags clear", "--reason", "all of them", check=False).stderr
 
+    assert list(flags(cluster, "--vehicle", "a-hider")) == ["a-hider-1"]
+    assert not flags(cluster, "--vehicle", "A-Hider"), "that would be another vehicle"
+
     cluster.run("flags hold", "--make", "Borealis", "--reason", "new firmware")
     cluster.run("flags confirm", "--segment", "road-3", "--kind", "hidden", "--reason", "on camera")
     cluster.run("flags clear", "--segment", "road-3", "--kind", "hidden", "--reason", "a sweep")

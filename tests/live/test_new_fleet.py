@@ -51,6 +51,13 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     assert signed == ["trial", *["enrol"] * 6, "publish", "admit"]
 
 
+def test_status_has_one_row_for_a_make_however_it_is_spelt(trio, tmp_path):
+    trio.run("enrol", "car", "--out", tmp_path)
+    trio.run("trial", "--make", "Default")
+    [make] = trio.status()["makes"]
+    assert (make["make"], make["vehicles"], make["on_trial"]) == ("default", 1, True)
+
+
 def test_a_group_on_trial_loses_its_weight_while_it_drives(trio, tmp_path):
     for name in convoy.CONNECTED:
         trio.run("enrol", name, "--group", f"depot-{name}", "--out", tmp_path)

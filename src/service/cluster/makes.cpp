@@ -3,18 +3,23 @@
 namespace harborline::cluster {
 
 std::vector<MakeInUse> makes_in_use(const Cluster& cluster) {
-  std::map<std::string, std::size_t> enrolled{{"", 0}};
-  for (const auto& [make, name] : cluster.trial_makes) enrolled[name] = 0;
-  for (const auto& [make, model] : cluster.sensor_model.makes) enrolled[model.name] = 0;
-  for (const auto& [vehicle, enrolment] : cluster.vehicles) ++enrolled[enrolment.make];
+  // One row for each make, however a model, a trial and an enrolment spell it.
+  std::map<MakeId, MakeInUse> by_id;
   const auto shown = [](const std::string& name) { return name.empty() ? kDefaultMakeName : name; };
+  const auto row_of = [&](const std::string& name) -> MakeInUse& {
+    const MakeId id = make_id(name);
+    const trust::MakeModel& model = cluster.sensor_model.of(id);
+    const MakeInUse row{shown(name), shown(model.name), model.version, 0, cluster.trial_makes.contains(id)};
+    return by_id.try_emplace(id, row).first->second;
+  };
+  row_of("");
+  for (const auto& [vehicle, enrolment] : cluster.vehicles) ++row_of(enrolment.make).vehicles;
+  for (const auto& [make, name] : cluster.trial_makes) row_of(name);
+  for (const auto& [make, model] : cluster.sensor_model.makes) row_of(model.name);
   std::vector<MakeInUse> makes;
-  makes.reserve(enrolled.size());
-  for (const auto& [name, vehicles] : enrolled) {
-    const trust::MakeModel& model = cluster.sensor_model.of(make_id(name));
-    makes.push_back({shown(name), shown(model.name), model.version, vehicles,
-                     cluster.trial_makes.contains(make_id(name))});
-  }
+  makes.reserve(by_id.size());
+  for (auto& [id, make] : by_id) makes.push_back(std::move(make));
+  std::ranges::sort(makes.begin() + 1, makes.end(), {}, &MakeInUse::make);  // The default make stays first.
   return makes;
 }
 

@@ -1,8 +1,8 @@
 #include "console/flag_filter.h"
 
-#include <absl/strings/match.h>
-
 #include <set>
+
+#include "cluster/composed.h"
 
 namespace harborline::console {
 
@@ -17,7 +17,8 @@ bool FlagFilter::accepts(const Json& flag) const {
   return std::ranges::all_of(fields, [&](const auto& field) {
     const Json& value = flag[field.first];
     return field.second.empty() ||
-           (value.is_string() && absl::EqualsIgnoreCase(value.get_ref<const std::string&>(), field.second));
+           (value.is_string() &&
+            cluster::folded(value.get_ref<const std::string&>()) == cluster::folded(field.second));
   });
 }
 
