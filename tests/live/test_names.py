@@ -24,11 +24,13 @@ def test_a_file_that_is_published_while_look_ups_fail_keeps_addresses_and_links(
     with ExitStack() as running:
         for name in cluster.names:
             script = f'mount --bind {switch} /etc/nsswitch.conf && exec "$@"'
-            command = [*APART, "sh", "-c", script, "sh", PROGRAM, "node", "--dir", cluster.dir, "--name", name]
+            node = [PROGRAM, "node", "--dir", cluster.dir, "--name", name]
+            command = [*APART, "sh", "-c", script, "sh", *node]
             running.callback(running.enter_context(subprocess.Popen(command)).kill)
         cluster.settle()
         for name in cluster.names:
-            inside = ["nsenter", "--user", "--mount", "--preserve-credentials", f"--target={cluster.pid(name)}"]
+            target = f"--target={cluster.pid(name)}"
+            inside = ["nsenter", "--user", "--mount", "--preserve-credentials", target]
             subprocess.run([*inside, "mount", "--bind", hosts, "/etc/hosts"], check=True)
 
         cluster.run("publish", "--city", city)
