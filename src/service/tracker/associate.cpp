@@ -87,10 +87,10 @@ void Associator::begin(const Voter& voter, Instant now) {
   lone_movers_.clear();
   last_vote_on_.assign(tracks_.slots(), -1);
   const float since_s = in_seconds(now - voter.instant);
-  for (std::int16_t index = 0; index < std::ssize(voter.sightings); ++index) {
+  for (std::size_t index = 0; index < voter.sightings.size(); ++index) {
     const SeenVote& vote = voter.sightings[index];
     if (!tracks_.holds(vote.slot, vote.generation)) continue;
-    last_vote_on_[vote.slot] = index;
+    last_vote_on_[vote.slot] = static_cast<std::int16_t>(index);
     const Track& track = tracks_[vote.slot];
     holds_a_spot_ |= vote.claim.own_body && track.occupant == voter.sender.vehicle;
     if ((track.tally.reporters == 0) & (norm_squared(vote.claim.velocity * since_s) > square(kBeliedAfterM)))
@@ -304,7 +304,8 @@ void Associator::match(View& view, float slack_m) {
     claim.by_extent = false;
     if (claim.slot != kNoSlot) hint(tracks_[claim.slot]);
   }
-  for (std::int16_t index = 0; index < std::ssize(view.claims); ++index) {
+  const auto claims = static_cast<std::int16_t>(view.claims.size());
+  for (std::int16_t index = 0; index < claims; ++index) {
     Claim& claim = view.claims[index];
     if (const Slot known = std::exchange(claim.slot, kNoSlot); known != kNoSlot && claim_on_[known] < 0) {
       const Vec2 position = tracks_.position(known, instant_);
