@@ -17,24 +17,78 @@ float limit_s(const trust::MakeModel& model, Lie lie, Family family) {
   return model.limits_s[raw(lie)][raw(family)];
 }
 
-// In a drive, ghosts of cars reach a length of t seconds (2 / t)^4 times, so 11.2 s once in a thousand.
-float fitted_ghost_limit_s(std::size_t liars) {
-  std::mt19937 random(1);
-  MakeRecord record{.driven_s = 400 * 600};
-  for (std::uint64_t vehicle = 0; vehicle < 400; ++vehicle) {
-    const double honest_s = 2 / std::pow(std::exponential_distribution<>()(random), 0.25);
-    record.drives[{VehicleId{vehicle}, 0}][raw(Lie::kPhantom)][raw(Family::kCar)] =
-        vehicle < liars ? 500 : static_cast<float>(honest_s);
-  }
+struct Fleet {
+  std::size_t vehicles = 400;
+  float driven_s = 600;
+  std::size_t liars = 0;
+  double ghost_s = 2;  // In ten minutes, ghosts of people reach a length of t seconds (ghost_s / t)^4 times.
+};
+
+trust::MakeModel fitted_to(const Fleet& fleet) {
   trust::MakeModel model = trust::built_in_model();
-  fit_limits(record, model);
-  EXPECT_EQ(model.limits_s[raw(Lie::kHidden)], trust::built_in_model().limits_s[raw(Lie::kHidden)]);
-  return limit_s(model, Lie::kPhantom, Family::kCar);
+  std::mt19937 random(1);
+  std::vector<Reached> reached(fleet.vehicles, {.driven_s = fleet.driven_s});
+  for (std::size_t vehicle = 0; vehicle < fleet.vehicles; ++vehicle) {
+    const double honest_s =
+        fleet.ghost_s / std::pow(std::exponential_distribution<>(fleet.driven_s / 600)(random), 0.25);
+    const double longest_s =
+        vehicle < fleet.liars ? std::max(honest_s, 15.0 + 5.0 * (vehicle % 4)) : honest_s;
+    std::uint8_t& steps = reached[vehicle].limit[raw(Lie::kPhantom)][raw(Family::kPedestrian)];
+    while (steps < kSteps && limit_at(steps, limit_s(model, Lie::kPhantom, Family::kPedestrian)) <= longest_s)
+      ++steps;
+  }
+  fit_thresholds(reached, model.clear_nats, model);
+  return model;
 }
 
-TEST(Limits, FollowAKnownTail) { EXPECT_NEAR(fitted_ghost_limit_s(0), 11.2, 3); }
+float ghost_limit_s(const Fleet& fleet) {
+  return limit_s(fitted_to(fleet), Lie::kPhantom, Family::kPedestrian);
+}
 
-TEST(Limits, AreLittleMovedByAFewLiars) { EXPECT_LT(fitted_ghost_limit_s(8), 1.4 * fitted_ghost_limit_s(0)); }
+// The budget of 0.005 is met at 7.5 s.
+TEST(Limits, FollowAKnownTail) { EXPECT_NEAR(ghost_limit_s({}), 7.5, 1.5); }
+
+TEST(Limits, AreLittleMovedByAFewLiars) { EXPECT_LT(ghost_limit_s({.liars = 8}), 1.4 * ghost_limit_s({})); }
+
+TEST(Limits, StayBuiltInForACleanMakeThoughAFifthOfAShortRecordingLies) {
+  EXPECT_EQ(fitted_to({.vehicles = 60, .driven_s = 40, .liars = 12, .ghost_s = 0.1}).limits_s,
+            trust::built_in_model().limits_s);
+}
+
+TEST(Limits, StayNearTheBuiltInOnesWhenRunsAreFew) {
+  EXPECT_LT(ghost_limit_s({.vehicles = 5, .driven_s = 120, .liars = 1, .ghost_s = 0.1}),
+            1.3 * limit_s(trust::built_in_model(), Lie::kPhantom, Family::kPedestrian));
+}
+
+TEST(Limits, AskForABetterViewBeforeALongerRun) {
+  std::vector<Reached> fleet(200, {.driven_s = 600});
+  for (std::size_t vehicle = 0; vehicle < fleet.size(); ++vehicle) {
+    // Each further step halves the vehicles that get through it.
+    const auto steps = static_cast<std::uint8_t>(std::countr_zero(vehicle + 1));
+    fleet[vehicle].clear_nats[raw(Family::kLarge)] = steps + 3;
+    fleet[vehicle].limit[raw(Lie::kHidden)][raw(Family::kLarge)] = steps + 2;
+  }
+  const trust::MakeModel& built_in = trust::built_in_model();
+  trust::MakeModel sharp = built_in;
+  fit_thresholds(fleet, {10, 10, 10, 10}, sharp);
+  EXPECT_GT(sharp.clear_nats[raw(Family::kLarge)], built_in.clear_nats[raw(Family::kLarge)]);
+  EXPECT_EQ(sharp.limits_s, built_in.limits_s);
+  trust::MakeModel dull = built_in;
+  fit_thresholds(fleet, built_in.clear_nats, dull);
+  EXPECT_EQ(dull.clear_nats[raw(Family::kLarge)], built_in.clear_nats[raw(Family::kLarge)]);
+  EXPECT_GT(limit_s(dull, Lie::kHidden, Family::kLarge), limit_s(built_in, Lie::kHidden, Family::kLarge));
+}
+
+TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
+  trust::MakeModel model = trust::built_in_model();
+  model.clear_nats.fill(5);
+  const auto time_s = [&](float open_nats) {
+    return time_to_catch_s(model, {0, 0, 0, open_nats}, Lie::kHidden, Family::kLarge);
+  };
+  EXPECT_NEAR(time_s(10), limit_s(model, Lie::kHidden, Family::kLarge), 0.11);
+  EXPECT_GT(time_s(5.2F), time_s(10) + 0.2);
+  EXPECT_TRUE(std::isinf(time_s(3)));
+}
 
 TEST(Boosting, LearnsWhichViewsAreBlind) {
   std::vector<Sample> samples(20000);
@@ -72,16 +126,18 @@ TEST(Calibration, IsCautiousWithAPoorMakeAndStaysQuickOnAGoodOneAmongLiars) {
   EXPECT_GT(limit_s(poor, Lie::kPhantom, Family::kPedestrian), 4);
   EXPECT_GT(poor.least[trust::kMissOpenSmall], 2 * good.least[trust::kMissOpenSmall]);
   EXPECT_THAT(summary_of(calibration), testing::ContainsRegex("poor: [0-9]+ minutes.*phantom +[0-9.]+ s"));
-  EXPECT_THAT(toothless_makes(calibration.model), testing::IsEmpty());
+  EXPECT_THAT(summary_of(calibration), testing::ContainsRegex("warning: poor .*a phantom pedestrian"));
+  EXPECT_THAT(summary_of(calibration), testing::Not(testing::HasSubstr("warning: good")));
+  EXPECT_THAT(toothless_makes(calibration), testing::IsEmpty());
 }
 
 TEST(Calibration, NamesAMakeWhoseModelCatchesNothing) {
   trust::MakeModel make = trust::built_in_model();
   make.name = "blind";
   for (auto& limits_s : make.limits_s) limits_s.fill(60);
-  trust::SensorModel model;
-  model.put(make);
-  EXPECT_THAT(toothless_makes(model), testing::ElementsAre("blind"));
+  Calibration calibration{.open_nats = {{make_id("blind"), make.clear_nats}}};
+  calibration.model.put(make);
+  EXPECT_THAT(toothless_makes(calibration), testing::ElementsAre("blind"));
 }
 
 TEST(Calibration, RefusesTooShortARecording) { EXPECT_THROW(of_mixed_town(2), Error); }

@@ -67,7 +67,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     verdict.pairs_in_view = finder_.survey().in_view();
 
     const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
-    if (observer_ != nullptr) return observer_->judged(examination, dossier, rates);
+    if (observer_ != nullptr) return observer_->judged(examination, findings, scales);
     const float agreed_s = update_broad(findings, scales, dossier.broad);
     const bool lying = std::ranges::any_of(
         dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });

@@ -6,6 +6,9 @@
 
 namespace harborline::trust {
 
+struct Findings;
+struct Scales;
+
 // Watches one region's judge, to fit a model. Calls come on the region's thread.
 class Observer {
  public:
@@ -13,8 +16,8 @@ class Observer {
 
   // A sample of the views of objects that two others see, listed or not.
   virtual void sample(const Examination& examination, const Look& look, const sight::View& view) = 0;
-  // Each report, once it is judged, with the rates that it was judged by.
-  virtual void judged(const Examination& examination, const Dossier& dossier, const Rates& rates) = 0;
+  // Each report, once it is judged, with what it showed and what it counted for.
+  virtual void judged(const Examination& examination, const Findings& findings, const Scales& scales) = 0;
 };
 
 }  // namespace harborline::trust

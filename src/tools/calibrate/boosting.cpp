@@ -34,20 +34,20 @@ void copy_tree(const nlohmann::json& fitted, int from, std::size_t node, Tree& t
   copy_tree(fitted, below >= 0 ? fitted["right_children"][from].get<int>() : from, 2 * node + 2, tree);
 }
 
-Handle matrix_of(std::span<const Sample> samples, const sight::Forest& start, int threads) {
+Handle matrix_of(std::span<const Sample> samples, const sight::Forest& start, const Boosting& boosting) {
   std::vector<float> views;
   std::vector<float> labels;
   std::vector<float> weights;
   std::vector<float> margins;
   for (const Sample& sample : samples) {
-    views.insert(views.end(), sample.view.begin(), sample.view.end());
+    views.insert(views.end(), sample.view.begin(), sample.view.begin() + boosting.features);
     labels.push_back(sample.blind ? 0 : 1);
     weights.push_back(sample.weight);
     margins.push_back(sight::odds_of_seeing_nats(start, sample.view));
   }
   DMatrixHandle matrix = nullptr;
-  check(XGDMatrixCreateFromMat_omp(views.data(), samples.size(), sight::kFeatureCount, std::nanf(""), &matrix,
-                                   threads));
+  check(XGDMatrixCreateFromMat_omp(views.data(), samples.size(), boosting.features, std::nanf(""), &matrix,
+                                   boosting.threads));
   Handle handle(matrix, XGDMatrixFree);
   check(XGDMatrixSetFloatInfo(matrix, "label", labels.data(), samples.size()));
   check(XGDMatrixSetFloatInfo(matrix, "weight", weights.data(), samples.size()));
@@ -59,14 +59,15 @@ Handle matrix_of(std::span<const Sample> samples, const sight::Forest& start, in
 
 sight::Forest boost(sight::Forest start, std::span<const Sample> samples, const Boosting& boosting) {
   if (samples.empty()) return start;
-  const Handle matrix = matrix_of(samples, start, boosting.threads);
+  const Handle matrix = matrix_of(samples, start, boosting);
   DMatrixHandle data = matrix.get();
   BoosterHandle booster = nullptr;
   check(XGBoosterCreate(&data, 1, &booster));
   const Handle owner(booster, XGBoosterFree);
 
   std::vector<int> slopes;
-  for (const sight::FeatureTraits& feature : sight::kFeatures) slopes.push_back(-feature.slope);
+  for (const sight::FeatureTraits& feature : std::span(sight::kFeatures).first(boosting.features))
+    slopes.push_back(-feature.slope);
   const auto set = [&](const char* name, const auto& value) {
     check(XGBoosterSetParam(booster, name, fmt::format("{}", value).c_str()));
   };

@@ -10,6 +10,7 @@ struct Boosting {
   int trees = 0;
   float rate = 0;         // The share of each tree's correction that is kept.
   float least_blind = 0;  // About how many blind samples a leaf needs to be believed. More is smoother.
+  int features = sight::kFeatureCount;  // The trees may split on the first so many.
   int threads = 1;
 };
 

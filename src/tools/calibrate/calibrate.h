@@ -12,7 +12,8 @@ inline constexpr double kLeastDrivenS = 600;
 
 struct Calibration {
   trust::SensorModel model;
-  std::map<std::string, double> driven_s;  // By make, those with too little for a model included.
+  std::map<std::string, double> driven_s;              // By make, those with too little for a model included.
+  std::map<MakeId, trust::ByFamily<float>> open_nats;  // The odds of seeing that a make's open views reach.
 };
 
 // It reads the source twice: to fit the trees, and to measure the runs that they leave. The pool may be null.

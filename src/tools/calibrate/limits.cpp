@@ -1,53 +1,146 @@
 #include "calibrate/limits.h"
 
+#include "calibrate/tail.h"
+
 namespace harborline::calibrate {
 namespace {
 
 using trust::Lie;
 
-constexpr double kDriveS = 600;
-// The tail is drawn through two lengths that many drives reach, so that the few liars in a recording don't
-// set it.
-constexpr double kRareShare = 0.08;
-constexpr double kCommonShare = 0.4;
-// Runs reach twice a length 2^-power as often. A tail drawn from few runs is kept within these powers.
-constexpr double kPowers[]{2.5, 7};
-constexpr double kLongestLimitS = 60;
+constexpr float kDriveS = 600;
+// The share of open views that must be good enough to convict. Hidden trucks have most of the budget.
+constexpr trust::ByFamily<double> kOpenViewsClear{0.5, 0.5, 0.5, 0.9};
+constexpr float kLeastClearNats = 3;
+constexpr float kMostNatsGained = 0.5F;
+// A make's limits grow only once its long runs are this much commoner than in its recording.
+constexpr float kLongRunsLeeway = 1.5F;
+constexpr float kLongestLimitS = 60;
+constexpr double kLimitSlope = 1.1;
+constexpr double kLimitSigma = 3;
+// Other streets bring longer errors than a recording has. Lies with no promised time leave this much room for
+// them.
+constexpr double kMarginSteps = 1.5;
+constexpr double kNatsSlope = 0.6;
+constexpr double kNatsSigma = 2.5;
+constexpr double kFewLiars = 0.02;
 
-// The false flags allowed in a ten-minute drive, in order of harm.
-double budget_of(Lie lie, Family family) {
-  if (lie == Lie::kHidden && family == Family::kLarge) return 0.006;
-  if (lie == Lie::kPhantom && family == Family::kPedestrian) return 0.012;
-  if (lie == Lie::kMoved && !is_small(family)) return 0.003;
-  return 0.001;
+bool is_promised(Lie lie, Family family) {
+  return std::ranges::any_of(
+      kPromisedLies, [&](const PromisedLie& each) { return each.lie == lie && each.family == family; });
 }
 
-double rare_length_s(std::vector<float> longest_s, double drives, double budget) {
-  std::ranges::sort(longest_s, std::greater{});
-  const auto count = static_cast<double>(longest_s.size());
-  const double rare = std::min(std::max(kRareShare * count, 2.0), count);
-  const double common = std::min(std::max(kCommonShare * count, 2 * rare), count);
-  const double rare_s = longest_s[static_cast<std::size_t>(rare) - 1];
-  const double common_s = longest_s[static_cast<std::size_t>(common) - 1];
-  if (rare_s == 0) return 0;
-  const double steepness =
-      std::log(common / rare) / std::log((rare_s + 1e-3) / std::max(common_s, rare_s / 4));
-  return rare_s * std::pow(rare / (budget * drives), 1 / std::clamp(steepness, kPowers[0], kPowers[1]));
+// The false flags allowed in a ten-minute drive.
+double budget_of(Lie lie, Family family) {
+  if (!is_promised(lie, family)) return 0.0005;
+  return lie == Lie::kMoved ? 0.002 : 0.005;
+}
+
+float to_tenths(float value) { return std::round(value * 10) / 10; }
+
+std::vector<WorstRun> worst_runs(std::span<const Reached> fleet, auto steps_of) {
+  std::vector<WorstRun> runs;
+  runs.reserve(fleet.size());
+  for (const Reached& vehicle : fleet) runs.push_back({steps_of(vehicle), vehicle.driven_s / kDriveS});
+  return runs;
+}
+
+double limit_step(std::span<const Reached> fleet, std::size_t lie, std::size_t family) {
+  const double margin = is_promised(static_cast<Lie>(lie), static_cast<Family>(family)) ? 0 : kMarginSteps;
+  return margin +
+         step_within(budget_of(static_cast<Lie>(lie), static_cast<Family>(family)),
+                     worst_runs(fleet, [&](const Reached& vehicle) { return vehicle.limit[lie][family]; }),
+                     {kModelsStep - 1 - margin, kLimitSigma, kLimitSlope, kModelsStep - 1});
+}
+
+// Only the length of its run tells a hider from a sensor that lapses in the open, so those whose runs were
+// too long to be honest are left out.
+float clear_nats_within_budget(std::span<const Reached> fleet, std::size_t family, double honest_step,
+                               float swept_nats) {
+  const auto steps_of = [&](const Reached& vehicle) {
+    const bool hides = vehicle.limit[raw(Lie::kHidden)][family] > std::max(honest_step, kModelsStep) + 1;
+    return hides ? 0 : vehicle.clear_nats[family];
+  };
+  const double step =
+      step_within(budget_of(Lie::kHidden, static_cast<Family>(family)), worst_runs(fleet, steps_of),
+                  {step_of_clear_nats(swept_nats), kNatsSigma, kNatsSlope, 2, kFewLiars});
+  return to_tenths(clear_nats_at(step));
 }
 
 }  // namespace
 
-void fit_limits(const MakeRecord& record, trust::MakeModel& model) {
+trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sight::Forest& forest) {
+  trust::ByFamily<std::vector<std::pair<float, float>>> open;
+  trust::ByFamily<double> weights{};
+  for (const Sample& sample : samples) {
+    const sight::View& view = sample.view;
+    const auto family = static_cast<std::size_t>(view[sight::kFamily]);
+    const float near_m = is_small(static_cast<Family>(family)) ? 20 : 45;
+    if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kRangeM] > near_m ||
+        view[sight::kInsideListM] < 2)
+      continue;
+    open[family].emplace_back(sight::odds_of_seeing_nats(forest, view), sample.weight);
+    weights[family] += sample.weight;
+  }
+  trust::ByFamily<float> reached = trust::built_in_model().clear_nats;
+  for (std::size_t family = 0; family < kFamilyCount; ++family) {
+    std::ranges::sort(open[family]);
+    double below = 0;
+    for (const auto& [nats, weight] : open[family]) {
+      if ((below += weight) < (1 - kOpenViewsClear[family]) * weights[family]) continue;
+      reached[family] = std::min(std::floor(nats * 10) / 10, trust::kMostNats);
+      break;
+    }
+  }
+  return reached;
+}
+
+void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
+  const trust::Scales before{0, trust::built_in_model(), rates};
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
-      std::vector<float> longest_s;
-      longest_s.reserve(record.drives.size());
-      for (const auto& [drive, runs] : record.drives) longest_s.push_back(runs[lie][family]);
-      const double budget = budget_of(static_cast<Lie>(lie), static_cast<Family>(family));
-      const double limit_s =
-          std::min(rare_length_s(std::move(longest_s), record.driven_s / kDriveS, budget), kLongestLimitS);
-      model.limits_s[lie][family] =
-          std::max(model.limits_s[lie][family], static_cast<float>(std::round(limit_s * 10) / 10));
+      if (!is_promised(static_cast<Lie>(lie), static_cast<Family>(family)))
+        model.limits_s[lie][family] =
+            to_tenths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
+    }
+  }
+  for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
+    const float leeway = rate == trust::kLongGhosts || rate == trust::kLongErrors ? kLongRunsLeeway : 1;
+    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * leeway;
+    model.usual[rate] = model.least[rate];
+  }
+}
+
+void suit_to_open_views(const trust::ByFamily<float>& open_nats, trust::MakeModel& model) {
+  for (std::size_t family = 0; family < kFamilyCount; ++family) {
+    const float nats = std::max(open_nats[family], kLeastClearNats);
+    const float shortfall = model.clear_nats[family] / nats;
+    if (shortfall <= 1) continue;
+    model.clear_nats[family] = nats;
+    float& limit_s = model.limits_s[raw(Lie::kHidden)][family];
+    if (!is_promised(Lie::kHidden, static_cast<Family>(family)))
+      limit_s = to_tenths(limit_s * square(shortfall));
+  }
+}
+
+void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>& open_nats,
+                    trust::MakeModel& model) {
+  for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
+    for (std::size_t family = 0; family < kFamilyCount; ++family) {
+      const double step = limit_step(fleet, lie, family);
+      if (lie == raw(Lie::kHidden)) {
+        // Asking for a better view delays no catch in the open, so it comes before asking for a longer run.
+        float& clear_nats = model.clear_nats[family];
+        const float nats = clear_nats_within_budget(fleet, family, step, clear_nats);
+        if (nats <= open_nats[family]) {
+          const float least = is_promised(Lie::kHidden, static_cast<Family>(family))
+                                  ? clear_nats - kMostNatsGained
+                                  : clear_nats;
+          clear_nats = std::max({nats, least, kLeastClearNats});
+          continue;
+        }
+      }
+      float& limit_s = model.limits_s[lie][family];
+      limit_s = std::clamp(to_tenths(limit_at(step, limit_s)), limit_s, kLongestLimitS);
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "calibrate/record.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -19,8 +20,6 @@ constexpr float kSameObjectM = 2 * trust::kCrowdM;
 constexpr std::uint32_t kThinning = 8;
 constexpr float kUnsurprisingNats = 2;
 constexpr std::size_t kMostSamples = 400'000;  // For a make in one region. Each is 128 bytes.
-constexpr float kConvincingStrength = 0.9F;
-constexpr Duration kDrive = 600s;
 
 class Recorder : public trust::Observer {
  public:
@@ -36,22 +35,14 @@ class Recorder : public trust::Observer {
     }
   }
 
-  void judged(const trust::Examination& examination, const trust::Dossier& dossier,
-              const trust::Rates& rates) override {
+  void judged(const trust::Examination& examination, const trust::Findings& /*findings*/,
+              const trust::Scales& scales) override {
     const Identity& sender = examination.sender;
     std::erase_if(waiting_[sender.vehicle], [&](Waiting& waiting) { return settle(examination, waiting); });
     MakeRecord& make = makes_[sender.make];
-    const float step_s = std::min(examination.elapsed_s, trust::kThinnedStepS);
-    make.driven_s += step_s;
-    for (std::size_t rate = 0; rate < rates.size(); ++rate) make.rate_seconds[rate] += rates[rate] * step_s;
-    const WallTime began = began_.try_emplace(sender.vehicle, examination.report.measured).first->second;
-    LongestRuns& longest =
-        make.drives[{sender.vehicle, std::abs((examination.report.measured - began) / kDrive)}];
-    for (const trust::Pair& pair : dossier.pairs) {
-      const float filled = std::min(pair.length_s / (trust::kHorizon * pair.limit_s), 1.0F);
-      float& longest_s = longest[raw(pair.lie)][raw(pair.family)];
-      if (pair.window.mean() >= kConvincingStrength * filled) longest_s = std::max(longest_s, pair.length_s);
-    }
+    make.driven_s += scales.step_s;
+    for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
+      make.rate_seconds[rate] += scales.rates[rate] * scales.step_s;
   }
 
  private:
@@ -92,9 +83,31 @@ class Recorder : public trust::Observer {
   const trust::SensorModel& model_;
   std::map<MakeId, MakeRecord>& makes_;
   absl::flat_hash_map<VehicleId, std::vector<Waiting>> waiting_;
-  absl::flat_hash_map<VehicleId, WallTime> began_;
   std::uint32_t unsurprising_ = 0;
 };
+
+class Sweeper : public trust::Observer {
+ public:
+  explicit Sweeper(Sweep& sweep) : sweep_(sweep) {}
+
+  void sample(const trust::Examination& /*examination*/, const Look& /*look*/,
+              const sight::View& /*view*/) override {}
+  void judged(const trust::Examination& examination, const trust::Findings& findings,
+              const trust::Scales& scales) override {
+    sweep_.judge(examination, findings, scales);
+  }
+
+ private:
+  Sweep& sweep_;
+};
+
+void play(const Source& source, replay::Replay&& replay) {
+  source([&](RecordedReport report) {
+    replay.feed(std::move(report));
+    replay.take_records();
+  });
+  replay.finish();
+}
 
 void add(MakeRecord&& part, MakeRecord& whole) {
   whole.driven_s += part.driven_s;
@@ -102,12 +115,6 @@ void add(MakeRecord&& part, MakeRecord& whole) {
   part.samples = {};
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
     whole.rate_seconds[rate] += part.rate_seconds[rate];
-  for (const auto& [drive, runs] : part.drives) {
-    LongestRuns& longest = whole.drives[drive];
-    for (std::size_t lie = 0; lie < trust::kLieCount; ++lie)
-      std::ranges::transform(longest[lie], runs[lie], longest[lie].begin(),
-                             [](float a, float b) { return std::max(a, b); });
-  }
 }
 
 }  // namespace
@@ -131,20 +138,25 @@ std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorM
                                           const Source& source, replay::WorkerPool* pool) {
   std::deque<std::map<MakeId, MakeRecord>> regions;
   std::map<MakeId, MakeRecord> makes;
-  replay::Replay replay(
-      city, model, [&] { return std::make_unique<Recorder>(model, regions.emplace_back()); }, pool);
-  absl::flat_hash_map<std::string, bool> named;
-  source([&](RecordedReport report) {
-    if (named.try_emplace(report.make).second)
-      makes.try_emplace(identity_of(report).make, MakeRecord{report.make});
-    replay.feed(std::move(report));
-    replay.take_records();
-  });
-  replay.finish();
+  absl::flat_hash_set<std::string> named;
+  const Source naming = [&](const std::function<void(RecordedReport)>& take) {
+    source([&](RecordedReport report) {
+      if (named.insert(report.make).second)
+        makes.try_emplace(identity_of(report).make, MakeRecord{report.make});
+      take(std::move(report));
+    });
+  };
+  play(naming,
+       {city, model, [&] { return std::make_unique<Recorder>(model, regions.emplace_back()); }, pool});
   for (auto& region : regions) {
     for (auto& [make, part] : region) add(std::move(part), makes[make]);
   }
   return makes;
+}
+
+void sweep_thresholds(const City& city, const trust::SensorModel& model, const Source& source,
+                      replay::WorkerPool* pool, Sweep& sweep) {
+  play(source, {city, model, [&] { return std::make_unique<Sweeper>(sweep); }, pool});
 }
 
 }  // namespace harborline::calibrate

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "calibrate/sweep.h"
 #include "city/city.h"
 #include "replay/worker_pool.h"
 #include "trust/observer.h"
@@ -22,21 +23,20 @@ struct Sample {
   float weight = 1;    // The samples that it stands for. Unsurprising ones are thinned out.
 };
 
-// For each kind of lie and family, the longest run that was strong enough to convict.
-using LongestRuns = std::array<trust::ByFamily<float>, trust::kLieCount>;
-
 struct MakeRecord {
   std::string name;
   double driven_s = 0;
   std::vector<Sample> samples;
   std::array<double, trust::kRateCount> rate_seconds{};  // Each live rate, summed over the time driven.
-  // By vehicle and ten minutes of the recording.
-  std::map<std::pair<VehicleId, std::int64_t>, LongestRuns> drives;
 };
 
 // Replays the recording with nobody blamed. The pool may be null.
 std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
                                           const Source& source, replay::WorkerPool* pool);
+
+// The same, to judge each vehicle at every threshold.
+void sweep_thresholds(const City& city, const trust::SensorModel& model, const Source& source,
+                      replay::WorkerPool* pool, Sweep& sweep);
 
 // Keeps at most about this many, and weights them to stand for the rest.
 void thin_out(std::vector<Sample>& samples, std::size_t most);

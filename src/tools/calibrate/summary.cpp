@@ -2,52 +2,95 @@
 
 #include <fmt/format.h>
 
+#include "calibrate/limits.h"
+
 namespace harborline::calibrate {
 namespace {
 
 using trust::Lie;
 
+constexpr float kPromisedS = 3;
 constexpr float kEncounterS = 15;
+constexpr float kNever = std::numeric_limits<float>::infinity();
+constexpr int kMostReports = 1200;
 
 std::string label_of(const std::string& make) { return make.empty() ? "the default make" : make; }
 
-}  // namespace
+float time_to_catch_s(const Calibration& calibration, const std::string& make, Lie lie, Family family) {
+  const MakeId id = make_id(make);
+  return calibrate::time_to_catch_s(calibration.model.of(id), calibration.open_nats.at(id), lie, family);
+}
 
-std::string summary_of(const Calibration& calibration) {
-  std::string text;
-  for (const auto& [name, driven_s] : calibration.driven_s) {
-    text += fmt::format("{}: {:.0f} minutes of driving. ", label_of(name), driven_s / 60);
-    if (driven_s < kLeastDrivenS) {
-      text += fmt::format("A fit needs {:.0f}, so it has no model of its own.\n\n", kLeastDrivenS / 60);
-      continue;
-    }
-    const trust::MakeModel& model = calibration.model.of(make_id(name));
-    text += fmt::format("In a clear view, before two witnesses, a lie is caught after:\n  {:<14}{:>12}\n", "",
-                        fmt::join(trust::kFamilyNames, ""));
-    for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
-      text += fmt::format("  {:<14}", trust::kLieNames[lie]);
-      for (std::size_t family = 0; family < kFamilyCount; ++family) {
-        const bool boxed = lie == raw(Lie::kResized) || lie == raw(Lie::kTurned);
-        const bool judged = !boxed || !is_small(static_cast<Family>(family));
-        text +=
-            judged ? fmt::format("{:>10.1f} s", model.limits_s[lie][family]) : fmt::format("{:>12}", "never");
-      }
-      text += '\n';
+std::string table_of(const Calibration& calibration, const std::string& make) {
+  std::string text =
+      fmt::format("In the open, before two witnesses, a lie is caught after:\n  {:<14}{:>12}\n", "",
+                  fmt::join(trust::kFamilyNames, ""));
+  for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
+    text += fmt::format("  {:<14}", trust::kLieNames[lie]);
+    for (std::size_t family = 0; family < kFamilyCount; ++family) {
+      const float time_s =
+          time_to_catch_s(calibration, make, static_cast<Lie>(lie), static_cast<Family>(family));
+      text += time_s == kNever ? fmt::format("{:>12}", "never") : fmt::format("{:>10.1f} s", time_s);
     }
     text += '\n';
   }
   return text;
 }
 
-std::vector<std::string> toothless_makes(const trust::SensorModel& model) {
+std::string warning_of(const Calibration& calibration, const std::string& make) {
+  std::vector<std::string_view> slow;
+  for (const auto& [lie, family, name] : kPromisedLies) {
+    if (time_to_catch_s(calibration, make, lie, family) > kPromisedS) slow.push_back(name);
+  }
+  if (slow.empty()) return {};
+  return fmt::format(
+      "warning: {} errs too much for these to be caught within the promised {} s: {}. `harborline diagnose` "
+      "may "
+      "find the cause.\n",
+      label_of(make), kPromisedS, fmt::join(slow, ", "));
+}
+
+}  // namespace
+
+// The lie is told to the judge's own pairs, so that the figure can't drift from what they do.
+float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, Lie lie,
+                      Family family) {
+  if ((lie == Lie::kResized || lie == Lie::kTurned) && is_small(family)) return kNever;
+  const float strength =
+      lie == Lie::kHidden ? open_nats[raw(family)] / model.clear_nats[raw(family)] / (1 + trust::kOnsetShare)
+                          : trust::kStrongestMiss;
+  const trust::Findings findings{{{.lie = lie, .family = family, .strength = strength, .vanished = true}}};
+  const Identity sender;
+  const Report report;
+  trust::Dossier dossier;
+  for (int reports = 1; reports <= kMostReports; ++reports) {
+    if (!trust::update_pairs({.sender = sender, .report = report, .elapsed_s = kReportS}, findings,
+                             {kReportS, model, model.usual}, dossier)
+             .empty())
+      return std::round(static_cast<float>(reports) * kReportS * 10) / 10;
+  }
+  return kNever;
+}
+
+std::string summary_of(const Calibration& calibration) {
+  std::string text;
+  for (const auto& [name, driven_s] : calibration.driven_s) {
+    text += fmt::format("{}: {:.0f} minutes of driving. ", label_of(name), driven_s / 60);
+    text += driven_s < kLeastDrivenS
+                ? fmt::format("A fit needs {:.0f}, so it has no model of its own.\n", kLeastDrivenS / 60)
+                : table_of(calibration, name) + warning_of(calibration, name);
+    text += '\n';
+  }
+  return text;
+}
+
+std::vector<std::string> toothless_makes(const Calibration& calibration) {
   std::vector<std::string> names;
-  for (const auto& [id, make] : model.makes) {
-    const auto limit_s = [&limits_s = make.limits_s](Lie lie, Family family) {
-      return limits_s[raw(lie)][raw(family)];
+  for (const auto& [id, make] : calibration.model.makes) {
+    const auto escapes = [&, &name = make.name](const PromisedLie& promised) {
+      return time_to_catch_s(calibration, name, promised.lie, promised.family) > kEncounterS;
     };
-    if (std::min({limit_s(Lie::kHidden, Family::kLarge), limit_s(Lie::kPhantom, Family::kPedestrian),
-                  limit_s(Lie::kMoved, Family::kCar)}) > kEncounterS)
-      names.push_back(label_of(make.name));
+    if (std::ranges::all_of(kPromisedLies, escapes)) names.push_back(label_of(make.name));
   }
   return names;
 }

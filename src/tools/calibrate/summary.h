@@ -5,10 +5,15 @@
 
 namespace harborline::calibrate {
 
-// A table for each make, of how long each lie must last in a clear view.
+// From a plain lie's first report to its flag, in the open and before two witnesses. Infinite if it is never
+// caught. `open_nats` are the make's odds of seeing in such a view.
+float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, trust::Lie lie,
+                      Family family);
+
+// A table of those times for each make, with a warning where a promised lie takes too long.
 std::string summary_of(const Calibration& calibration);
 
-// The makes whose models catch none of the three most harmful lies in the time that an encounter lasts.
-std::vector<std::string> toothless_makes(const trust::SensorModel& model);
+// The makes whose models catch none of the promised lies in the time that an encounter lasts.
+std::vector<std::string> toothless_makes(const Calibration& calibration);
 
 }  // namespace harborline::calibrate

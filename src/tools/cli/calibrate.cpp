@@ -31,8 +31,7 @@ Action declare(CLI::App& app) {
     const calibrate::Calibration calibration =
         calibrate::calibrate_file(read_city(arguments->city), arguments->reports);
     fmt::print(stderr, "{}", calibrate::summary_of(calibration));
-    if (const auto makes = calibrate::toothless_makes(calibration.model);
-        !makes.empty() && !arguments->force) {
+    if (const auto makes = calibrate::toothless_makes(calibration); !makes.empty() && !arguments->force) {
       throw Error(
           "no model was written: it would catch no hidden truck, phantom pedestrian or moved car for {}. Run "
           "`harborline diagnose` on the recording, or give --force",

@@ -12,8 +12,8 @@ constexpr std::size_t kPiecesAhead = 128;
 
 }  // namespace
 
-ReportPipeline::ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names)
-    : reader_(path), order_(reader_.name()), names_(names), pieces_(kPiecesAhead) {}
+ReportPipeline::ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names, Voice voice)
+    : reader_(path), order_(reader_.name()), names_(names), pieces_(kPiecesAhead), voice_(voice) {}
 
 bool ReportPipeline::parse_some() {
   if (ended_ || pieces_.full()) return false;
@@ -53,7 +53,7 @@ void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedRepo
         ++reports_;
         on_report(parsed->report);
       } else {
-        broken_lines_.add(std::get<std::string>(line));
+        if (voice_ == kAloud) broken_lines_.add(std::get<std::string>(line));
         on_broken_line();
       }
     }

@@ -16,7 +16,9 @@ namespace harborline::replay {
 // Parses a recording ahead of its use, in short pieces, on whichever threads have time.
 class ReportPipeline {
  public:
-  ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names);
+  enum Voice : std::uint8_t { kAloud, kQuiet };  // A second reading has nothing new to say of the file.
+
+  ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names, Voice voice = kAloud);
 
   // One of the pool's tasks. Throws Error if the file can't be read.
   bool parse_some();
@@ -41,6 +43,7 @@ class ReportPipeline {
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;
   std::atomic<bool> ended_ = false;
+  Voice voice_;
   std::uint64_t reports_ = 0;
   records::BrokenLines broken_lines_;
 };
