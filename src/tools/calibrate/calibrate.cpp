@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <set>
-
 #include "base/error.h"
 #include "base/file.h"
 #include "base/progress.h"
@@ -21,30 +19,62 @@ constexpr std::size_t kMostSamples = 1'000'000;
 // Within one make the live rates only say where and when a sample was taken, so its own trees don't use them.
 constexpr Boosting kBoosting{
     .trees = 24, .rate = 0.3F, .least_blind = 12, .features = sight::kMissedLikeThis};
-// The share of vehicles, the most often blind to a family in clear views, that is left out in case they are
-// liars.
-constexpr double kSuspectShare = 0.03;
+// A vehicle's blindness in good views counts for at most this many times that of the vehicle at this
+// quantile,
+constexpr double kMostTimesBlinder = 2;
+constexpr double kHonestQuantile = 0.85;
+constexpr double kOneSpellSamples = 6;  // or else for one short spell.
 
-void drop_suspects(std::vector<Sample>& samples, Family family, const MakeModel& model) {
-  const auto of_family = [&](const Sample& sample) { return sample.view[sight::kFamily] == raw(family); };
-  std::map<VehicleId, std::pair<double, double>> vehicles;
-  for (const Sample& sample : samples) {
-    if (!of_family(sample) || sight::odds_of_seeing_nats(model.forest, sample.view) < trust::kCoveredNats)
+// A hider can't teach the trees that its make is blind, yet an honest vehicle's rare view still counts.
+void bound_influence(std::vector<Sample>& samples, Family family, const sight::Forest& forest) {
+  struct Looks {
+    double all = 0;
+    std::vector<Sample*> blind;
+    double blind_weight = 0;
+  };
+  std::map<VehicleId, Looks> vehicles;
+  for (Sample& sample : samples) {
+    if (sample.view[sight::kFamily] != raw(family) ||
+        sight::odds_of_seeing_nats(forest, sample.view) < trust::kCoveredNats)
       continue;
-    vehicles[sample.vehicle].first += sample.blind ? sample.weight : 0;
-    vehicles[sample.vehicle].second += sample.weight;
+    Looks& looks = vehicles[sample.vehicle];
+    looks.all += sample.weight;
+    if (!sample.blind) continue;
+    looks.blind.push_back(&sample);
+    looks.blind_weight += sample.weight;
   }
-  std::vector<std::pair<double, VehicleId>> ranked;
-  ranked.reserve(vehicles.size());
-  for (const auto& [vehicle, looks] : vehicles)
-    ranked.emplace_back(-looks.first / (looks.second + 100), vehicle);
-  std::ranges::sort(ranked);
-  std::set<VehicleId> suspects;
-  for (std::size_t rank = 0;
-       static_cast<double>(rank) + 0.5 < kSuspectShare * static_cast<double>(ranked.size()); ++rank)
-    suspects.insert(ranked[rank].second);
-  std::erase_if(samples,
-                [&](const Sample& sample) { return of_family(sample) && suspects.contains(sample.vehicle); });
+  if (vehicles.empty()) return;
+  std::vector<double> shares;
+  shares.reserve(vehicles.size());
+  for (const auto& [vehicle, looks] : vehicles) shares.push_back(looks.blind_weight / looks.all);
+  std::ranges::sort(shares);
+  const double most_share =
+      kMostTimesBlinder *
+      shares[static_cast<std::size_t>(kHonestQuantile * static_cast<double>(shares.size()))];
+  for (const auto& [vehicle, looks] : vehicles) {
+    const double most = std::max(most_share * looks.all, kOneSpellSamples);
+    for (Sample* sample : looks.blind)
+      sample->weight *= static_cast<float>(std::min(most / looks.blind_weight, 1.0));
+  }
+}
+
+// A vehicle that lists next to nothing is usually boxed in, which a recording may never show. Copies of its
+// views with such a list, blind as often as the built-in trees say, keep the make's trees from overruling
+// them unseen.
+void anchor_short_lists(std::vector<Sample>& samples, const sight::Forest& forest) {
+  constexpr std::size_t kEvery = 23;
+  constexpr std::size_t kLongestShortList = 5;
+  constexpr std::size_t kFarthestBeyondM = 11;
+  constexpr float kWeight = 4;
+  const std::size_t real = samples.size();
+  for (std::size_t index = 0; index < real; index += kEvery) {
+    sight::View view = samples[index].view;
+    view[sight::kListLength] = static_cast<float>(1 + index % kLongestShortList);
+    view[sight::kInsideListM] = -static_cast<float>(index % kFarthestBeyondM);
+    const float blind = 1 / (1 + std::exp(sight::odds_of_seeing_nats(forest, view)));
+    samples.push_back({.view = view, .blind = true, .weight = kWeight * blind});
+    samples.push_back({.view = view, .weight = kWeight * (1 - blind)});
+  }
 }
 
 MakeModel fit_views(MakeRecord& record, int threads) {
@@ -55,8 +85,9 @@ MakeModel fit_views(MakeRecord& record, int threads) {
     rates[rate] = static_cast<float>(std::round(record.rate_seconds[rate] / record.driven_s * 1e4) / 1e4);
   suit_to_rates(rates, model);
   for (std::size_t family = 0; family < kFamilyCount; ++family)
-    drop_suspects(record.samples, static_cast<Family>(family), model);
+    bound_influence(record.samples, static_cast<Family>(family), model.forest);
   thin_out(record.samples, kMostSamples);
+  anchor_short_lists(record.samples, model.forest);
   Boosting boosting = kBoosting;
   boosting.threads = threads;
   model.forest = boost(std::move(model.forest), record.samples, boosting);

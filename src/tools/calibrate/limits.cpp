@@ -15,6 +15,9 @@ constexpr float kMostNatsGained = 0.5F;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
 constexpr float kLongRunsLeeway = 1.5F;
 constexpr float kLongestLimitS = 60;
+// A promised lie may overdraw its budget this many times to keep this limit, which flags it within 3 s.
+constexpr double kOverdraft = 2.5;
+constexpr float kPromisedLimitS = 2.7F;
 constexpr double kLimitSlope = 1.1;
 constexpr double kLimitSigma = 3;
 // Other streets bring longer errors than a recording has. Lies with no promised time leave this much room for
@@ -44,26 +47,34 @@ std::vector<WorstRun> worst_runs(std::span<const Reached> fleet, auto steps_of) 
   return runs;
 }
 
-double limit_step(std::span<const Reached> fleet, std::size_t lie, std::size_t family) {
-  const double margin = is_promised(static_cast<Lie>(lie), static_cast<Family>(family)) ? 0 : kMarginSteps;
-  return margin +
-         step_within(budget_of(static_cast<Lie>(lie), static_cast<Family>(family)),
-                     worst_runs(fleet, [&](const Reached& vehicle) { return vehicle.limit[lie][family]; }),
-                     {kModelsStep - 1 - margin, kLimitSigma, kLimitSlope, kModelsStep - 1});
+double limit_step(std::span<const Reached> fleet, Lie lie, Family family, double budget) {
+  const double margin = is_promised(lie, family) ? 0 : kMarginSteps;
+  const auto steps_of = [&](const Reached& vehicle) { return vehicle.limit[raw(lie)][raw(family)]; };
+  return margin + step_within(budget, worst_runs(fleet, steps_of),
+                              {kModelsStep - 1 - margin, kLimitSigma, kLimitSlope, kModelsStep - 1});
+}
+
+float limit_within_budget(std::span<const Reached> fleet, Lie lie, Family family, float swept_s) {
+  const auto limit_s = [&](double budget) {
+    return std::clamp(to_tenths(limit_at(limit_step(fleet, lie, family, budget), swept_s)), swept_s,
+                      kLongestLimitS);
+  };
+  const double budget = budget_of(lie, family);
+  const bool keeps_promise = is_promised(lie, family) && limit_s(kOverdraft * budget) <= kPromisedLimitS;
+  return std::min(limit_s(budget), keeps_promise ? kPromisedLimitS : kLongestLimitS);
 }
 
 // Only the length of its run tells a hider from a sensor that lapses in the open, so those whose runs were
 // too long to be honest are left out.
-float clear_nats_within_budget(std::span<const Reached> fleet, std::size_t family, double honest_step,
-                               float swept_nats) {
+float clear_nats_within_budget(std::span<const Reached> fleet, Family family, float swept_nats) {
+  const double budget = budget_of(Lie::kHidden, family);
+  const double honest_step = std::max(limit_step(fleet, Lie::kHidden, family, budget), kModelsStep) + 1;
   const auto steps_of = [&](const Reached& vehicle) {
-    const bool hides = vehicle.limit[raw(Lie::kHidden)][family] > std::max(honest_step, kModelsStep) + 1;
-    return hides ? 0 : vehicle.clear_nats[family];
+    return vehicle.limit[raw(Lie::kHidden)][raw(family)] > honest_step ? 0 : vehicle.clear_nats[raw(family)];
   };
-  const double step =
-      step_within(budget_of(Lie::kHidden, static_cast<Family>(family)), worst_runs(fleet, steps_of),
-                  {step_of_clear_nats(swept_nats), kNatsSigma, kNatsSlope, 2, kFewLiars});
-  return to_tenths(clear_nats_at(step));
+  const double step = step_within(budget, worst_runs(fleet, steps_of),
+                                  {step_of_clear_nats(swept_nats), kNatsSigma, kNatsSlope, 2, kFewLiars});
+  return to_tenths(clear_nats_at(step + (is_promised(Lie::kHidden, family) ? 0 : kMarginSteps)));
 }
 
 }  // namespace
@@ -103,6 +114,10 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
             to_tenths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
+  // A ghost beside a missed object looks like a move.
+  const float ghostliness = before.limit_s(Lie::kPhantom, Family::kCar) /
+                            before.model.limits_s[raw(Lie::kPhantom)][raw(Family::kCar)];
+  for (float& limit_s : model.limits_s[raw(Lie::kMoved)]) limit_s = to_tenths(limit_s * ghostliness);
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
     const float leeway = rate == trust::kLongGhosts || rate == trust::kLongErrors ? kLongRunsLeeway : 1;
     if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * leeway;
@@ -126,21 +141,19 @@ void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>
                     trust::MakeModel& model) {
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
-      const double step = limit_step(fleet, lie, family);
       if (lie == raw(Lie::kHidden)) {
         // Asking for a better view delays no catch in the open, so it comes before asking for a longer run.
         float& clear_nats = model.clear_nats[family];
-        const float nats = clear_nats_within_budget(fleet, family, step, clear_nats);
+        const bool promised = is_promised(Lie::kHidden, static_cast<Family>(family));
+        const float nats = clear_nats_within_budget(fleet, static_cast<Family>(family), clear_nats);
         if (nats <= open_nats[family]) {
-          const float least = is_promised(Lie::kHidden, static_cast<Family>(family))
-                                  ? clear_nats - kMostNatsGained
-                                  : clear_nats;
-          clear_nats = std::max({nats, least, kLeastClearNats});
+          clear_nats = std::max({nats, clear_nats - (promised ? kMostNatsGained : 0), kLeastClearNats});
           continue;
         }
+        if (!promised) clear_nats = std::max(clear_nats, open_nats[family] - kMostNatsGained);
       }
       float& limit_s = model.limits_s[lie][family];
-      limit_s = std::clamp(to_tenths(limit_at(step, limit_s)), limit_s, kLongestLimitS);
+      limit_s = limit_within_budget(fleet, static_cast<Lie>(lie), static_cast<Family>(family), limit_s);
     }
   }
 }
