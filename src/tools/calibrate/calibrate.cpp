@@ -58,25 +58,6 @@ void bound_influence(std::vector<Sample>& samples, Family family, const sight::F
   }
 }
 
-// A vehicle that lists next to nothing is usually boxed in, which a recording may never show. Copies of its
-// views with such a list, blind as often as the built-in trees say, keep the make's trees from overruling
-// them unseen.
-void anchor_short_lists(std::vector<Sample>& samples, const sight::Forest& forest) {
-  constexpr std::size_t kEvery = 23;
-  constexpr std::size_t kLongestShortList = 5;
-  constexpr std::size_t kFarthestBeyondM = 11;
-  constexpr float kWeight = 4;
-  const std::size_t real = samples.size();
-  for (std::size_t index = 0; index < real; index += kEvery) {
-    sight::View view = samples[index].view;
-    view[sight::kListLength] = static_cast<float>(1 + index % kLongestShortList);
-    view[sight::kInsideListM] = -static_cast<float>(index % kFarthestBeyondM);
-    const float blind = 1 / (1 + std::exp(sight::odds_of_seeing_nats(forest, view)));
-    samples.push_back({.view = view, .blind = true, .weight = kWeight * blind});
-    samples.push_back({.view = view, .weight = kWeight * (1 - blind)});
-  }
-}
-
 MakeModel fit_views(MakeRecord& record, int threads) {
   MakeModel model = trust::built_in_model();
   model.name = record.name;
@@ -87,7 +68,6 @@ MakeModel fit_views(MakeRecord& record, int threads) {
   for (std::size_t family = 0; family < kFamilyCount; ++family)
     bound_influence(record.samples, static_cast<Family>(family), model.forest);
   thin_out(record.samples, kMostSamples);
-  anchor_short_lists(record.samples, model.forest);
   Boosting boosting = kBoosting;
   boosting.threads = threads;
   model.forest = boost(std::move(model.forest), record.samples, boosting);
