@@ -61,6 +61,8 @@ struct Dossier {
   std::vector<Pair> pairs;
   Bearings bearings;
   sight::Precedent precedent;
+  float forgotten_s =
+      0;            // Left of the time after a takeover in which any miss may be new. It needs no storing.
   WallTime judged;  // The last judged report's own time.
 
   Tallies tallies{};      // Its own errors, which teach a region about its make.

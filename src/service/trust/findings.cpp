@@ -82,6 +82,12 @@ float apartness(std::span<const Look> looks, const Look& look, const Figure& fig
 
 const Findings& Finder::find(const Examination& examination, const MakeModel& model, const Rates& rates,
                              bool sampling, Dossier& dossier) {
+  // A new leader doesn't know what the vehicle listed last. A miss with no pair is then taken to be a new
+  // one.
+  const bool forgotten = !examination.looks.empty() && examination.looks.front().before == Before::kUnknown;
+  if (forgotten && dossier.precedent.listed > 0 && examination.elapsed_s < kLongestRecallS)
+    dossier.forgotten_s = kForgottenS;
+  forgotten_ = dossier.forgotten_s > 0;
   survey_.run(examination, model, rates, sampling, dossier);
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
   findings_.against.clear();
@@ -98,11 +104,16 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       findings_.agreeing += look.listing == Listing::kExcused ? 1 : 0;
     } else if (claims(look)) {
       lone_.push_back(index);
+    } else if (look.listing == Listing::kNone && look.others.seen > 0) {
+      // It is no evidence yet, but how a run begins must not depend on who was looking.
+      if (vanished(look)) find_miss(looks, index, model);
     } else if (look.listing == Listing::kNone && look.before == Before::kListed && look.others.seen == 0 &&
                look.age_s < kLatestLookS) {
       find_phantom(examination, look);
     }
   }
+  if (findings_.agreeing > 0)
+    dossier.forgotten_s = std::max(dossier.forgotten_s - std::min(examination.elapsed_s, kReportS), 0.0F);
   find_moves(examination, rates);
   for (const std::uint16_t index : missed_) find_miss(looks, index, model);
   for (const std::uint16_t index : lone_) find_phantom(examination, looks[index]);
@@ -132,7 +143,8 @@ void Finder::find_moves(const Examination& examination, const Rates& rates) {
           on_it || (overlap(lone.claim, look.reference) && family_of(lone.claim) == family_of(look.reference))
               ? 1
               : ramp(look.miss_nats +
-                         std::max(lone.others.miss_nats - kSharedNats * lone.others.missed, 0.0F) -
+                         std::clamp(lone.others.miss_nats - kSharedNats * lone.others.missed, 0.0F,
+                                    kMoveNats * 0.6F) -
                          kSeconderNats * lone.others.seen,
                      0, kMoveNats);
       if (sureness < 0.5F && apart_m > 2 * kCrowdM) continue;
@@ -143,7 +155,7 @@ void Finder::find_moves(const Examination& examination, const Rates& rates) {
     find_alterations(examination, looks[*nearest], lone.claim, rates, nullptr);
     for (Finding& finding : std::span(findings_.against).subspan(first)) {
       finding.strength *= nearest_sureness;
-      finding.vanished = looks[*nearest].before != Before::kUnlisted;
+      finding.vanished = vanished(looks[*nearest]);
     }
     missed_.erase(nearest);
     return true;
@@ -156,6 +168,7 @@ void Finder::find_miss(std::span<const Look> looks, std::size_t index, const Mak
   if (miss.nats == 0) return;
   const Family family = *family_of(look.reference);
   // An object that others miss too is a hard one, whatever the views.
+  const bool witnessed = is_witnessed(look.others);
   const float firmness =
       ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F);
   const float strength = miss.nats / model.clear_nats[raw(family)] / (1 + kOnsetShare) * firmness *
@@ -167,7 +180,10 @@ void Finder::find_miss(std::span<const Look> looks, std::size_t index, const Mak
                                look.reference.position, look.reference.velocity, strength, 0,
                                by_size * ramp(strength * (1 + kOnsetShare), 1, 1.3F) *
                                    ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]),
-                               look.before != Before::kUnlisted, miss.shared ? kSharedPace : 1});
+                               vanished(look),
+                               !witnessed    ? 0
+                               : miss.shared ? kSharedPace
+                                             : 1});
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look) {

@@ -44,7 +44,10 @@ class Finder {
   void find_alterations(const Examination& examination, const Look& look, const Figure& claim,
                         const Rates& rates, Tallies* tallies);
 
+  bool vanished(const Look& look) const { return forgotten_ || look.before == Before::kListed; }
+
   Survey survey_;
+  bool forgotten_ = false;
   Findings findings_;
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.

@@ -39,6 +39,10 @@ struct Pair {
   FlagKind kind() const { return flag_kind_of(lie); }
   // The Beta's beta over its alpha. A run must be both strong and long to reach 1, which convicts.
   float guilt() const { return std::max(std::min(window.mean(), length_s / limit_s), returns); }
+  // The mean strength of the looks in its window.
+  float strength() const {
+    return window.mean() * std::max(kHorizon * limit_s / std::max(length_s, kReportS), 1.0F);
+  }
   bool second_tier() const { return serial != 0 || guilt() >= kPromotion; }
   // The mean of its Beta.
   float score() const { return 1 / (1 + guilt()); }

@@ -1,5 +1,7 @@
 #include "trust/pairs.h"
 
+#include "base/ramp.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -9,8 +11,9 @@ constexpr float kLongestReckoningS = 5;
 constexpr float kLongRunS[]{0.5F, 1.5F};
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
-// x^(3/4), exactly alike on every processor.
-float stretch_of(float ratio) { return std::sqrt(ratio * std::sqrt(ratio)); }
+Rate long_runs_of(Lie lie) {
+  return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
+}
 
 class Update {
  public:
@@ -30,10 +33,9 @@ class Update {
       if (!tracks_[index]) follow(pairs_[index]);
     }
     dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * findings.agreeing * scales_.step_s, 0.0F);
-    dossier_.tallies[kLongGhosts].add(long_s_[0], findings.agreeing > 0 ? scales_.step_s : 0,
-                                      kRateTraits[kLongGhosts].memory);
-    dossier_.tallies[kLongErrors].add(long_s_[1], findings.agreeing > 0 ? scales_.step_s : 0,
-                                      kRateTraits[kLongErrors].memory);
+    for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
+      dossier_.tallies[rate].add(long_s_[rate], findings.agreeing > 0 ? scales_.step_s : 0,
+                                 kRateTraits[rate].memory);
 
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
@@ -127,10 +129,14 @@ class Update {
       pair.onset = finding.vanished && (pair.lapsed_s == 0 || finding.steadiness >= 1)
                        ? kOnsetShare * finding.strength
                        : 0;
+    if (pair.family == Family::kLarge)
+      pair.onset = std::max(pair.onset,
+                            std::min(pair.onset + kOpenProofPerS * finding.steadiness * finding.pace * span_s,
+                                     kOnsetShare * finding.strength / 2));
     const float strength =
-        std::min(finding.strength + (pair.length_s < kHorizon * pair.limit_s || begins ? pair.onset : 0),
+        std::min(finding.strength + (pair.length_s < kOnsetLasts * pair.limit_s ? pair.onset : 0),
                  pair.lie == Lie::kHidden ? kStrongestMiss : kStrongestRefusal);
-    lengthen(pair, strength, std::max(span_s, 0.0F) * finding.pace);
+    lengthen(pair, strength, std::max(span_s * finding.pace, 1e-4F));
     pair.quiet_s = finding.ago_s;
     if (pair.serial != 0 && finding.strength + pair.onset >= 1) dossier_.lied_s += scales_.step_s;
   }
@@ -141,9 +147,9 @@ class Update {
     pair.length_s += span_s;
     pair.window.add(strength, span_s / (kHorizon * pair.limit_s));
     pair.sum = std::min(pair.sum + (strength - kDrift) * span_s, kHorizon * pair.limit_s);
-    if (pair.lie == Lie::kHidden || strength < 1) return;
-    long_s_[pair.lie == Lie::kPhantom ? 0 : 1] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) -
-                                                  std::clamp(before_s, kLongRunS[0], kLongRunS[1]);
+    if (strength < 1) return;
+    long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) -
+                                       std::clamp(before_s, kLongRunS[0], kLongRunS[1]);
   }
 
   // For a pair against which this report has nothing.
@@ -186,7 +192,8 @@ class Update {
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
   void end_run(Pair& pair) {
-    const float share = std::min(pair.window.mean(), pair.length_s / pair.limit_s);
+    const float share =
+        ramp(pair.strength(), kFoldedStrength[0], kFoldedStrength[1]) * pair.length_s / pair.limit_s;
     if (pair.serial == 0 && share > kFreeShare && scales_.method != Method::kBroadAlone) {
       dossier_.slow_sum += std::min(share - kFreeShare, kMostFolded);
       if (dossier_.slow_sum >= 1) {
@@ -206,16 +213,22 @@ class Update {
   float elapsed_s_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
-  std::array<float, 2> long_s_{};
+  Rates long_s_{};
   std::vector<Charge> charges_;
 };
 
 }  // namespace
 
 float Scales::limit_s(Lie lie, Family family) const {
-  const Rate rate = lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
-  return model.limits_s[raw(lie)][raw(family)] *
-         (lie == Lie::kHidden ? 1 : stretch_of(rates[rate] / model.least[rate]));
+  // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
+  const float dimness =
+      std::min(rates[kMissFar] / model.usual[kMissFar], rates[kMissFarSmall] / model.usual[kMissFarSmall]) /
+      kDimFrom;
+  const Rate rate = long_runs_of(lie);
+  const float stretch = std::max(std::min(dimness * dimness * dimness, kMostDimStretch), 1.0F) * rates[rate] /
+                        model.least[rate];
+  const float limit_s = model.limits_s[raw(lie)][raw(family)];
+  return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
 }
 
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,

@@ -9,15 +9,15 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // built_in_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kClearNats{6.5F, 6.5F, 6.5F, 5.2F};
+inline constexpr ByFamily<float> kClearNats{6.3F, 6.3F, 6.3F, 5.4F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {4.5F, 6, 3.4F, 2.2F},     // Hidden.
-    {2.6F, 3.4F, 3.4F, 2.8F},  // Phantom.
-    {4, 4, 2.3F, 2.6F},        // Moved.
-    {6, 6, 3.2F, 3.2F},        // Resized.
-    {3.2F, 3.2F, 2.8F, 2.8F},  // Reclassified.
-    {2.8F, 2.8F, 2.6F, 2.6F},  // Velocity.
-    {8, 8, 8, 8},              // Turned.
+    {4.5F, 6, 2.75F, 2.2F},     // Hidden.
+    {2.55F, 3.4F, 3.4F, 2.8F},  // Phantom.
+    {4, 4, 2.3F, 2.6F},         // Moved.
+    {6, 6, 2.9F, 2.9F},         // Resized.
+    {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
+    {8, 8, 8, 8},               // Turned.
 }};
 
 // Time.
@@ -26,7 +26,7 @@ inline constexpr float kLongestStepS =
 inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
-inline constexpr float kJudgedRangeM = 52;           // Nobody answers for what is farther off.
+inline constexpr float kJudgedRangeM = 50.2F;        // Nobody answers for what is farther off.
 inline constexpr float kRangeMarginM = 1;            // Nor for the very edge of a range or a field of view,
 inline constexpr float kFieldMarginDeg = 4;          // where an error of pose decides what is seen.
 inline constexpr float kMastM = 0.1F;                // Of the sensor above the roof.
@@ -42,6 +42,9 @@ inline constexpr float kRuleHolds[]{
 inline constexpr int kManyWitnesses =
     5;  // An object with fewer gets votes from every report. More casts more rays.
 inline constexpr float kVotedOnForS = 0.35F;  // After its last sighting.
+inline constexpr float kShownNats[]{
+    7, 12};  // For a vehicle that shows whole, and less for the share that is hidden.
+inline constexpr float kShownSay = 0.5F;  // Of that, beside the trees.
 inline constexpr float kShadowLingersS =
     0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
 
@@ -57,10 +60,16 @@ inline constexpr float kFarthestMoveM =
 inline constexpr float kHorizon = 1.27F;  // In limits. More lets weaker looks convict, later.
 inline constexpr float kOnsetShare =
     0.6F;  // Of its first look, which a run that begins with a vanishing adds to each.
+inline constexpr float kForgottenS =
+    0.25F;  // Of witnessed reports after a takeover, in which any new miss counts as one.
+inline constexpr float kLongestRecallS = 3;  // Not after a longer outage.
+inline constexpr float kOpenProofPerS =
+    0.3F;  // What a truck in a steady view earns towards that without a vanishing.
+inline constexpr float kOnsetLasts = 1.6F;        // In limits.
 inline constexpr float kLapseMemoryS = 15;        // Not so soon after another lapse of that object.
 inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
 inline constexpr float kWeakestMiss = 0.25F;      // A weaker look neither lengthens a run nor ends it.
-inline constexpr float kWeakestOpening = 0.65F;   // Less keeps more pairs that could never convict.
+inline constexpr float kWeakestOpening = 0.6F;    // Less keeps more pairs that could never convict.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
 inline constexpr float kOnceWitnessedS = 60;      // What two saw this lately needs a stronger refusal.
 inline constexpr ByFamily<float> kRefusalNats{5, 9, 12,
@@ -70,9 +79,9 @@ inline constexpr float kSharedNats =
 inline constexpr float kFarPhantomM[]{46, 58};  // Far sightings are misplaced for long, so their runs count
 inline constexpr float kFarPace = 0.15F;        // at this pace.
 inline constexpr float kMoveNats =
-    14;  // Of its own miss and the others' together, for a far move's full strength.
+    11;  // Of its own miss and the others' together, for a far move's full strength.
 inline constexpr float kSeconderNats = 4;           // More, for each that sees it too.
-inline constexpr float kMovedSigmas[]{5.5F, 8.5F};  // Where strength begins, and is full.
+inline constexpr float kMovedSigmas[]{5, 8};        // Where strength begins, and is full.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
 inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
@@ -98,9 +107,11 @@ inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFreeShare = 0.3F;         // Of a run, which the vehicle's slow sum doesn't take.
-inline constexpr float kMostFolded = 0.35F;       // So that no two honest runs add up to a flag.
-inline constexpr float kSlowDrain = 0.0012F;      // For each second of agreement about one object.
+inline constexpr float kFoldedStrength[]{1,
+                                         1.2F};  // From which a run counts towards the slow sum, and in full.
+inline constexpr float kFreeShare = 0.22F;       // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kMostFolded = 0.35F;      // So that no two honest runs add up to a flag.
+inline constexpr float kSlowDrain = 0.0012F;     // For each second of agreement about one object.
 
 // The broad Beta, in reports.
 inline constexpr float kBroadPrior =
@@ -143,6 +154,10 @@ inline constexpr float kTrimmedGroups = 2;     // And at least this many.
 inline constexpr float kPriorGroups =
     0.2F;  // The say of the model's own rate, so that a low rate takes many groups.
 
+inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
+inline constexpr float kMostDimStretch = 3;  // to this many times itself.
+inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
+
 struct RateTraits {
   float prior;   // Assumed until enough groups have been heard.
   float least;   // The built-in model takes no make to be better than this.
@@ -151,19 +166,20 @@ struct RateTraits {
 };
 
 inline constexpr std::array<RateTraits, kRateCount> kRateTraits{{
-    {0.02F, 0.005F, 10, 400},   // kMissOpen
-    {0.05F, 0.01F, 10, 400},    // kMissOpenSmall
-    {0.05F, 0.005F, 10, 400},   // kMissFar
-    {0.3F, 0.01F, 10, 400},     // kMissFarSmall
-    {0.3F, 0.005F, 4, 200},     // kMissOverLower
-    {0.6F, 0.005F, 4, 200},     // kMissBehindLower
-    {0.3F, 0.005F, 10, 200},    // kMissInPart
-    {0.3F, 0.005F, 4, 200},     // kMissBesideLong
-    {0.3F, 0.005F, 4, 200},     // kMissBehindPeople
-    {0.02F, 0.02F, 1, 120},     // kLongGhosts
-    {0.02F, 0.02F, 1, 120},     // kLongErrors
-    {0.11F, 0.09F, 10, 400},    // kPlaceVariance
-    {0.006F, 0.005F, 10, 400},  // kSizeVariance
+    {0.02F, 0.005F, 10, 400},    // kMissOpen
+    {0.05F, 0.01F, 10, 400},     // kMissOpenSmall
+    {0.022F, 0.005F, 10, 400},   // kMissFar
+    {0.25F, 0.01F, 10, 400},     // kMissFarSmall
+    {0.3F, 0.005F, 4, 200},      // kMissOverLower
+    {0.6F, 0.005F, 4, 200},      // kMissBehindLower
+    {0.3F, 0.005F, 10, 200},     // kMissInPart
+    {0.3F, 0.005F, 4, 200},      // kMissBesideLong
+    {0.3F, 0.005F, 4, 200},      // kMissBehindPeople
+    {0.007F, 0.007F, 1, 120},    // kLongGhosts
+    {0.0012F, 0.0012F, 1, 120},  // kLongErrors
+    {0.11F, 0.09F, 10, 400},     // kPlaceVariance
+    {0.006F, 0.005F, 10, 400},   // kSizeVariance
+    {0.01F, 0.01F, 1, 120},      // kLongLapses
 }};
 
 }  // namespace harborline::trust

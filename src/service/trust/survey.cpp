@@ -205,7 +205,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     if (!missed && !sampled) continue;
     const auto family = family_of(look.reference);
     sight::View view;
-    if (!family || !(sampled || matters(look, *family, dossier.pairs)) ||
+    if (!family || !(sampled || dossier.forgotten_s > 0 || matters(look, *family, dossier.pairs)) ||
         !view_of(examination, index, *family, view))
       continue;
     const auto [rate, pure] = kind_of(view, *family);
@@ -222,7 +222,11 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
     if (nats < kLeastVoteNats) continue;
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    misses_[index] = {nats, shared, view[sight::kExpectedWider] >= 0.95F ? rates[rate] : 1};
+    // Trees know only the views that they were shown, so the share that should show has a say of its own.
+    const float shown = std::min(view[sight::kExpected], view[sight::kExpectedCentre]);
+    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown);
+    misses_[index] = {std::max(is_small(*family) ? nats : std::lerp(nats, by_share, kShownSay), 0.01F),
+                      shared, view[sight::kExpectedWider] >= 0.95F ? rates[rate] : 1};
     look.miss_nats = shared ? nats / 2 : nats;
     look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;
