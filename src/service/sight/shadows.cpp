@@ -15,6 +15,7 @@ constexpr float kMostWidening = 20 * kBearingsPerDegree;
 constexpr float kMostRound = 70 * kBearingsPerDegree;
 // A box is tall if it has this share of the object's height.
 constexpr float kTallShare = 0.75F;
+constexpr float kVanM = 2;  // So is one over this height that stands above the sensor.
 constexpr float kTallerM = 0.8F;
 // The heights of the rows of rays, as shares of the object's.
 constexpr float kLowerRow = 0.33F;
@@ -131,7 +132,8 @@ void shade(const Block& block, std::size_t lane, const Target& target, float sen
   const float met_m = std::clamp(end_m * cross(right, left) / slant, block.near_m[lane],
                                  std::max(block.far_m[lane], block.near_m[lane]));
   const auto matter = static_cast<Matter>(block.matter[lane]);
-  const bool tall = block.height_m[lane] > kTallShare * target.height_m;
+  const bool tall =
+      block.height_m[lane] > std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
   const auto hide = [&](int rule, Rays rays, bool applies) {
     hidden[rule] |= rays & -static_cast<Rays>(applies);
   };

@@ -13,7 +13,7 @@ namespace harborline::trust {
 // out from the dossiers, and needs no storing.
 class Census {
  public:
-  // For a vehicle in good standing.
+  // A vehicle that is not in good standing has empty tallies.
   void note(const Identity& sender, const Tallies& tallies);
   void end_round();
 

@@ -64,6 +64,41 @@ float refusal_of(const Look& look) {
                     kStrongestRefusal);
 }
 
+// Whether a lone sighting is of an object that its report lacks.
+struct Kinship {
+  float rank = 0;      // Zero if it is not.
+  float sureness = 0;  // That it is not of another object, which only this vehicle sees.
+  bool jumped = false;
+};
+
+Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
+  const Figure& claim = lone.claim;
+  const Figure& reference = missed.reference;
+  const float apart_m = norm(error_of(claim, missed));
+  const bool alike = family_of(claim) == family_of(reference);
+  const float nearness = 1 / (1 + apart_m);
+  if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
+  if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
+    return {};
+  const bool in_step = !claim.has_velocity || !reference.has_velocity ||
+                       norm(claim.velocity - reference.velocity) < kWrongVelocityMps[0];
+  if (jumped && alike && in_step && !is_small(claim)) return {1 + nearness, 1, true};
+  if (alike && overlap(claim, reference)) return {1 + nearness, 1};
+  // Either vehicle's miss alone may be a matter of sight.
+  const float refusal_nats = std::max(
+      lone.others.miss_nats - kSharedNats * lone.others.missed - kSeconderNats * lone.others.seen, 0.0F);
+  const float sureness = std::min({missed.miss_nats / kMoveNats, refusal_nats / kMoveNats, 1.0F});
+  return sureness > 0.5F || apart_m <= 2 * kCrowdM ? Kinship{nearness, sureness} : Kinship{};
+}
+
+// Whether the object's sighting went astray in one step, in a run that is still going on.
+bool has_jumped(const Look& look, std::span<const Pair> pairs, float elapsed_s) {
+  return std::ranges::any_of(pairs, [&](const Pair& pair) {
+    return pair.lie == Lie::kMoved && pair.onset > 0 && pair.length_s > 0 &&
+           norm(pair.position + pair.velocity * elapsed_s - look.reference.position) < kPairGateM;
+  });
+}
+
 // Far and long objects are placed worse. It is 1 for a car at 30 m.
 float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.82F + length_m / 25); }
 
@@ -100,7 +135,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     const Look& look = looks[index];
     if (is_witnessed(look.others)) {
       if (look.listing == Listing::kNone) missed_.push_back(index);
-      if (claims(look)) find_alterations(examination, look, look.claim, rates, tallies);
+      if (claims(look)) find_alterations(examination, look, look.claim, rates, tallies, false);
       findings_.agreeing += look.listing == Listing::kExcused ? 1 : 0;
     } else if (claims(look)) {
       lone_.push_back(index);
@@ -114,50 +149,34 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   }
   if (findings_.agreeing > 0)
     dossier.forgotten_s = std::max(dossier.forgotten_s - std::min(examination.elapsed_s, kReportS), 0.0F);
-  find_moves(examination, rates);
+  find_moves(examination, rates, dossier.pairs);
   for (const std::uint16_t index : missed_) find_miss(looks, index, model);
   for (const std::uint16_t index : lone_) find_phantom(examination, looks[index]);
   return findings_;
 }
 
 // A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
-void Finder::find_moves(const Examination& examination, const Rates& rates) {
+void Finder::find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs) {
   const std::span<const Look> looks = examination.looks;
   std::erase_if(lone_, [&](std::uint16_t index) {
     const Look& lone = looks[index];
     if (lone.others.seen >= 2) return false;
-    auto nearest = missed_.end();
-    float nearest_m = is_small(lone.claim) ? 2 * kCrowdM : kFarthestMoveM;
-    float nearest_sureness = 0;
+    auto best = missed_.end();
+    Kinship best_kinship;
     for (auto missed = missed_.begin(); missed != missed_.end(); ++missed) {
       const Look& look = looks[*missed];
       if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
-      const float apart_m = norm(error_of(lone.claim, look));
-      const bool on_it = norm(lone.claim.position - look.reference.position) < kCrowdM;
-      if (apart_m >= nearest_m ||
-          (!on_it && family_of(lone.claim) != family_of(look.reference) && apart_m > 2 * kCrowdM) ||
-          (!on_it && !confusable(lone.claim, look.reference)))
-        continue;
-      // If there is room for both, the sighting may be of another object that only this vehicle sees.
-      const float sureness =
-          on_it || (overlap(lone.claim, look.reference) && family_of(lone.claim) == family_of(look.reference))
-              ? 1
-              : ramp(look.miss_nats +
-                         std::clamp(lone.others.miss_nats - kSharedNats * lone.others.missed, 0.0F,
-                                    kMoveNats * 0.6F) -
-                         kSeconderNats * lone.others.seen,
-                     0, kMoveNats);
-      if (sureness < 0.5F && apart_m > 2 * kCrowdM) continue;
-      std::tie(nearest, nearest_m, nearest_sureness) = std::tuple(missed, apart_m, sureness);
+      const bool jumped = (vanished(look) && (forgotten_ || lone.before != Before::kListed)) ||
+                          has_jumped(look, pairs, examination.elapsed_s);
+      const Kinship kinship = kinship_of(lone, look, jumped);
+      if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
     }
-    if (nearest == missed_.end()) return false;
+    if (best == missed_.end()) return false;
     const std::size_t first = findings_.against.size();
-    find_alterations(examination, looks[*nearest], lone.claim, rates, nullptr);
-    for (Finding& finding : std::span(findings_.against).subspan(first)) {
-      finding.strength *= nearest_sureness;
-      finding.vanished = vanished(looks[*nearest]);
-    }
-    missed_.erase(nearest);
+    find_alterations(examination, looks[*best], lone.claim, rates, nullptr, best_kinship.jumped);
+    for (Finding& finding : std::span(findings_.against).subspan(first))
+      finding.strength *= best_kinship.sureness;
+    missed_.erase(best);
     return true;
   });
 }
@@ -165,8 +184,10 @@ void Finder::find_moves(const Examination& examination, const Rates& rates) {
 void Finder::find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model) {
   const Look& look = looks[index];
   const Miss& miss = survey_.miss(index);
-  if (miss.nats == 0) return;
-  const Family family = *family_of(look.reference);
+  const Family family = family_of(look.reference).value_or(Family::kPedestrian);
+  // A truck that is lost in a poor view is noted too, as losing it again is then no surprise.
+  const bool large_lapse = family == Family::kLarge && look.before == Before::kListed;
+  if (miss.nats == 0 && !large_lapse) return;
   // An object that others miss too is a hard one, whatever the views.
   const bool witnessed = is_witnessed(look.others);
   const float firmness =
@@ -174,16 +195,16 @@ void Finder::find_miss(std::span<const Look> looks, std::size_t index, const Mak
   const float strength = miss.nats / model.clear_nats[raw(family)] / (1 + kOnsetShare) * firmness *
                          apartness(looks, look, look.reference,
                                    [](const Look& other) { return other.listing != Listing::kNone; });
-  if (strength < kWeakestMiss) return;
+  if (strength < kWeakestMiss && !large_lapse) return;
   const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
   findings_.against.push_back({Lie::kHidden, look.reference.kind, family, look.object,
                                look.reference.position, look.reference.velocity, strength, 0,
-                               by_size * ramp(strength * (1 + kOnsetShare), 1, 1.3F) *
+                               by_size * ramp(strength * (1 + kOnsetShare), 1, 1.2F) *
                                    ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]),
                                vanished(look),
-                               !witnessed    ? 0
-                               : miss.shared ? kSharedPace
-                                             : 1});
+                               !witnessed || strength < kWeakestMiss ? 0
+                               : miss.shared                         ? kSharedPace
+                                                                     : 1});
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look) {
@@ -209,7 +230,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
 }
 
 void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,
-                              const Rates& rates, Tallies* tallies) {
+                              const Rates& rates, Tallies* tallies, bool jumped) {
   const Figure& reference = look.reference;
   const float range_m = norm(reference.position - examination.position);
   const auto family = family_of(reference);
@@ -223,8 +244,8 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
       strength *= apartness(examination.looks, look, reference,
                             [](const Look& other) { return other.others.seen > 0; });
     if (strength > kDrift)
-      findings_.against.push_back(
-          {lie, reference.kind, *family, look.object, reference.position, reference.velocity, strength});
+      findings_.against.push_back({lie, reference.kind, *family, look.object, reference.position,
+                                   reference.velocity, strength, 0, 0, jumped && lie == Lie::kMoved});
   };
   const auto tally = [&](Rate rate, float variance) {
     constexpr float kMostVariances = 16;

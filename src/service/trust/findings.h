@@ -38,11 +38,11 @@ class Finder {
   const Survey& survey() const { return survey_; }
 
  private:
-  void find_moves(const Examination& examination, const Rates& rates);
+  void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model);
   void find_phantom(const Examination& examination, const Look& look);
   void find_alterations(const Examination& examination, const Look& look, const Figure& claim,
-                        const Rates& rates, Tallies* tallies);
+                        const Rates& rates, Tallies* tallies, bool jumped);
 
   bool vanished(const Look& look) const { return forgotten_ || look.before == Before::kListed; }
 

@@ -62,7 +62,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     const bool sampled = dossier.unsampled_s >= kSampleEveryS - 0.01F;
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
-    if (sampled && !dossier.stamp().down_weighted()) census_.note(sender, dossier.tallies);
+    if (sampled) census_.note(sender, dossier.stamp().down_weighted() ? Tallies{} : dossier.tallies);
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 

@@ -9,6 +9,7 @@ namespace {
 constexpr float kLongestReckoningS = 5;
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
+constexpr float kOpenedS = 1e-4F;  // The length of a run that has begun, with nothing yet to count.
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 Rate long_runs_of(Lie lie) {
@@ -90,7 +91,8 @@ class Update {
     }
     // A sighting that was charged in its own report is not charged again.
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
-    if (finding.lie == Lie::kHidden &&
+    const bool large_lapse = finding.vanished && finding.family == Family::kLarge;
+    if (finding.lie == Lie::kHidden && !large_lapse &&
         finding.strength * (finding.vanished ? 1 + kOnsetShare : 1) < kWeakestOpening)
       return -1;
     if (pairs_.size() < kMaxPairs) {
@@ -123,33 +125,29 @@ class Update {
     pair.position = finding.position + finding.velocity * finding.ago_s;
     pair.velocity = finding.velocity;
     pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
+    span_s = std::max(span_s * finding.pace, kOpenedS);
     // A vehicle that has just seen an object has shown that the view works, unless it keeps losing that
     // object.
-    if (begins)
-      pair.onset = finding.vanished && (pair.lapsed_s == 0 || finding.steadiness >= 1)
-                       ? kOnsetShare * finding.strength
-                       : 0;
-    if (pair.family == Family::kLarge)
-      pair.onset = std::max(pair.onset,
-                            std::min(pair.onset + kOpenProofPerS * finding.steadiness * finding.pace * span_s,
-                                     kOnsetShare * finding.strength / 2));
-    const float strength =
-        std::min(finding.strength + (pair.length_s < kOnsetLasts * pair.limit_s ? pair.onset : 0),
-                 pair.lie == Lie::kHidden ? kStrongestMiss : kStrongestRefusal);
-    lengthen(pair, strength, std::max(span_s * finding.pace, 1e-4F));
+    const bool surprising = finding.vanished && (pair.lapsed_s == 0 || finding.steadiness > 0.5F);
+    if (begins) pair.onset = surprising ? kOnsetShare * finding.strength : 0;
+    // That proof grows old. A truck that stands in plain view renews it.
+    if (pair.lie == Lie::kHidden && pair.length_s > kHorizon * pair.limit_s)
+      pair.onset *= std::max(1 - kOnsetFadePerS * span_s, 0.0F);
+    if (pair.family == Family::kLarge && pair.onset < kOpenProofShare * finding.strength)
+      pair.onset += kOpenProofPerS * finding.steadiness * span_s;
+    lengthen(pair,
+             std::min(finding.strength + pair.onset,
+                      pair.lie == Lie::kPhantom ? kStrongestRefusal : kStrongestMiss),
+             span_s);
     pair.quiet_s = finding.ago_s;
     if (pair.serial != 0 && finding.strength + pair.onset >= 1) dossier_.lied_s += scales_.step_s;
   }
 
   void lengthen(Pair& pair, float strength, float span_s) {
-    const float before_s = pair.length_s;
     pair.limit_s = scales_.limit_s(pair.lie, pair.family);
     pair.length_s += span_s;
     pair.window.add(strength, span_s / (kHorizon * pair.limit_s));
     pair.sum = std::min(pair.sum + (strength - kDrift) * span_s, kHorizon * pair.limit_s);
-    if (strength < 1) return;
-    long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) -
-                                       std::clamp(before_s, kLongRunS[0], kLongRunS[1]);
   }
 
   // For a pair against which this report has nothing.
@@ -166,7 +164,9 @@ class Update {
     pair.position =
         nearest != nullptr ? nearest->reference.position : pair.position + pair.velocity * elapsed_s_;
     if (nearest != nullptr) pair.velocity = nearest->reference.velocity;
-    const bool listed = nearest != nullptr && nearest->listing != Listing::kNone;
+    // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
+    const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
+                        (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += step_s;
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
       // It is still claimed, and nobody can look.
@@ -201,7 +201,13 @@ class Update {
         dossier_.slow_sum = 0;
       }
     }
-    if (pair.lie == Lie::kHidden && pair.length_s >= kLongRunS[0]) pair.lapsed_s = kLapseMemoryS;
+    if (pair.lie == Lie::kHidden && pair.length_s > 0 &&
+        pair.length_s + pair.quiet_s - scales_.step_s >= kLongRunS[0])
+      pair.lapsed_s = kLapseMemoryS;
+    // A run as long as a lie teaches nothing, or liars would excuse each other.
+    if (pair.strength() >= 1 && pair.length_s < built_in_model().limits_s[raw(pair.lie)][raw(pair.family)] &&
+        pair.serial == 0)
+      long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) - kLongRunS[0];
     pair.window = {};
     pair.sum = pair.length_s = 0;
   }

@@ -9,11 +9,11 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // built_in_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kClearNats{6.3F, 6.3F, 6.3F, 5.4F};
+inline constexpr ByFamily<float> kClearNats{6.3F, 6.3F, 6.5F, 5.3F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {4.5F, 6, 2.75F, 2.2F},     // Hidden.
     {2.55F, 3.4F, 3.4F, 2.8F},  // Phantom.
-    {4, 4, 2.3F, 2.6F},         // Moved.
+    {4, 4, 2.2F, 2.6F},         // Moved.
     {6, 6, 2.9F, 2.9F},         // Resized.
     {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
     {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
@@ -38,12 +38,14 @@ inline constexpr float kSmallFarM = 25;              // The same for pedestrians
 inline constexpr float kSharedShadowCosine = 0.97F;  // Two misses on bearings this near may have one cause,
 inline constexpr float kSharedPace = 0.35F;          // so their runs count at this pace.
 inline constexpr float kRuleHolds[]{
-    0.03F, 0.4F};  // The excess of misses from which a rule of occlusion counts, and in full.
+    0.015F, 0.3F};  // The excess of misses from which a rule of occlusion counts, and in full.
 inline constexpr int kManyWitnesses =
     5;  // An object with fewer gets votes from every report. More casts more rays.
 inline constexpr float kVotedOnForS = 0.35F;  // After its last sighting.
 inline constexpr float kShownNats[]{
     7, 12};  // For a vehicle that shows whole, and less for the share that is hidden.
+inline constexpr float kLowerDoubtNats =
+    3;  // And less for what shows past lower vehicles, times the fourth root of such views' failures.
 inline constexpr float kShownSay = 0.5F;  // Of that, beside the trees.
 inline constexpr float kShadowLingersS =
     0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
@@ -65,11 +67,12 @@ inline constexpr float kForgottenS =
 inline constexpr float kLongestRecallS = 3;  // Not after a longer outage.
 inline constexpr float kOpenProofPerS =
     0.3F;  // What a truck in a steady view earns towards that without a vanishing.
-inline constexpr float kOnsetLasts = 1.6F;        // In limits.
-inline constexpr float kLapseMemoryS = 15;        // Not so soon after another lapse of that object.
-inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
-inline constexpr float kWeakestMiss = 0.25F;      // A weaker look neither lengthens a run nor ends it.
-inline constexpr float kWeakestOpening = 0.6F;    // Less keeps more pairs that could never convict.
+inline constexpr float kOnsetFadePerS = 0.3F;    // Once the run has lasted its horizon.
+inline constexpr float kOpenProofShare = 0.42F;  // The most that a steady view earns, as a share of its look.
+inline constexpr float kLapseMemoryS = 15;       // Not so soon after another lapse of that object.
+inline constexpr float kStrongestMiss = 1.5F;    // More lets a moment's good view make up for a poor one.
+inline constexpr float kWeakestMiss = 0.25F;     // A weaker look neither lengthens a run nor ends it.
+inline constexpr float kWeakestOpening = 0.6F;   // Less keeps more pairs that could never convict.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
 inline constexpr float kOnceWitnessedS = 60;      // What two saw this lately needs a stronger refusal.
 inline constexpr ByFamily<float> kRefusalNats{5, 9, 12,
@@ -78,10 +81,9 @@ inline constexpr float kSharedNats =
     1.5F;  // Taken off each miss, since one cause may blind all the witnesses.
 inline constexpr float kFarPhantomM[]{46, 58};  // Far sightings are misplaced for long, so their runs count
 inline constexpr float kFarPace = 0.15F;        // at this pace.
-inline constexpr float kMoveNats =
-    11;  // Of its own miss and the others' together, for a far move's full strength.
+inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', for a far move's full strength.
 inline constexpr float kSeconderNats = 4;           // More, for each that sees it too.
-inline constexpr float kMovedSigmas[]{5, 8};        // Where strength begins, and is full.
+inline constexpr float kMovedSigmas[]{5.5F, 8.5F};  // Where strength begins, and is full.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
 inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
@@ -148,11 +150,12 @@ inline constexpr float kHeldHistory = 1.4F;  // A flag that follows this many is
 
 // Live learning.
 inline constexpr float kSampleEveryS = 0.5F;   // Less learns sooner, and casts more rays.
+inline constexpr float kFlickerS = 0.6F;       // A shorter miss says nothing of what hides what.
 inline constexpr float kTrimmedShare = 0.06F;  // Of the groups at each end, which teach nothing.
 inline constexpr float kTrimmedGroups = 2;     // And at least this many.
 
 inline constexpr float kPriorGroups =
-    0.2F;  // The say of the model's own rate, so that a low rate takes many groups.
+    0.1F;  // The say of the model's own rate, so that a low rate takes many groups.
 
 inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
@@ -170,11 +173,11 @@ inline constexpr std::array<RateTraits, kRateCount> kRateTraits{{
     {0.05F, 0.01F, 10, 400},     // kMissOpenSmall
     {0.022F, 0.005F, 10, 400},   // kMissFar
     {0.25F, 0.01F, 10, 400},     // kMissFarSmall
-    {0.3F, 0.005F, 4, 200},      // kMissOverLower
-    {0.6F, 0.005F, 4, 200},      // kMissBehindLower
-    {0.3F, 0.005F, 10, 200},     // kMissInPart
-    {0.3F, 0.005F, 4, 200},      // kMissBesideLong
-    {0.3F, 0.005F, 4, 200},      // kMissBehindPeople
+    {0.3F, 0.001F, 4, 200},      // kMissOverLower
+    {0.6F, 0.001F, 4, 200},      // kMissBehindLower
+    {0.3F, 0.001F, 10, 200},     // kMissInPart
+    {0.08F, 0.001F, 4, 200},     // kMissBesideLong
+    {0.3F, 0.001F, 4, 200},      // kMissBehindPeople
     {0.007F, 0.007F, 1, 120},    // kLongGhosts
     {0.0012F, 0.0012F, 1, 120},  // kLongErrors
     {0.11F, 0.09F, 10, 400},     // kPlaceVariance

@@ -11,9 +11,10 @@ namespace harborline::trust {
 enum Rate : std::uint8_t {
   // The share of looks that miss an object which two others see, by the kind of view.
   kMissOpen,
-  kMissOpenSmall,     // A pedestrian or a rider.
-  kMissFar,           // In the open, but far off.
-  kMissFarSmall,      //
+  kMissOpenSmall,  // A pedestrian or a rider.
+  kMissFar,        // In the open, but far off.
+  kMissFarSmall,   //
+  // In the rest, a miss counts only once it has lasted.
   kMissOverLower,     // It shows over a lower vehicle.
   kMissBehindLower,   // A lower vehicle is close enough to block the line of sight.
   kMissInPart,        // About half of it shows.

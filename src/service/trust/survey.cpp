@@ -87,6 +87,13 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
   return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.75F};
 }
 
+bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
+  return look.before != Before::kUnlisted || std::ranges::any_of(pairs, [&](const Pair& pair) {
+           return pair.lie == Lie::kHidden && pair.onset > 0 && pair.length_s < kFlickerS &&
+                  norm_squared(pair.position - look.reference.position) < square(2 * kPairGateM);
+         });
+}
+
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
 bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
   if (look.others.seen == 0) return look.age_s < kVotedOnForS;
@@ -191,7 +198,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   cast_shadows(examination, dossier);
   // Each rule holds as far as views that test it are missed more often than open ones.
   const auto holds = [&](Rate rate) {
-    return ramp(rates[rate] - rates[kMissOpen], kRuleHolds[0], kRuleHolds[1]);
+    return ramp(rates[rate] - rates[kMissOpen] / 2, kRuleHolds[0], kRuleHolds[1]);
   };
   optics_ = {holds(kMissOverLower) * holds(kMissBehindLower), holds(kMissBehindLower),
              holds(kMissBesideLong) > 0.3F, holds(kMissBehindPeople) > 0.1F};
@@ -216,7 +223,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     view[sight::kMissedBehindLower] = rates[kMissBehindLower];
     view[sight::kMissedBesideLong] = rates[kMissBesideLong];
     view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
-    if (sampled && pure) dossier.tallies[rate].add(missed ? 1 : 0, 1, kRateTraits[rate].memory);
+    const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, dossier.pairs));
+    if (sampled && pure) dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
@@ -224,9 +232,14 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
     // Trees know only the views that they were shown, so the share that should show has a say of its own.
     const float shown = std::min(view[sight::kExpected], view[sight::kExpectedCentre]);
-    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown);
+    const float doubt =
+        kLowerDoubtNats * std::sqrt(std::sqrt(rates[kMissBehindLower])) * (1 - view[sight::kFlatWide]);
+    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt;
     misses_[index] = {std::max(is_small(*family) ? nats : std::lerp(nats, by_share, kShownSay), 0.01F),
-                      shared, view[sight::kExpectedWider] >= 0.95F ? rates[rate] : 1};
+                      shared,
+                      view[sight::kExpectedWider] < 0.95F ? 1
+                      : rate < kMissOverLower             ? rates[rate]
+                                                          : rates[kMissOpen] + 4 * rates[rate]};
     look.miss_nats = shared ? nats / 2 : nats;
     look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;
