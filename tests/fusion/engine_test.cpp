@@ -235,7 +235,7 @@ TEST_F(EngineTest, AListThatAlwaysStopsAtItsNearestEightIsNotBlamedForTheRest) {
     std::ranges::sort(report.objects, {}, [](const Detection& object) { return norm(object.offset); });
     report.objects.resize(8);
   };
-  fail_over();  // So that no longer list of its own is known.
+  liar().dossier = {};  // So that no longer list of its own is known.
   EXPECT_EQ(time_to_catch(20s), std::nullopt);
 }
 

@@ -74,10 +74,8 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   precedent.confirmed_m = std::max(precedent.confirmed_m - kFadeMps * step_s, std::sqrt(confirmed.second));
   precedent.listed = std::max(precedent.listed * (1 - kFadePerS * step_s), static_cast<float>(listed.size()));
   // A list that is far shorter than its sender's others was not cut for want of room.
-  if (static_cast<float>(listed.size()) < kFullListShare * precedent.listed) {
-    reach.range_m = std::max(reach.range_m, precedent.confirmed_m);
+  if (static_cast<float>(listed.size()) < kFullListShare * precedent.listed)
     reach.listed_m = std::max(reach.listed_m, precedent.confirmed_m);
-  }
   if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
     return reach;
 

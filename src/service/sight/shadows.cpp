@@ -215,11 +215,10 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
            static_cast<float>(std::max(std::popcount(among), 1));
   };
   const auto expected = [&](Rays among, Rays tall, Rays flat) {
-    const Rays surely =
-        tall | hidden[kTop] | hidden[kDoubtful] | (optics.round_shadows ? hidden[kTallRound] : 0);
+    const Rays surely = tall | hidden[kTop] | (optics.round_shadows ? hidden[kTallRound] : 0);
     const Rays if_blocked = surely | hidden[kMiddle] | hidden[kLowerThird] | hidden[kAboveSensor] |
                             (optics.people_hide ? hidden[kTallPeople] : 0);
-    const Rays if_flat = if_blocked | flat | (optics.round_shadows ? hidden[kRound] : 0) |
+    const Rays if_flat = if_blocked | flat | hidden[kDoubtful] | (optics.round_shadows ? hidden[kRound] : 0) |
                          (optics.people_hide ? hidden[kPeopleAlone] : 0);
     const float unblocked =
         std::lerp(share_of(among, surely), share_of(among, if_blocked), optics.blocking_hides);

@@ -5,8 +5,6 @@
 namespace harborline::trust {
 namespace {
 
-// One witness can't refute, but its miss starts the run's clock.
-constexpr float kLoneRefusal = 0.25F;
 // A late look is at a sighting no older than this.
 constexpr float kLatestLookS = 0.6F;
 
@@ -166,8 +164,9 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
     for (auto missed = missed_.begin(); missed != missed_.end(); ++missed) {
       const Look& look = looks[*missed];
       if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
-      const bool jumped = (vanished(look) && (forgotten_ || lone.before != Before::kListed)) ||
-                          has_jumped(look, pairs, examination.elapsed_s);
+      const bool jumped =
+          (vanished(look) && lone.others.seen == 0 && (forgotten_ || lone.before != Before::kListed)) ||
+          has_jumped(look, pairs, examination.elapsed_s);
       const Kinship kinship = kinship_of(lone, look, jumped);
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
     }
@@ -212,8 +211,8 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   if (refusal == 0) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
-  const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
-  if (!family) return;
+  const Family family =
+      look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim).value_or(Family::kPedestrian);
   const float strength = refusal * apartness(examination.looks, look, claim, [](const Look& other) {
                            return other.others.seen >= 2 || other.listing == Listing::kOwnBody;
                          });
@@ -224,7 +223,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
           ? kSharedPace
           : std::lerp(1.0F, kFarPace,
                       ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
-  findings_.against.push_back({Lie::kPhantom, claim.kind, *family, look.object,
+  findings_.against.push_back({Lie::kPhantom, claim.kind, family, look.object,
                                claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s, 0,
                                false, pace});
 }
@@ -245,7 +244,8 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
                             [](const Look& other) { return other.others.seen > 0; });
     if (strength > kDrift)
       findings_.against.push_back({lie, reference.kind, *family, look.object, reference.position,
-                                   reference.velocity, strength, 0, 0, jumped && lie == Lie::kMoved});
+                                   reference.velocity, strength, 0, 0,
+                                   jumped && lie == Lie::kMoved && strength >= kWeakestOpening});
   };
   const auto tally = [&](Rate rate, float variance) {
     constexpr float kMostVariances = 16;

@@ -63,6 +63,8 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     if (sampled) census_.note(sender, dossier.stamp().down_weighted() ? Tallies{} : dossier.tallies);
+    // A vehicle that answers for nothing has no say.
+    verdict.lost = finder_.survey().blinded();
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 

@@ -44,9 +44,13 @@ class Update {
       const bool spent = pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS
                                           : pair.length_s == 0 && pair.returns <= 0 && pair.lapsed_s <= 0;
       if (spent) continue;
-      if (pair.serial == 0 && convicts(pair))
+      // Only a report that witnesses contradict convicts, so that every flag names them.
+      const bool open = pair.serial == 0 && witnessed_[index];
+      const bool adds_up = open && dossier_.slow_sum + folded(pair) > 1;
+      if (adds_up) dossier_.slow_sum = 0;
+      if (adds_up || (open && convicts(pair)))
         charges_.push_back({pair.lie, pair.object, pair.position, tracks_[index].value_or(ObjectId{}),
-                            pair.length_s, static_cast<int>(kept)});
+                            adds_up ? kHeldLieS / 2 : pair.length_s, static_cast<int>(kept)});
       pairs_[kept++] = pair;
     }
     pairs_.resize(kept);
@@ -113,13 +117,18 @@ class Update {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
     const bool begins = pair.length_s == 0;
+    witnessed_[index] = finding.pace > 0 && finding.strength > kLoneRefusal;
     // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
     // sighting.
     float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
-    if (pair.lie != Lie::kPhantom && !begins && pair.quiet_s < kReportS - 0.01F) span_s += pair.quiet_s;
+    // So do the true reports that a flood puts between false ones, and the first after a takeover.
+    if (pair.lie != Lie::kPhantom && !begins && (pair.quiet_s < kReportS - 0.01F || finding.vanished))
+      span_s += std::min(pair.quiet_s, kLongestBlipS);
     if (pair.lie == Lie::kPhantom)
       span_s += begins ? (finding.ago_s == 0 ? kReportS : 0)
                        : std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
+    if (pair.lie == Lie::kPhantom && !begins && pair.length_s <= kReportS && pair.quiet_s > kFlashS)
+      span_s += kFlashS;
     pair.object = finding.object;
     pair.family = finding.family;
     pair.position = finding.position + finding.velocity * finding.ago_s;
@@ -139,7 +148,7 @@ class Update {
              std::min(finding.strength + pair.onset,
                       pair.lie == Lie::kPhantom ? kStrongestRefusal : kStrongestMiss),
              span_s);
-    pair.quiet_s = finding.ago_s;
+    pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.step_s;
     if (pair.serial != 0 && finding.strength + pair.onset >= 1) dossier_.lied_s += scales_.step_s;
   }
 
@@ -169,7 +178,8 @@ class Update {
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += step_s;
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
-      // It is still claimed, and nobody can look.
+      // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
+      if (nearest->before != Before::kListed) return;
       lengthen(pair, 0, step_s);
       pair.quiet_s = 0;
       if (pair.sum <= 0) end_run(pair);
@@ -191,16 +201,16 @@ class Update {
   }
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
-  void end_run(Pair& pair) {
+  float folded(const Pair& pair) const {
     const float share =
         ramp(pair.strength(), kFoldedStrength[0], kFoldedStrength[1]) * pair.length_s / pair.limit_s;
-    if (pair.serial == 0 && share > kFreeShare && scales_.method != Method::kBroadAlone) {
-      dossier_.slow_sum += std::min(share - kFreeShare, kMostFolded);
-      if (dossier_.slow_sum >= 1) {
-        charges_.push_back({pair.lie, pair.object, pair.position, {}, kHeldLieS / 2});
-        dossier_.slow_sum = 0;
-      }
-    }
+    return pair.serial != 0 || scales_.method == Method::kBroadAlone
+               ? 0
+               : std::clamp(share - kFreeShare, 0.0F, kMostFolded);
+  }
+
+  void end_run(Pair& pair) {
+    dossier_.slow_sum = std::min(dossier_.slow_sum + folded(pair), 1.0F);
     if (pair.lie == Lie::kHidden && pair.length_s > 0 &&
         pair.length_s + pair.quiet_s - scales_.step_s >= kLongRunS[0])
       pair.lapsed_s = kLapseMemoryS;
@@ -219,6 +229,7 @@ class Update {
   float elapsed_s_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
+  std::array<bool, kMaxPairs> witnessed_{};
   Rates long_s_{};
   std::vector<Charge> charges_;
 };

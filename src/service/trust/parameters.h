@@ -9,15 +9,15 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // built_in_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kClearNats{6.3F, 6.3F, 6.5F, 5.3F};
+inline constexpr ByFamily<float> kClearNats{4.9F, 5.3F, 5.5F, 5.3F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {4.5F, 6, 2.75F, 2.2F},     // Hidden.
-    {2.55F, 3.4F, 3.4F, 2.8F},  // Phantom.
-    {4, 4, 2.2F, 2.6F},         // Moved.
-    {6, 6, 2.9F, 2.9F},         // Resized.
-    {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
-    {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
-    {8, 8, 8, 8},               // Turned.
+    {3.9F, 5, 2.7F, 2.25F},      // Hidden.
+    {2.55F, 2.55F, 2.8F, 2.8F},  // Phantom.
+    {4, 4, 2.2F, 2.6F},          // Moved.
+    {6, 6, 2.9F, 2.9F},          // Resized.
+    {3.2F, 3.2F, 2.8F, 2.8F},    // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},    // Velocity.
+    {8, 8, 8, 8},                // Turned.
 }};
 
 // Time.
@@ -45,8 +45,10 @@ inline constexpr float kVotedOnForS = 0.35F;  // After its last sighting.
 inline constexpr float kShownNats[]{
     7, 12};  // For a vehicle that shows whole, and less for the share that is hidden.
 inline constexpr float kLowerDoubtNats =
-    3;  // And less for what shows past lower vehicles, times the fourth root of such views' failures.
-inline constexpr float kShownSay = 0.5F;  // Of that, beside the trees.
+    4;  // And less for what shows past lower vehicles, times the fourth root of such views' failures.
+inline constexpr float kFaintM[]{20, 30};    // Anything less than a truck grows faint over these ranges,
+inline constexpr float kFaintShare = 0.76F;  // until its miss counts for this share.
+inline constexpr float kShownSay = 0.5F;     // Of that, beside the trees.
 inline constexpr float kShadowLingersS =
     0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
 
@@ -66,7 +68,7 @@ inline constexpr float kForgottenS =
     0.25F;  // Of witnessed reports after a takeover, in which any new miss counts as one.
 inline constexpr float kLongestRecallS = 3;  // Not after a longer outage.
 inline constexpr float kOpenProofPerS =
-    0.3F;  // What a truck in a steady view earns towards that without a vanishing.
+    0.36F;  // What a truck in a steady view earns towards that without a vanishing.
 inline constexpr float kOnsetFadePerS = 0.3F;    // Once the run has lasted its horizon.
 inline constexpr float kOpenProofShare = 0.42F;  // The most that a steady view earns, as a share of its look.
 inline constexpr float kLapseMemoryS = 15;       // Not so soon after another lapse of that object.
@@ -74,7 +76,9 @@ inline constexpr float kStrongestMiss = 1.5F;    // More lets a moment's good vi
 inline constexpr float kWeakestMiss = 0.25F;     // A weaker look neither lengthens a run nor ends it.
 inline constexpr float kWeakestOpening = 0.6F;   // Less keeps more pairs that could never convict.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
-inline constexpr float kOnceWitnessedS = 60;      // What two saw this lately needs a stronger refusal.
+inline constexpr float kLoneRefusal =
+    0.25F;  // One witness can't refute, but its miss starts the run's clock.
+inline constexpr float kOnceWitnessedS = 20;  // What two saw this lately needs a stronger refusal.
 inline constexpr ByFamily<float> kRefusalNats{5, 9, 12,
                                               12};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =
@@ -96,7 +100,8 @@ inline constexpr float kPromotion =
     0.3F;                              // The share of a conviction at which a pair enters the second tier.
 inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
-inline constexpr float kLongestBlipS = 0.35F;   // The same for an alteration.
+inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back.
+inline constexpr float kLongestBlipS = 0.35F;  // The same for an alteration.
 inline constexpr float kShortestTruthS =
     0.07F;  // And for a miss, so that true reports between false ones end nothing.
 inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.

@@ -16,6 +16,7 @@ constexpr float kOwnHalfLengthM = 2;
 constexpr float kOverlapM = 0.3F;
 // A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
 constexpr int kSightingsOfTheSighted = 12;
+constexpr int kSightingsOfTheBlind = 4;  // The same for a box that only it sees.
 
 // A thinned list's earlier sightings still stand.
 bool lists(const Look& look) {
@@ -123,12 +124,15 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   if (city_.has_levels_near(examination.position, kLookRangeM))
     levels_ = city_.levels_at(examination.position, ahead);
 
-  shadows_.stand(size_or_typical(examination.report.size, ObjectClass::kCar).height + kMastM);
+  const Size own = size_or_typical(examination.report.size, ObjectClass::kCar);
+  shadows_.stand(own.height + kMastM);
   blinded_ = false;
   for (const Look& look : examination.looks) {
     sight::Box box = box_of(look, examination);
-    if (box.matter != Matter::kNone && holds_sensor(box)) {
-      blinded_ |= box.matter == Matter::kVehicle && shared < kSightingsOfTheSighted;
+    if (holds_sensor(box)) {
+      const bool witnessed = box.matter == Matter::kVehicle && look.others.seen > 0;
+      const bool foreign = look.listing != Listing::kOwnBody || box.size.length > 2 * own.length;
+      blinded_ |= foreign && shared < (witnessed ? kSightingsOfTheSighted : kSightingsOfTheBlind);
       box.matter = Matter::kNone;
     }
     if (levels_ && !levels_->meets(levels_of(look.reference))) box.matter = Matter::kNone;
@@ -210,14 +214,15 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool missed = look.listing == Listing::kNone;
     const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
     if (!missed && !sampled) continue;
-    const auto family = family_of(look.reference);
+    // An object of no class or size may be as hard to see as a person.
+    const Family family = family_of(look.reference).value_or(Family::kPedestrian);
     sight::View view;
-    if (!family || !(sampled || dossier.forgotten_s > 0 || matters(look, *family, dossier.pairs)) ||
-        !view_of(examination, index, *family, view))
+    if (!(sampled || dossier.forgotten_s > 0 || matters(look, family, dossier.pairs)) ||
+        !view_of(examination, index, family, view))
       continue;
-    const auto [rate, pure] = kind_of(view, *family);
+    const auto [rate, pure] = kind_of(view, family);
     view[sight::kMissedLikeThis] = rates[rate];
-    view[sight::kMissedInOpen] = rates[is_small(*family) ? kMissOpenSmall : kMissOpen];
+    view[sight::kMissedInOpen] = rates[is_small(family) ? kMissOpenSmall : kMissOpen];
     view[sight::kMissedInPart] = rates[kMissInPart];
     view[sight::kMissedOverLower] = rates[kMissOverLower];
     view[sight::kMissedBehindLower] = rates[kMissBehindLower];
@@ -234,12 +239,17 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const float shown = std::min(view[sight::kExpected], view[sight::kExpectedCentre]);
     const float doubt =
         kLowerDoubtNats * std::sqrt(std::sqrt(rates[kMissBehindLower])) * (1 - view[sight::kFlatWide]);
-    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt;
-    misses_[index] = {std::max(is_small(*family) ? nats : std::lerp(nats, by_share, kShownSay), 0.01F),
-                      shared,
-                      view[sight::kExpectedWider] < 0.95F ? 1
-                      : rate < kMissOverLower             ? rates[rate]
-                                                          : rates[kMissOpen] + 4 * rates[rate]};
+    const float flakiness = std::max(std::log(rates[kMissOpen] / model.usual[kMissOpen] / 2), 0.0F);
+    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt - flakiness;
+    const bool steady =
+        rate < kMissOverLower && view[sight::kExpectedWider] >= 0.95F && view[sight::kInsideListM] >= 0;
+    const float faint = family == Family::kLarge
+                            ? 0
+                            : std::max(ramp(view[sight::kRangeM], kFaintM[0], kFaintM[1]),
+                                       ramp(view[sight::kExpectedWider], 1, 0.8F));
+    const float evidence = (is_small(family) ? nats : std::lerp(nats, by_share, kShownSay)) *
+                           std::lerp(1.0F, kFaintShare, faint);
+    misses_[index] = {std::max(evidence, 0.01F), shared, steady ? rates[rate] : 1};
     look.miss_nats = shared ? nats / 2 : nats;
     look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;
