@@ -106,6 +106,16 @@ bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
 
 }  // namespace
 
+// Trees know only the views that they were shown, so the share that should show has a say of its own.
+float evidence_nats(const sight::View& view, float seeing_nats) {
+  if (is_small(static_cast<Family>(view[sight::kFamily]))) return seeing_nats;
+  const float shown = std::min(view[sight::kExpected], view[sight::kExpectedCentre]);
+  const float doubt =
+      kLowerDoubtNats * std::sqrt(std::sqrt(view[sight::kMissedBehindLower])) * (1 - view[sight::kFlatWide]);
+  const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt;
+  return std::max(std::lerp(seeing_nats, by_share, kShownSay), 0.01F);
+}
+
 void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
   int shared = 0;
@@ -230,13 +240,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
     if (nats < kLeastVoteNats) continue;
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    // Trees know only the views that they were shown, so the share that should show has a say of its own.
-    const float shown = std::min(view[sight::kExpected], view[sight::kExpectedCentre]);
-    const float doubt =
-        kLowerDoubtNats * std::sqrt(std::sqrt(rates[kMissBehindLower])) * (1 - view[sight::kFlatWide]);
-    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt;
-    misses_[index] = {std::max(is_small(*family) ? nats : std::lerp(nats, by_share, kShownSay), 0.01F),
-                      shared,
+    misses_[index] = {evidence_nats(view, nats), shared,
                       view[sight::kExpectedWider] < 0.95F ? 1
                       : rate < kMissOverLower             ? rates[rate]
                                                           : rates[kMissOpen] + 4 * rates[rate]};

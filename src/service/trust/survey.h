@@ -29,6 +29,9 @@ struct Miss {
   float flicker = 1;    // How often honest sensors miss an object in such a view, if only for a report.
 };
 
+// What a miss in this view counts against its vehicle, given the odds of seeing that the trees put on it.
+float evidence_nats(const sight::View& view, float seeing_nats);
+
 class Survey {
  public:
   Survey(const City& city, Observer* observer) : city_(city), observer_(observer) {}

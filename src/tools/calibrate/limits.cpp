@@ -38,7 +38,7 @@ double budget_of(Lie lie, Family family) {
   return lie == Lie::kMoved ? 0.002 : 0.005;
 }
 
-float to_tenths(float value) { return std::round(value * 10) / 10; }
+float to_hundredths(float value) { return std::round(value * 100) / 100; }
 
 std::vector<WorstRun> worst_runs(std::span<const Reached> fleet, auto steps_of) {
   std::vector<WorstRun> runs;
@@ -56,7 +56,7 @@ double limit_step(std::span<const Reached> fleet, Lie lie, Family family, double
 
 float limit_within_budget(std::span<const Reached> fleet, Lie lie, Family family, float swept_s) {
   const auto limit_s = [&](double budget) {
-    return std::clamp(to_tenths(limit_at(limit_step(fleet, lie, family, budget), swept_s)), swept_s,
+    return std::clamp(to_hundredths(limit_at(limit_step(fleet, lie, family, budget), swept_s)), swept_s,
                       kLongestLimitS);
   };
   const double budget = budget_of(lie, family);
@@ -74,7 +74,7 @@ float clear_nats_within_budget(std::span<const Reached> fleet, Family family, fl
   };
   const double step = step_within(budget, worst_runs(fleet, steps_of),
                                   {step_of_clear_nats(swept_nats), kNatsSigma, kNatsSlope, 2, kFewLiars});
-  return to_tenths(clear_nats_at(step + (is_promised(Lie::kHidden, family) ? 0 : kMarginSteps)));
+  return to_hundredths(clear_nats_at(step + (is_promised(Lie::kHidden, family) ? 0 : kMarginSteps)));
 }
 
 }  // namespace
@@ -89,7 +89,8 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
     if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kRangeM] > near_m ||
         view[sight::kInsideListM] < 2)
       continue;
-    open[family].emplace_back(sight::odds_of_seeing_nats(forest, view), sample.weight);
+    const float seeing_nats = std::min(sight::odds_of_seeing_nats(forest, view), trust::kMostNats);
+    open[family].emplace_back(trust::evidence_nats(view, seeing_nats), sample.weight);
     weights[family] += sample.weight;
   }
   trust::ByFamily<float> reached = trust::built_in_model().clear_nats;
@@ -98,7 +99,7 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
     double below = 0;
     for (const auto& [nats, weight] : open[family]) {
       if ((below += weight) < (1 - kOpenViewsClear[family]) * weights[family]) continue;
-      reached[family] = std::min(std::floor(nats * 10) / 10, trust::kMostNats);
+      reached[family] = std::floor(nats * 10) / 10;
       break;
     }
   }
@@ -111,17 +112,21 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
       if (!is_promised(static_cast<Lie>(lie), static_cast<Family>(family)))
         model.limits_s[lie][family] =
-            to_tenths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
+            to_hundredths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
   // A ghost beside a missed object looks like a move.
   const float ghostliness = before.limit_s(Lie::kPhantom, Family::kCar) /
                             before.model.limits_s[raw(Lie::kPhantom)][raw(Family::kCar)];
-  for (float& limit_s : model.limits_s[raw(Lie::kMoved)]) limit_s = to_tenths(limit_s * ghostliness);
+  for (float& limit_s : model.limits_s[raw(Lie::kMoved)])
+    limit_s = to_hundredths(limit_s * std::max(ghostliness / 2, 1.0F));
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
-    const float leeway = rate == trust::kLongGhosts || rate == trust::kLongErrors ? kLongRunsLeeway : 1;
-    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * leeway;
-    model.usual[rate] = model.least[rate];
+    const bool of_runs =
+        rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;
+    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? kLongRunsLeeway : 1);
+    // Far misses above the usual mean fog, and a good make's mere noise must not pass for it.
+    const bool tells_fog = rate == trust::kMissFar || rate == trust::kMissFarSmall;
+    model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
   }
 }
 
@@ -133,7 +138,7 @@ void suit_to_open_views(const trust::ByFamily<float>& open_nats, trust::MakeMode
     model.clear_nats[family] = nats;
     float& limit_s = model.limits_s[raw(Lie::kHidden)][family];
     if (!is_promised(Lie::kHidden, static_cast<Family>(family)))
-      limit_s = to_tenths(limit_s * square(shortfall));
+      limit_s = std::min(to_hundredths(limit_s * square(shortfall)), kLongestLimitS);
   }
 }
 
