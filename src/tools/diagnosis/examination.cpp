@@ -53,7 +53,8 @@ void Examination::compare_with(std::span<const Sender* const> neighbours) {
   placement_.add(sender_, references);
   coverage_.add(sender_, references);
   // At a standstill, a few chance matches would be counted again at every report.
-  if (norm(sender_.velocity) < kAtRestMps && sender_.latest().report.objects.size() < kLeastObjectsAtRest) return;
+  if (norm(sender_.velocity) < kAtRestMps && sender_.latest().report.objects.size() < kLeastObjectsAtRest)
+    return;
   // No turn or mirroring changes a range, so what it reports at a reference's range may be that reference.
   std::vector<float> bearings_deg;
   for (const Reference& reference : references) {
