@@ -59,8 +59,10 @@ vehicle's error in place. A pull on the mean leaves none. The vehicle itself mus
 | and show a belief that was hard to find only from the next commit (not committed) | worse. The next leader finds it harder still, so any such threshold is one that it falls beyond |
 | **and let a sighting in no gate take the restored track on whose path it lies** | none in 4,000 seeds |
 
-0.3.0 degraded scenes until such a belief was saved again, which is sound and cost 170 ms. Now a belief can be lost only between two takeovers that
-follow an outage of several seconds.
+0.3.0 degraded scenes until such a belief was saved again, which is sound and cost 170 ms. Without that, a belief could still be lost between two takeovers
+that followed a long outage. A truck on a bend showed it, for outages of 3.96 to 4.2 s: the first leader just found it, showed it and died, and the
+second just did not. A wider search only moves that edge. So scenes are degraded again until the next commit, but only once a believed, moving track is
+found that had been lost for 2.3 s at the takeover. An ordinary takeover has none. No outage from 0.5 to 8 s now loses the truck.
 
 ## Ids
 

@@ -362,7 +362,7 @@ TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
 
 TEST(Outage, ABeliefInAMovingTruckThatANewLeaderPublishesOutlivesThatLeader) {
   int published = 0;
-  for (Duration outage = 500ms; outage < 3s; outage += 20ms) {
+  for (Duration outage = 500ms; outage < 8s; outage += 20ms) {
     Street street;
     Street::Site& site = street.sites[0];
     float second = 0;

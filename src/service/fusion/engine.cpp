@@ -144,9 +144,13 @@ void Engine::prepare_commit(Instant now, Bytes* out) {
   weigh_existence(tracker_.tracks(),
                   std::min(in_seconds(now - std::exchange(weighed_, now)) / kReportS, 1.0F));
   if (out != nullptr) save_tracks(tracker_.tracks(), now, *out);
+  finds_proposed_ = tracker_.hard_finds();
 }
 
-void Engine::committed() { commit_existence(tracker_.tracks()); }
+void Engine::committed() {
+  commit_existence(tracker_.tracks());
+  finds_committed_ = finds_proposed_;
+}
 
 bool Engine::restore(ByteView saved, Duration age, Instant now) {
   if (!tracker_.restore(saved, age, now)) return false;

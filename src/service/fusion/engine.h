@@ -78,6 +78,8 @@ class Engine {
   void prepare_commit(Instant now, Bytes* out);
   // What prepare_commit set aside is now safe to use.
   void committed();
+  // Whether the next leader could lose a belief that scenes would show now. The next commit ends that.
+  bool has_unsaved_belief() const { return tracker_.hard_finds() != finds_committed_; }
   // Adopts the tracks that an earlier leader saved, as committed. `age` is a guess. False if malformed.
   bool restore(ByteView saved, Duration age, Instant now);
 
@@ -97,6 +99,8 @@ class Engine {
   trust::Judge judge_;
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
+  std::uint32_t finds_proposed_ = 0;
+  std::uint32_t finds_committed_ = 0;
   tracker::View last_view_;
   tracker::View foreign_view_;
   Looks looks_;

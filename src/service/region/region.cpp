@@ -119,7 +119,7 @@ Instant Region::work(Now now) {
   own_reports_.advance_to(std::min(now.mono, commit_sent_ + kAttestFor));
   if (!is_idle(now.mono)) {
     const bool complete = own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
-    const FrameMarks marks{.degraded = !trusted(now.mono),
+    const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline};
     next = framer_.cut_due(engine_, marks, outlet_, now);
@@ -157,7 +157,7 @@ void Region::publish_load(Now now) {
 Instant Region::commit_due() const {
   if (asleep_) return Instant::max();
   const Instant round_ends = next_beat(proposal_.sent, kRound, setup_.round_phase);
-  return commit_early_ || sync_now_
+  return commit_early_ || sync_now_ || engine_.has_unsaved_belief()
              ? std::min(round_ends, next_beat(proposal_.sent + kEarlyCommitGap - kFrameGap, kFrameGap))
              : round_ends;
 }

@@ -16,6 +16,8 @@ constexpr float kRestoredVariance = 0.1F;
 constexpr float kOffPathM = 2.5F;
 constexpr float kManoeuvreMps2 = 5;
 constexpr float kLongestManoeuvreS = 3;
+// How much longer a track may have gone unseen by the time that the next leader looks for it.
+constexpr float kNextTakeoverS = 0.7F;
 constexpr float kClearlyMore = 1.05F;
 constexpr std::size_t kMostEstimates = 192;
 
@@ -213,8 +215,12 @@ Slot find_restored_track(const Claim& claim, Instant instant, const Associator& 
   }
   if (best == kNoSlot) return best;
   tracks.place(best, claim.position, claim.has_velocity ? claim.velocity : tracks.velocity(best), instant);
-  tracks[best].seen = instant;
   return best;
+}
+
+bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant restored) {
+  return is_restored_and_moving(slot, tracks) && tracks[slot].belief.committed > kVerifiedAbove &&
+         in_seconds(restored - tracks[slot].seen) > kLongestManoeuvreS - kNextTakeoverS;
 }
 
 }  // namespace harborline::tracker

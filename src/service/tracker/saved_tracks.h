@@ -19,4 +19,8 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
 // The tracks may be misdated yet, or the claim, since no witnesses are there to align it.
 Slot find_restored_track(const Claim& claim, Instant instant, const Associator& matches, Tracks& tracks);
 
+// Whether this is a believed track that had been lost for so long, when it was restored, that a later leader
+// might not find it from the same save.
+bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant restored);
+
 }  // namespace harborline::tracker

@@ -127,16 +127,26 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
     Claim& claim = view.claims[index];
     if (claim.slot != kNoSlot) {
       Track& track = tracks_[claim.slot];
+      if (track.restored) note_found(claim.slot);
       track.shared |= track.tally.reporters > 0;
       // Keeping tracks alive by turns takes as much of a share as starting them.
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view.claims)) {
       if (now < dating_until_) claim.slot = find_restored_track(claim, view.instant(), associator_, tracks_);
-      if (claim.slot == kNoSlot) claim.slot = spawn(claim, view.ahead, view.instant(), voter_, now);
+      if (claim.slot != kNoSlot) {
+        note_found(claim.slot);
+        tracks_[claim.slot].seen = view.instant();
+      } else {
+        claim.slot = spawn(claim, view.ahead, view.instant(), voter_, now);
+      }
       associator_.assign(view, index);
     }
   }
+}
+
+void Tracker::note_found(Slot slot) {
+  hard_finds_ += was_hard_to_find(slot, tracks_, dating_until_ - kOutageLifetime) ? 1 : 0;
 }
 
 // Distance can't tell two objects from two tracks of one, but a report that lists both can.

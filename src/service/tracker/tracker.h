@@ -26,6 +26,9 @@ class Tracker {
   void end_round(Instant now);
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now);
+  // How often a restored belief has been found again that the next leader might miss, unless it is saved
+  // anew.
+  std::uint32_t hard_finds() const { return hard_finds_; }
   // Whether a sighting has lately found no room.
   bool overflows(Instant now) const { return now < overflow_until_; }
 
@@ -55,6 +58,7 @@ class Tracker {
   void begin(const View& view, Instant now);
   void add_standing_sightings(View& view);
   void spawn_unmatched(View& view, Instant now);
+  void note_found(Slot slot);
   Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
   void note_rivals(const View& view);
   void locate_misses(View& view);
@@ -75,6 +79,7 @@ class Tracker {
   Instant overflow_until_ = kLongAgo;
   Instant dating_until_ = kLongAgo;
   int views_to_date_ = 0;
+  std::uint32_t hard_finds_ = 0;
 
   std::vector<SeenVote> sightings_;
   std::vector<Rivals> rivals_;
