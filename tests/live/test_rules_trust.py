@@ -110,7 +110,9 @@ def test_a_wrong_clock_in_moving_traffic_costs_no_trust(tmp_path, ahead_s):
     parked = [Thing("car", (17 * index - 60, -25)) for index in range(15)]
     sketch = Sketch(ring(4, velocity=(12, 0)), oncoming + parked, seconds=8)
     log = sketch.replay(tmp_path, misdated(sketch, ahead_s))
-    assert not log.caught() and min(trust for _, trust in log.trusts("v0")) > 0.8
+    # Trust is shown rounded down to tenths.
+    assert not log.caught() and min(trust for _, trust in log.trusts("v0")) >= 0.8
+    assert min(trust for second, trust in log.trusts("v0") if second > 1) >= 0.9
 
 
 @both_lies
@@ -158,7 +160,7 @@ def test_honest_newcomers_are_never_down_weighted_and_each_region_reports_its_lo
     log = Sketch(ring(4), [TRUCK], seconds=3, noise_m=0.25).replay(tmp_path)
     assert log.trusts("v0") and not log.caught() and not log.flags
     loads = [(load["pairs"], load["sums"], load["second_tier"]) for load in log.loads if load["second"] == 2]
-    assert sorted(loads) == [(0, 0, 0), (4 * 5, 0, 0)]
+    assert sorted(loads) == [(0, 0, 0), (4 * 4, 0, 0)], "each vehicle has the truck and three others in view"
 
 
 @pytest.mark.parametrize("told", [4, 8])
