@@ -85,7 +85,7 @@ TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
   const auto time_s = [&](float open_nats) {
     return time_to_catch_s(model, {0, 0, 0, open_nats}, Lie::kHidden, Family::kLarge);
   };
-  EXPECT_NEAR(time_s(10), limit_s(model, Lie::kHidden, Family::kLarge), 0.11);
+  EXPECT_NEAR(time_s(10), limit_s(model, Lie::kHidden, Family::kLarge) + 0.1, 0.11);
   EXPECT_GT(time_s(5.2F), time_s(10) + 0.2);
   EXPECT_TRUE(std::isinf(time_s(3)));
 }

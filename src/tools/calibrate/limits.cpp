@@ -15,7 +15,8 @@ constexpr float kMostNatsGained = 0.5F;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
 constexpr float kLongRunsLeeway = 1.5F;
 constexpr float kLongestLimitS = 60;
-// A promised lie may overdraw its budget this many times to keep this limit, which flags it within 3 s.
+// A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
+// s.
 constexpr double kOverdraft = 2.5;
 constexpr float kPromisedLimitS = 2.7F;
 constexpr double kLimitSlope = 1.1;
@@ -35,7 +36,7 @@ bool is_promised(Lie lie, Family family) {
 // The false flags allowed in a ten-minute drive.
 double budget_of(Lie lie, Family family) {
   if (!is_promised(lie, family)) return 0.0005;
-  return lie == Lie::kMoved ? 0.002 : 0.005;
+  return lie == Lie::kMoved ? 0.003 : 0.005;
 }
 
 float to_hundredths(float value) { return std::round(value * 100) / 100; }
@@ -60,8 +61,9 @@ float limit_within_budget(std::span<const Reached> fleet, Lie lie, Family family
                       kLongestLimitS);
   };
   const double budget = budget_of(lie, family);
-  const bool keeps_promise = is_promised(lie, family) && limit_s(kOverdraft * budget) <= kPromisedLimitS;
-  return std::min(limit_s(budget), keeps_promise ? kPromisedLimitS : kLongestLimitS);
+  if (!is_promised(lie, family)) return limit_s(budget);
+  const float overdrawn_s = limit_s(kOverdraft * budget);
+  return overdrawn_s <= kPromisedLimitS ? overdrawn_s : limit_s(budget);
 }
 
 // Only the length of its run tells a hider from a sensor that lapses in the open, so those whose runs were
@@ -86,8 +88,8 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
     const sight::View& view = sample.view;
     const auto family = static_cast<std::size_t>(view[sight::kFamily]);
     const float near_m = is_small(static_cast<Family>(family)) ? 20 : 45;
-    if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kRangeM] > near_m ||
-        view[sight::kInsideListM] < 2)
+    if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kExpectedCentre] < 0.9F ||
+        view[sight::kExpected] < 0.9F || view[sight::kRangeM] > near_m || view[sight::kInsideListM] < 2)
       continue;
     const float seeing_nats = std::min(sight::odds_of_seeing_nats(forest, view), trust::kMostNats);
     open[family].emplace_back(trust::evidence_nats(view, seeing_nats), sample.weight);
@@ -115,11 +117,17 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
             to_hundredths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
-  // A ghost beside a missed object looks like a move.
-  const float ghostliness = before.limit_s(Lie::kPhantom, Family::kCar) /
-                            before.model.limits_s[raw(Lie::kPhantom)][raw(Family::kCar)];
-  for (float& limit_s : model.limits_s[raw(Lie::kMoved)])
-    limit_s = to_hundredths(limit_s * std::max(ghostliness / 2, 1.0F));
+  // A make whose ghosts often last has longer ones on other streets, and one beside a missed object looks
+  // like a move. So those promised lies take a share of the ghosts' stretch.
+  const auto& built_in_s = before.model.limits_s;
+  const float stretch =
+      before.limit_s(Lie::kPhantom, Family::kCar) / built_in_s[raw(Lie::kPhantom)][raw(Family::kCar)];
+  for (const auto& [lie, family, share] :
+       {std::tuple(Lie::kMoved, Family::kCar, 0.5F), std::tuple(Lie::kMoved, Family::kLarge, 0.5F),
+        std::tuple(Lie::kPhantom, Family::kPedestrian, 0.25F)}) {
+    float& limit_s = model.limits_s[raw(lie)][raw(family)];
+    limit_s = std::max(limit_s, to_hundredths(built_in_s[raw(lie)][raw(family)] * stretch * share));
+  }
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
     const bool of_runs =
         rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;

@@ -67,7 +67,8 @@ float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float
     if (!trust::update_pairs({.sender = sender, .report = report, .elapsed_s = kReportS}, findings,
                              {kReportS, model, model.usual}, dossier)
              .empty())
-      return std::round(static_cast<float>(reports) * kReportS * 10) / 10;
+      return std::round(static_cast<float>(reports + 1) * kReportS * 10) /
+             10;  // With the round that commits it.
   }
   return kNever;
 }
