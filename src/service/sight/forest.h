@@ -1,8 +1,26 @@
 #pragma once
 
+#include <bit>
+
 #include "sight/view.h"
 
 namespace harborline::sight {
+
+// A float, held as an integer that sorts as it does, since integers compare in a third of the time.
+class Sortable {
+ public:
+  constexpr Sortable(float value = 0) {  // NOLINT(google-explicit-constructor)
+    const auto bits = std::bit_cast<std::uint32_t>(value + 0.0F);
+    rank_ = bits ^ (-(bits >> 31) | kSign);
+  }
+  constexpr float value() const { return std::bit_cast<float>(rank_ ^ (((rank_ >> 31) - 1) | kSign)); }
+  constexpr std::uint32_t rank() const { return rank_; }
+  bool operator==(const Sortable&) const = default;
+
+ private:
+  static constexpr std::uint32_t kSign = 1U << 31;
+  std::uint32_t rank_;
+};
 
 // A complete binary tree, so that a walk has no branches. The children of node n are 2n + 1 and 2n + 2.
 struct Tree {
@@ -10,7 +28,7 @@ struct Tree {
   static constexpr std::size_t kSplits = (1 << kDepth) - 1;
 
   std::array<std::uint8_t, kSplits> features{};
-  std::array<float, kSplits>
+  std::array<Sortable, kSplits>
       thresholds{};  // A view goes to the second child if its feature is at least this.
   std::array<float, kSplits + 1> leaves{};
 
@@ -21,24 +39,6 @@ struct Tree {
 // the object neither now nor in the next second.
 using Forest = std::vector<Tree>;
 
-inline float odds_of_seeing_nats(const Forest& forest, const View& view) {
-  // Several walks at once, since each step of one waits for the last.
-  constexpr std::size_t kAtOnce = 8;
-  const auto step = [&](const Tree& tree, std::size_t node) {
-    return 2 * node + 1 + (view[tree.features[node]] >= tree.thresholds[node] ? 1 : 0);
-  };
-  float nats = 0;
-  for (std::size_t first = 0; first < forest.size(); first += kAtOnce) {
-    const Tree* trees = &forest[first];
-    const std::size_t count = std::min(kAtOnce, forest.size() - first);
-    std::array<std::size_t, kAtOnce> nodes{};
-    for (int level = 0; level < Tree::kDepth; ++level) {
-      for (std::size_t tree = 0; tree < kAtOnce; ++tree)
-        nodes[tree] = step(trees[tree < count ? tree : 0], nodes[tree]);
-    }
-    for (std::size_t tree = 0; tree < count; ++tree) nats += trees[tree].leaves[nodes[tree] - Tree::kSplits];
-  }
-  return nats;
-}
+float odds_of_seeing_nats(const Forest& forest, const View& view);
 
 }  // namespace harborline::sight

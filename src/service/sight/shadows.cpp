@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <span>
+#include <utility>
 
 #include "base/vectorised.h"
 
@@ -29,11 +30,10 @@ constexpr int kLeastOpenRays = 8;
 // The rays between two bearings, counted from the object's first.
 Rays rays_between(int from, int to, float rays_per_bearing) {
   const auto below = [&](int bearing) {
-    const float rays =
-        std::clamp(static_cast<float>(bearing) * rays_per_bearing + 0.5F, 0.0F, float{kRayCount});
-    return (std::uint64_t{1} << static_cast<int>(rays)) - 1;
+    const int rays = std::max(static_cast<int>(static_cast<float>(bearing) * rays_per_bearing + 0.5F), 0);
+    return ((Rays{1} << rays % kRayCount) - 1) | -static_cast<Rays>(rays >= kRayCount);
   };
-  return static_cast<Rays>(below(to) & ~below(from));
+  return below(to) & ~below(from);
 }
 
 using Block = Shadows::Block;
@@ -98,94 +98,115 @@ struct Target {
 enum InnerRule : std::uint8_t { kTallWide = kRuleCount, kPeopleAlone, kTallPeople, kInnerRuleCount };
 using Hidden = std::array<Rays, kInnerRuleCount>;
 
-// A bit for each box of the block that may be in the way.
-std::uint32_t candidates(const Block& block, const Target& target) {
+// A word has a bit for each box of four blocks.
+constexpr std::size_t kBlocksAWord = 64 / kLanes;
+
+// The boxes that may be in the way.
+std::uint64_t candidates(std::span<const Block> blocks, const Target& target) {
   static constexpr auto kBits = [] {
     Shadows::Lanes<std::uint32_t> bits{};
     for (std::size_t lane = 0; lane < kLanes; ++lane) bits[lane] = 1U << lane;
     return bits;
   }();
-  std::uint32_t found = 0;
+  const auto of_two = [&](std::size_t index) {
+    const Block& one = blocks[std::min(index, blocks.size() - 1)];
+    const Block& other = blocks[std::min(index + 1, blocks.size() - 1)];
+    std::uint32_t found = 0;
 #pragma GCC unroll 1
-  for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    const int apart = target.first - block.shadow_first[lane];
-    const bool meets = ((apart & 0xFFFF) <= block.shadow_span[lane]) | ((-apart & 0xFFFF) <= target.span);
-    found |= kBits[lane] & -static_cast<std::uint32_t>(meets & (block.near_m[lane] < target.far_m));
-  }
-  return found;
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const auto bit = [&](const Block& block) {
+        const int apart = target.first - block.shadow_first[lane];
+        const bool meets = ((apart & 0xFFFF) <= block.shadow_span[lane]) | ((-apart & 0xFFFF) <= target.span);
+        return kBits[lane] & -static_cast<std::uint32_t>(meets & (block.near_m[lane] < target.far_m));
+      };
+      found |= bit(one) | bit(other) << kLanes;
+    }
+    return std::uint64_t{found};
+  };
+  const std::uint64_t found = of_two(0) | (blocks.size() > 2 ? of_two(2) << 2 * kLanes : 0);
+  return found & ~std::uint64_t{0} >> (kBlocksAWord - blocks.size()) * kLanes;
 }
 
-void shade(const Block& block, std::size_t lane, const Target& target, float sensor_height_m,
-           Hidden& hidden) {
-  const int span = block.span[lane];
-  const int from =
-      wrapped(block.first[lane] + span / 2 - target.first - target.span / 2) + target.span / 2 - span / 2;
-  const int to = from + span;
-  // One ray, through the middle of their common bearings, tells which of the two is in front.
-  const auto through = static_cast<float>(std::clamp(from, 0, target.span) + std::clamp(to, 0, target.span));
-  const Vec2 end =
-      target.right + (target.left - target.right) * (through * target.rays_per_bearing / (2 * kRayCount));
-  const Vec2 right{block.right_x[lane], block.right_y[lane]};
-  const Vec2 left{block.left_x[lane], block.left_y[lane]};
-  const float end_m = norm(end);
-  const float slant = std::max(cross(end, left - right), 1e-3F);
-  const float met_m = std::clamp(end_m * cross(right, left) / slant, block.near_m[lane],
-                                 std::max(block.far_m[lane], block.near_m[lane]));
-  const auto matter = static_cast<Matter>(block.matter[lane]);
-  const bool tall =
-      block.height_m[lane] > std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
-  const auto hide = [&](int rule, Rays rays, bool applies) {
-    hidden[rule] |= rays & -static_cast<Rays>(applies);
-  };
-  if (matter == Matter::kVehicle && norm_squared({block.x[lane], block.y[lane]}) < square(target.range_m)) {
+// Copies what `shade` reads of a box.
+void copy_box(const Block& from, std::size_t lane, Block& to, std::size_t place) {
+  const auto copy = [&](auto... column) { (((to.*column)[place] = (from.*column)[lane]), ...); };
+  copy(&Block::x, &Block::y, &Block::height_m, &Block::matter, &Block::right_x, &Block::right_y,
+       &Block::left_x, &Block::left_y, &Block::near_m, &Block::far_m, &Block::first, &Block::span,
+       &Block::centre, &Block::wide, &Block::wider, &Block::round);
+}
+
+// Adds the rays that the block's first `count` boxes hide. It has no branches, so it takes them all at once.
+void shade(const Block& block, int count, const Target target, float sensor_height_m, Hidden& total) {
+  Hidden hidden{};
+  const float tall_m = std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
+  const auto only_if = [](bool holds) { return -static_cast<Rays>(holds); };
+#pragma GCC unroll 1
+  for (int lane = 0; lane < int{kLanes}; ++lane) {
+    const int span = block.span[lane];
+    const int from =
+        wrapped(block.first[lane] + span / 2 - target.first - target.span / 2) + target.span / 2 - span / 2;
+    const int to = from + span;
+    // One ray, through the middle of their common bearings, tells which of the two is in front.
+    const auto within = [&](int bearing) { return std::min(std::max(bearing, 0), target.span); };
+    const auto through = static_cast<float>(within(from) + within(to));
+    const Vec2 end =
+        target.right + (target.left - target.right) * (through * target.rays_per_bearing / (2 * kRayCount));
+    const Vec2 right{block.right_x[lane], block.right_y[lane]};
+    const Vec2 left{block.left_x[lane], block.left_y[lane]};
+    const float near_m = block.near_m[lane];
+    const float far_m = block.far_m[lane];
+    const float end_m = norm(end);
+    const float slant = std::max(cross(end, left - right), 1e-3F);
+    const float met_m = std::max(std::min(end_m * cross(right, left) / slant, far_m), near_m);
+    const float rise_m = block.height_m[lane] - sensor_height_m;
+    const float levels_per_m = end_m / (std::max(met_m, 0.3F) * target.height_m);
+    const float level = sensor_height_m / target.height_m + rise_m * levels_per_m;
+
+    const auto is = [&](Matter matter) {
+      return only_if(block.matter[lane] == static_cast<int>(matter)) & only_if(lane < count);
+    };
+    const Rays tall = only_if(block.height_m[lane] > tall_m);
+    const Rays solid = is(Matter::kVehicle) | (is(Matter::kWall) & ~only_if(level < kLowerRow));
+    const auto widened = [&](int by) {
+      return rays_between(from - by, to + by, target.rays_per_bearing) & only_if(met_m < end_m);
+    };
+    const Rays exact = widened(0) & solid;
+    const Rays wide = widened(block.wide[lane]) & solid;
+    const Rays wider = widened(block.wider[lane]) & solid;
+    const Rays person = widened(block.wide[lane]) & is(Matter::kPerson);
     const int centre = from + block.centre[lane];
     const Rays disc = rays_between(std::min(centre - block.round[lane], from),
-                                   std::max(centre + block.round[lane], to), target.rays_per_bearing);
-    hide(kRound, disc, true);
-    hide(kTallRound, disc, tall);
+                                   std::max(centre + block.round[lane], to), target.rays_per_bearing) &
+                      is(Matter::kVehicle) &
+                      only_if(norm_squared({block.x[lane], block.y[lane]}) < square(target.range_m));
+    hidden[kFlat] |= exact;
+    hidden[kFlatWide] |= wide;
+    hidden[kFlatWider] |= wider;
+    hidden[kRound] |= exact | disc;
+    hidden[kTall] |= exact & tall;
+    hidden[kTallWide] |= wide & tall;
+    hidden[kTallWider] |= wider & tall;
+    hidden[kTallRound] |= (exact | disc) & tall;
+    hidden[kAboveSensor] |= exact & only_if(rise_m > -0.1F);
+    hidden[kLowerThird] |= exact & only_if(level > kLowerRow);
+    hidden[kMiddle] |= exact & only_if(level > kMiddleRow);
+    hidden[kMiddleWider] |= wider & only_if(level > kMiddleRow);
+    hidden[kTop] |= exact & only_if(level > kTopRow);
+    hidden[kTopWider] |= wider & only_if(level > kTopRow);
+    hidden[kIfTaller] |= wide & only_if(level + kTallerM * levels_per_m > kMiddleRow);
+    hidden[kPeopleAlone] |= person;
+    hidden[kTallPeople] |= person & (tall | only_if(rise_m > 0));
+    hidden[kDoubtful] |= widened(0) & is(Matter::kDoubtful);
+    hidden[kWallsWider] |= wider & is(Matter::kWall);
   }
-  if (met_m >= end_m) return;
-
-  const auto widened = [&](int by) { return rays_between(from - by, to + by, target.rays_per_bearing); };
-  if (matter == Matter::kPerson) {
-    const Rays rays = widened(block.wide[lane]);
-    hide(kPeople, rays, true);
-    hide(kPeopleAlone, rays, true);
-    hide(kTallPeople, rays, tall || block.height_m[lane] > sensor_height_m);
-    return;
-  }
-  const Rays exact = widened(0);
-  if (matter == Matter::kDoubtful) {
-    hidden[kDoubtful] |= exact;
-    return;
-  }
-  const float rise_m = block.height_m[lane] - sensor_height_m;
-  const float levels_per_m = end_m / (std::max(met_m, 0.3F) * target.height_m);
-  const float level = sensor_height_m / target.height_m + rise_m * levels_per_m;
-  if (matter == Matter::kWall && level < kLowerRow) return;
-  const Rays wide = widened(block.wide[lane]);
-  const Rays wider = widened(block.wider[lane]);
-  hide(kFlat, exact, true);
-  hide(kFlatWide, wide, true);
-  hide(kFlatWider, wider, true);
-  hide(kRound, exact, true);
-  hide(kTallRound, exact, tall);
-  hide(kTallWide, wide, tall);
-  hide(kTall, exact, tall);
-  hide(kTallWider, wider, tall);
-  hide(kAboveSensor, exact, rise_m > -0.1F);
-  hide(kLowerThird, exact, level > kLowerRow);
-  hide(kMiddle, exact, level > kMiddleRow);
-  hide(kMiddleWider, wider, level > kMiddleRow);
-  hide(kTop, exact, level > kTopRow);
-  hide(kTopWider, wider, level > kTopRow);
-  hide(kIfTaller, wide, level + kTallerM * levels_per_m > kMiddleRow);
-  hide(kPeople, exact, true);
-  hide(kWallsWider, wider, matter == Matter::kWall);
+  hidden[kPeople] = hidden[kFlat] | hidden[kPeopleAlone];
+#pragma GCC unroll 32
+  for (std::size_t rule = 0; rule < hidden.size(); ++rule) total[rule] |= hidden[rule];
 }
 
 HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, float sensor_height_m,
-                                      const Optics& optics, Exposure& exposure) {
+                                      const Optics& optics, std::uint64_t* found, Block& in_the_way,
+                                      Exposure& exposure) {
   const Block& own = blocks[box / kLanes];
   const std::size_t lane = box % kLanes;
   const Target target{{own.right_x[lane], own.right_y[lane]},
@@ -197,14 +218,23 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
                       own.first[lane],
                       own.span[lane]};
   Hidden hidden{};
-  // Walls are added last, and hide most.
-  for (std::size_t index = blocks.size(); index-- > 0;) {
-    const Block& block = blocks[index];
-    for (std::uint32_t found = candidates(block, target) & ~(&block == &own ? 1U << lane : 0); found != 0;
-         found &= found - 1)
-      shade(block, std::countr_zero(found), target, sensor_height_m, hidden);
-    if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
+  // Every word comes first, so that a mispredicted loop below never waits for one.
+  const std::size_t words = (blocks.size() + kBlocksAWord - 1) / kBlocksAWord;
+  for (std::size_t word = 0; word < words; ++word) {
+    const std::size_t first = word * kBlocksAWord;
+    found[word] = candidates(blocks.subspan(first, std::min(kBlocksAWord, blocks.size() - first)), target);
   }
+  found[box / 64] &= ~(std::uint64_t{1} << box % 64);
+  int count = 0;
+  for (std::size_t word = 0; word < words; ++word) {
+    for (std::uint64_t bits = found[word]; bits != 0; bits &= bits - 1) {
+      if (count == kLanes) shade(in_the_way, std::exchange(count, 0), target, sensor_height_m, hidden);
+      const std::size_t other = 64 * word + std::countr_zero(bits);
+      copy_box(blocks[other / kLanes], other % kLanes, in_the_way, count++);
+    }
+  }
+  if (count > 0) shade(in_the_way, count, target, sensor_height_m, hidden);
+  if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
 
   for (std::size_t rule = 0; rule < kRuleCount; ++rule)
     exposure.shares[rule] = static_cast<float>(std::popcount(~hidden[rule])) / kRayCount;
@@ -214,6 +244,7 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
     return static_cast<float>(std::popcount(among & ~shaded)) /
            static_cast<float>(std::max(std::popcount(among), 1));
   };
+  const auto mix = [](float from, float to, float share) { return from + share * (to - from); };
   const auto expected = [&](Rays among, Rays tall, Rays flat) {
     const Rays surely =
         tall | hidden[kTop] | hidden[kDoubtful] | (optics.round_shadows ? hidden[kTallRound] : 0);
@@ -221,9 +252,8 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
                             (optics.people_hide ? hidden[kTallPeople] : 0);
     const Rays if_flat = if_blocked | flat | (optics.round_shadows ? hidden[kRound] : 0) |
                          (optics.people_hide ? hidden[kPeopleAlone] : 0);
-    const float unblocked =
-        std::lerp(share_of(among, surely), share_of(among, if_blocked), optics.blocking_hides);
-    return std::lerp(unblocked, share_of(among, if_flat), optics.lower_hides);
+    const float unblocked = mix(share_of(among, surely), share_of(among, if_blocked), optics.blocking_hides);
+    return mix(unblocked, share_of(among, if_flat), optics.lower_hides);
   };
   exposure.expected = expected(~Rays{0}, hidden[kTallWide], hidden[kFlatWide]);
   exposure.expected_wider = expected(~Rays{0}, hidden[kTallWider], hidden[kFlatWider]);
@@ -252,11 +282,13 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
 
 void Shadows::project() {
   while (count_ % kLanes != 0) add({.axis = {1, 0}});
+  candidates_.resize(count_ / 64 + 1);
   project_all(std::span(blocks_).first(count_ / kLanes));
 }
 
-bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure) const {
-  return expose_one(std::span(blocks_).first(count_ / kLanes), box, sensor_height_m_, optics, exposure);
+bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure) {
+  return expose_one(std::span(blocks_).first(count_ / kLanes), box, sensor_height_m_, optics,
+                    candidates_.data(), in_the_way_, exposure);
 }
 
 }  // namespace harborline::sight

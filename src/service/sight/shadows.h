@@ -98,13 +98,16 @@ class Shadows {
   // Works out the bearings. Call it once, after the last box is added.
   void project();
 
-  // False, and quickly, if next to nothing of the box shows by any rule.
-  bool expose(std::size_t box, const Optics& optics, Exposure& exposure) const;
+  // False if next to nothing of the box shows by any rule.
+  bool expose(std::size_t box, const Optics& optics, Exposure& exposure);
 
  private:
   float sensor_height_m_ = 0;
   std::size_t count_ = 0;
   std::vector<Block> blocks_;
+  // Room for the boxes that may be in the way of one: a bit for each, and their copies.
+  std::vector<std::uint64_t> candidates_;
+  Block in_the_way_{};
 };
 
 }  // namespace harborline::sight

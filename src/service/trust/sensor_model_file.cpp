@@ -109,8 +109,8 @@ std::string subtree_text(const Tree& tree, std::size_t node) {
   std::string below = subtree_text(tree, 2 * node + 1);
   const std::string above = subtree_text(tree, 2 * node + 2);
   if (below == above) return below;
-  return fmt::format(R"(["{}",{},{},{}])", sight::kFeatures[tree.features[node]].name, tree.thresholds[node],
-                     below, above);
+  return fmt::format(R"(["{}",{},{},{}])", sight::kFeatures[tree.features[node]].name,
+                     tree.thresholds[node].value(), below, above);
 }
 
 std::string text_of(const auto& names, const auto& values) {

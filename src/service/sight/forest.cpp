@@ -1,0 +1,36 @@
+#include "sight/forest.h"
+
+namespace harborline::sight {
+namespace {
+
+using Ranks = std::array<std::uint32_t, kFeatureCount>;
+
+// Several walks at once, since each step of one waits for the last.
+template <std::size_t count>
+void add_leaves(const Tree* trees, const Ranks& ranks, float& nats) {
+  std::array<std::size_t, count> nodes{};
+#pragma GCC unroll 5
+  for (int level = 0; level < Tree::kDepth; ++level) {
+#pragma GCC unroll 8
+    for (std::size_t tree = 0; tree < count; ++tree) {
+      std::size_t& node = nodes[tree];
+      node = 2 * node + 2 - (ranks[trees[tree].features[node]] < trees[tree].thresholds[node].rank() ? 1 : 0);
+    }
+  }
+  for (std::size_t tree = 0; tree < count; ++tree) nats += trees[tree].leaves[nodes[tree] - Tree::kSplits];
+}
+
+}  // namespace
+
+float odds_of_seeing_nats(const Forest& forest, const View& view) {
+  constexpr std::size_t kAtOnce = 8;
+  Ranks ranks;
+  std::ranges::transform(view, ranks.begin(), [](Sortable value) { return value.rank(); });
+  float nats = 0;
+  std::size_t next = 0;
+  for (; next + kAtOnce <= forest.size(); next += kAtOnce) add_leaves<kAtOnce>(&forest[next], ranks, nats);
+  for (; next < forest.size(); ++next) add_leaves<1>(&forest[next], ranks, nats);
+  return nats;
+}
+
+}  // namespace harborline::sight
