@@ -11,7 +11,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from platoons import Platoons
-from promises import DOWN_WEIGHTED, SHOWN_WITHIN_M, Lie, Record, grouped, has_answered
+from promises import DOWN_WEIGHTED, SHOWN_WITHIN_M, Lie, Record, due, grouped, has_answered
 
 # An answered report is owed to the scenes from this long after its answer, until this long after it was sent.
 OWED_AFTER_S, OWED_UNTIL_S = 0.1, 0.25
@@ -54,7 +54,7 @@ def no_tracer_is_dropped(record: Record, looked: Counter) -> Iterator[str]:
         if item["class"] != "motorcycle" or answer["latency_ms"] is None:
             continue
         place = record.place(report) + complex(item["east"], item["north"])
-        segment, sent = record.segment_of(place), report["t"]
+        segment, sent = record.segment_of(place), due(answer)
         first, last = (bisect(times.get(segment, []), sent + wait) for wait in (0, OWED_UNTIL_S))
         scenes = by_segment[segment][first:last]
         # The mark excuses only what was reported to someone else.

@@ -8,7 +8,7 @@ import json
 import math
 from bisect import bisect
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -18,6 +18,10 @@ DEADLINE_MS = 150
 OLD_WEIGHT_S = 0.3
 CATCH_S = 3
 DOWN_WEIGHTED = 0.5
+FLAGGED_TRUST = 0.25
+# A leader's scenes are degraded 250 ms after its last commit, which came before its successor's first.
+DEPOSED_WITHIN_S = 0.25
+DATED_WITHIN_S = 0.05
 # A stamp takes a round to commit, a report to reach a neighbour, and the neighbour's round, and then lapses.
 OLD_VERSION_S = 1
 SHOWN_WITHIN_S, SHOWN_WITHIN_M = 0.3, 4
@@ -46,6 +50,11 @@ def grouped(records, key):
     return groups
 
 
+def due(record: dict) -> float:
+    """A record's time. A delivery's is when its report was to leave, whatever the vehicle's clock said."""
+    return float(record["t"] + record.get("delay_ms", 0) / 1000)
+
+
 def is_fresh(delivery):
     return delivery["latency_ms"] is not None and not delivery["stale"] and not delivery["degraded"]
 
@@ -69,7 +78,7 @@ class Record:
         }
         records = read_log(log)
         self.scenes, self.flags, self.deliveries = (
-            sorted(records[kind], key=lambda record: record["t"]) for kind in ("scene", "flag", "delivery")
+            sorted(records[kind], key=due) for kind in ("scene", "flag", "delivery")
         )
 
     def place(self, record):
@@ -137,12 +146,34 @@ def frames_rise_in_each_segment(record):
                 yield f"{later['segment']} has {later['frame']:x} after {earlier['frame']:x} at {later['t']}"
 
 
+def no_deposed_leader_is_trusted(record: Record) -> Iterator[str]:
+    """Across vehicles, since the log keeps none of a leader's scenes that follow its successor's."""
+    for answers in grouped(filter(is_fresh, record.deliveries), lambda one: one["segment"]).values():
+        received = sorted((due(one) + one["latency_ms"] / 1000, one["frame"]) for one in answers)
+        times = [time for time, _ in received]
+        highest = [0, *accumulate((frame for _, frame in received), max)]
+        for one in answers:
+            if one["frame"] < (known := highest[bisect(times, due(one) - DEPOSED_WITHIN_S)]):
+                yield f"{one} is trusted long after frame {known}"
+
+
+def answers_on_the_feed(record: Record) -> Iterator[tuple[dict, dict]]:
+    """Each delivery whose frame the log also has, with that scene."""
+    scenes = {(scene["segment"], scene["frame"]): scene for scene in record.scenes}
+    for one in record.deliveries:
+        if scene := scenes.get((one.get("segment"), one.get("frame"))):
+            yield one, scene
+
+
 def one_number_names_one_scene(record):
     answered = [delivery for delivery in record.deliveries if delivery["latency_ms"] is not None]
     for records, content in ((answered, lambda one: (one["digest"], one["degraded"])), (record.scenes, dict)):
         for key, copies in grouped(records, lambda one: (one["segment"], one["frame"])).items():
             if any(content(copy) != content(copies[0]) for copy in copies[1:]):
                 yield f"{key} names two scenes"
+    for one, scene in answers_on_the_feed(record):
+        if scene["degraded"] and not one["degraded"]:
+            yield f"{one} is degraded on the feed"
 
 
 def a_dossier_has_one_history(record):
@@ -155,7 +186,17 @@ def a_dossier_has_one_history(record):
         yield from (
             f"{vehicle} is flagged yet trusted: {one}"
             for one in history
-            if one[1] and one[2] >= DOWN_WEIGHTED
+            if one[1] and one[2] > FLAGGED_TRUST
+        )
+
+
+def a_held_flag_stays_held(record: Record) -> Iterator[str]:
+    for stamps in record.stamps().values():
+        first = min((stamp["version"] for stamp in stamps if stamp.get("held")), default=math.inf)
+        yield from (
+            f"{stamp} was held at version {first}"
+            for stamp in stamps
+            if stamp["version"] > first and not stamp.get("held")
         )
 
 
@@ -232,7 +273,7 @@ def has_answered(scene: dict, delivery: dict) -> bool:
 
 def have_heard(scenes, report, delivery):
     """Whether the report is sure to be behind a segment's next scenes, and no mark excuses them."""
-    return scenes[-1]["t"] > report["t"] + STILL_LISTED_S and all(
+    return scenes[-1]["t"] > due(delivery) + STILL_LISTED_S and all(
         (not scene.get("truncated") or has_answered(scene, delivery))
         and any(entry["vehicle"] == report["vehicle"] for entry in scene["vehicles"])
         for scene in scenes
@@ -251,10 +292,11 @@ def no_object_is_dropped(record):
         delivery = answered.get((report["vehicle"], round(report["t"] * 1e4)))
         if delivery is None:
             continue
-        following = record.scenes[bisect(times, report["t"]):bisect(times, report["t"] + SHOWN_WITHIN_S)]
+        sent = due(delivery)
+        following = record.scenes[bisect(times, sent):bisect(times, sent + SHOWN_WITHIN_S)]
         places = {
             segment: [
-                record.place(item) - complex(item["v_east"], item["v_north"]) * (scene["t"] - report["t"])
+                record.place(item) - complex(item["v_east"], item["v_north"]) * (scene["t"] - sent)
                 for scene in scenes
                 for item in scene["objects"]
             ]
@@ -272,6 +314,14 @@ def no_late_scene_is_fresh(record):
     yield from (
         f"{one}" for one in record.deliveries if (one["latency_ms"] or 0) > DEADLINE_MS and not one["stale"]
     )
+
+
+def scenes_are_dated_rightly(record: Record) -> Iterator[str]:
+    """A fresh scene describes an instant between its report's leaving and its own arrival."""
+    for one, scene in answers_on_the_feed(record):
+        after = scene["t"] - due(one)
+        if is_fresh(one) and not -DATED_WITHIN_S < after < one["latency_ms"] / 1000 + DATED_WITHIN_S:
+            yield f"{one} got a scene dated {after:.3f} s after it left"
 
 
 def liars_are_caught(record, lies):
@@ -297,14 +347,17 @@ OF_ANY_TRAFFIC = [
     every_report_is_accounted_for,
     frames_rise_for_each_vehicle,
     frames_rise_in_each_segment,
+    no_deposed_leader_is_trusted,
     one_number_names_one_scene,
     a_dossier_has_one_history,
+    a_held_flag_stays_held,
     versions_never_fall,
     no_old_weight_after_a_flag,
     beliefs_survive,
     thin_cover_is_unverified,
     no_object_is_dropped,
     no_late_scene_is_fresh,
+    scenes_are_dated_rightly,
 ]
 OF_KNOWN_LIES = [liars_are_caught, honest_vehicles_are_left_alone]
 

@@ -63,6 +63,7 @@ def test_a_power_cut_leaves_one_node_off_and_another_with_an_old_disk(tmp_path, 
             began = trial.drive.elapsed()
             time.sleep(SERVED_WITHIN_S - 2)
             assert all(segment["leader"] for segment in cluster.status()["segments"])
+        trial.assert_safe()
         assert_trusted(trial, began + SERVED_WITHIN_S - 1, began + SERVED_WITHIN_S)
         assert "hider0" in flagged_vehicles(cluster)
     for process in restarted:

@@ -53,6 +53,21 @@ def drop_cyclists(record):
         scene["objects"] = [item for item in scene["objects"] if item["class"] != "cyclist"]
 
 
+def misdate(record):
+    for scene in record.scenes:
+        scene["t"] += 0.35
+
+
+def degrade_the_feed(record):
+    for scene in record.scenes:
+        scene["degraded"] = True
+
+
+def release_a_held_flag(record):
+    restamp(record, "hider0", 6, held=True)
+    restamp(record, "hider0", 7, version=999, held=False)
+
+
 SPOILERS = [
     ("every_report_is_accounted_for", lambda record: record.deliveries.pop()),
     ("frames_rise_for_each_vehicle", lambda record: answers(record)[-1].update(frame=1)),
@@ -63,6 +78,11 @@ SPOILERS = [
     ),
     ("a_dossier_has_one_history", lambda record: restamp(record, "w10", 7, version=0, trust=0.123)),
     ("a_dossier_has_one_history", lambda record: restamp(record, "hider0", 7, version=999, flags=0)),
+    ("a_dossier_has_one_history", lambda record: restamp(record, "hider0", 7, version=999, trust=0.3)),
+    ("a_held_flag_stays_held", release_a_held_flag),
+    ("no_deposed_leader_is_trusted", lambda record: answers(record)[-1].update(frame=1)),
+    ("one_number_names_one_scene", degrade_the_feed),
+    ("scenes_are_dated_rightly", misdate),
     ("versions_never_fall", lambda record: restamp(record, "hider0", 7, version=0)),
     ("no_old_weight_after_a_flag", lambda record: restamp(record, "hider0", 7, trust=0.9)),
     ("beliefs_survive", forget_beliefs),

@@ -12,7 +12,7 @@ import promises
 import pytest
 from convoy import START
 from platoons import Platoons
-from rig import PROGRAM, Cluster, eventually, harborline, read_log
+from rig import PROGRAM, Cluster, eventually, harborline
 from trial import Trial, end, flagged_vehicles, simulated
 
 RELEASED = {
@@ -64,7 +64,9 @@ def test_an_upgrade_keeps_every_flag_and_serves_the_releases_vehicles(cluster, t
     healed = START + drive.elapsed() + 2
     assert flagged_vehicles(cluster) >= flagged
     drive.process.communicate()
-    later = [one for one in read_log(drive.log)["delivery"] if one["t"] > healed]
+    across = promises.Record(traffic.city, traffic.reports, drive.log)
+    assert not promises.breaches(across)
+    later = [one for one in across.deliveries if one["t"] > healed]
     assert later and sum(map(promises.is_fresh, later)) >= 0.99 * len(later)
 
     with Trial(cluster, traffic) as trial:
