@@ -85,7 +85,9 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     } else {
       const auto proposed_at = epoch == before.epoch ? std::optional(before.since) : std::nullopt;
       regions_[index].confirmed[*epoch] = proposed_at.value_or(world_.now());
-      if (regions_[index].lineage.committed(*epoch, hash, proposed_at)) commit(id, registers.state(id));
+      const int quorum = registers.route(id).value().members.size() > 3 ? 3 : 2;
+      if (regions_[index].lineage.committed(*epoch, hash, proposed_at, quorum))
+        commit(id, registers.state(id));
     }
   }
 }

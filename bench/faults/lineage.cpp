@@ -48,11 +48,11 @@ void Lineage::took_over(Epoch epoch) {
           raw(epoch));
 }
 
-bool Lineage::committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at) {
+bool Lineage::committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at, int quorum) {
   Version& claimed = version(state.record);
-  require(std::popcount(claimed.disks) >= 2,
-          "commit, then use: r{} epoch {} committed a state that is not on two disks", raw(region_),
-          raw(epoch));
+  require(std::popcount(claimed.disks) >= quorum,
+          "commit, then use: r{} epoch {} committed a state that is not on {} disks", raw(region_),
+          raw(epoch), quorum);
   if (epoch < newest_epoch_) {
     require(claimed.committed,
             "no lost commit: r{} epoch {} committed a state that epoch {} does not build on", raw(region_),

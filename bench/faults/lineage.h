@@ -8,7 +8,7 @@
 
 namespace harborline::faults {
 
-// Checks that one region's records form one line, whoever leads, that each is synced on two disks before its
+// Checks that one region's records form one line, whoever leads, that each is synced on a quorum before its
 // leader believes in it, and that only power cuts lose working state. It knows states only by their hashes,
 // and nothing of the register's protocol.
 class Lineage {
@@ -30,7 +30,7 @@ class Lineage {
   void took_over(Epoch epoch);
   // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first
   // commit was never `proposed_at`.
-  bool committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at);
+  bool committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at, int quorum);
 
   // When a takeover last went without it, as power cuts allow.
   std::optional<Duration> working_state_lost_at() const { return lost_at_; }

@@ -130,6 +130,35 @@ TEST_F(StoreTest, DropsATornLastEntryAndNoticesDamageToAnyOther) {
   EXPECT_THROW(contents_of(folder), Corruption);
 }
 
+// Damage may cost the last entry, as an old disk does, or working state, if the store says so.
+TEST_F(StoreTest, NeverGivesOtherStateThanWasWrittenWhateverByteIsDamaged) {
+  commit({write_of(0, {1}, {{kFirst, Bytes(9000, 7)}, {kSecond, Bytes{3}}, {kWorking, Bytes(300, 4)}})});
+  commit({write_of(1, {2}, {})});
+  const Contents written = contents_of(folder);
+  const std::filesystem::path sound = scratch.path() / "sound";
+  std::filesystem::rename(folder, sound);
+  for (const auto& file : std::filesystem::directory_iterator(sound)) {
+    const std::size_t used = std::min<std::size_t>(file.file_size(), 6 * 4096);
+    for (std::size_t index = 0; index < used; index += index % 4096 < 32 || index < 120 ? 1 : 257) {
+      SCOPED_TRACE(testing::Message() << file.path().filename() << " at " << index);
+      std::filesystem::remove_all(folder);
+      std::filesystem::copy(sound, folder);
+      flip_byte(folder / file.path().filename(), index);
+      try {
+        const std::vector<replica::StoredReplica> read = Store(folder, kOwner).take_replicas();
+        EXPECT_TRUE(!read.empty() || file.path().filename() == "replicas.db");
+        for (const replica::StoredReplica& replica : read) {
+          auto expected = written.at(replica.region);
+          if (replica.lost_working_state) expected.second.erase(kWorking);
+          EXPECT_TRUE(std::pair(replica.header, replica.state) == expected);
+        }
+      } catch (const Corruption&) {
+        continue;
+      }
+    }
+  }
+}
+
 TEST_F(StoreTest, HoldsWorkingStateThroughACrashWithoutTouchingTheLog) {
   commit({write_of(0, {1}, {{kFirst, Bytes{2}}, {kWorking, Bytes{3}}})});
   const Bytes log = DataFile(folder / "record.0").read_all();

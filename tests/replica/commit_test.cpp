@@ -106,6 +106,26 @@ TEST(Commit, WorkingStateOutlastsAPowerCutToTheOnlyDiskWithTheNewestRecord) {
   EXPECT_TRUE(rig.at(0).state(kRegion).contains(kHot));
 }
 
+TEST(Commit, WorkingStateOutlastsAPowerCutToAnyTwoMembersWhetherOrNotTheyReturn) {
+  for (const Duration outage : {0ms, 100ms, 5000ms}) {
+    for (int pair = 0; pair < 25; ++pair) {
+      const std::set cut{pair / 5, pair % 5};
+      SCOPED_TRACE(testing::Message() << outage / 1ms << " ms, " << testing::PrintToString(cut));
+      Rig rig(5);
+      rig.held_percent = 100;
+      rig.run(4s);
+      rig.idle = true;
+      rig.run(100ms);
+      const State before = rig.at(0).state(kRegion);
+      for (const int node : cut) rig.cut_power(node);
+      rig.run(outage);
+      for (const int node : cut) rig.start(node);
+      rig.run(1s);
+      EXPECT_TRUE(rig.at(rig.leader().value()).state(kRegion) == before);
+    }
+  }
+}
+
 TEST(Commit, StandbysCostLittleAndStepInAtOnce) {
   Rig rig(5);
   rig.traffic = {};

@@ -155,6 +155,19 @@ TEST(Healing, ABlankSpareLearnsOfASeatThatTheClusterFileDoesNotGiveIt) {
   }
 }
 
+TEST(Healing, ABlankSpareThatIsAnActiveMemberDoesNotWaitAsAStandbyDoes) {
+  Rig rig(6);
+  for (const int node : {1, 2, 3}) {
+    rig.kill(node);
+    rig.run(32s);
+  }
+  ASSERT_EQ(rig.members(), (std::set{0, 4, 5}));
+  rig.cut_power(5);
+  rig.disk(5).reset();
+  rig.start(5);
+  EXPECT_LT(rig.run_until([&] { return has_caught_up(rig, 5); }, 5s), 300ms);
+}
+
 TEST(Healing, TheStatusNeverShowsARegionWholeInTheMiddleOfAReplacement) {
   Rig rig(4, 1, 3);
   rig.fail_disk(2);
@@ -179,6 +192,26 @@ TEST(Healing, APowerCutAtAnyStepOfAReplacementHeals) {
       for (const int node : {0, 1, 2, 3}) rig.start(node);
       EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 5s), 500ms) << delay.count();
       EXPECT_LT(rig.run_until([&] { return has_caught_up(rig, 3); }, 5s), 5s) << delay.count();
+    }
+  }
+}
+
+TEST(Healing, APowerCutAtAnyStepOfAChangeOfFiveMembersHealsWithOneOfThemAbsentOrBlank) {
+  for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
+    for (int unlucky = 0; unlucky < 12; ++unlucky) {
+      SCOPED_TRACE(testing::Message() << delay.count() << " " << unlucky);
+      Rig rig(6);
+      rig.idle = true;
+      const std::uint64_t sequence = rig.status(0).sequence;
+      rig.prefer({0, 1, 2, 3, 5});
+      ASSERT_LT(rig.run_until([&] { return rig.status(0).sequence > sequence; }, 5s), 5s);
+      rig.run(delay);
+      for (int node = 0; node < 6; ++node) rig.cut_power(node);
+      if (unlucky >= 6) rig.disk(unlucky - 6).reset();
+      for (int node = 0; node < 6; ++node) {
+        if (node != unlucky) rig.start(node);
+      }
+      EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 5s), 500ms);
     }
   }
 }
