@@ -78,7 +78,7 @@ MakeModel fit_views(MakeRecord& record, int threads) {
 std::filesystem::path spool(const std::filesystem::path& path) {
   std::FILE* copy = std::tmpfile();
   if (copy == nullptr) throw Error("can't make a temporary copy of {}", path.string());
-  const std::filesystem::path name = fmt::format("/proc/self/fd/{}", fileno(copy));
+  std::filesystem::path name = fmt::format("/proc/self/fd/{}", fileno(copy));
   InputFile in(path);
   OutputFile out(name);
   std::vector<char> buffer(1 << 20);
