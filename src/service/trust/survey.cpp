@@ -107,6 +107,22 @@ bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
 
 }  // namespace
 
+// Trees know only the views that they were shown, so the share that should show has a say of its own.
+float evidence_nats(const sight::View& view, float forest_nats) {
+  using namespace sight;
+  const auto family = static_cast<Family>(view[kFamily]);
+  // Trees know only the views that they were shown, so the share that should show has a say of its own.
+  const float shown = std::min(view[kExpected], view[kExpectedCentre]);
+  const float doubt =
+      kLowerDoubtNats * std::sqrt(std::sqrt(view[kMissedBehindLower])) * (1 - view[kFlatWide]);
+  const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt;
+  const float nats = is_small(family) ? forest_nats : std::lerp(forest_nats, by_share, kShownSay);
+  const float faint = family == Family::kLarge ? 0
+                                               : std::max(ramp(view[kRangeM], kFaintM[0], kFaintM[1]),
+                                                          ramp(view[kExpectedWider], 1, 0.8F));
+  return std::max(nats * std::lerp(1.0F, kFaintShare, faint), 0.01F);
+}
+
 void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
   int shared = 0;
@@ -235,21 +251,9 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
     if (nats < kLeastVoteNats) continue;
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    // Trees know only the views that they were shown, so the share that should show has a say of its own.
-    const float shown = std::min(view[sight::kExpected], view[sight::kExpectedCentre]);
-    const float doubt =
-        kLowerDoubtNats * std::sqrt(std::sqrt(rates[kMissBehindLower])) * (1 - view[sight::kFlatWide]);
-    const float flakiness = std::max(std::log(rates[kMissOpen] / model.usual[kMissOpen] / 2), 0.0F);
-    const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt - flakiness;
     const bool steady =
         rate < kMissOverLower && view[sight::kExpectedWider] >= 0.95F && view[sight::kInsideListM] >= 0;
-    const float faint = family == Family::kLarge
-                            ? 0
-                            : std::max(ramp(view[sight::kRangeM], kFaintM[0], kFaintM[1]),
-                                       ramp(view[sight::kExpectedWider], 1, 0.8F));
-    const float evidence = (is_small(family) ? nats : std::lerp(nats, by_share, kShownSay)) *
-                           std::lerp(1.0F, kFaintShare, faint);
-    misses_[index] = {std::max(evidence, 0.01F), shared, steady ? rates[rate] : 1};
+    misses_[index] = {evidence_nats(view, nats), shared, steady ? rates[rate] : 1};
     look.miss_nats = shared ? nats / 2 : nats;
     look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;
