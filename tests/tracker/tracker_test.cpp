@@ -163,10 +163,19 @@ TEST_F(TrackerTest, WhatAsManyMissInAFairViewAsSeeIsNotVerified) {
   for (int round = 0; round < kRoundsToBeHeard; ++round) end_round();
   std::vector<Status> statuses;
   for (int doubter = 1; doubter <= 3; ++doubter) {
-    send(doubter, {}, {{.object = tracks[slot].id, .nats = 1}});
+    send(doubter, {}, {{.position = {20, 0}, .object = tracks[slot].id, .nats = 1}});
     statuses.push_back(status());
   }
   EXPECT_THAT(statuses, testing::ElementsAre(Status::kVerified, Status::kVerified, Status::kUnverified));
+}
+
+// After an outage, two regions may have found one restored track again on different cars of a lane.
+TEST_F(TrackerTest, ANeighboursMissIsOfTheCarAtItsPlaceThoughAnotherHasItsId) {
+  const Slot namesake = add(car({20, 0}));
+  const Slot missed = add(car({45, 0}));
+  send(1, {}, {{.position = {45, 0}, .object = tracks[namesake].id, .nats = 3, .covered = true}});
+  EXPECT_EQ(tracks[namesake].tally.ballot.missed, 0);
+  EXPECT_EQ(tracks[missed].tally.ballot.missed, 1);
 }
 
 TEST_F(TrackerTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubts) {
@@ -184,7 +193,7 @@ TEST_F(TrackerTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubt
 
 TEST_F(TrackerTest, AGroupSpeaksThroughAMemberThatSeesAndIsNoWitnessOfItsOwn) {
   const Slot slot = add(car({20, 0}), 2);
-  send(1001, {}, {{.object = tracks[slot].id, .nats = 3, .covered = true}});
+  send(1001, {}, {{.position = {20, 0}, .object = tracks[slot].id, .nats = 3, .covered = true}});
   send(2001, {car({20, 0})});
   send(3001, {car({20, 0})});
   const Ballot& ballot = tracks[slot].tally.ballot;

@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kOverflowNotice = 300ms;
 // Restored tracks are dated by every view, until so many have each had about as many claims in support.
 constexpr int kViewsToDate = 3;
-// A miss from a neighbour whose id is not known here is of a track this near.
+// A miss from a neighbour is of the track with its id, if that is this near, or else of one nearer still.
+constexpr float kNamedMissGateM = 5;
 constexpr float kMissGateM = 1;
 // A sighting this near a track that three witnesses hold in place is not watched.
 constexpr float kSafelyShownM = 2.2F;
@@ -71,12 +72,15 @@ void Tracker::locate_aligned(View& view, Instant now) {
 void Tracker::locate_misses(View& view) {
   const Instant instant = view.instant();
   for (Miss& miss : view.misses) {
+    const auto is_within = [&](Slot slot, float gate_m) {
+      return norm_squared(tracks_.position(slot, instant) - miss.position) < square(gate_m);
+    };
     miss.slot = tracks_.find(miss.object);
-    if (miss.slot != kNoSlot) continue;
+    if (miss.slot != kNoSlot && is_within(miss.slot, kNamedMissGateM)) continue;
+    miss.slot = kNoSlot;
     tracks_.near(Bounds::around(miss.position, 0), instant, near_);
     for (const Slot slot : near_) {
-      if (norm_squared(tracks_.position(slot, instant) - miss.position) < square(kMissGateM))
-        miss.slot = slot;
+      if (is_within(slot, kMissGateM)) miss.slot = slot;
     }
   }
   // A vehicle has one vote on a track.
