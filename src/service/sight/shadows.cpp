@@ -249,7 +249,7 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
     const Rays surely = tall | hidden[kTop] | (optics.round_shadows ? hidden[kTallRound] : 0);
     const Rays if_blocked = surely | hidden[kMiddle] | hidden[kLowerThird] | hidden[kAboveSensor] |
                             (optics.people_hide ? hidden[kTallPeople] : 0);
-    const Rays if_flat = if_blocked | flat | hidden[kDoubtful] | (optics.round_shadows ? hidden[kRound] : 0) |
+    const Rays if_flat = if_blocked | flat | (optics.round_shadows ? hidden[kRound] : 0) |
                          (optics.people_hide ? hidden[kPeopleAlone] : 0);
     const float unblocked = mix(share_of(among, surely), share_of(among, if_blocked), optics.blocking_hides);
     return mix(unblocked, share_of(among, if_flat), optics.lower_hides);

@@ -195,15 +195,14 @@ void Finder::find_miss(std::span<const Look> looks, std::size_t index, const Mak
                          apartness(looks, look, look.reference,
                                    [](const Look& other) { return other.listing != Listing::kNone; });
   if (strength < kWeakestMiss && !large_lapse) return;
+  const float plainness = ramp(strength * (1 + kOnsetShare), 1, 1.2F) *
+                          ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]);
   const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
+  const float pace = !witnessed || strength < kWeakestMiss ? 0 : miss.shared ? kSharedPace : 1;
   findings_.against.push_back({Lie::kHidden, look.reference.kind, family, look.object,
                                look.reference.position, look.reference.velocity, strength, 0,
-                               by_size * ramp(strength * (1 + kOnsetShare), 1, 1.2F) *
-                                   ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]),
-                               vanished(look),
-                               !witnessed || strength < kWeakestMiss ? 0
-                               : miss.shared                         ? kSharedPace
-                                                                     : 1});
+                               miss.open ? by_size * plainness : 0, vanished(look), pace,
+                               family == Family::kLarge ? plainness : 0});
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look) {

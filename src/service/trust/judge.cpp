@@ -54,7 +54,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     update_bearings(examination, scales.step_s, dossier);
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) {
-      for (Pair& pair : dossier.pairs) pair.position += pair.velocity * scales.step_s;
+      carry_pairs(examination, scales, dossier);
       return;
     }
 

@@ -10,6 +10,8 @@ constexpr float kLongestReckoningS = 5;
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
 constexpr float kOpenedS = 1e-4F;  // The length of a run that has begun, with nothing yet to count.
+constexpr float kSwerveShare =
+    0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 Rate long_runs_of(Lie lie) {
@@ -73,7 +75,7 @@ class Update {
       apart_m2 = std::min(apart_m2, norm_squared(pair.position - pair.velocity * pair.quiet_s - place));
       gate_m = kPairGateM * kGateShares[1];
     }
-    gate_m += std::min(elapsed_s_, 2.0F);
+    gate_m += std::min(elapsed_s_, 2.0F) * (1 + kSwerveShare * norm(pair.velocity));
     return apart_m2 / (gate_m * gate_m);
   }
 
@@ -142,8 +144,8 @@ class Update {
     // That proof grows old. A truck that stands in plain view renews it.
     if (pair.lie == Lie::kHidden && pair.length_s > kHorizon * pair.limit_s)
       pair.onset *= std::max(1 - kOnsetFadePerS * span_s, 0.0F);
-    if (pair.family == Family::kLarge && pair.onset < kOpenProofShare * finding.strength)
-      pair.onset += kOpenProofPerS * finding.steadiness * span_s;
+    if (pair.onset < kOpenProofShare * finding.strength)
+      pair.onset += kOpenProofPerS * finding.plainness * span_s;
     lengthen(pair,
              std::min(finding.strength + pair.onset,
                       pair.lie == Lie::kPhantom ? kStrongestRefusal : kStrongestMiss),
@@ -179,7 +181,7 @@ class Update {
     pair.quiet_s += step_s;
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
-      if (nearest->before != Before::kListed) return;
+      if (nearest->before == Before::kUnlisted) return;
       lengthen(pair, 0, step_s);
       pair.quiet_s = 0;
       if (pair.sum <= 0) end_run(pair);
@@ -246,6 +248,15 @@ float Scales::limit_s(Lie lie, Family family) const {
                         model.least[rate];
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
+}
+
+void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {
+  for (Pair& pair : dossier.pairs) {
+    pair.position += pair.velocity * std::min(examination.elapsed_s, kLongestReckoningS);
+    if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) continue;
+    pair.window.add(pair.strength(), scales.step_s / (kHorizon * pair.limit_s));
+    pair.length_s += scales.step_s;
+  }
 }
 
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,

@@ -30,4 +30,8 @@ struct Charge {
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
                                  const Scales& scales, Dossier& dossier);
 
+// For a report whose position is lost. A run that is under way goes on, though only a later report that fits
+// can convict.
+void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier);
+
 }  // namespace harborline::trust

@@ -69,6 +69,7 @@ inline constexpr float kForgottenS =
 inline constexpr float kLongestRecallS = 3;  // Not after a longer outage.
 inline constexpr float kOpenProofPerS =
     0.36F;  // What a truck in a steady view earns towards that without a vanishing.
+
 inline constexpr float kOnsetFadePerS = 0.3F;    // Once the run has lasted its horizon.
 inline constexpr float kOpenProofShare = 0.42F;  // The most that a steady view earns, as a share of its look.
 inline constexpr float kLapseMemoryS = 15;       // Not so soon after another lapse of that object.
@@ -79,7 +80,7 @@ inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
 inline constexpr float kLoneRefusal =
     0.25F;  // One witness can't refute, but its miss starts the run's clock.
 inline constexpr float kOnceWitnessedS = 20;  // What two saw this lately needs a stronger refusal.
-inline constexpr ByFamily<float> kRefusalNats{5, 9, 12,
+inline constexpr ByFamily<float> kRefusalNats{5, 7, 12,
                                               12};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =
     1.5F;  // Taken off each miss, since one cause may blind all the witnesses.
@@ -103,7 +104,7 @@ inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on 
 inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back.
 inline constexpr float kLongestBlipS = 0.35F;  // The same for an alteration.
 inline constexpr float kShortestTruthS =
-    0.07F;  // And for a miss, so that true reports between false ones end nothing.
+    0.095F;  // And for a miss, so that true reports between false ones end nothing.
 inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.
 inline constexpr float kFlaggedMemoryS = 30;  //
 
@@ -114,8 +115,8 @@ inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFoldedStrength[]{1,
-                                         1.2F};  // From which a run counts towards the slow sum, and in full.
+inline constexpr float kFoldedStrength[]{0.8F,
+                                         1.1F};  // From which a run counts towards the slow sum, and in full.
 inline constexpr float kFreeShare = 0.22F;       // Of a run, which the vehicle's slow sum doesn't take.
 inline constexpr float kMostFolded = 0.35F;      // So that no two honest runs add up to a flag.
 inline constexpr float kSlowDrain = 0.0012F;     // For each second of agreement about one object.

@@ -251,9 +251,11 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
     if (nats < kLeastVoteNats) continue;
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    const bool steady =
-        rate < kMissOverLower && view[sight::kExpectedWider] >= 0.95F && view[sight::kInsideListM] >= 0;
-    misses_[index] = {evidence_nats(view, nats), shared, steady ? rates[rate] : 1};
+    const bool whole = view[sight::kExpectedWider] >= 0.95F && view[sight::kInsideListM] >= 0;
+    const bool open = view[sight::kFlatWide] >= 0.95F;
+    const float flicker =
+        rate < kMissOverLower ? rates[rate] : rates[kMissOpen] + (open ? 0 : 4 * rates[rate]);
+    misses_[index] = {evidence_nats(view, nats), shared, whole ? flicker : 1, open};
     look.miss_nats = shared ? nats / 2 : nats;
     look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;

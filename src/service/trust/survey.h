@@ -27,6 +27,7 @@ struct Miss {
   float nats = 0;       // The odds that an honest sensor would have seen it. Zero if they are poor.
   bool shared = false;  // It misses another on that bearing, so something unknown may be in the way.
   float flicker = 1;    // How often honest sensors miss an object in such a view, if only for a report.
+  bool open = false;    // Not even a lower object is in the way.
 };
 
 // What a miss in this view counts against its vehicle, given the odds of seeing that the trees put on it.
