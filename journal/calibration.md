@@ -59,3 +59,6 @@ Keeping the truck's limit under 3 s caught 91% on the other sequences with no fa
 
 A promised lie may overdraw its budget 2.5 times to stay within 3 s. At first it was then given 2.7 s, which caught only 82% of the simulator's moved cars in
 3 s. It now gets the limit that the overdrawn budget asks for.
+
+Asking research-grade makes for a better view looked enough in their own recordings, and then accused 5 and 6% of hiding trucks on the simulator and in flatland. With a
+6 s limit it accused none. A make whose limit would have to double now gets the longer limit.

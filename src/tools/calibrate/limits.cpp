@@ -14,6 +14,9 @@ constexpr float kLeastClearNats = 3;
 constexpr float kMostNatsGained = 0.5F;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
 constexpr float kLongRunsLeeway = 1.5F;
+// A make that needs more than this many times the limit lapses in good views too, so a better view is no
+// remedy.
+constexpr float kMostTradedForView = 2;
 constexpr float kLongestLimitS = 60;
 // A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
 // s.
@@ -154,7 +157,10 @@ void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>
                     trust::MakeModel& model) {
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
-      if (lie == raw(Lie::kHidden)) {
+      float& limit_s = model.limits_s[lie][family];
+      const float longer_s =
+          limit_within_budget(fleet, static_cast<Lie>(lie), static_cast<Family>(family), limit_s);
+      if (lie == raw(Lie::kHidden) && longer_s <= kMostTradedForView * limit_s) {
         // Asking for a better view delays no catch in the open, so it comes before asking for a longer run.
         float& clear_nats = model.clear_nats[family];
         const bool promised = is_promised(Lie::kHidden, static_cast<Family>(family));
@@ -165,8 +171,7 @@ void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>
         }
         if (!promised) clear_nats = std::max(clear_nats, open_nats[family] - kMostNatsGained);
       }
-      float& limit_s = model.limits_s[lie][family];
-      limit_s = limit_within_budget(fleet, static_cast<Lie>(lie), static_cast<Family>(family), limit_s);
+      limit_s = longer_s;
     }
   }
 }
