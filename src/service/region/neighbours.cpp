@@ -54,7 +54,7 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
     view.set_measured_us(schema::microseconds_of(name.measured));
     view.set_fingerprint(name.fingerprint);
     view.set_age_us(-arrival.measured.time_since_epoch().count());
-    view.set_sightings(view_.data(), view_.size());
+    view.mutable_sightings()->assign(reinterpret_cast<const char*>(view_.data()), view_.size());
     if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);
     anything_queued_ = true;
   }

@@ -102,7 +102,7 @@ float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
 float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival) {
-  float nearest_m2 = 1e6F;
+  float nearest_m2 = square(2 * kCrowdM + 0.01F);
   for (const Look& other : looks) {
     const float apart_m2 = norm_squared(other.reference.position - figure.position);
     if (apart_m2 < nearest_m2 && &other != &look && is_rival(other) && confusable(other.reference, figure))

@@ -1,6 +1,7 @@
 #include "trust/survey.h"
 
 #include "base/ramp.h"
+#include "base/vectorised.h"
 
 namespace harborline::trust {
 namespace {
@@ -123,7 +124,7 @@ float evidence_nats(const sight::View& view, float forest_nats) {
   return std::max(nats * std::lerp(1.0F, kFaintShare, faint), 0.01F);
 }
 
-void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
+HARBORLINE_VECTORISED void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
   int shared = 0;
   for (const Look& look : examination.looks) {
@@ -194,23 +195,48 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   return true;
 }
 
+bool Survey::is_in_the_open(const Examination& examination, std::size_t index) {
+  const auto family = family_of(examination.looks[index].reference);
+  sight::View view;
+  return family && view_of(examination, index, *family, view) && view[sight::kExpected] >= 0.9F &&
+         view[sight::kInsideListM] > 0 && (!is_small(*family) || view[sight::kRangeM] < kSmallFarM);
+}
+
 bool Survey::shares_a_shadow(const Examination& examination, std::size_t index) {
   const Vec2 way = examination.looks[index].reference.position - examination.position;
-  for (std::size_t other = 0; other < examination.looks.size(); ++other) {
-    const Look& look = examination.looks[other];
-    const Vec2 offset = look.reference.position - examination.position;
-    const float ahead = dot(way, offset);
-    if (look.listing != Listing::kNone || look.others.sure < 2 || ahead < 0 ||
-        square(ahead) < square(kSharedShadowCosine) * norm_squared(way) * norm_squared(offset) ||
-        other == index)
+  for (Unlisted& other : unlisted_) {
+    const float ahead = dot(way, other.offset);
+    if (ahead * std::abs(ahead) <
+            square(kSharedShadowCosine) * norm_squared(way) * norm_squared(other.offset) ||
+        other.look == index)
       continue;
-    const auto family = family_of(look.reference);
-    sight::View view;
-    if (family && view_of(examination, other, *family, view) && view[sight::kExpected] >= 0.9F &&
-        view[sight::kInsideListM] > 0 && (!is_small(*family) || view[sight::kRangeM] < kSmallFarM))
-      return true;
+    if (!other.in_the_open) other.in_the_open = is_in_the_open(examination, other.look);
+    if (*other.in_the_open) return true;
   }
   return false;
+}
+
+// These two lists are made without branches, since no processor could predict them from look to look.
+void Survey::choose_looks(const Examination& examination, bool sampling) {
+  const std::span<const Look> looks = examination.looks;
+  unlisted_.resize(looks.size());
+  chosen_.resize(looks.size());
+  std::size_t unlisted = 0;
+  std::size_t chosen = 0;
+  const float most_m2 = square(std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) + 0.01F);
+  for (std::uint32_t index = 0; index < looks.size(); ++index) {
+    const Look& look = looks[index];
+    const Vec2 offset = look.reference.position - examination.position;
+    const bool in_range = norm_squared(offset) <= most_m2;
+    const bool missed = look.listing == Listing::kNone;
+    const bool sure = look.others.sure >= 2;
+    unlisted_[unlisted] = {offset, index};
+    unlisted += in_range & missed & sure;
+    chosen_[chosen] = index;
+    chosen += in_range & (missed | (sampling & sure));
+  }
+  unlisted_.resize(unlisted);
+  chosen_.resize(chosen);
 }
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
@@ -225,7 +251,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
   if (blinded_) return;
-  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
+  choose_looks(examination, sampling);
+  for (const std::size_t index : chosen_) {
     Look& look = examination.looks[index];
     const bool missed = look.listing == Listing::kNone;
     const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;

@@ -48,8 +48,17 @@ class Survey {
   bool blinded() const { return blinded_; }
 
  private:
+  // An object in range that two others are sure of, and the vehicle didn't list.
+  struct Unlisted {
+    Vec2 offset;
+    std::uint32_t look = 0;
+    std::optional<bool> in_the_open;
+  };
+
   void cast_shadows(const Examination& examination, Dossier& dossier);
   Levels levels_of(const Figure& figure) const;
+  void choose_looks(const Examination& examination, bool sampling);
+  bool is_in_the_open(const Examination& examination, std::size_t index);
   bool shares_a_shadow(const Examination& examination, std::size_t index);
   // False if the vehicle can't be expected to see the object at all.
   bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
@@ -65,6 +74,8 @@ class Survey {
   std::vector<sight::Listed> listed_;
   std::vector<Wall> walls_;
   std::vector<Miss> misses_;
+  std::vector<Unlisted> unlisted_;
+  std::vector<std::uint32_t> chosen_;  // The looks in range that were missed, or may be sampled.
 };
 
 }  // namespace harborline::trust
