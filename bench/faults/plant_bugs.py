@@ -61,7 +61,8 @@ def main() -> int:
     missed = 0
     with tempfile.TemporaryDirectory() as scratch:
         copy = Path(scratch) / "harborline"
-        shutil.copytree(ROOT, copy, ignore=lambda at, _: [".git", "build"] if Path(at) == ROOT else [])
+        left_out = [".git", *(folder.name for folder in ROOT.glob("build*"))]
+        shutil.copytree(ROOT, copy, ignore=lambda at, _: left_out if Path(at) == ROOT else [])
         subprocess.run(["cmake", "-B", "build", "-GNinja"], cwd=copy, check=True, capture_output=True)
         sound = Path(shutil.copy(build(copy, arguments.jobs), scratch))
         for name, source in sources.items():
