@@ -346,6 +346,25 @@ TEST(Takeover, AViewThatSeemsTooOldToVoteShowsTheInheritedTrack) {
   EXPECT_TRUE(believes(street.sites[0].answers.back().second));
 }
 
+TEST(Takeover, ACarOnATrucksPathDoesNotDateItsTrackAndTakeIt) {
+  Street street;
+  float second = 0;
+  watch_truck(street, 60, second);
+  const SceneObject truck = *std::ranges::find(street.sites[0].answers.back().second.objects,
+                                               ObjectClass::kTruck, &SceneObject::kind);
+  street.fail_over(0);
+  Report report = street.report_at({-180, 25});
+  report.objects.push_back({.kind = ObjectClass::kCar,
+                            .offset = truck.position + truck.velocity * 2.5F - Vec2{-180, 25},
+                            .velocity = truck.velocity});
+  street.send(0, "passer", report);
+  watch_truck(street, 1, second);
+  EXPECT_TRUE(
+      std::ranges::any_of(street.sites[0].answers.back().second.objects, [&](const SceneObject& object) {
+        return norm(object.position - truck.position) < 3 && object.existence > 0.9F;
+      }));
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);

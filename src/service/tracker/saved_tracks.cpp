@@ -86,7 +86,8 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot,
   const Vec2 velocity = tracks.velocity(slot);
   const Vec2 offset = claim.position - tracks.position(slot, instant);
   const float more_s = dot(offset, velocity) / norm_squared(velocity);
-  if (std::abs(more_s) > kMostMisdatedS || !confusable(claim.kind, tracks[slot].kind)) return {};
+  const bool alike = claim.kind == ObjectClass::kUnknown || family_of(claim.kind) == tracks[slot].family;
+  if (std::abs(more_s) > kMostMisdatedS || !alike) return {};
   const float unseen_s =
       std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
   const float swerve_mps = is_small(tracks[slot].family) ? 0 : kManoeuvreMps2 * unseen_s;
@@ -203,9 +204,7 @@ Slot find_restored_track(const Claim& claim, Instant instant, const Associator& 
   Slot best = kNoSlot;
   float most = 0;
   for (const Slot slot : tracks.in_id_order()) {
-    if (!is_restored_and_moving(slot, tracks) || matches.claim_on(slot) >= 0 ||
-        (claim.kind != ObjectClass::kUnknown && family_of(claim.kind) != tracks[slot].family))
-      continue;
+    if (!is_restored_and_moving(slot, tracks) || matches.claim_on(slot) >= 0) continue;
     const std::optional<Estimate> found = estimate(claim, instant, slot, tracks);
     // Of a track and its duplicate, the one with the evidence matters.
     const float worth =
