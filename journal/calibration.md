@@ -61,4 +61,5 @@ A promised lie may overdraw its budget 2.5 times to stay within 3 s. At first it
 3 s. It now gets the limit that the overdrawn budget asks for.
 
 Asking research-grade makes for a better view looked enough in their own recordings, and then accused 5 and 6% of hiding trucks on the simulator and in flatland. With a
-6 s limit it accused none. A make whose limit would have to double now gets the longer limit.
+6 s limit it accused none. Giving the longer limit to a make whose limit would have to double changed nothing there, so the sweep doesn't see those flags. We suspect the slow sum.
+A very dim make now keeps the built-in model's stretched limit for trucks.

@@ -17,6 +17,7 @@ constexpr float kLongRunsLeeway = 1.5F;
 // A make that needs more than this many times the limit lapses in good views too, so a better view is no
 // remedy.
 constexpr float kMostTradedForView = 2;
+constexpr float kVeryDimStretch = 2.9F;
 constexpr float kLongestLimitS = 60;
 // A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
 // s.
@@ -120,6 +121,10 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
             to_hundredths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
+  // A very dim make is flagged for lapses more often than a sweep of single runs shows.
+  float& truck_s = model.limits_s[raw(Lie::kHidden)][raw(Family::kLarge)];
+  if (const float dim_s = before.limit_s(Lie::kHidden, Family::kLarge); dim_s > kVeryDimStretch * truck_s)
+    truck_s = to_hundredths(dim_s);
   // A make whose ghosts often last has longer ones on other streets, and one beside a missed object looks
   // like a move. So those promised lies take a share of the ghosts' stretch.
   const auto& built_in_s = before.model.limits_s;
@@ -134,7 +139,9 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
     const bool of_runs =
         rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;
-    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? kLongRunsLeeway : 1);
+    // Lapses come in bursts, and any family's would slow the catch of a hidden truck.
+    const float leeway = rate == trust::kLongLapses ? square(kLongRunsLeeway) : kLongRunsLeeway;
+    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? leeway : 1);
     // Far misses above the usual mean fog, and a good make's mere noise must not pass for it.
     const bool tells_fog = rate == trust::kMissFar || rate == trust::kMissFarSmall;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
