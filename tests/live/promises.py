@@ -324,6 +324,13 @@ def scenes_are_dated_rightly(record: Record) -> Iterator[str]:
             yield f"{one} got a scene dated {after:.3f} s after it left"
 
 
+def nobody_is_judged_by_its_own_group(record: Record) -> Iterator[str]:
+    for flag in record.flags:
+        own, *others = (record.group.get(name, name) for name in (flag["vehicle"], *flag["witnessed_by"]))
+        if own in others or len(set(others)) < 2:
+            yield f"{flag} lacks two independent witnesses"
+
+
 def liars_are_caught(record, lies):
     """Within 3 s. Null trust is no catch, and stops the clock only if a fault may have caused it."""
     liars, stamps = {lie.vehicle for lie in lies}, record.stamps()
@@ -358,6 +365,7 @@ OF_ANY_TRAFFIC = [
     no_object_is_dropped,
     no_late_scene_is_fresh,
     scenes_are_dated_rightly,
+    nobody_is_judged_by_its_own_group,
 ]
 OF_KNOWN_LIES = [liars_are_caught, honest_vehicles_are_left_alone]
 

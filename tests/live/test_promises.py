@@ -83,6 +83,7 @@ SPOILERS = [
     ("no_deposed_leader_is_trusted", lambda record: answers(record)[-1].update(frame=1)),
     ("one_number_names_one_scene", degrade_the_feed),
     ("scenes_are_dated_rightly", misdate),
+    ("nobody_is_judged_by_its_own_group", lambda record: record.flags[0].update(witnessed_by=["w10"])),
     ("versions_never_fall", lambda record: restamp(record, "hider0", 7, version=0)),
     ("no_old_weight_after_a_flag", lambda record: restamp(record, "hider0", 7, trust=0.9)),
     ("beliefs_survive", forget_beliefs),
