@@ -107,9 +107,8 @@ void Referee::check_objects(const Scene& scene, Stream& stream) {
       truck = {scene.frame, world_.now() - from_seconds(object.age_s), object.existence, world_.now()};
   }
   if (scene.degraded) return;
-  // It has driven out of the segment's area under this leader, and only an echo of it may be left there.
-  if (truck.existence == 0 && stream.truck && leader_of(stream.truck->frame) == leader_of(scene.frame) &&
-      !city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM)))
+  // It has driven out of the segment's area, where only an echo of it may be left. Other segments check it.
+  if (truck.existence == 0 && !city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM)))
     stream.truck.reset();
   if (truck.existence > 0) check_belief(scene.segment, truck, stream.truck);
 }
