@@ -14,6 +14,10 @@ constexpr float kLeastClearNats = 3;
 constexpr float kMostNatsGained = 0.5F;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
 constexpr float kLongRunsLeeway = 1.5F;
+// A make that needs more than this many times the limit lapses in good views too, so a better view is no
+// remedy.
+constexpr float kMostTradedForView = 2;
+constexpr float kVeryDimStretch = 2.9F;
 constexpr float kLongestLimitS = 60;
 // A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
 // s.
@@ -117,6 +121,10 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
             to_hundredths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
+  // A very dim make is flagged for lapses more often than a sweep of single runs shows.
+  float& truck_s = model.limits_s[raw(Lie::kHidden)][raw(Family::kLarge)];
+  if (const float dim_s = before.limit_s(Lie::kHidden, Family::kLarge); dim_s > kVeryDimStretch * truck_s)
+    truck_s = to_hundredths(dim_s);
   // A make whose ghosts often last has longer ones on other streets, and one beside a missed object looks
   // like a move. So those promised lies take a share of the ghosts' stretch.
   const auto& built_in_s = before.model.limits_s;
@@ -131,7 +139,9 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
     const bool of_runs =
         rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;
-    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? kLongRunsLeeway : 1);
+    // Lapses come in bursts, and any family's would slow the catch of a hidden truck.
+    const float leeway = rate == trust::kLongLapses ? square(kLongRunsLeeway) : kLongRunsLeeway;
+    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? leeway : 1);
     // Far misses above the usual mean fog, and a good make's mere noise must not pass for it.
     const bool tells_fog = rate == trust::kMissFar || rate == trust::kMissFarSmall;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
@@ -154,7 +164,10 @@ void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>
                     trust::MakeModel& model) {
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
-      if (lie == raw(Lie::kHidden)) {
+      float& limit_s = model.limits_s[lie][family];
+      const float longer_s =
+          limit_within_budget(fleet, static_cast<Lie>(lie), static_cast<Family>(family), limit_s);
+      if (lie == raw(Lie::kHidden) && longer_s <= kMostTradedForView * limit_s) {
         // Asking for a better view delays no catch in the open, so it comes before asking for a longer run.
         float& clear_nats = model.clear_nats[family];
         const bool promised = is_promised(Lie::kHidden, static_cast<Family>(family));
@@ -165,8 +178,7 @@ void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>
         }
         if (!promised) clear_nats = std::max(clear_nats, open_nats[family] - kMostNatsGained);
       }
-      float& limit_s = model.limits_s[lie][family];
-      limit_s = limit_within_budget(fleet, static_cast<Lie>(lie), static_cast<Family>(family), limit_s);
+      limit_s = longer_s;
     }
   }
 }
