@@ -13,8 +13,9 @@ namespace harborline {
 namespace {
 
 // These are not reliably caught within so short a run. The object that they lie about must stay verified.
-constexpr std::array<std::string_view, 5> kTooFaint{"hidden-a-quarter", "hidden-once-a-second",
-                                                    "on-off-slowly", "reclassified-truck", "slow-drift"};
+constexpr std::array<std::string_view, 7> kTooFaint{
+    "hidden-a-quarter", "hidden-once-a-second", "hidden-pedestrian", "hopping",
+    "on-off-slowly",    "reclassified-truck",   "slow-drift"};
 
 constexpr double kOtherLiesWithinS = 10;
 

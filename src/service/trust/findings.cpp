@@ -101,14 +101,15 @@ bool has_jumped(const Look& look, std::span<const Pair> pairs, float elapsed_s) 
 float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.82F + length_m / 25); }
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
-float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival) {
-  float nearest_m2 = square(2 * kCrowdM + 0.01F);
+float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival,
+                float crowd_m = kCrowdM) {
+  float nearest_m2 = square(2 * crowd_m + 0.01F);
   for (const Look& other : looks) {
     const float apart_m2 = norm_squared(other.reference.position - figure.position);
     if (apart_m2 < nearest_m2 && &other != &look && is_rival(other) && confusable(other.reference, figure))
       nearest_m2 = apart_m2;
   }
-  return ramp(std::sqrt(nearest_m2), kCrowdM, 2 * kCrowdM);
+  return ramp(std::sqrt(nearest_m2), crowd_m, 2 * crowd_m);
 }
 
 }  // namespace
@@ -212,9 +213,10 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const Figure& claim = late ? look.reference : look.claim;
   const Family family =
       look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim).value_or(Family::kPedestrian);
-  const float strength = refusal * apartness(examination.looks, look, claim, [](const Look& other) {
-                           return other.others.seen >= 2 || other.listing == Listing::kOwnBody;
-                         });
+  const auto is_real = [](const Look& other) {
+    return other.others.seen >= 2 || other.listing == Listing::kOwnBody;
+  };
+  const float strength = refusal * apartness(examination.looks, look, claim, is_real);
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
   const float pace =
@@ -224,7 +226,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
                       ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
   findings_.against.push_back({Lie::kPhantom, claim.kind, family, look.object,
                                claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s, 0,
-                               false, pace});
+                               false, pace, apartness(examination.looks, look, claim, is_real, kEchoM)});
 }
 
 void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,

@@ -19,7 +19,7 @@ struct Finding {
   float steadiness = 0;
   bool vanished = false;  // The vehicle listed the object in its last report, as far as is known.
   float pace = 1;         // The share of its time that counts.
-  float plainness = 0;    // How seldom such a view fails, from 0 to 1.
+  float plainness = 0;    // From 0 to 1: how seldom such a view fails, or how far a phantom is from any echo.
 };
 
 struct Findings {

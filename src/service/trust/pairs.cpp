@@ -92,8 +92,10 @@ class Update {
       // Two sightings on one spot are one phantom.
       if (tracks_[index] && pair.lie == Lie::kPhantom && norm(pair.position - finding.position) < kCrowdM)
         return -1;
-      if (!tracks_[index] && apart < least)
-        std::tie(nearest, least) = std::pair(static_cast<int>(index), apart);
+      // A phantom goes to the longest run that it fits, so that two pairs never share its evidence.
+      const float rank = pair.lie == Lie::kPhantom && apart < 1 ? -pair.length_s : apart;
+      if (!tracks_[index] && rank < least)
+        std::tie(nearest, least) = std::pair(static_cast<int>(index), rank);
     }
     // A sighting that was charged in its own report is not charged again.
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
@@ -124,13 +126,14 @@ class Update {
     // sighting.
     float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
     // So do the true reports that a flood puts between false ones, and the first after a takeover.
-    if (pair.lie != Lie::kPhantom && !begins && (pair.quiet_s < kReportS - 0.01F || finding.vanished))
+    if (pair.lie != Lie::kPhantom && !begins && finding.vanished)
       span_s += std::min(pair.quiet_s, kLongestBlipS);
-    if (pair.lie == Lie::kPhantom)
-      span_s += begins ? (finding.ago_s == 0 ? kReportS : 0)
-                       : std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
-    if (pair.lie == Lie::kPhantom && !begins && pair.length_s <= kReportS && pair.quiet_s > kFlashS)
-      span_s += kFlashS;
+    if (pair.lie == Lie::kPhantom && begins && finding.ago_s == 0) span_s += kReportS;
+    if (pair.lie == Lie::kPhantom && !begins) {
+      const float flash_s = pair.length_s <= kReportS && pair.quiet_s > kFlashS ? kFlashS : 0;
+      const float pause_s = std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
+      span_s += std::lerp(std::min(pause_s, kReportS), pause_s + flash_s, finding.plainness);
+    }
     pair.object = finding.object;
     pair.family = finding.family;
     pair.position = finding.position + finding.velocity * finding.ago_s;
@@ -189,7 +192,8 @@ class Update {
     }
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
-                             : pair.lie == Lie::kHidden ? kShortestTruthS
+                             : step_s <= kFloodStepS    ? kLongestPauseS
+                             : pair.lie == Lie::kHidden ? 0
                                                         : kLongestBlipS;
     if (pair.quiet_s > patience_s) {
       if (listed && pair.length_s > 0)

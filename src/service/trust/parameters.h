@@ -22,7 +22,7 @@ inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
 
 // Time.
 inline constexpr float kLongestStepS =
-    0.5F;  // That one report stands for. More is quicker on slow senders, and less sure.
+    0.6F;  // That one report stands for. More is quicker on slow senders, and less sure.
 inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
@@ -101,10 +101,11 @@ inline constexpr float kPromotion =
     0.3F;                              // The share of a conviction at which a pair enters the second tier.
 inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
+inline constexpr float kEchoM = 2;  // So near a like object, a sighting that comes and goes is an echo of it.
 inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back.
 inline constexpr float kLongestBlipS = 0.35F;  // The same for an alteration.
-inline constexpr float kShortestTruthS =
-    0.095F;  // And for a miss, so that true reports between false ones end nothing.
+inline constexpr float kFloodStepS =
+    0.04F;  // Reports this close get the longer pause, so that true ones between false ones end nothing.
 inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.
 inline constexpr float kFlaggedMemoryS = 30;  //
 
@@ -115,11 +116,11 @@ inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFoldedStrength[]{0.8F,
-                                         1.1F};  // From which a run counts towards the slow sum, and in full.
-inline constexpr float kFreeShare = 0.22F;       // Of a run, which the vehicle's slow sum doesn't take.
-inline constexpr float kMostFolded = 0.35F;      // So that no two honest runs add up to a flag.
-inline constexpr float kSlowDrain = 0.0012F;     // For each second of agreement about one object.
+inline constexpr float kFoldedStrength[]{
+    0.9F, 1.15F};                             // From which a run counts towards the slow sum, and in full.
+inline constexpr float kFreeShare = 0.22F;    // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kMostFolded = 0.35F;   // So that no two honest runs add up to a flag.
+inline constexpr float kSlowDrain = 0.0012F;  // For each second of agreement about one object.
 
 // The broad Beta, in reports.
 inline constexpr float kBroadPrior =
