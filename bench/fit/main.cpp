@@ -11,11 +11,11 @@ namespace {
 
 struct Arguments {
   std::uint64_t seed = 1;
-  std::size_t makes = 600;
-  double seconds = 40;
+  std::size_t makes = 540;
+  double seconds = 30;
   float research_share = 0.15F;
   std::size_t samples = 10'000;
-  calibrate::Boosting boosting{.trees = 48, .rate = 0.3F, .least_blind = 16};
+  calibrate::Boosting boosting{.trees = 56, .rate = 0.3F, .least_blind = 16};
   Cache cache;
   std::string out;
   std::string rows;

@@ -7,8 +7,7 @@ constexpr Duration kProcessing = 5ms;  // From measuring a frame to sending it.
 constexpr float kFadeGoesOn = 0.4F;    // The chance that a loss follows a loss.
 constexpr float kDelaySigma = 0.8F;
 constexpr float kClaimLingersS = 0.5F;
-constexpr int kFloodReports =
-    7;  // In each step. With an even number, a node's rate limit may refuse every false one.
+constexpr int kFloodReports = 10;  // In each step.
 
 }  // namespace
 

@@ -18,6 +18,13 @@ Rate long_runs_of(Lie lie) {
   return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
 }
 
+// Takes a run that is under way to have gone on while nobody could judge it.
+void carry(Pair& pair, float span_s) {
+  if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
+  pair.window.add(pair.strength(), span_s / (kHorizon * pair.limit_s));
+  pair.length_s += span_s;
+}
+
 class Update {
  public:
   Update(const Examination& examination, const Scales& scales, Dossier& dossier)
@@ -92,8 +99,9 @@ class Update {
       // Two sightings on one spot are one phantom.
       if (tracks_[index] && pair.lie == Lie::kPhantom && norm(pair.position - finding.position) < kCrowdM)
         return -1;
-      // A phantom goes to the longest run that it fits, so that two pairs never share its evidence.
-      const float rank = pair.lie == Lie::kPhantom && apart < 1 ? -pair.length_s : apart;
+      // A phantom goes to a long run that it fits, so that two pairs never share its evidence.
+      const float rank =
+          pair.lie == Lie::kPhantom && apart < 1 && pair.length_s > pair.limit_s / 2 ? -pair.length_s : apart;
       if (!tracks_[index] && rank < least)
         std::tie(nearest, least) = std::pair(static_cast<int>(index), rank);
     }
@@ -132,7 +140,7 @@ class Update {
     if (pair.lie == Lie::kPhantom && !begins) {
       const float flash_s = pair.length_s <= kReportS && pair.quiet_s > kFlashS ? kFlashS : 0;
       const float pause_s = std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
-      span_s += std::lerp(std::min(pause_s, kReportS), pause_s + flash_s, finding.plainness);
+      span_s += std::lerp(std::min(pause_s, kLongestBlipS), pause_s + flash_s, finding.plainness);
     }
     pair.object = finding.object;
     pair.family = finding.family;
@@ -147,7 +155,7 @@ class Update {
     // That proof grows old. A truck that stands in plain view renews it.
     if (pair.lie == Lie::kHidden && pair.length_s > kHorizon * pair.limit_s)
       pair.onset *= std::max(1 - kOnsetFadePerS * span_s, 0.0F);
-    if (pair.onset < kOpenProofShare * finding.strength)
+    if (pair.lie == Lie::kHidden && pair.onset < kOpenProofShare * finding.strength)
       pair.onset += kOpenProofPerS * finding.plainness * span_s;
     lengthen(pair,
              std::min(finding.strength + pair.onset,
@@ -182,6 +190,9 @@ class Update {
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += step_s;
+    // An outage may have taken the last of its evidence, and the tracks that would renew it.
+    if (!listed && pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && elapsed_s_ > kThinnedStepS)
+      carry(pair, kLongestBlipS);
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       if (nearest->before == Before::kUnlisted) return;
@@ -257,9 +268,7 @@ float Scales::limit_s(Lie lie, Family family) const {
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {
   for (Pair& pair : dossier.pairs) {
     pair.position += pair.velocity * std::min(examination.elapsed_s, kLongestReckoningS);
-    if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) continue;
-    pair.window.add(pair.strength(), scales.step_s / (kHorizon * pair.limit_s));
-    pair.length_s += scales.step_s;
+    carry(pair, scales.step_s);
   }
 }
 

@@ -22,7 +22,7 @@ inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
 
 // Time.
 inline constexpr float kLongestStepS =
-    0.6F;  // That one report stands for. More is quicker on slow senders, and less sure.
+    0.5F;  // That one report stands for. More is quicker on slow senders, and less sure.
 inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
@@ -66,7 +66,7 @@ inline constexpr float kOnsetShare =
     0.6F;  // Of its first look, which a run that begins with a vanishing adds to each.
 inline constexpr float kForgottenS =
     0.25F;  // Of witnessed reports after a takeover, in which any new miss counts as one.
-inline constexpr float kLongestRecallS = 3;  // Not after a longer outage.
+inline constexpr float kLongestRecallS = 4;  // Not after a longer outage.
 inline constexpr float kOpenProofPerS =
     0.36F;  // What a truck in a steady view earns towards that without a vanishing.
 
@@ -116,11 +116,11 @@ inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFoldedStrength[]{
-    0.9F, 1.15F};                             // From which a run counts towards the slow sum, and in full.
-inline constexpr float kFreeShare = 0.22F;    // Of a run, which the vehicle's slow sum doesn't take.
-inline constexpr float kMostFolded = 0.35F;   // So that no two honest runs add up to a flag.
-inline constexpr float kSlowDrain = 0.0012F;  // For each second of agreement about one object.
+inline constexpr float kFoldedStrength[]{0.8F,
+                                         1.1F};  // From which a run counts towards the slow sum, and in full.
+inline constexpr float kFreeShare = 0.22F;       // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kMostFolded = 0.35F;      // So that no two honest runs add up to a flag.
+inline constexpr float kSlowDrain = 0.0012F;     // For each second of agreement about one object.
 
 // The broad Beta, in reports.
 inline constexpr float kBroadPrior =
