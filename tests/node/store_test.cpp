@@ -168,6 +168,16 @@ TEST_F(StoreTest, HoldsWorkingStateThroughACrashWithoutTouchingTheLog) {
   EXPECT_EQ(DataFile(folder / "record.0").read_all(), log);
 }
 
+TEST_F(StoreTest, ErasesWorkingKeysInAnyOrder) {
+  const auto key = [](std::uint64_t id) { return Key{Table::kWorking, id, 7}; };
+  commit(
+      {write_of(0, {1}, {{key(1), Bytes{1}}, {key(2), Bytes{2}}, {key(3), Bytes{3}}, {key(4), Bytes{4}}})});
+  commit({write_of(0, {2}, {{key(1), std::nullopt}, {key(4), Bytes{}}, {key(9), std::nullopt}}),
+          write_of(0, {3}, {{key(3), std::nullopt}, {key(1), Bytes{5}}})});
+  EXPECT_EQ(contents_of(folder),
+            (Contents{{RegionId{0}, {{3}, {{key(1), {5}}, {key(2), {2}}, {key(4), {}}}}}}));
+}
+
 TEST_F(StoreTest, GivesTheWorkingStateThatGoesWithTheRecordOrSaysThatItIsLost) {
   commit({write_of(0, {1}, {{kWorking, Bytes{2}}})});
   commit({held({3}, {4})});

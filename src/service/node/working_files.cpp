@@ -5,20 +5,31 @@
 #include <set>
 
 #include "node/data_file.h"
-#include "node/store.pb.h"
 #include "replica/messages.h"
 
 namespace harborline::node {
 
+void WorkingFiles::Working::apply(const Change& change) {
+  auto& values = *message.mutable_values();
+  const auto [entry, fresh] = places.try_emplace(change.key, values.size());
+  const int place = entry->second;
+  if (fresh) replica::write(change.key, nullptr, values);
+  if (change.value) return replica::write(*change.value, values[place]);
+  values.SwapElements(place, values.size() - 1);
+  places[{Table::kWorking, values[place].id(), values[place].part()}] = place;
+  places.erase(entry);
+  values.RemoveLast();
+}
+
 void WorkingFiles::restore(replica::StoredReplica& replica) {
   Working& working = replicas_[replica.region];
-  working.synced_header_hash = hash_of(replica.header);
+  working.message.set_synced_header_hash(hash_of(replica.header));
   std::optional<pb::WorkingState> newest;
   for (const int file : {0, 1}) {
     pb::WorkingState read;
     if (unwrap(DataFile(path_of(replica.region, file)).read_all(), read) == 0) continue;
-    working.serial = std::max(working.serial, read.serial());
-    if (read.synced_header_hash() != working.synced_header_hash ||
+    working.message.set_serial(std::max(working.message.serial(), read.serial()));
+    if (read.synced_header_hash() != working.message.synced_header_hash() ||
         (newest && newest->serial() > read.serial()))
       continue;
     newest = std::move(read);
@@ -27,8 +38,10 @@ void WorkingFiles::restore(replica::StoredReplica& replica) {
   replica.lost_working_state = !newest;
   if (!newest) return;
   replica.header.assign(newest->header().begin(), newest->header().end());
-  apply_changes(replica::read(newest->values()), working.state);
-  replica.state.insert(working.state.begin(), working.state.end());
+  for (const Change& change : replica::read(newest->values())) {
+    working.apply(change);
+    if (change.value) replica.state.emplace(change.key, *change.value);
+  }
 }
 
 void WorkingFiles::hold(std::span<const replica::DiskWrite> writes) {
@@ -36,23 +49,22 @@ void WorkingFiles::hold(std::span<const replica::DiskWrite> writes) {
   for (const replica::DiskWrite& write : writes) {
     regions.insert(write.region);
     Working& working = replicas_[write.region];
-    working.header = write.header;
-    if (write.sync) working.synced_header_hash = hash_of(write.header);
-    if (write.wipe) working.state.clear();
+    working.message.set_header(schema::field_of(write.header));
+    if (write.sync) working.message.set_synced_header_hash(hash_of(write.header));
+    if (write.wipe) {
+      working.message.clear_values();
+      working.places.clear();
+    }
     if (!write.changes) continue;
     for (const Change& change : *write.changes) {
-      if (change.key.table == Table::kWorking) replica::apply_change(change, working.state);
+      if (change.key.table == Table::kWorking) working.apply(change);
     }
   }
   for (const RegionId region : regions) {
     Working& working = replicas_[region];
-    pb::WorkingState message;
-    message.set_serial(++working.serial);
-    message.set_synced_header_hash(working.synced_header_hash);
-    message.set_header(schema::field_of(working.header));
-    for (const auto& [key, value] : working.state) replica::write(key, &value, *message.mutable_values());
+    working.message.set_serial(working.message.serial() + 1);
     working.file = 1 - working.file;
-    DataFile(path_of(region, working.file)).write_at(0, wrap(message));
+    DataFile(path_of(region, working.file)).write_at(0, wrap(working.message));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <span>
 
+#include "node/store.pb.h"
 #include "replica/disk.h"
 
 namespace harborline::node {
@@ -20,11 +21,11 @@ class WorkingFiles {
 
  private:
   struct Working {
-    State state;
-    Bytes header;
-    std::uint64_t synced_header_hash = 0;
-    std::uint64_t serial = 0;
-    int file = 0;  // The one that is in use.
+    pb::WorkingState message;   // Kept between rounds, so that only what changes is copied into it.
+    std::map<Key, int> places;  // Among its values.
+    int file = 0;               // The one that is in use.
+
+    void apply(const Change& change);
   };
 
   std::filesystem::path path_of(RegionId region, int file) const;

@@ -70,12 +70,16 @@ void write(const Membership& membership, pb::Membership& out) {
   write_nodes(membership.next, *out.mutable_next());
 }
 
+void write(const Bytes& value, pb::Change& out) {
+  out.mutable_value()->assign(reinterpret_cast<const char*>(value.data()), value.size());
+}
+
 void write(const Key& key, const Bytes* value, ChangeList& out) {
   pb::Change& change = *out.Add();
   change.set_table(raw(key.table));
   change.set_id(key.id);
   change.set_part(key.part);
-  if (value != nullptr) change.set_value(value->data(), value->size());
+  if (value != nullptr) write(*value, change);
 }
 
 void write(const std::vector<Key>& keys, const State& state, ChangeList& out) {

@@ -20,6 +20,7 @@ VouchRecord read(const pb::Vouch& message);
 void write(Version version, pb::Version& out);
 void write(const Roster& roster, pb::Roster& out);
 void write(const Membership& membership, pb::Membership& out);
+void write(const Bytes& value, pb::Change& out);
 // A null value erases the key.
 void write(const Key& key, const Bytes* value, ChangeList& out);
 void write(const std::vector<Key>& keys, const State& state, ChangeList& out);
