@@ -206,6 +206,7 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
   choices_.assign(view.claims.size(), {});
   for (const Candidate& candidate : candidates_) {
     const bool close = candidate.squared_m < square(kRivalM);
+    hint(tracks_[candidate.slot]);
     suitors_[candidate.slot] += close;
     choices_[candidate.claim].close += close;
     ++choices_[candidate.claim].all;

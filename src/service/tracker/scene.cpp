@@ -54,10 +54,15 @@ bool shows(const Track& track, Instant now) {
 HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                                      std::vector<SceneObject>& objects) {
   const Marks& inside = tracks.inside(area, now);
+  thread_local std::vector<Slot> slots;
+  slots.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
+  keep_if(slots, [&](Slot slot) { return inside[slot] != 0; });
   objects.clear();
-  for (const Slot slot : tracks.in_id_order()) {
+  const auto fetch = [&](std::size_t index) { tracks.hint_standing(slots[index]); };
+  visit_fetching(slots.size(), fetch, [&](std::size_t index) {
+    const Slot slot = slots[index];
     const Track& track = tracks[slot];
-    if (!inside[slot] || !shows(track, now)) continue;
+    if (!shows(track, now)) return;
     const int witnesses = degraded ? 0 : witnesses_of(track.tally);
     objects.push_back(
         {.id = track.id,
@@ -71,7 +76,7 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
          .existence = track.belief.committed,
          .age_s = std::max(in_seconds(now - track.seen), 0.0F),
          .sigma_m = std::min(std::sqrt(track.variance_at(now) + square(kSharedSigmaM)), kMostSigmaM)});
-  }
+  });
   if (objects.size() <= kMaxSceneObjects) return true;
   const auto worth = [](const SceneObject& object) {
     return std::tuple(object.status == Status::kVerified, object.existence, -object.age_s, object.id);
