@@ -16,7 +16,8 @@ For one report on a node that leads one region of 33 vehicles, so 330 reports a 
 | fusion and trust, as in 0.3.0 | 1.6 associations | 56 |
 
 That is 93 us, close to the 85 that we had been given. With 15 regions a node the fixed part shrinks to about 22. So 0.65 of 0.3.0 on 120 nodes (119 us) is within reach, and 0.35 (64 us)
-needs fusion and trust under 27 us. **Neither target was met:** 175 us on 120 nodes (0.95), and 106 on 8 (1.26). The runtime's savings went to the new tracker and judge.
+needs fusion and trust under 27 us. **Neither target was met:** 166 us on 120 nodes (0.92), and 103 on 8 (1.22). The runtime's savings went to the new tracker and judge.
+[A later pass](mispredictions-and-copies.md) over those began at 0.95 and 1.26.
 
 ## Each change alone
 
