@@ -30,7 +30,8 @@ constexpr int kLeastOpenRays = 8;
 // The rays between two bearings, counted from the object's first.
 Rays rays_between(int from, int to, float rays_per_bearing) {
   const auto below = [&](int bearing) {
-    const int rays = std::max(static_cast<int>(static_cast<float>(bearing) * rays_per_bearing + 0.5F), 0);
+    const float past_middles = static_cast<float>(bearing) * rays_per_bearing + 0.5F;
+    const int rays = std::max(static_cast<int>(past_middles), 0);
     return ((Rays{1} << rays % kRayCount) - 1) | -static_cast<Rays>(rays >= kRayCount);
   };
   return below(to) & ~below(from);
