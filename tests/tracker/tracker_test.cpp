@@ -5,6 +5,7 @@
 #include <random>
 
 #include "city/city.h"
+#include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
 
 namespace harborline::tracker {
@@ -176,6 +177,16 @@ TEST_F(TrackerTest, ANeighboursMissIsOfTheCarAtItsPlaceThoughAnotherHasItsId) {
   send(1, {}, {{.position = {45, 0}, .object = tracks[namesake].id, .nats = 3, .covered = true}});
   EXPECT_EQ(tracks[namesake].tally.ballot.missed, 0);
   EXPECT_EQ(tracks[missed].tally.ballot.missed, 1);
+}
+
+TEST_F(TrackerTest, ADoubtedEchoDoesNotStandInForItsObjectWhenRestoredTracksAreDated) {
+  const Claim seen = car({20, 0}, {12, 0});
+  tracks[add(seen)].belief.working = {.affirmed = kExistenceMemory};
+  tracks[tracks.spawn(car({16.4F, 0}, {12, 0}), 0, now)].belief.working = {.denied = kExistenceMemory / 4};
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 300ms, now));
+  EXPECT_GT(tracks[send(1, {seen}).at(0)].belief.committed, 0.9F);
 }
 
 TEST_F(TrackerTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubts) {

@@ -97,7 +97,9 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot,
     return {};
   const float misfit = square(off_path_m / kOffPathM) + square(off_course_mps / kLoneSpeedErrorMps) +
                        static_cast<float>(family_of(claim.kind) != tracks[slot].family);
-  return Estimate{more_s, norm(velocity), 1 / (1 + misfit)};
+  // A doubted echo behind an object must not fit as well as the object's own track.
+  const float believed = std::min(tracks[slot].belief.committed / kVerifiedAbove, 1.0F);
+  return Estimate{more_s, norm(velocity), believed / (1 + misfit)};
 }
 
 // Each claim counts once, and the estimates are in order of claim.
