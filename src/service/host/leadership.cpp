@@ -44,7 +44,8 @@ void Leadership::settle(region::Finding finding) {
 
 // A member that is cut off looks just like one that has lost its power.
 bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) const {
-  const bool silent = !follower.version || (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
+  const bool silent = !follower.version || follower.only_heard ||
+                      (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
   return silent && follower.may_be_active && follower.fitness != replica::Fitness::kFailedDisk &&
          !services_.router.has_stopped(follower.node);
 }

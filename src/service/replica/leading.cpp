@@ -202,6 +202,7 @@ void Replica::on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& 
   peer->heard(sender, leading.beat);
   peer->beat = 0;
   peer->version = version_in(doubt);
+  peer->only_heard = sender.recovery == Recovery::kRecovered;
   peer->asked_at.reset();
   peer->refresh_at = context_.now;
   progress(leading);

@@ -27,6 +27,7 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   if (fitness != Fitness::kSlowDisk) last_well = now;
   asked_at.reset();
   version = held;
+  only_heard = false;
 }
 
 bool Peer::is_late(Instant now) const { return asked_at && now >= late_at; }
