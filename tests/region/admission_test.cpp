@@ -32,6 +32,13 @@ TEST_F(AdmissionTest, AReportDatedFarAheadShutsOutNoOtherAndIsTakenOnce) {
   }
 }
 
+TEST_F(AdmissionTest, WhatTheLastLeaderJudgedIsNotNewAfterTheVehiclesClockStepsAhead) {
+  last_judged = start + 200ms;
+  ASSERT_EQ(next(610ms), kNew);
+  last_judged = start + 610ms;
+  EXPECT_EQ(next(0ms), Verdict{Novelty::kShowOnly});
+}
+
 TEST_F(AdmissionTest, AReportIsNotTakenAgainAfterALaterOne) {
   ASSERT_EQ(next(375ms), kNew);
   ASSERT_EQ(next(475ms), kNew);

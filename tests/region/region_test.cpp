@@ -521,6 +521,18 @@ TEST(Views, ScenesSayWhenOneBatchIsLost) {
   EXPECT_LE(cyclist_dropped_for(street, [&] { street.sites[1].cut_off = false; }), 100ms);
 }
 
+TEST(Views, ScenesSayThatViewsWereDroppedForTheirAge) {
+  Street street;
+  drive_on_both_sides(street, 2s, true);
+  street.sites[1].mail_delay = kOldestReport + 100ms;
+  drive_on_both_sides(street, 100ms, true);
+  street.sites[1].mail_delay = {};
+  drive_on_both_sides(street, kOldestReport + 200ms, true);
+  EXPECT_TRUE(street.sites[0].answers.back().second.truncated);
+  drive_on_both_sides(street, 500ms, true);
+  EXPECT_FALSE(street.sites[0].answers.back().second.truncated);
+}
+
 TEST(Views, ANeighbourThatStaysCutOffIsNeverForgotten) {
   Street street;
   drive_on_both_sides(street, 1s, true);

@@ -48,7 +48,11 @@ ReportName name_of(const Report& report) {
 Verdict Visitor::admit(const Candidate& candidate, Instant now) {
   if (candidate.age > kOldestReport) return Refusal::kLate;
   const WallTime measured = candidate.name.measured;
-  const bool already_judged = candidate.last_judged && is_overtaken(measured, *candidate.last_judged);
+  if (candidate.last_judged && !inherited_) inherited_ = {*candidate.last_judged, now + kMemory};
+  const bool judged_elsewhere =
+      inherited_ && now < inherited_->until && is_overtaken(measured, inherited_->judged);
+  const bool already_judged =
+      judged_elsewhere || (candidate.last_judged && is_overtaken(measured, *candidate.last_judged));
   if (contains(recent_, candidate.name)) {
     if (candidate.name != newest_ || newest_had_weight_ || !candidate.has_weight || already_judged)
       return Refusal::kRepeated;

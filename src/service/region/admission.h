@@ -61,6 +61,14 @@ class Visitor {
   std::optional<RegionId> holder;    // That last stamped a report of its.
 
  private:
+  // The date of the last report that an earlier leader or holder judged. Its copies may still be on their way
+  // when a step of the vehicle's clock has put a far later date in the dossier.
+  struct Inherited {
+    WallTime judged;
+    Instant until;
+  };
+
+  std::optional<Inherited> inherited_;
   ReportName newest_;
   bool newest_had_weight_ = false;
   std::uint8_t next_recent_ = 0;
