@@ -211,6 +211,18 @@ TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {
   EXPECT_EQ(outcomes_of(10s).truncated, 0);
 }
 
+TEST_P(Scripted, AMemberThatOnceStoppedMarksScenesWhenItIsCutOffLater) {
+  settle();
+  Machine& follower = *members()[1];
+  follower.crash(Machine::Crash::kKill, 500ms);
+  world_.run_for(5s);
+  cut_off_from_machines(follower);
+  world_.run_for(2s);
+  const Vehicle::Outcomes later = liars_outcomes_of(2s);
+  EXPECT_GT(later.fresh, 0);
+  EXPECT_EQ(later.whole, 0);
+}
+
 TEST_P(Scripted, ScenesAreWholeAgainOnceASilentMemberIsReplaced) {
   settle();
   members()[GetParam() % 3]->crash(Machine::Crash::kPowerLoss, std::nullopt);
