@@ -37,6 +37,16 @@ TEST(Healing, ADeadReplicaIsReplacedThoughTheLeadershipKeepsChangingHands) {
   EXPECT_EQ(rig.members(), (std::set{0, 1, 3, 4, 5}));
 }
 
+TEST(Healing, AHandoverDoesNotStartAMembersAbsenceAfresh) {
+  Rig rig(6);
+  rig.kill(2);
+  rig.run(20s);
+  rig.prefer({1, 0, 2, 3, 4, 5});
+  ASSERT_LT(rig.run_until_led_by(1), 1s);
+  rig.run(12s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 3, 4, 5}));
+}
+
 TEST(Healing, ARegionOfThreeMembersGrowsToFiveByItselfWithoutAGap) {
   Rig rig(6, 1, 3);
   rig.run(4s);

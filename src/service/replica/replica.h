@@ -193,7 +193,8 @@ class Replica {
   Instant leader_heard_;
   bool standby_ = false;
   Tolerance tolerance_;
-  // Members that were silent when this replica last led, and have been since. Their absence goes on counting.
+  // Members that were silent when this replica last led or was handed the lead, and have been since. Their
+  // absence goes on counting.
   std::map<NodeId, Instant> absent_since_;
   std::optional<Granted> granted_;
   std::optional<Vouching> vouching_;
