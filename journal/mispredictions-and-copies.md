@@ -36,7 +36,8 @@ The last is worth more runs, with each half alone. It would slow the link of eve
 
 On the idle machine, three runs each, 8 nodes went from 1.26 to 1.22 times 0.3.0, and 120 nodes from 0.95 to 0.92. **Both targets are still missed.**
 
-I had expected 12%, the sum of the rows, and got 3 to 4%, which is no more than the spread of 0.3.0's own runs (81 to 89 us). I did not find out why. The judge was retuned
+I had expected 12%, the sum of the rows, and got 3 to 4%, which is no more than the spread of 0.3.0's own runs (81 to 89 us). Three later runs on 8 nodes gave 97, 106 and 111 us,
+against 102 to 107 before this work, so the gain on an idle machine is not proven. I did not find out why. The judge was retuned
 between the two measurements, and may cost more. Mispredictions and cache misses also cost most on a busy machine, where the profiles were taken. An idle
 machine should have measured the first change before I made the rest.
 
