@@ -1,4 +1,4 @@
-// A sensor model as JSON. docs/trust-method.md describes each field.
+// A sensor model as JSON. docs/calibration.md describes each field.
 #pragma once
 
 #include <filesystem>
