@@ -134,10 +134,12 @@ void Replica::replicate(Leading& leading) {
   };
   const bool is_overdue = leading.pending && context_.now - leading.pending->started >= kLate &&
                           std::ranges::none_of(peers(), is_on_its_way);
+  // A newcomer may be active, and is no part of the old roster's quorum.
+  const bool is_changing = leading.pending && !membership_.next.empty();
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
-    const bool is_needed =
-        contains(peers(), peer.node, &Peer::node) || is_overdue || is_successor || peer.awaits_admission();
+    const bool is_needed = contains(peers(), peer.node, &Peer::node) || is_overdue || is_changing ||
+                           is_successor || peer.awaits_admission();
     const bool has_disk = peer.fitness != Fitness::kFailedDisk;
     if (peer.asked_at) {
       if (context_.now >= peer.remind_at) ask(leading, peer, false);
