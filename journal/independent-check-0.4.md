@@ -1,0 +1,94 @@
+# An independent check of 0.4.0
+
+The check was made by a model that wrote none of the product. It listed the promises, reviewed the tests that changed since 0.3.0,
+and checked what clients sent and got back on separate machines.
+
+## What is promised, and what checks the record
+
+Names are checks in `tests/live/promises.py` and `continuity.py`. Those marked * were missing and are new.
+
+| promise | source | check |
+| --- | --- | --- |
+| A vehicle's frames rise, across its client's restart too, and stay under 2^53 | 1, R4 | `frames_rise_for_each_vehicle` |
+| A segment's frames rise, and one number names one scene | 1, R4 | `frames_rise_in_each_segment`, `one_number_names_one_scene` |
+| A deposed leader's scenes are degraded within 250 ms | R2 | `no_deposed_leader_is_trusted`* |
+| What is degraded on the feed is so for the vehicle, and gives no weight | R2 | `one_number_names_one_scene`*, `thin_cover_is_unverified` |
+| A dossier is never forked or reset, and its version never falls | 2, R1, R12 | `a_dossier_has_one_history`, `versions_never_fall` |
+| A flag outlasts every fault, and caps trust at 0.25* everywhere within 300 ms | 2, R8 | `no_old_weight_after_a_flag`, and `flags list` afterwards |
+| A held flag stays held | R8 | `a_held_flag_stays_held`* |
+| Only evidence raises trust, and beliefs outlast a takeover | 2, R1, R8 | `trust_rises_only_as_it_is_earned`, `every_belief_is_inherited` |
+| Thin cover is unverified, and nothing is dropped unmarked | 3, R7 | `thin_cover_is_unverified`, `no_object_is_dropped`, `no_tracer_is_dropped` |
+| A vehicle is judged by two others, outside its group | R5 | `nobody_is_judged_by_its_own_group`* |
+| A late scene is stale, and every report is accounted for | 4, R3 | `no_late_scene_is_fresh`, `every_report_is_accounted_for` |
+| No wrong clock or slow network moves a scene's time | R11, R15 | `scenes_are_dated_rightly`* |
+| Liars are caught in 3 s, and honest vehicles are left alone | 5 | `liars_are_caught`, `honest_vehicles_are_left_alone` |
+| One absent node needs no operator, with one old or blank disk | R10 | each vehicle's longest gap in fresh scenes and in weight |
+
+`drive` drops a scene whose number is not above the last, so `frames_rise_in_each_segment` can hardly fail on its log. That is why
+deposed leaders are now checked in the deliveries. R6, R9, R13 and R14 concern hostile input, which these runs did not send. No run
+was long enough to work a flag off.
+
+## The tests that changed
+
+| test | verdict |
+| --- | --- |
+| live tests that kill every process | Unchanged. The simulator's kill keeps working state, and must |
+| the store's sweep of damaged bytes | It had been deleted. Restored, over every file of the new format |
+| the simulator's "synced on two disks" | Too weak once a quorum is three. It now asks for the quorum |
+| a power cut during a replacement | It covered three members only. Added for five, with one absent or blank |
+| a blank spare's 300 ms | It had become 3.3 s, which is right for a standby. Added again for an active member |
+| `test_upgrade`, and the power cut of `test_absent_node` | Their records were not checked against the promises. Now they are |
+| three recovery tests that name another leader, or any | As strict: the limit on the time to serve is the same |
+| the limits of 0e436c1 and f1a5ef8 | The 250 ms is back beside the 350, and the 10 s is back. A sweep of stalls keeps 16 s, since its last takeover may start the 15 s calm |
+| lone followers, `tests/fusion`'s ports, the client's restart, flag events, `check`'s promises | As strict |
+| the referee's excuse for a truck that left the segment | Accepted: other segments still check it |
+| the excuse for lost working state | **Wider than R1.** Two power cuts suffice if the third holder is down or stalled (2 seeds in 1,000). R10 forces that, since it looks like three cuts with one node left off. A new test shows that two alone lose nothing |
+| `spec/register.pml` | A new protocol, with smaller bounds: two takeovers and three restarts, where the old had three and four |
+| `runs_test` | It had been deleted, and six of its nine cases failed. Eight are back. **Looser:** a vanishing pedestrian has 5 s, not 3, and the car that every vehicle keeps losing is gone |
+| `scripted_liars` | Stricter for plain liars. **Looser, and not confirmed:** flooding, hopping and hidden-pedestrian liars no longer have to be caught |
+
+Not reviewed line by line: the tests of calibration, the console, the wire, enrolment and operators, and `test_flag_review`, which is new.
+
+## The runs
+
+Each pass ran five clusters of nine one-core machines at once, each with a four-core machine for `drive`, at an MTU of 1,500. Four played
+16 platoons with tracers for 120 s: 103 vehicles, 32 liars, 29 regions and a handoff every 17 s. The fifth played the 300-vehicle intersection
+for 75 s. A pass is 707,030 reports. Power loss drops unsynced writes.
+
+| cluster | faults |
+| --- | --- |
+| calm | none |
+| power | single nodes, one of them silently; an old disk; a blank one; a kill, and restarts of others 10 and 15 s later; all nodes three times, twice with one left off and another's disk old or blank |
+| network | one node cut off, both ways and each way; splits in two and three; 10% loss; 60 to 100 ms of delay with reordering; 400 ms from the vehicles; one slow node; a slow disk |
+| clocks | two nodes 0.35 s fast; ten vehicles stepping back 0.3 s; from the second pass, a power cut to all; every client restarted twice, inside partitions that left no quorum |
+| crowd | the first leader's power, a partition and a pause; all nodes, with one left off |
+
+| | first pass | second | third |
+| --- | --- | --- | --- |
+| commit | 49b7435 | e6a0c2a | 18fcb36 |
+| flags lost; frames that fell for a vehicle; late scenes given as fresh | 0 | 0 | 0 |
+| longest time without weight, for a power cut of 3 s to all nodes | 4.1 s | 4.0 s | 4.1 s |
+| the same, for a kill and later restarts | under 0.5 s | 0.54 s | under 0.5 s |
+| beliefs lost in a takeover | 1 of 8,248 | 0 of 8,994 | 0 of 8,301 |
+| scenes truncated in the calm cluster | 0.07% | 0.19% | 0.07% |
+| the crowd's slowest phantom | 3.6 s | 3.4 s | 4.5 s |
+
+No honest vehicle of a platoon was blamed, and no liar there had weight for 3 witnessed seconds. Some were never caught, since an outage
+or the end of the recording cut their lie short. The passes cost 13.8 core-hours.
+
+## What they found
+
+| finding | state |
+| --- | --- |
+| After an outage, on one machine, a vehicle was flagged with no witnesses | Fixed |
+| After an outage, an object had 7 witnesses where 5 were possible | Fixed. Not seen after the first pass |
+| Under 10% loss, one belief was back at the prior after a takeover | Cause not found. Not seen after the first pass |
+| A node that is 0.35 s fast, and has just restarted or regained a quorum, dates fresh scenes up to 0.36 s ahead for about 0.3 s. Those seen were truncated, and not degraded. As a stand-in it misdates degraded scenes throughout | **Open** |
+| In the second pass, when 400 ms of delay suddenly hit every report, verified trucks were up to 4 m behind, and doubled, for about a second in unmarked scenes. The vehicles got those as stale | **Open** |
+| With no fault, over 0.1% of scenes can be truncated. Beyond the 21 of the cold start, most came with changes of leader | **Open** |
+| In the crowd, one of 16 promised liars took over 3 s, and one honest vehicle of 270 was flagged before any fault | **Open** |
+
+The machines' own clocks were 50 to 100 ms from the vehicles', by the nodes' estimates. So `scenes_are_dated_rightly` also failed, by
+at most 90 ms, for the first frames after each start, and after a slow network. Tracers that seemed to be missing in the clocks' cluster were, in
+the case that was traced, in misdated scenes outside the check's window. Each restart of `drive` begins a new log, which may follow a lower stand-in
+than the last did. No vehicle was given such a frame.
