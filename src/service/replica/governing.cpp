@@ -29,8 +29,11 @@ void Replica::govern(Leading& leading) {
     if (successor->beat != leading.beat || std::exchange(leading.handing->asked, true)) return;
     pb::Message message;
     write(copy_.version(), *message.mutable_handover()->mutable_version());
-    for (const auto& [node, since] : absent_since_)
-      (*message.mutable_handover()->mutable_absent_ms())[raw(node)] = (context_.now - since) / 1ms;
+    for (const auto& [node, since] : absent_since_) {
+      pb::Handover::Absence& absence = *message.mutable_handover()->add_absences();
+      absence.set_node(raw(node));
+      absence.set_silent_ms((context_.now - since) / 1ms);
+    }
     return send(successor->node, std::move(message));
   }
   const auto needs_heartbeat = [&](const Peer& peer) {

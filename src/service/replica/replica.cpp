@@ -107,9 +107,9 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
     send(from, std::move(reply));
   } else if (following && message.has_handover() && version_in(message.handover()) == version() &&
              copy_.version().epoch == promise_) {
-    for (const NodeId node : membership_.voters()) {
-      const auto& absent_ms = message.handover().absent_ms();
-      if (absent_ms.contains(raw(node))) absent_since_[node] = context_.now - absent_ms.at(raw(node)) * 1ms;
+    for (const pb::Handover::Absence& absence : message.handover().absences()) {
+      const auto node = static_cast<NodeId>(absence.node());
+      if (roster_.has(node)) absent_since_[node] = context_.now - absence.silent_ms() * 1ms;
     }
     stand(promise_, fmt::format("{} hands over", name(from)));
   }
