@@ -192,18 +192,18 @@ void Finder::find_miss(std::span<const Look> looks, std::size_t index, const Mak
   const bool witnessed = is_witnessed(look.others);
   const float firmness =
       ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F);
+  const float steady = ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]);
   const float strength = miss.nats / model.clear_nats[raw(family)] / (1 + kOnsetShare) * firmness *
-                         (miss.open ? 1 : kOverLowerShare) *
+                         (miss.open ? 1 : std::lerp(kOverLowerShare, 1.0F, steady * steady)) *
                          apartness(looks, look, look.reference,
                                    [](const Look& other) { return other.listing != Listing::kNone; });
   if (strength < kWeakestMiss && !large_lapse) return;
-  const float plainness = (miss.open ? 1.0F : 0.0F) * ramp(strength * (1 + kOnsetShare), 1, 1.2F) *
-                          ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]);
+  const float plainness = ramp(strength * (1 + kOnsetShare), 1, 1.2F) * steady;
   const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
   const float pace = !witnessed || strength < kWeakestMiss ? 0 : miss.shared ? kSharedPace : 1;
   findings_.against.push_back({Lie::kHidden, look.reference.kind, family, look.object,
                                look.reference.position, look.reference.velocity, strength, 0,
-                               by_size * plainness, vanished(look), pace,
+                               miss.open ? by_size * plainness : 0, vanished(look), pace,
                                family == Family::kLarge ? plainness : 0});
 }
 

@@ -74,9 +74,9 @@ inline constexpr float kOnsetFadePerS = 0.3F;    // Once the run has lasted its 
 inline constexpr float kOpenProofShare = 0.42F;  // The most that a steady view earns, as a share of its look.
 inline constexpr float kLapseMemoryS = 15;       // Not so soon after another lapse of that object.
 inline constexpr float kOverLowerShare =
-    0.88F;                                     // Of its strength, for a miss with anything at all in the way.
-inline constexpr float kStrongestMiss = 1.5F;  // More lets a moment's good view make up for a poor one.
-inline constexpr float kWeakestMiss = 0.25F;   // A weaker look neither lengthens a run nor ends it.
+    0.88F;  // Of its strength, for a miss past anything, unless such views almost never fail.
+inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
+inline constexpr float kWeakestMiss = 0.25F;      // A weaker look neither lengthens a run nor ends it.
 inline constexpr float kWeakestOpening = 0.6F;    // Less keeps more pairs that could never convict.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
 inline constexpr float kLoneRefusal =
