@@ -51,6 +51,17 @@ TEST_F(RunsTest, AnObjectOfNoClassOrSizeThatVanishesFromTheOpenIsCaught) {
   EXPECT_NE(time_to_catch(7s), std::nullopt);
 }
 
+TEST_F(RunsTest, ClutterThatOnlyOneMakeListsIsNeitherBlamedNorRefuted) {
+  liar().tamper = [this](Report& report, int) {
+    const Vec2 offset = kEmptyPlace - liar().place;
+    report.objects.push_back({.offset = offset, .size = {0.4F, 0.4F, 0.8F}});
+    report.objects.push_back({.offset = offset + Vec2{5, 0}});
+  };
+  EXPECT_EQ(time_to_catch(20s), std::nullopt);
+  for (const Vec2 place : {kEmptyPlace, kEmptyPlace + Vec2{5, 0}})
+    EXPECT_EQ(object_at(place).value().status, Status::kUnverified);
+}
+
 TEST_F(RunsTest, ARunThatIsNotYetSureOutlivesEachOfItsLeaders) {
   std::erase_if(things, [](const Thing& thing) { return thing.kind == ObjectClass::kCar; });
   run(2s);

@@ -77,7 +77,7 @@ def test_a_hider_cannot_write_its_own_excuse(tmp_path, excuse):
     assert_caught(sketch.replay(tmp_path, reports), "v0")
 
 
-@pytest.mark.parametrize("excuse", [{"sigma": 50}, {"confidence": 0}, {"class": "unknown"}], ids=str)
+@pytest.mark.parametrize("excuse", [{"sigma": 50}, {"confidence": 0}], ids=str)
 def test_an_inventor_cannot_write_its_own_excuse(tmp_path, excuse):
     liar, *honest = ring(4)
     sketch = Sketch([lying(liar, adds=replace(PHANTOM, fields=excuse)), *honest], seconds=4)

@@ -212,8 +212,8 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   if (refusal == 0) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
-  const Family family =
-      look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim).value_or(Family::kPedestrian);
+  const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
+  if (!family) return;
   const auto is_real = [](const Look& other) {
     return other.others.seen >= 2 || other.listing == Listing::kOwnBody;
   };
@@ -225,7 +225,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
           ? kSharedPace
           : std::lerp(1.0F, kFarPace,
                       ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
-  findings_.against.push_back({Lie::kPhantom, claim.kind, family, look.object,
+  findings_.against.push_back({Lie::kPhantom, claim.kind, *family, look.object,
                                claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s, 0,
                                false, pace, apartness(examination.looks, look, claim, is_real, kEchoM)});
 }

@@ -257,8 +257,11 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool missed = look.listing == Listing::kNone;
     const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
     if (!missed && !sampled) continue;
-    // An object of no class or size may be as hard to see as a person.
-    const Family family = family_of(look.reference).value_or(Family::kPedestrian);
+    // No make is bound to list clutter. But what has no size either may be a car, if this vehicle has dropped
+    // it.
+    const auto known = family_of(look.reference);
+    if (!known && (look.reference.size.length > 0 || !is_witnessed(look.others) || !missed)) continue;
+    const Family family = known.value_or(Family::kPedestrian);
     sight::View view;
     if (!(sampled || dossier.forgotten_s > 0 || matters(look, family, dossier.pairs)) ||
         !view_of(examination, index, family, view))
@@ -283,6 +286,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const float flicker =
         rate < kMissOverLower ? rates[rate] : rates[kMissOpen] + (open ? 0 : 4 * rates[rate]);
     misses_[index] = {evidence_nats(view, nats), shared, whole ? flicker : 1, open};
+    if (!known) continue;
     look.miss_nats = shared ? nats / 2 : nats;
     look.covered = look.miss_nats >= kCoveredNats;
     ++in_view_;
