@@ -9,7 +9,7 @@ Screening, a second tier and leave-one-out each cost code. One pooled score for 
 `bench/evaluate/run --seed 7000000 --only ablation`, at c7cb2a7. Every variant replaces only the examiner, so all share the
 product's fusion, and each gets the same recordings. Its trust feeds back into its own scenes. Each runs at three settings, to
 give a curve: run limits of 0.5, 1 and 1.4 times the default, or three thresholds for the pooled score. Today's tables
-and curves are in [docs/detection.md](../docs/detection.md#the-two-tiers). The variants are in `bench/variants`.
+and curves are in docs/detection.md at 1c44c98. The variants are in `bench/variants`.
 
 Share caught within 3 s at the default setting, as simulator / held out:
 
