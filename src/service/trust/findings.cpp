@@ -141,7 +141,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     } else if (look.listing == Listing::kNone && look.others.seen > 0) {
       // It is no evidence yet, but how a run begins must not depend on who was looking.
       if (vanished(look)) find_miss(looks, index, model);
-    } else if (look.listing == Listing::kNone && look.before == Before::kListed && look.others.seen == 0 &&
+    } else if (look.listing == Listing::kNone && look.before == Before::kListed &&
                look.age_s < kLatestLookS) {
       find_phantom(examination, look);
     }

@@ -77,7 +77,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     for (const Charge& charge : charges) {
       const OpenFlag* flag =
           raise_flag(flag_kind_of(charge.lie), charge.lied_s, model_.hold_all_flags, dossier);
-      if (charge.pair >= 0) dossier.pairs[charge.pair].serial = dossier.flags_raised;
+      dossier.pairs[charge.pair].serial = dossier.flags_raised;
       if (flag != nullptr)
         verdict.convictions.push_back(
             {flag->serial, flag->kind, flag->hold, charge.object, charge.position, charge.track});

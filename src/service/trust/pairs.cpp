@@ -59,7 +59,7 @@ class Update {
       if (adds_up) dossier_.slow_sum = 0;
       if (adds_up || (open && convicts(pair)))
         charges_.push_back({pair.lie, pair.object, pair.position, tracks_[index].value_or(ObjectId{}),
-                            adds_up ? kHeldLieS / 2 : pair.length_s, static_cast<int>(kept)});
+                            adds_up ? kHeldLieS / 2 : pair.length_s, kept});
       pairs_[kept++] = pair;
     }
     pairs_.resize(kept);

@@ -23,7 +23,7 @@ struct Charge {
   Vec2 position;
   ObjectId track{};
   float lied_s = 0;
-  int pair = -1;  // Its index in the dossier, if it is still there.
+  std::size_t pair = 0;  // Its index in the dossier.
 };
 
 // Returns the charges. It adds to the dossier's `lied_s` what flagged pairs go on to say.

@@ -112,7 +112,6 @@ bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
 float evidence_nats(const sight::View& view, float forest_nats) {
   using namespace sight;
   const auto family = static_cast<Family>(view[kFamily]);
-  // Trees know only the views that they were shown, so the share that should show has a say of its own.
   const float shown = std::min(view[kExpected], view[kExpectedCentre]);
   const float doubt =
       kLowerDoubtNats * std::sqrt(std::sqrt(view[kMissedBehindLower])) * (1 - view[kFlatWide]);

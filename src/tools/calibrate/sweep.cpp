@@ -15,7 +15,7 @@ void update(const trust::Examination& examination, const trust::Findings& findin
   if (findings.against.empty() && dossier.pairs.empty()) return;
   for (const trust::Charge& charge : trust::update_pairs(examination, findings, scales, dossier)) {
     // No threshold here governs the accounts for lies told in pieces.
-    if (charge.pair >= 0 && dossier.pairs[charge.pair].returns < 1) on_conviction(dossier.pairs[charge.pair]);
+    if (dossier.pairs[charge.pair].returns < 1) on_conviction(dossier.pairs[charge.pair]);
   }
 }
 
