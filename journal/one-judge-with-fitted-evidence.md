@@ -13,16 +13,18 @@ worse than the rules that it replaced**: on the same recordings it accuses 1.2 t
 liars. [Detection](../docs/detection.md) has the table. The task was to keep whichever default won on the validation set. The rules won on false
 flags (2.9% against 3.5%) and lost on trucks (59% against 63%). We never ported the rules onto the new tracker, so we could not keep them.
 
-The table of parameters has grown to about 100 lines of constants. That is a quarter of the old count, and more than we meant.
+The table of parameters has grown to 104 entries, many of them arrays, and other constants remain in the code. That is more than we meant.
 
 ## Options for the evidence of a miss
+
+The commits are the nearest that hold each design. The 22 and 30% came from an offline script.
 
 | design | commit | what we measured |
 | --- | --- | --- |
 | 0.3.0's rules | 1c44c98 | see above |
 | trees' odds, summed over a run, untuned | 22ed036 | accused 46, 71 and 93% on three generators |
 | the same, as a mean over a window | 0f9373d | at 0.6% accused, 22 and 30% of trucks on flatland and raycast |
-| and credit for a clean vanishing, and doubt for misses on one bearing | 6a7703b | the largest single gain in trucks |
+| and credit for a clean vanishing, and doubt for misses on one bearing | 6a7703b | both helped; we kept no figure for either alone |
 | and half of the evidence from the visible share | 374decb | trees alone were too sure of views that they had seldom seen |
 
 Offline, these gained nothing: a second forest for the first look of a run, deeper trees, and penalties by a make's rate of blindness. A boosted
@@ -31,7 +33,8 @@ honest truck behind a queue and a hidden one look alike from the reports. Those 
 
 ## The last round of tuning
 
-Each line is one change on 20 to 32 drives, so differences under about one point are noise.
+Each line rests on 16 to 48 drives, not always the same number before and after. Most runs bundled several changes, so a line names the
+likeliest cause and not a change measured alone. Differences under about one point are noise.
 
 | change | effect | kept |
 | --- | --- | --- |
@@ -46,9 +49,9 @@ Each line is one change on 20 to 32 drives, so differences under about one point
 
 Wrong guesses: we took 16 to 20 drives on the tuning seeds for enough, and read 1.1% on validation where new seeds gave 3.5%. The make
 drives the variance, and needs hundreds of drives. We also tuned the last hour to pass 0.3.0's engine tests, which made cars and riders more
-sensitive, and that is where much of the excess comes from. The built-in trees were fitted before doubtful boxes left the expected share, and were not fitted again.
+sensitive, and we suspect that much of the excess comes from there. The built-in trees were fitted before doubtful boxes left the expected share, and were not fitted again.
 
-Four tests ask less than they did. A vanishing pedestrian may take 5 s. A car that every vehicle keeps losing no longer gets a longer limit.
+Six tests ask less than they did, or are gone. A vanishing pedestrian may take 5 s. A car that every vehicle keeps losing no longer gets a longer limit.
 The scripts `hidden-pedestrian`, `hopping` and `flooding` need only leave their object verified. A small phantom of unknown class need not be caught.
 
 ## What to try next

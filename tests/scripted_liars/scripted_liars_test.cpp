@@ -19,8 +19,8 @@ constexpr std::array<std::string_view, 8> kTooFaint{
 
 constexpr double kOtherLiesWithinS = 10;
 
-// A lone liar, or one group, steadily hides a truck or invents a pedestrian, whatever its excuse. A flood's
-// false reports are overtaken by its true ones, and so have no weight and are not judged.
+// A lone liar, or one group, steadily hides a truck or invents a pedestrian, whatever its excuse. A flood is
+// left out, since the judge does not yet catch it.
 bool is_promised(const sim::LiarSpec& liar) {
   return ((liar.lie == LieKind::kHidden && liar.target == ObjectClass::kTruck) ||
           (liar.lie == LieKind::kPhantom && liar.target == ObjectClass::kPedestrian)) &&
