@@ -191,6 +191,14 @@ TEST_F(RobustnessTest, APhantomThatClaimsASpeedAndStaysIsOneRefutedObject) {
               testing::ElementsAre(testing::Field(&SceneObject::status, Status::kRefuted)));
 }
 
+TEST_F(RobustnessTest, SilenceAfterEachPhantomDoesNotEraseWhatWitnessesSaidOfIt) {
+  liar().every = 25;
+  liar().tamper = [this](Report& report, int) { report.objects.push_back(phantom(kEmptyPlace)); };
+  ASSERT_TRUE(time_to_catch(20s));
+  ASSERT_EQ(flags.size(), 1);
+  EXPECT_GE(flags[0].flag.witnessed_by.size(), 2);
+}
+
 TEST_F(RobustnessTest, ADownWeightedVehiclesWordKeepsNoBeliefUp) {
   constexpr Vec2 kUnwitnessed{110, 2};
   liar().tamper = [&](Report& report, int) {

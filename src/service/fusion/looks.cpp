@@ -69,6 +69,7 @@ void take_shape(const tracker::Tally& others, Look& look) {
   look.since_witnessed_s =
       in_seconds(onlooker.now - std::array{track.seen_by_two, track.seen_by_three}[listed_before]) *
       static_cast<float>(track.tally.ballot.seen < 2);
+  look.awaited = track.denied;
   look.miss_nats = 0;
   look.covered = false;
   take_ballot(track.tally.ballot, look.others);

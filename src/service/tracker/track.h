@@ -66,6 +66,7 @@ struct alignas(kCacheLineBytes) Track {
   bool restored = false;  // From the last leader, and not seen since.
   bool shared = false;    // Two vehicles have listed it at once.
   bool surplus = false;   // It is beyond its one sender's share.
+  bool denied = false;    // Witnesses missed it when its last sender fell silent. Until it is listed again.
 
   std::uint8_t rounds = 0;  // Since birth. This and the next two saturate.
   std::uint8_t rounds_corroborated = 0;

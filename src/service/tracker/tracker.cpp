@@ -41,6 +41,7 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
   begin(view, now);
   Voter& voter = *voter_;
   voters_.withdraw(voter);
+  voter.judged_here = true;
   // The lesser of two gaps, so that one lost report lengthens no vote.
   const Duration gap = view.measured - voter.measured;
   view.interval = std::clamp(std::min(gap, voter.last_gap), kShortestInterval, kLongestInterval);
@@ -57,6 +58,7 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
 void Tracker::locate_aligned(View& view, Instant now) {
   begin(view, now);
   voters_.withdraw(*voter_);
+  voter_->judged_here = false;
   for (const Claim& claim : view.claims) tracks_.ids().hear(claim.object);
   associator_.begin(*voter_, now);
   associator_.match(view);
@@ -193,7 +195,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
     Track& track = tracks_[claim.slot];
     const Instant seen = instant - Duration{static_cast<int>(claim.age_s * 1e6F)};
     track.seen = track.restored ? seen : std::max(track.seen, seen);
-    track.restored = false;
+    track.restored = track.denied = false;
     tracks_.adopt(claim.slot, claim.object);
     claim.object = track.id;
     claim.apart = track.rounds_apart > kRoundsToShow + 1;

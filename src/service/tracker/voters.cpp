@@ -139,11 +139,24 @@ void Voters::expire_by(Voter& voter, Instant latest) {
   earliest_expiry_ = std::min(earliest_expiry_, latest);
 }
 
+// Silence must not erase what the witnesses said of a lie before the liar's next report is judged by it.
+void Voters::lapse(Voter& voter) {
+  withdraw(voter);
+  voter.denied = false;
+  if (!voter.judged_here) return;
+  for (const Vote& vote : voter.sightings) {
+    Track& track = tracks_[vote.slot];
+    if (tracks_.holds(vote.slot, vote.generation) && track.tally.reporters == 0 &&
+        track.tally.ballot.missed >= 2)
+      voter.denied = track.denied = true;
+  }
+}
+
 void Voters::expire(Instant now) {
   if (now <= earliest_expiry_) return;
   earliest_expiry_ = Instant::max();
   for (Voter& voter : voters_) {
-    if (now > voter.expires) withdraw(voter);
+    if (voter.counted && now > voter.expires) lapse(voter);
     if (voter.counted) earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
   }
 }
@@ -154,7 +167,7 @@ void Voters::end_round(Instant now) {
   for (std::uint32_t index = 0; index < voters_.size();) {
     Voter& voter = voters_[index];
     voter.lone_tracks *= kKeptEachRound;
-    if (voter.counted || now - voter.heard <= 2 * kLongestInterval) {
+    if (voter.counted || now - voter.heard <= (voter.denied ? kDeniedLifetime : 2 * kLongestInterval)) {
       ++index;
       continue;
     }

@@ -20,8 +20,10 @@ struct Voter {
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
   bool displaced = false;
-  bool counted = false;  // Its votes are in the tallies.
-  bool grouped = false;  // Another voter here is of its group.
+  bool judged_here = false;  // Its last report came here, and not as a neighbour's view.
+  bool denied = false;       // Witnesses denied one of its sightings when its votes expired.
+  bool counted = false;      // Its votes are in the tallies.
+  bool grouped = false;      // Another voter here is of its group.
   std::vector<SeenVote> sightings;
   std::vector<Vote> misses;
 };
@@ -72,6 +74,7 @@ class Voters {
   const Tally& without_group(const Voter& voter, Slot slot);
   void take_seat(const Voter& voter, Vote& vote);
   void recount(Voter& voter, auto change);
+  void lapse(Voter& voter);
   void join(Voter& voter);
   void leave(const Voter& voter);
 

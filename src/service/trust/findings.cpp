@@ -142,7 +142,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       // It is no evidence yet, but how a run begins must not depend on who was looking.
       if (vanished(look)) find_miss(looks, index, model);
     } else if (look.listing == Listing::kNone && look.before == Before::kListed &&
-               look.age_s < kLatestLookS) {
+               (look.age_s < kLatestLookS || look.awaited)) {
       find_phantom(examination, look);
     }
   }

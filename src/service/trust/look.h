@@ -53,6 +53,8 @@ struct Look {
   Figure reference;
   float sigma_m = 0;  // Of the reference's position, on each axis.
   float age_s = 0;    // Since any vehicle listed it.
+  bool awaited =
+      false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
   Figure claim;          // With kListed and kOwnBody, and where a thinned list listed it earlier.

@@ -98,7 +98,7 @@ bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
 
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
 bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
-  if (look.others.seen == 0) return look.age_s < kVotedOnForS;
+  if (look.others.seen == 0) return look.age_s < kVotedOnForS || look.awaited;
   if (look.others.seen < kManyWitnesses || look.before != Before::kUnlisted || family == Family::kLarge)
     return true;
   return std::ranges::any_of(pairs, [&](const Pair& pair) {
