@@ -90,6 +90,15 @@ TEST_F(SurveyTest, ALostRecordRaisesAnAlarmThatNamesItsVehicleThoughAllIsServed)
               testing::AllOf(HasSubstr("ALARM from r1: records were lost"), HasSubstr("bus-7")));
 }
 
+TEST_F(SurveyTest, ShowsEachClocksOffsetAndWarnsOfThoseThatAreWrong) {
+  statuses[NodeId{0}].clock_offset = 40ms;
+  EXPECT_THAT(status_text(survey()), testing::AllOf(HasSubstr("clock offset"), HasSubstr(" 40 ms")));
+  EXPECT_EQ(troubles_text(survey()), "");
+  statuses[NodeId{1}].clock_offset = -2500ms;
+  statuses[NodeId{2}].clock_offset = 300ms;
+  EXPECT_THAT(status_text(survey()), HasSubstr("Wrong clock on n1 (2.5 s fast), n2 (0.3 s slow)\n"));
+}
+
 TEST_F(SurveyTest, PromisesASpareOnlyWhileOneAnswers) {
   listing = cluster::sample_cluster(4);
   statuses.erase(NodeId{2});

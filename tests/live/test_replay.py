@@ -104,3 +104,11 @@ def test_a_city_with_no_roads_is_refused_by_name(files, tmp_path):
     empty.write_text('{"type": "FeatureCollection", "features": []}')
     result = replay(empty, files[1], check=False)
     assert result.returncode == 2 and "empty.geojson" in result.stderr
+
+
+def test_calibrate_names_standard_input_and_not_its_copy(files, tmp_path):
+    city, reports = files
+    options = ("--city", city, "--reports", "-", "--out", tmp_path / "model.json")
+    result = harborline("calibrate", *options, stdin="oops\n" + reports, check=False)
+    assert "standard input:1: " in result.stderr and "/proc" not in result.stderr
+    assert "standard input: no line is a report" in replay(city, "oops\n", check=False).stderr

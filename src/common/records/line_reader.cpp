@@ -25,7 +25,7 @@ std::size_t LineReader::fill(std::vector<char>& storage, std::size_t bytes) {
 
 void LineReader::split(std::string_view text, std::vector<Line>& lines) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (lines_read_ == 0) refuse_wide_text(text, file_.name());
+  if (lines_read_ == 0) refuse_wide_text(text, name_);
   const char* const end = text.data() + text.size();
   while (!text.empty()) {
     std::string_view line = text.substr(0, text.find('\n'));
@@ -34,8 +34,7 @@ void LineReader::split(std::string_view text, std::vector<Line>& lines) {
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     if (line.ends_with('\r')) line.remove_suffix(1);
     if (line.find_first_not_of(" \t\r") != std::string_view::npos)
-      lines.push_back(
-          {line, file_.name(), lines_read_, bytes_read_ - unfinished_.size() - (end - line.data())});
+      lines.push_back({line, name_, lines_read_, bytes_read_ - unfinished_.size() - (end - line.data())});
   }
 }
 

@@ -39,15 +39,17 @@ struct LineBlock {
 
 class LineReader {
  public:
-  // "-" is standard input. Throws Error, as do the reads, if the file can't be read.
-  explicit LineReader(const std::filesystem::path& path) : file_(path) {}
+  // "-" is standard input. Throws Error, as do the reads, if the file can't be read. Messages about
+  // its lines use `name`, if one is given.
+  explicit LineReader(const std::filesystem::path& path, const std::string& name = "")
+      : file_(path), name_(name.empty() ? file_.name() : name) {}
 
   // Replaces the block with one line or more: about `bytes`, or what a pipe has ready. False at the end.
   bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
   // Valid until the next call. Don't mix it with next_block.
   std::optional<Line> next();
 
-  const std::string& name() const { return file_.name(); }
+  const std::string& name() const { return name_; }
   std::uint64_t bytes_read() const { return bytes_read_; }  // For showing progress.
 
  private:
@@ -55,6 +57,7 @@ class LineReader {
   void split(std::string_view text, std::vector<Line>& lines);
 
   InputFile file_;
+  std::string name_;
   std::vector<char> unfinished_;
   std::uint64_t lines_read_ = 0;
   std::uint64_t bytes_read_ = 0;

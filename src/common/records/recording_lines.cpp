@@ -19,12 +19,13 @@ bool parses(const Line& line, RecordedReport& out) try {
 
 }  // namespace
 
-RecordingLines::RecordingLines(const std::filesystem::path& path) : stream_(path) {
+RecordingLines::RecordingLines(const std::filesystem::path& path, const std::string& name)
+    : stream_(path, name) {
   if (path == "-" || !std::filesystem::is_regular_file(path)) return;
   file_.open(path, std::ios::binary);
   if (may_go_back(std::filesystem::file_size(path))) index_ = index_of(path);
   if (!index_.empty())
-    fmt::print(stderr, "{}: it is not in order of arrival, so it is read in that order\n", name());
+    fmt::print(stderr, "{}: it is not in order of arrival, so it is read in that order\n", stream_.name());
 }
 
 bool RecordingLines::may_go_back(std::uint64_t file_bytes) {
@@ -44,8 +45,8 @@ bool RecordingLines::may_go_back(std::uint64_t file_bytes) {
 }
 
 // A broken line stays after the line before it.
-std::vector<RecordingLines::Entry> RecordingLines::index_of(const std::filesystem::path& path) {
-  LineReader lines(path);
+std::vector<RecordingLines::Entry> RecordingLines::index_of(const std::filesystem::path& path) const {
+  LineReader lines(path, name());
   ArrivalOrder order(lines.name());
   std::vector<Entry> index;
   bool goes_back = false;

@@ -11,8 +11,8 @@ namespace harborline::records {
 // to end, is read through an index, at 32 bytes a line. Anything else, and any pipe, is streamed as it is.
 class RecordingLines {
  public:
-  // "-" is standard input. Throws Error, as do the reads, if the file can't be read.
-  explicit RecordingLines(const std::filesystem::path& path);
+  // As LineReader's.
+  explicit RecordingLines(const std::filesystem::path& path, const std::string& name = "");
 
   // As LineReader's. Each line keeps its number in the file.
   bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
@@ -29,7 +29,7 @@ class RecordingLines {
   };
 
   bool may_go_back(std::uint64_t file_bytes);
-  static std::vector<Entry> index_of(const std::filesystem::path& path);
+  std::vector<Entry> index_of(const std::filesystem::path& path) const;
 
   LineReader stream_;
   std::ifstream file_;

@@ -15,6 +15,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kMaxNamesInALine = 12;
+// Matches the example alert for a wrong clock.
+constexpr Duration kWrongClock = 100ms;
 
 std::string address_of(const cluster::Node& node, std::uint16_t port) {
   return node.host.find(':') == std::string::npos ? fmt::format("{}:{}", node.host, port)
@@ -55,15 +57,15 @@ std::string percent_text(const Json& share) {
 }
 
 std::string nodes_table(const Survey& survey) {
-  std::vector<Row> rows{
-      {"node", "address", "state", "software", "leads", "replicas", "null trust", "cluster file"}};
+  std::vector<Row> rows{{"node", "address", "state", "software", "leads", "replicas", "null trust",
+                         "cluster file", "clock offset"}};
   for (const NodeView& view : survey.nodes) {
     Row row{view.node.name, address_of(view.node, view.node.endpoint.port), std::string(view.state())};
     if (const auto& status = view.status) {
-      row.insert(
-          row.end(),
-          {status->software, std::to_string(status->serving.size()), std::to_string(status->replicas.size()),
-           percent_text(null_trust_json({&view, 1})), std::to_string(status->cluster_version)});
+      row.insert(row.end(),
+                 {status->software, std::to_string(status->serving.size()),
+                  std::to_string(status->replicas.size()), percent_text(null_trust_json({&view, 1})),
+                  std::to_string(status->cluster_version), fmt::format("{} ms", status->clock_offset / 1ms)});
     }
     row.resize(rows.front().size(), "-");
     rows.push_back(std::move(row));
@@ -97,6 +99,22 @@ std::string nodes_advice(const Survey& survey) {
                     some_of(names), advice.what, advice.next, advice.action);
   }
   return text;
+}
+
+std::string clocks_advice(const Survey& survey) {
+  std::vector<std::string> clocks;
+  for (const NodeView& view : survey.nodes) {
+    const Duration offset = view.status ? view.status->clock_offset : Duration{};
+    if (abs(offset) > kWrongClock) {
+      clocks.push_back(fmt::format("{} ({:.1f} s {})", view.node.name, seconds(abs(offset)),
+                                   offset > 0s ? "slow" : "fast"));
+    }
+  }
+  if (clocks.empty()) return "";
+  return fmt::format(
+      "Wrong clock on {}\n  Next: Scenes are dated by the vehicles' time instead.\n"
+      "  To do: Check NTP or GNSS there, with `timedatectl`.\n",
+      some_of(clocks));
 }
 
 }  // namespace
@@ -144,7 +162,7 @@ std::string troubles_text(const Survey& survey) {
       text += fmt::format("ALARM from {}: records were lost\n  {}\n", region_name(region),
                           fmt::join(alarms, "\n  "));
   }
-  text += nodes_advice(survey);
+  text += nodes_advice(survey) + clocks_advice(survey);
 
   std::map<std::pair<bool, std::vector<std::string>>, std::vector<std::string>> alike;
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {

@@ -75,11 +75,10 @@ MakeModel fit_views(MakeRecord& record, int threads) {
 }
 
 // A copy of what can be read only once. It has no name in any folder, and ends with the process.
-std::filesystem::path spool(const std::filesystem::path& path) {
+std::filesystem::path spool(InputFile& in) {
   std::FILE* copy = std::tmpfile();
-  if (copy == nullptr) throw Error("can't make a temporary copy of {}", path.string());
+  if (copy == nullptr) throw Error("can't make a temporary copy of {}", in.name());
   std::filesystem::path name = fmt::format("/proc/self/fd/{}", fileno(copy));
-  InputFile in(path);
   OutputFile out(name);
   std::vector<char> buffer(1 << 20);
   for (std::size_t size = 0; (size = in.read_some(buffer)) > 0;) out.write({buffer.data(), size});
@@ -115,10 +114,12 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
 
 Calibration calibrate_file(const City& city, const std::filesystem::path& reports) {
   const bool once_only = reports == "-" || std::filesystem::is_fifo(reports);
-  const std::filesystem::path path = once_only ? spool(reports) : reports;
+  InputFile original(reports);
+  const std::filesystem::path path = once_only ? spool(original) : reports;
   records::VehicleNames names;
-  std::array inputs{replay::ReportPipeline(path, names),
-                    replay::ReportPipeline(path, names, replay::ReportPipeline::kQuiet)};
+  std::array inputs{replay::ReportPipeline(records::RecordingLines(path, original.name()), names),
+                    replay::ReportPipeline(records::RecordingLines(path, original.name()), names,
+                                           replay::ReportPipeline::kQuiet)};
   std::atomic<std::size_t> pass = 0;
   replay::WorkerPool pool(replay::threads_for(city),
                           [&] { return inputs[std::min<std::size_t>(pass, 1)].parse_some(); });

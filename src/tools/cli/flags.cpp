@@ -67,16 +67,22 @@ int decide(Arguments& arguments, console::Desk& desk) {
   decision.clears_earlier = !decision.flags.empty();
   if (decision.flags.size() == 1) return decide_one(arguments, desk);
   Json answer = Json::object();
+  std::vector<console::Outcome> spared;
   if (decision.flags.empty()) {
     arguments.filter.open_only = true;
     answer = chosen_flags(arguments, desk);
     for (const Json& flag : answer["flags"]) {
-      // A confirmed lie is cleared only by its id, never among many.
-      if (flag["state"] != "confirmed") decision.flags.push_back(flag["id"]);
+      if (flag["state"] != "confirmed") {
+        decision.flags.push_back(flag["id"]);
+      } else if (decision.kind == FlagEventKind::kCleared) {
+        spared.push_back({flag["id"], "it is confirmed as a real lie, so it is cleared only by its id"});
+      }
     }
     answer.erase("flags");
   }
-  answer.update(console::outcomes_of(decision.kind, console::decide(desk, decision)));
+  std::vector<console::Outcome> outcomes = console::decide(desk, decision);
+  outcomes.insert(outcomes.end(), spared.begin(), spared.end());
+  answer.update(console::outcomes_of(decision.kind, outcomes));
   return std::max(arguments.print(answer, console::outcomes_table), answer["failed"] == 0 ? 0 : 1);
 }
 
@@ -101,7 +107,8 @@ Action declare(CLI::App& app) {
   };
   add_verb("confirm", FlagEventKind::kConfirmed, "Record that the lies were real, and hold the flags");
   add_verb("hold", FlagEventKind::kHeld, "Keep flags from being worked off by good driving");
-  add_verb("clear", FlagEventKind::kCleared, "Clear all of a vehicle's flags, by the id of its latest");
+  add_verb("clear", FlagEventKind::kCleared,
+           "Clear all of a vehicle's flags: name its latest, and any that are confirmed");
 
   return [=] {
     console::Desk desk = arguments->desk();

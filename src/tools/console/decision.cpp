@@ -19,14 +19,20 @@ struct Order {
   std::vector<std::uint32_t> serials;
 };
 
-// The id of an open flag that the order would clear, though it was not named.
-std::optional<std::string> unnamed_flag(Desk& desk, const Ledger& ledger, const Order& order) {
+// Throws Error if the order would also clear a flag that the operator must name, and did not.
+void check_unnamed_flags(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) {
+  const auto refuse = [&](std::uint32_t serial, std::string_view why) {
+    throw Error("clearing takes all of a vehicle's flags, and {}-{} was not chosen though {}",
+                desk.registry().name_of(order.flag.vehicle), serial, why);
+  };
   for (const LedgerFlag& flag : ledger.flags) {
-    const FlagRecord& record = flag.record;
-    if (record.vehicle == order.flag.vehicle && !flag.is_closed() && !contains(order.serials, record.serial))
-      return fmt::format("{}-{}", desk.registry().name_of(record.vehicle), record.serial);
+    const std::uint32_t serial = flag.record.serial;
+    if (flag.record.vehicle != order.flag.vehicle || flag.is_closed() || contains(order.serials, serial))
+      continue;
+    if (flag.state == FlagState::kConfirmed) refuse(serial, "it is confirmed as a real lie");
+    if (!decision.clears_earlier) refuse(serial, "it is open too");
+    if (!ledger.silent.empty()) refuse(serial, "a region that is silent may have its confirmation");
   }
-  return std::nullopt;
 }
 
 void send(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) try {
@@ -36,8 +42,7 @@ void send(Desk& desk, const Decision& decision, const Ledger& ledger, const Orde
                host::HoldFlag{vehicle, serial, decision.reason, decision.kind == FlagEventKind::kConfirmed});
     return;
   }
-  if (const auto other = decision.clears_earlier ? std::nullopt : unnamed_flag(desk, ledger, order))
-    throw Error("clearing takes all of a vehicle's flags, and {} is open too but was not chosen", *other);
+  check_unnamed_flags(desk, decision, ledger, order);
   desk.order(vehicle, host::ClearFlags{vehicle, serial, decision.reason});
 } catch (const std::exception& error) {
   for (Outcome* outcome : order.covers) outcome->failure = error.what();

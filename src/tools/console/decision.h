@@ -9,8 +9,8 @@ struct Decision {
   FlagEventKind kind = FlagEventKind::kCleared;  // Never kWorkedOff.
   std::vector<std::string> flags;                // Ids, such as "v17-2".
   std::string reason;
-  // Clearing takes all of a vehicle's flags. With this, naming its latest is enough. Without, all that are
-  // open must be named.
+  // Clearing takes all of a vehicle's flags. With this, it is enough to name its latest and those that are
+  // confirmed. Without, all that are open must be named.
   bool clears_earlier = false;
 };
 

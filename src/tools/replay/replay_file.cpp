@@ -12,7 +12,7 @@ class Run {
  public:
   Run(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
       const std::filesystem::path& log)
-      : input_(reports, names_),
+      : input_(records::RecordingLines(reports), names_),
         writer_(log, {city, names_}),
         output_(writer_),
         pool_(threads_for(city),
@@ -30,9 +30,9 @@ class Run {
     writer_.flush();
   }
 
-  bool found_only_broken_lines() const { return input_.reports() == 0 && input_.broken_lines() > 0; }
-
   void sum_up() const {
+    if (input_.reports() == 0 && input_.broken_lines() > 0)
+      throw Error("{}: no line is a report", input_.name());
     std::string refusals;
     const auto counts = replay_.refusals();
     for (std::size_t cause = 0; cause < counts.size(); ++cause) {
@@ -81,7 +81,6 @@ void replay_file(const City& city, const trust::SensorModel& model, const std::f
                  const std::filesystem::path& log) {
   Run run(city, model, reports, log);
   run.play();
-  if (run.found_only_broken_lines()) throw Error("{}: no line is a report", reports.string());
   run.sum_up();
 }
 

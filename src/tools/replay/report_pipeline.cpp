@@ -12,8 +12,12 @@ constexpr std::size_t kPiecesAhead = 128;
 
 }  // namespace
 
-ReportPipeline::ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names, Voice voice)
-    : reader_(path), order_(reader_.name()), names_(names), pieces_(kPiecesAhead), voice_(voice) {}
+ReportPipeline::ReportPipeline(records::RecordingLines lines, records::VehicleNames& names, Voice voice)
+    : reader_(std::move(lines)),
+      order_(reader_.name()),
+      names_(names),
+      pieces_(kPiecesAhead),
+      voice_(voice) {}
 
 bool ReportPipeline::parse_some() {
   if (ended_ || pieces_.full()) return false;

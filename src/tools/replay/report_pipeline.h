@@ -18,7 +18,7 @@ class ReportPipeline {
  public:
   enum Voice : std::uint8_t { kAloud, kQuiet };  // A second reading has nothing new to say of the file.
 
-  ReportPipeline(const std::filesystem::path& path, records::VehicleNames& names, Voice voice = kAloud);
+  ReportPipeline(records::RecordingLines lines, records::VehicleNames& names, Voice voice = kAloud);
 
   // One of the pool's tasks. Throws Error if the file can't be read.
   bool parse_some();
@@ -26,6 +26,7 @@ class ReportPipeline {
   void drain(WorkerPool& pool, absl::FunctionRef<void(RecordedReport&)> on_report,
              absl::FunctionRef<void()> on_broken_line);
 
+  const std::string& name() const { return reader_.name(); }
   std::uint64_t reports() const { return reports_; }
   std::uint64_t broken_lines() const { return broken_lines_.count(); }
 

@@ -34,13 +34,29 @@ function offerOn(flag, flags) {
   const open =
     flags.filter((other) => other.vehicle === flag.vehicle && other.open).sort((a, b) => b.serial - a.serial);
   const later = flag.open && open[0]?.serial > flag.serial ? open[0] : null;
-  const earlier = open.filter(({serial}) => serial < flag.serial).map(({id}) => id);
-  const cleared = flag.open && !later ? [flag.id, ...earlier] : [];
+  const earlier = flag.open && !later ? open.filter(({serial}) => serial < flag.serial) : [];
+  const idsOf = (some) => some.map(({id}) => id);
+  const cleared = flag.open && !later ? idsOf([flag, ...earlier]) : [];
   const remark = later
     ? ["To clear it, review the later flag ", link(later.id, addressOf("flag", {id: later.id})), "."]
-    : cleared.length > 1 ? [`Clearing it also clears ${earlier.join(", ")}.`]
+    : earlier.length > 0 ? [`Clearing it also clears ${idsOf(earlier).join(", ")}.`]
                          : [];
-  return {offer: {...offerFor([flag]), cleared}, remark};
+  const confirmed = idsOf(earlier.filter(({state}) => state === "confirmed"));
+  return {offer: {...offerFor([flag]), cleared}, remark, confirmed};
+}
+
+/** A box that must be ticked before a clearing takes confirmed flags with it. @param {() => void} onchange */
+function consentBox(onchange) {
+  const box = html("input", {type: "checkbox", name: "consent", onchange});
+  const words = html("span");
+  const element = html("label", {class: "bad", hidden: ""}, box, words);
+  const isGivenFor = (confirmed) => {
+    const text = ` Also clear what was confirmed as a real lie: ${confirmed.join(", ")}`;
+    if (words.textContent !== text) [words.textContent, box.checked] = [text, false];
+    element.hidden = confirmed.length === 0;
+    return element.hidden || box.checked;
+  };
+  return {element, isGivenFor};
 }
 
 /** @param {string} id @param {{queue: object, map: object, reload: Function}} app */
@@ -56,6 +72,8 @@ export function evidenceView(id, {queue, map, reload}) {
   const clip = html("div", {class: "stack"}, html("p", {class: "muted"}, "Fetching the evidence…"));
   const byRule = html("div", {class: "stack"});
   const remarks = html("div");
+  const consent = consentBox(() => refresh(lastState));
+  let lastState = null;
   let fetched = null;
   let fetchAt = 0;
   let isOnMap = false;
@@ -75,6 +93,7 @@ export function evidenceView(id, {queue, map, reload}) {
   };
 
   const refresh = (state) => {
+    lastState = state;
     if (performance.now() >= fetchAt) fetchEvidence(state);
     const {ids} = queue;
     place.textContent = ids.includes(id) ? `${count(ids.indexOf(id) + 1)} of ${count(ids.length)}` : "";
@@ -86,8 +105,9 @@ export function evidenceView(id, {queue, map, reload}) {
     isOnMap = true;
     update(head, heading(flag), standing(flag), ...flag.history.filter(({by}) => by).map(receipt));
     update(byRule, ...flag.history.filter(({by}) => !by).map(receipt));
-    const {offer, remark} = offerOn(flag, [...queue.flags.values()]);
+    const {offer, remark, confirmed} = offerOn(flag, [...queue.flags.values()]);
     update(remarks, ...(remark.length > 0 ? [html("p", {class: "muted"}, ...remark)] : []));
+    if (!consent.isGivenFor(confirmed)) offer.cleared = [];
     form.offer(offer, state.overview.operator);
   };
 
@@ -95,7 +115,7 @@ export function evidenceView(id, {queue, map, reload}) {
     element: html("div", {class: "view"},
       html("div", {class: "bar steps"}, backButton(listAddress), place, previous, next),
       html("div", {class: "body"}, html("div", {class: "pad"}, head, clip, byRule)),
-      html("div", {class: "foot"}, remarks, form.element)),
+      html("div", {class: "foot"}, remarks, consent.element, form.element)),
     refresh,
     leave: () => form.dismissOutcome(),
     keys: {j: () => step(1), k: () => step(-1), Escape: () => location.assign(listAddress)},
