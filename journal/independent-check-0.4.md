@@ -47,6 +47,18 @@ was long enough to work a flag off.
 | `runs_test` | It had been deleted, and six of its nine cases failed. Eight are back. **Looser:** a vanishing pedestrian has 5 s, not 3, and the car that every vehicle keeps losing is gone |
 | `scripted_liars` | Stricter for plain liars. **Looser, and not confirmed:** flooding, hopping and hidden-pedestrian liars no longer have to be caught |
 
+A second model, which wrote none of these changes, reviewed those that came later.
+
+| test | verdict |
+| --- | --- |
+| `assert_marks_end` | **Was looser.** 07dd6ad raised 0.1% of calm scenes to 1%, and to 10% with handovers. The 0.1% is back |
+| the 16 s in the sweep of stalls | **Was looser**, and needlessly: the slowest case takes 4.6 s. The 10 s is back. Ten stalls of 160 ms still cost ten takeovers, where they cost two before f1a5ef8. That is the price of meeting the deadline when a leader dies |
+| the 250 ms of 0e436c1 | Restored in full, with no other condition |
+| the wrong clock's `>= 0.8` (a13a212) | As strict: a trust that is shown as 0.8 is at least that. The test also gained a limit of 0.9 after the first second |
+| 16 pairs in place of 20 (a13a212) | As strict: it is still exact, and a vehicle's own body is no pair |
+| the referee's departed truck (d50f46d) | As strict in practice: 600 seeds check 2,191 inherited beliefs with it and without it |
+| `same_reports_test` | New, and never changed. It allows one report of delay for each takeover and two for each crash, and they add up. Repeated takeovers use up to 4 of those, and crashes 6 |
+
 Not reviewed line by line: the tests of calibration, the console, the wire, enrolment and operators, and `test_flag_review`, which is new.
 
 ## The runs

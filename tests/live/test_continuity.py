@@ -2,34 +2,22 @@
 
 import random
 import time
-from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from continuity import WithTracers, assert_continuous, epoch
+from continuity import WithTracers, assert_continuous
 from convoy import START
 from network import VEHICLES, WiredCluster
-from promises import grouped
 from test_campaign import COUNT, FIRST, Nemesis
 from trial import HEALS_IN_S, Trial, campaign_only, end, pause
 
 SEEDS = range(FIRST, FIRST + max(1, COUNT // 3))
-HANDOVER_MARKS_S = 0.4
 
 
 def assert_marks_end(trial: Trial) -> None:
-    """Or a service that marked every scene would pass. Each region that goes back to its node marks a few."""
-    scenes = trial.record.scenes
-    calm = [scene for scene in scenes if scene["t"] > START + trial.calm_from + HEALS_IN_S]
-    handovers = [
-        later["t"]
-        for of_segment in grouped(scenes, lambda scene: scene["segment"]).values()
-        for earlier, later in pairwise(of_segment)
-        if epoch(later) != epoch(earlier)
-    ]
-    steady = [scene for scene in calm if all(abs(scene["t"] - at) > HANDOVER_MARKS_S for at in handovers)]
-    assert sum(scene.get("truncated", False) for scene in steady) < len(steady) / 100
-    assert sum(scene.get("truncated", False) for scene in calm) < len(calm) / 10
+    """Or a service that marked every scene would pass."""
+    calm = [scene for scene in trial.record.scenes if scene["t"] > START + trial.calm_from + HEALS_IN_S]
+    assert sum(scene.get("truncated", False) for scene in calm) <= len(calm) / 1000
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -149,7 +149,8 @@ def test_the_command_line_counts_holds_and_confirms_by_make_and_place(cluster):
 
     cluster.run("flags hold", "--make", "Borealis", "--reason", "new firmware")
     cluster.run("flags confirm", "--segment", "road-3", "--kind", "hidden", "--reason", "on camera")
-    sweep = cluster.run("flags clear", "--segment", "road-3", "--kind", "hidden", "--reason", "x", check=False)
+    chosen = ("--segment", "road-3", "--kind", "hidden")
+    sweep = cluster.run("flags clear", *chosen, "--reason", "a sweep", check=False)
     assert sweep.returncode == 1 and "d-hider-1  not cleared: it is confirmed" in sweep.stdout
     states = {name: flag["state"] for name, flag in flags(cluster, "--make", "borealis").items()}
     assert states.pop("d-hider-1") == "confirmed" and list(states.values()) == ["held"] * 3

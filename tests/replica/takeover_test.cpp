@@ -151,7 +151,7 @@ TEST(Takeover, TenStallsCostTwoTakeoversAtMostIfShortAndOneEachIfLong) {
     rig.run(1s);
     for (int burst = 0; burst < 10; ++burst) stall_leader(rig, stall);
     EXPECT_LE(rig.epoch(), stall <= 80ms ? 3 : 11) << stall / 1ms << " ms";
-    EXPECT_LT(rig.run_until_led_by(0), 16s) << stall / 1ms << " ms";
+    EXPECT_LT(rig.run_until_led_by(0), 10s) << stall / 1ms << " ms";
   }
 }
 
