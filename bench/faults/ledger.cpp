@@ -1,6 +1,7 @@
 #include "bench/faults/ledger.h"
 
 #include "host/peer_messages.h"
+#include "region/holdings.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
 #include "schema/records.h"
@@ -103,14 +104,14 @@ void Ledger::read(RegionId id, const State& state) {
   region.copies.clear();
   region.accepted.clear();
   region.bytes = 0;
+  auto working_copies = region::working_copies_in(state);
   for (const auto& [key, value] : state) {
     region.bytes += sizeof key + value.size();
     const auto peer = static_cast<RegionId>(key.id);
     const VehicleId vehicle{key.id};
     if (key.table == Table::kDossier) {
       const auto synced = message_in<region::pb::SavedDossier>(value);
-      const auto working =
-          message_in<region::pb::SavedDossier>(region::value_of(state, region::working_dossier_key(vehicle)));
+      const region::pb::SavedDossier& working = working_copies[vehicle];
       Copy& copy = region.copies.emplace_back(Copy{vehicle, dossier_in(synced.dossier()), id});
       if (working.hop() == synced.hop() &&
           std::pair(working.epoch(), working.round()) > std::pair(synced.epoch(), synced.round()))

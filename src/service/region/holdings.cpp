@@ -1,5 +1,6 @@
 #include "region/holdings.h"
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "region/keys.h"
 #include "region/rhythm.h"
@@ -46,14 +47,27 @@ Bytes merge_copies(ByteView later, ByteView earlier) {
   return {unreadable.begin(), unreadable.end()};
 }
 
+std::map<VehicleId, pb::SavedDossier> working_copies_in(const State& state) {
+  const auto saved =
+      schema::parse<pb::WorkingCopies>(value_of(state, kWorkingCopiesKey)).value_or(pb::WorkingCopies{});
+  std::map<VehicleId, pb::SavedDossier> copies;
+  for (Reader reader(schema::bytes_in(saved.rows())); !reader.rest().empty();) {
+    VehicleId vehicle{};
+    custody::Hop hop = 0;
+    pb::SavedDossier copy;
+    reader(vehicle, Varint{hop}, *copy.mutable_dossier());
+    copy.set_hop(hop);
+    copy.set_epoch(saved.epoch());
+    copy.set_round(saved.round());
+    if (reader.ok()) copies[vehicle] = std::move(copy);
+  }
+  return copies;
+}
+
 void Holdings::restore(const State& state, const custody::Custody& custody, bool doubted, Instant now) {
   awaited_until_ = now + kParkAfter;
-  for (auto entry = state.lower_bound({Table::kWorking});
-       entry != state.end() && entry->first.table == Table::kWorking; ++entry) {
-    const VehicleId vehicle{entry->first.id};
-    if (entry->first != working_dossier_key(vehicle)) continue;
-    awaited_[vehicle] = schema::parse<pb::SavedDossier>(entry->second).value_or(pb::SavedDossier{});
-  }
+  awaited_ = working_copies_in(state);
+  has_working_copies_ = state.contains(kWorkingCopiesKey);
   for (auto entry = state.lower_bound({Table::kDossier});
        entry != state.end() && entry->first.table == Table::kDossier; ++entry) {
     const VehicleId vehicle{entry->first.id};
@@ -105,7 +119,7 @@ Held* Holdings::take_in(const custody::Received& received, custody::Hop hop, boo
   }
   Held* held = add(received.vehicle, received.dossier, hop, now);
   if (held == nullptr) {
-    save(synced_dossier_key(received.vehicle), received.dossier, hop, for_next_sync_);
+    record(received.vehicle, received.dossier, hop, for_next_sync_);
     return nullptr;
   }
   if (synced) held->synced = held->dossier.stamp();
@@ -140,8 +154,7 @@ std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody
     } else {
       custody.park(vehicle, trust::stored(held.dossier), now);
     }
-    for (const Key& key : {synced_dossier_key(vehicle), working_dossier_key(vehicle)})
-      for_next_sync_.push_back({key, std::nullopt});
+    for_next_sync_.push_back({synced_dossier_key(vehicle), std::nullopt});
     index_.erase(vehicle);
     item = held_.erase(item);
   }
@@ -155,10 +168,10 @@ void Holdings::prepare_sync(bool checkpoint, custody::Custody& custody, Changes&
     if (held.recorded && stamp == held.synced && !(checkpoint && held.unsynced)) continue;
     if (stamp.flags > 0 && (!held.recorded || !held.synced || stamp.flags > held.synced->flags))
       custody.note_flagged(vehicle, stamp.version);
-    if (durable_) save(synced_dossier_key(vehicle), trust::stored(held.dossier), held.hop, out);
+    if (durable_) record(vehicle, trust::stored(held.dossier), held.hop, out);
     held.proposed = stamp;
     held.recorded = true;
-    held.unsaved = held.unsynced = false;
+    held.unsynced = false;
   }
 }
 
@@ -169,23 +182,33 @@ void Holdings::synced() {
 }
 
 void Holdings::prepare_round(Instant now, Changes& out) {
+  if (!durable_) return;
+  if (now >= awaited_until_) awaited_.clear();
+  thread_local Bytes rows;
+  rows.clear();
+  Writer writer(rows);
   for (auto& [vehicle, held] : held_) {
-    if (std::exchange(held.unsaved, false) && durable_)
-      save(working_dossier_key(vehicle), trust::stored(held.dossier), held.hop, out);
+    if (held.unsynced) writer(vehicle, Varint{held.hop}, trust::stored(held.dossier));
   }
-  ++round_;
-  if (now < awaited_until_) return;
-  for (const auto& [vehicle, copy] : std::exchange(awaited_, {}))
-    out.push_back({working_dossier_key(vehicle), std::nullopt});
+  for (const auto& [vehicle, copy] : awaited_) {
+    custody::Hop hop = copy.hop();
+    writer(vehicle, Varint{hop}, copy.dossier());
+  }
+  pb::WorkingCopies saved;
+  saved.set_epoch(raw(epoch_));
+  saved.set_round(round_++);
+  saved.set_rows(rows.data(), rows.size());
+  if (std::exchange(has_working_copies_, !rows.empty()) || !rows.empty())
+    out.push_back({kWorkingCopiesKey, rows.empty() ? std::nullopt : std::optional(schema::serialize(saved))});
 }
 
-void Holdings::save(const Key& key, ByteView dossier, custody::Hop hop, Changes& out) const {
+void Holdings::record(VehicleId vehicle, ByteView dossier, custody::Hop hop, Changes& out) const {
   pb::SavedDossier saved;
   saved.set_dossier(dossier.data(), dossier.size());
   saved.set_hop(hop);
   saved.set_epoch(raw(epoch_));
   saved.set_round(round_);
-  out.push_back({key, schema::serialize(saved)});
+  out.push_back({synced_dossier_key(vehicle), schema::serialize(saved)});
 }
 
 }  // namespace harborline::region

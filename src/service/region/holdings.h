@@ -18,7 +18,7 @@ struct Held {
 
   // The dossier, for a change that the next round must save.
   trust::Dossier& amend() {
-    unsaved = unsynced = true;
+    unsynced = true;
     return dossier;
   }
   // Someone knows of this version, which the dossier has lost. It has no weight until an operator clears it.
@@ -37,16 +37,18 @@ struct Held {
   // unjudged only while that one is being synced.
   std::optional<Leaving> leaving;
   bool doubted = false;   // It comes from a state that lacks commits. It has no weight, and stays here.
-  bool unsaved = false;   // Working state lacks a change.
-  bool unsynced = false;  // The record lacks one.
+  bool unsynced = false;  // The record lacks a change.
   bool recorded = false;  // The record has some copy.
 };
 
 // The later of two stored copies of a dossier, with the other's flags added.
 Bytes merge_copies(ByteView later, ByteView earlier);
 
-// The dossiers that a region holds. Each round saves those that have changed as working state. The record has
-// each one too, as it was at most a checkpoint ago.
+// Working state can be made again, so whatever of it can't be read is left out.
+std::map<VehicleId, pb::SavedDossier> working_copies_in(const State& state);
+
+// The dossiers that a region holds. The record has each one as it was at most a checkpoint ago, and each round
+// saves those that have changed since as working state.
 class Holdings {
  public:
   // How soon the dossiers need a sync.
@@ -73,7 +75,7 @@ class Holdings {
  private:
   Held* add(VehicleId vehicle, ByteView stored, custody::Hop hop, Instant now);
   void resume_evidence(VehicleId vehicle, Held& held, std::pair<std::uint32_t, std::uint64_t> recorded_at);
-  void save(const Key& key, ByteView dossier, custody::Hop hop, Changes& out) const;
+  void record(VehicleId vehicle, ByteView dossier, custody::Hop hop, Changes& out) const;
 
   Epoch epoch_;
   bool durable_;
@@ -83,6 +85,7 @@ class Holdings {
   // Working copies of dossiers whose arrival the last leader never synced. They will be sent again.
   std::map<VehicleId, pb::SavedDossier> awaited_;
   Instant awaited_until_;
+  bool has_working_copies_ = false;  // In the region's state.
   Changes for_next_sync_;
 };
 

@@ -11,9 +11,9 @@ inline constexpr Key kFormatKey{Table::kRound, 3};
 inline constexpr Key kRollbackKey{Table::kRound, 5};
 inline constexpr Key kStampsKey{Table::kWorking, 1};
 inline constexpr Key kTracksKey{Table::kWorking, 2};
+inline constexpr Key kWorkingCopiesKey{Table::kWorking, 3};
 
 constexpr Key synced_dossier_key(VehicleId vehicle) { return {Table::kDossier, raw(vehicle)}; }
-constexpr Key working_dossier_key(VehicleId vehicle) { return {Table::kWorking, raw(vehicle), 1}; }
 
 // The version of the values that a region stores. A new field of a schema leaves it as it is. It rises only
 // with a change that an older node would misread, which then can't take the region over.

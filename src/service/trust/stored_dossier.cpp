@@ -152,7 +152,8 @@ std::optional<Dossier> read(const pb::Dossier& in) {
 }  // namespace
 
 Bytes stored(const Dossier& dossier) {
-  pb::Dossier out;
+  thread_local pb::Dossier out;  // Kept for its memory, since every round stores every dossier.
+  out.Clear();
   out.set_version(dossier.version);
   out.set_trust(dossier.trust);
   out.set_agreed(dossier.broad.agreed);
