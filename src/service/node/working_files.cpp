@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "node/data_file.h"
 #include "replica/messages.h"
 
 namespace harborline::node {
@@ -27,7 +26,7 @@ void WorkingFiles::restore(replica::StoredReplica& replica) {
   std::optional<pb::WorkingState> newest;
   for (const int file : {0, 1}) {
     pb::WorkingState read;
-    if (unwrap(DataFile(path_of(replica.region, file)).read_all(), read) == 0) continue;
+    if (unwrap(open(replica.region, file).read_all(), read) == 0) continue;
     working.message.set_serial(std::max(working.message.serial(), read.serial()));
     if (read.synced_header_hash() != working.message.synced_header_hash() ||
         (newest && newest->serial() > read.serial()))
@@ -64,12 +63,14 @@ void WorkingFiles::hold(std::span<const replica::DiskWrite> writes) {
     Working& working = replicas_[region];
     working.message.set_serial(working.message.serial() + 1);
     working.file = 1 - working.file;
-    DataFile(path_of(region, working.file)).write_at(0, wrap(working.message));
+    open(region, working.file).write_at(0, wrap(working.message));
   }
 }
 
-std::filesystem::path WorkingFiles::path_of(RegionId region, int file) const {
-  return folder_ / fmt::format("working-r{}.{}", raw(region), file);
+const DataFile& WorkingFiles::open(RegionId region, int file) {
+  std::optional<DataFile>& opened = replicas_[region].files.at(file);
+  if (!opened) opened.emplace(folder_ / fmt::format("working-r{}.{}", raw(region), file));
+  return *opened;
 }
 
 }  // namespace harborline::node

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <span>
 
+#include "node/data_file.h"
 #include "node/store.pb.h"
 #include "replica/disk.h"
 
@@ -23,12 +24,13 @@ class WorkingFiles {
   struct Working {
     pb::WorkingState message;   // Kept between rounds, so that only what changes is copied into it.
     std::map<Key, int> places;  // Among its values.
-    int file = 0;               // The one that is in use.
+    std::array<std::optional<DataFile>, 2> files;
+    int file = 0;  // The one that is in use.
 
     void apply(const Change& change);
   };
 
-  std::filesystem::path path_of(RegionId region, int file) const;
+  const DataFile& open(RegionId region, int file);
 
   std::filesystem::path folder_;
   std::map<RegionId, Working> replicas_;
