@@ -8,8 +8,9 @@
 
 namespace harborline::link {
 
-// One direction of a link, in ChaCha20-Poly1305 with the count of earlier batches as the nonce. It is
-// OpenSSL's, which is three times as fast as libsodium's on a region's state.
+// One direction of a link, in ChaCha20-Poly1305 with the count of earlier batches as the nonce.
+// OpenSSL's is three times as fast as libsodium's on a region's state, and costs more to start on a short
+// batch.
 class Cipher {
  public:
   static constexpr std::size_t kTagBytes = 16;
@@ -23,6 +24,7 @@ class Cipher {
  private:
   bool run(std::span<std::uint8_t> batch, bool sealing);
 
+  SessionKey key_;
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_;
   std::uint64_t batches_ = 0;
 };
