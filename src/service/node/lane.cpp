@@ -17,7 +17,7 @@ constexpr int kMaxRoundsOfOwnMail = 4;
 // A takeover is a chain of steps that each wait for the last, so after a sign of one the lane takes no naps.
 constexpr Duration kVigil = 100ms;
 // A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
-constexpr Duration kFeedBatchGap = 50ms;
+constexpr Duration kFeedBatchGap = 100ms;
 
 }  // namespace
 

@@ -47,8 +47,8 @@ Bytes merge_copies(ByteView later, ByteView earlier);
 // Working state can be made again, so whatever of it can't be read is left out.
 std::map<VehicleId, pb::SavedDossier> working_copies_in(const State& state);
 
-// The dossiers that a region holds. The record has each one as it was at most a checkpoint ago, and each round
-// saves those that have changed since as working state.
+// The dossiers that a region holds. The record has each one as it was at most a checkpoint ago, and each
+// round saves those that have changed since as working state.
 class Holdings {
  public:
   // How soon the dossiers need a sync.
