@@ -757,7 +757,7 @@ TEST(Handoff, ANewHolderPassesOnNoStampOlderThanTheOneItsDossierCameWith) {
     const std::uint64_t came_with = held.at(vehicle_id("liar")).dossier.version;
 
     street.send(1, "liar", street.report_at({0.1F, -6}));
-    east.region->work({street.now.mono + kViewGap, street.now.wall + kViewGap});
+    east.region->work({street.now.mono + 2 * kViewGap, street.now.wall + 2 * kViewGap});
     const std::optional<Stamp> passed_on = last_stamp_sent(east);
     ASSERT_TRUE(passed_on) << before / 1ms;
     EXPECT_GE(passed_on.value().version, came_with) << before / 1ms;

@@ -10,6 +10,8 @@ constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
+// A message costs its two nodes as much as fusing this many views does. Fewer wait for a second gap.
+constexpr int kViewsWorthABatch = 8;
 constexpr float kRoadSampleM = 20;
 
 }  // namespace
@@ -124,17 +126,23 @@ Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now)
   const Instant due = anything_queued_ ? next_flush_ : next_pulse_;
   if (now.mono < due) return due;
   next_pulse_ = Instant::max();
-  for (auto& [region, neighbour] : neighbours_) {
-    const auto pulse_due = [&sent = neighbour.sent] { return next_beat(sent + kPulse - kViewGap, kViewGap); };
-    const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
-    if (neighbour.outgoing.views().views_size() > 0 || neighbour.owed_reply ||
-        (pulses && now.mono >= pulse_due()))
-      send(region, neighbour, own, commit_sent, now);
-    if (pulses) next_pulse_ = std::min(next_pulse_, pulse_due());
-  }
   anything_queued_ = false;
+  for (auto& [region, neighbour] : neighbours_) {
+    const auto due_after = [&sent = neighbour.sent](Duration gap) {
+      return next_beat(sent + gap - kViewGap, kViewGap);
+    };
+    const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
+    const int views = neighbour.outgoing.views().views_size();
+    if (neighbour.owed_reply || views >= kViewsWorthABatch ||
+        (views > 0 && now.mono >= due_after(2 * kViewGap)) || (pulses && now.mono >= due_after(kPulse))) {
+      send(region, neighbour, own, commit_sent, now);
+    } else if (views > 0) {
+      anything_queued_ = true;
+    }
+    if (pulses) next_pulse_ = std::min(next_pulse_, due_after(kPulse));
+  }
   next_flush_ = next_beat(now.mono, kViewGap);
-  return next_pulse_;
+  return anything_queued_ ? next_flush_ : next_pulse_;
 }
 
 void Neighbours::send(RegionId to, Neighbour& neighbour, const Completeness& own, Instant commit_sent,
