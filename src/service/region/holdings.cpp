@@ -9,6 +9,17 @@
 namespace harborline::region {
 namespace {
 
+// The last steps of shown trust before a conviction are each over half a second of a lie, which a power cut
+// would lose. Below the first of these, a fall by the second is synced. Finer writes more.
+constexpr float kNearConviction = 0.7F;
+constexpr float kFineStep = 0.04F;
+
+bool has_fallen(const Held& held, const Stamp& stamp) {
+  const float trust = held.dossier.trust;
+  return !held.synced || stamp.trust < held.synced->trust ||
+         (held.unsynced && trust < kNearConviction && trust < held.recorded_trust - kFineStep);
+}
+
 bool is_leaving(const Held& held, Instant now) {
   return held.leaving && now - held.leaving->heard < kJustHeard && !held.doubted;
 }
@@ -91,8 +102,10 @@ Held* Holdings::find(VehicleId vehicle) {
 Held* Holdings::add(VehicleId vehicle, ByteView stored, custody::Hop hop, Instant now) {
   auto dossier = stored.empty() ? trust::Dossier{} : trust::read_dossier(stored);
   if (!dossier) return nullptr;
+  const float trust = dossier->trust;
   return index_[vehicle] =
-             &(held_[vehicle] = {.dossier = std::move(*dossier), .hop = hop, .last_report = now});
+             &(held_[vehicle] = {
+                   .dossier = std::move(*dossier), .recorded_trust = trust, .hop = hop, .last_report = now});
 }
 
 // After a power cut, the working copy may be older than the record's, or from an earlier visit.
@@ -131,7 +144,7 @@ Holdings::Need Holdings::need(Instant now) const {
   Need most = Need::kNone;
   for (const auto& [vehicle, held] : held_) {
     const Stamp stamp = held.dossier.stamp();
-    if (is_leaving(held, now) || !held.synced || stamp.trust < held.synced->trust) return Need::kThisRound;
+    if (is_leaving(held, now) || has_fallen(held, stamp)) return Need::kThisRound;
     if (held.unsynced) most = std::max(most, Need::kCheckpoint);
     if (stamp != held.synced || !held.recorded || is_silent(held, now)) most = Need::kOnBeat;
   }
@@ -165,11 +178,13 @@ void Holdings::prepare_sync(bool checkpoint, custody::Custody& custody, Changes&
   std::ranges::move(std::exchange(for_next_sync_, {}), std::back_inserter(out));
   for (auto& [vehicle, held] : held_) {
     const Stamp stamp = held.dossier.stamp();
-    if (held.recorded && stamp == held.synced && !(checkpoint && held.unsynced)) continue;
+    if (held.recorded && stamp == held.synced && !has_fallen(held, stamp) && !(checkpoint && held.unsynced))
+      continue;
     if (stamp.flags > 0 && (!held.recorded || !held.synced || stamp.flags > held.synced->flags))
       custody.note_flagged(vehicle, stamp.version);
     if (durable_) record(vehicle, trust::stored(held.dossier), held.hop, out);
     held.proposed = stamp;
+    held.recorded_trust = held.dossier.trust;
     held.recorded = true;
     held.unsynced = false;
   }

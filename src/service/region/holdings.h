@@ -31,6 +31,7 @@ struct Held {
   // The newest stamp that a quorum has synced, here or at the last holder. No other may be shown.
   std::optional<Stamp> synced;
   std::optional<Stamp> proposed;  // In the pending sync.
+  float recorded_trust = 1;       // Before it is rounded down to a step.
   custody::Hop hop = 0;
   Instant last_report;
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
