@@ -41,7 +41,7 @@ void Network::send_datagram(int from, int to, ByteView datagram) {
   fingerprint_ = mix(fingerprint_ + world_.now().count(), datagram);
   if (blocks_[from][to] > 0 || world_.chance(weather.loss)) return;
   do {
-    world_.after(delay(weather.radio_delay),
+    world_.after(delay(weather.radio_delay) + (from < machines_ ? 0us : weather.uplink_delay),
                  [this, from, to, bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
                    stations_[to]->on_datagram(from, std::move(bytes));
                  });

@@ -27,6 +27,7 @@ struct Weather {
   double loss = 0;              // Of datagrams, and of messages that may be dropped.
   double repeats = 0;           // Of datagrams.
   double stragglers = 0;        // Datagrams, and whole links, held up by as much as half a second.
+  Duration uplink_delay{};      // Added to each datagram from a vehicle.
 };
 
 // Datagrams as UDP carries them, and links as TCP does: in order, held up by a partition, and lost only when

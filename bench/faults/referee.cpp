@@ -86,12 +86,22 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
           unconfirmed / 1ms);
   check_objects(scene, stream);
   tracers.on_scene(scene, machine);
-  worst_misdating_ =
-      std::max(worst_misdating_, std::chrono::abs(scene.time - (Clocks::kStart + world_.now())));
+  measure_errors(record);
   for (const Contributor& contributor : record.vehicles) {
     if (!contributor.stamp) continue;
     check_stamp(contributor.vehicle, *contributor.stamp, scene, stream);
     last_weighed_[contributor.vehicle] = world_.now();
+  }
+}
+
+void Referee::measure_errors(const SceneRecord& record) {
+  const Duration misdating = std::chrono::abs(record.scene.time - (Clocks::kStart + world_.now()));
+  worst_misdating_ = std::max(worst_misdating_, misdating);
+  if (record.stale) return;
+  worst_fresh_misdating_ = std::max(worst_fresh_misdating_, misdating);
+  for (const SceneObject& object : record.scene.objects) {
+    if (object.kind == ObjectClass::kTruck && object.status != Status::kRefuted)
+      worst_misplacement_m_ = std::max(worst_misplacement_m_, norm(object.position - convoy_.truck_place(0)));
   }
 }
 
@@ -166,6 +176,8 @@ void Referee::on_read(const wire::FrameHead& frame, bool stale) {
                      : frame.degraded ? Event::kDegradedScene
                                       : Event::kFreshScene);
   if (stale) return;
+  const Duration ahead = frame.time - (Clocks::kStart + world_.now());
+  worst_fresh_misdating_ = std::max({worst_fresh_misdating_, ahead, -ahead - kFreshWithin});
   // The feed dates the frame without the client's help: it was cut no later than its machine's next published
   // one.
   const auto in_block = std::ranges::find(stream.published, block_of(frame.number),

@@ -28,6 +28,10 @@ class Referee {
   std::optional<Duration> caught_at() const { return caught_at_; }
   // The furthest that any scene's time has been from the truth, since the last call.
   Duration take_worst_misdating() { return std::exchange(worst_misdating_, {}); }
+  // The same for scenes that are not marked stale, on the feed or as a vehicle reads them.
+  Duration take_worst_fresh_misdating() { return std::exchange(worst_fresh_misdating_, {}); }
+  // The furthest that such a scene has shown a truck from its place.
+  float take_worst_misplacement_m() { return std::exchange(worst_misplacement_m_, 0); }
 
   Tracers tracers;
 
@@ -60,6 +64,7 @@ class Referee {
   void on_scene(int machine, const SceneRecord& record);
   void on_flag(const FlagRecord& flag);
   void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
+  void measure_errors(const SceneRecord& record);
   void check_objects(const Scene& scene, Stream& stream);
   void check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last);
   void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Stream& stream) const;
@@ -74,6 +79,8 @@ class Referee {
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
   Duration worst_misdating_{};
+  Duration worst_fresh_misdating_{};
+  float worst_misplacement_m_ = 0;
   std::vector<VehicleId> asked_about_;
 };
 

@@ -50,8 +50,11 @@ class Time : public testing::TestWithParam<int> {
     return fresh;
   }
 
+  explicit Time(double its_speed_mps = 0) : speed_mps(its_speed_mps) {}
+
+  double speed_mps;
   World world{static_cast<std::uint64_t>(GetParam()), false};
-  Testbed testbed{world, town(), Map::kQuarters, 0};
+  Testbed testbed{world, town(), Map::kQuarters, speed_mps};
 };
 
 TEST_P(Time, ReplayedFirstDatagramsDoNotMoveIt) {
@@ -87,7 +90,49 @@ TEST_P(Time, ANodeThatStartsWithAWrongClockFollowsItsVehiclesOrItsNeighbours) {
   EXPECT_LT(testbed.referee.take_worst_misdating(), 60ms);
 }
 
+class TimeOnTheMove : public Time {
+ protected:
+  TimeOnTheMove() : Time(10) {}
+};
+
+TEST_P(TimeOnTheMove, ANodeThatRestartsWithAWrongClockDatesNoFreshSceneByIt) {
+  constexpr std::array<Duration, 4> kErrors{350ms, -350ms, 100ms, -100ms};
+  world.run_for(2s);
+  for (Machine& machine : testbed.machines) {
+    machine.crash(Machine::Crash::kKill, 300ms);
+    if (machine.number() == GetParam() % kMachines || GetParam() >= 24)
+      machine.set_clock_error(kErrors.at(GetParam() % kErrors.size()));
+  }
+  world.run_for(3s);
+  EXPECT_GE(fresh_answers_in(2s), 19 * Convoy::kCars);
+  EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
+  EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
+}
+
+TEST_P(Time, ASlowNetworkDoesNotBringAWrongClockBack) {
+  for (Machine& machine : testbed.machines) machine.set_clock_error(GetParam() % 2 == 0 ? 350ms : -100ms);
+  world.run_for(2s);
+  testbed.referee.take_worst_fresh_misdating();
+  testbed.network.weather.radio_delay = 100ms + GetParam() % 8 * 50ms;
+  world.run_for(3s);
+  testbed.network.weather = {};
+  world.run_for(2s);
+  EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
+}
+
+TEST_P(TimeOnTheMove, ASuddenDelayOfEveryReportMisplacesNothingInAFreshScene) {
+  for (Machine& machine : testbed.machines) machine.set_clock_error(GetParam() / 8 % 3 * 80ms - 80ms);
+  world.run_for(3s + GetParam() * 7ms);
+  testbed.referee.take_worst_misplacement_m();
+  testbed.network.weather.uplink_delay = 120ms + GetParam() % 8 * 50ms;
+  world.run_for(3s);
+  testbed.network.weather = {};
+  world.run_for(2s);
+  EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, testing::Range(0, 32));
+INSTANTIATE_TEST_SUITE_P(Seeds, TimeOnTheMove, testing::Range(0, 32));
 
 }  // namespace
 }  // namespace harborline::faults

@@ -131,6 +131,31 @@ TEST_F(FleetClockTest, OneVehicleKeepsAJumpOutOfTheTimeLine) {
   EXPECT_EQ(read().wall, truth());
 }
 
+TEST_F(FleetClockTest, ItIsInDoubtFromItsStartUntilRequestsLookPromptOrProveIt) {
+  EXPECT_TRUE(clock.in_doubt(read().mono));
+  clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono);
+  EXPECT_TRUE(clock.in_doubt(mono));
+  clock.observe(GroupId{1}, truth() - 20ms, std::nullopt, mono);
+  EXPECT_FALSE(clock.in_doubt(mono));
+}
+
+TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
+  node_error = 1h;
+  delay = 300ms;
+  run(2s, honest);
+  EXPECT_TRUE(clock.in_doubt(mono));
+  delay = 20ms;
+  run(400ms, honest);
+  EXPECT_FALSE(clock.in_doubt(mono));
+  EXPECT_EQ(read().wall, truth());
+}
+
+TEST_F(FleetClockTest, TooFewVehiclesToMoveItLeaveItInDoubt) {
+  node_error = 350ms;
+  run(2s, {0ms, 0ms});
+  EXPECT_TRUE(clock.in_doubt(mono));
+}
+
 TEST_F(FleetClockTest, TwoLiarsAloneCannotMoveIt) {
   run(2s, {1h, 1h});
   EXPECT_EQ(clock.offset(), 0ms);

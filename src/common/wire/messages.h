@@ -58,6 +58,9 @@ struct Request {
   bool wants_held = false;
   bool wants_uncertainty = false;
   bool wants_city = false;
+  Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
+
+  static constexpr Duration kEchoStep = 10ms;
 
   void fields(auto& io) {
     head_fields(io);
@@ -66,7 +69,11 @@ struct Request {
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
   void head_fields(auto& io) {
     io(sequence, sent, route_digest);
-    flag_byte(io, resent, wants_held, wants_uncertainty, wants_city);
+    const auto steps = std::clamp<Duration::rep>(echo_delay / kEchoStep, 0, 15);
+    std::array bits{(steps & 1) != 0, (steps & 2) != 0, (steps & 4) != 0, (steps & 8) != 0};
+    flag_byte(io, resent, wants_held, wants_uncertainty, wants_city, bits[0], bits[1], bits[2], bits[3]);
+    if constexpr (std::is_same_v<decltype(io), Reader&>)
+      echo_delay = (bits[0] + 2 * bits[1] + 4 * bits[2] + 8 * bits[3]) * kEchoStep;
     io(acknowledged);
   }
 };

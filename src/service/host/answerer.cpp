@@ -13,10 +13,10 @@ constexpr Duration kReintroduceFor = 300ms;
 
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
                                         const Caller& caller, Now now) {
-  observe_time(region, request, caller.arrived);
+  const Now dated = observe_time(region, request, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Reception reception =
-      region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, now);
+      region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, dated);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
@@ -46,15 +46,17 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   return std::nullopt;
 }
 
-// Only a request that echoes a frame or a challenge of this node's is known to be fresh.
-void Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived) {
+// Only a request that echoes a frame or a challenge of this node's is known to be fresh. Returns the time
+// by which to take its report's age. No doubt of the clock lets in one that is late by it, as a replay is.
+Now Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived, Now now) {
   const auto& frame = request.acknowledged;
-  const auto after = std::max(frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt,
+  const auto cut = frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt;
+  const auto after = std::max(cut ? std::optional(*cut + request.echo_delay) : std::nullopt,
                               services_.clock.challenged_at(request.route_digest));
-  if (!after) return;
   const bool in_good_standing = !request.sender.on_trial && !region.is_down_weighted(request.sender.vehicle);
-  services_.clock.observe(in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent,
-                          *after, arrived);
+  const Duration younger = services_.clock.observe(in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent,
+                          after, arrived);
+  return now.wall - request.report.measured > region::kOldestReport ? now : Now{now.mono, now.wall - younger};
 }
 
 // The report may only seem late, to a wrong clock. Its vehicle will echo the digest of any steering.
@@ -75,7 +77,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     const Pending pending = pending_.extract(waiter.ticket).mapped();
     const Caller& caller = pending.caller;
     wire::Answer answer{.sequence = pending.sequence,
-                        .stale = now.mono - waiter.arrived > kDeadline,
+                        .stale = waiter.stale,
                         .steering = steering_for(pending, now.mono)};
     answer.held = pending.flag_held;
     // A node that only relays now and then would lack the frames that its vehicles hold.

@@ -63,7 +63,7 @@ class Answerer {
     Instant sent;
   };
 
-  void observe_time(const region::Region& region, const wire::Request& request, Instant arrived);
+  Now observe_time(const region::Region& region, const wire::Request& request, Instant arrived, Now now);
   std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);

@@ -16,10 +16,16 @@ constexpr std::size_t kMostVotes = 256;
 constexpr Duration kOldestEcho = 2s;
 // A clock is left only when it is this far outside the bounds, and the node's own is resumed only within the
 // second, so that one on the edge is not left and resumed in turn.
-constexpr Duration kLeaveBeyond = 50ms;
-constexpr Duration kResumeWithin = 20ms;
+constexpr Duration kLeaveBeyond = 30ms;
+constexpr Duration kResumeWithin = 15ms;
 // What a request is taken to have spent on the way, when the clock is set.
 constexpr Duration kTypicalDelay = 20ms;
+// A message that took longer than this one way, or the second there and back, leaves no time for a fresh scene.
+// Less lets a smaller error pass unmarked, and doubts a right clock on a slower network.
+constexpr Duration kPromptWithin = 60ms;
+constexpr Duration kNarrowWithin = kDeadline;
+// A clock that was confirmed drifts by at most kLeaveBeyond in this time.
+constexpr Duration kConfirmedFor = 30s;
 // A leader's bulletin echoes nothing, so it shows a clock to be ahead only by more than a working link could
 // delay it, and for longer than one could stall.
 constexpr Duration kLongestLinkDelay = 1500ms;
@@ -32,6 +38,15 @@ constexpr Duration kHoldover = 5s;
 constexpr Duration kChallengeGap = 100ms;
 
 }  // namespace
+
+bool FleetClock::Bounds::look_prompt(Duration offset) const {
+  return allow(offset, kLeaveBeyond) && offset - least <= kPromptWithin;
+}
+
+// A correction makes requests look prompt whether or not it is right, and the node's own clock doesn't.
+bool FleetClock::Bounds::confirm(Duration offset) const {
+  return most <= least + kNarrowWithin ? allow(offset, kLeaveBeyond) : offset == 0s && look_prompt(offset);
+}
 
 Now FleetClock::correct(Now node) {
   const Duration origin = node.wall.time_since_epoch() - node.mono.time_since_epoch();
@@ -50,11 +65,21 @@ Duration FleetClock::offset_if(WallTime date, Instant instant) const {
   return date.time_since_epoch() - instant.time_since_epoch() - node_origin_.value_or(Duration{});
 }
 
-void FleetClock::observe(std::optional<GroupId> group, WallTime sent, Instant after, Instant arrived) {
-  if (arrived - after >= kOldestEcho) return;
-  const Bounds bounds{offset_if(sent, arrived), offset_if(sent, after)};
-  if (group && votes_.size() < kMostVotes) votes_[*group] = bounds;
-  if (!group && bounds.allow(offset_, {})) last_verdict_ = last_borne_out_ = arrived;
+Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
+                         Instant arrived) {
+  const Bounds bounds{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
+  if (std::exchange(requests_until_, next_decision_) != next_decision_) requests_ = prompt_requests_ = 0;
+  ++requests_;
+  prompt_requests_ += bounds.look_prompt({}) ? 1 : 0;
+  if (after && arrived - *after < kOldestEcho) {
+    if (group && votes_.size() < kMostVotes) votes_[*group] = bounds;
+    if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
+    if (!group && bounds.confirm(offset_)) last_confirmed_ = last_borne_out_ = arrived;
+  }
+  // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
+  const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
+  return in_doubt(arrived) && !only_slow ? std::max(offset_ - bounds.least - kTypicalDelay, Duration{})
+                                         : Duration{};
 }
 
 void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived) {
@@ -64,6 +89,10 @@ void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instan
 
 std::optional<WallTime> FleetClock::attested(Now now) const {
   return now.mono - last_borne_out_ < 2 * kWindow ? std::optional(now.wall) : std::nullopt;
+}
+
+bool FleetClock::in_doubt(Instant now) const {
+  return now - last_confirmed_ > kConfirmedFor && (offset_ != 0s || 4 * prompt_requests_ <= requests_);
 }
 
 std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {
@@ -79,33 +108,45 @@ std::optional<Instant> FleetClock::challenged_at(std::uint32_t echo) const {
   return echo != 0 && found != challenges_.end() ? std::optional(found->second) : std::nullopt;
 }
 
+void FleetClock::move_to(Duration offset) {
+  if (std::chrono::abs(std::exchange(offset_, offset) - offset) > kLeaveBeyond)
+    last_confirmed_ = last_borne_out_ = Instant{-1h};
+}
+
 void FleetClock::decide(Instant now) {
   next_decision_ = now + kWindow;
   if (!votes_.empty()) follow_vehicles(now);
   votes_.clear();
   const auto leaders = std::exchange(leaders_, std::nullopt);
   if (leaders && !attested({now})) follow_leaders(*leaders, now);
-  if (now - last_verdict_ > kHoldover) offset_ = {};
+  if (now - last_verdict_ > kHoldover) move_to({});
 }
 
 void FleetClock::follow_vehicles(Instant now) {
-  const auto is_borne_out = [this](Duration offset, Duration slack) {
-    const auto agrees = [&](const auto& vote) { return vote.second.allow(offset, slack); };
-    return 4 * std::ranges::count_if(votes_, agrees) > std::ssize(votes_);
+  const auto enough = [this](const auto& agrees) {
+    const auto count = std::ranges::count_if(votes_, [&](const auto& vote) { return agrees(vote.second); });
+    return 4 * count > std::ssize(votes_);
   };
-  if (is_borne_out({}, kResumeWithin)) {
-    offset_ = {};
-  } else if (!is_borne_out(offset_, kLeaveBeyond)) {
+  const auto allowed = [&](Duration offset, Duration slack) {
+    return enough([=](const Bounds& bounds) { return bounds.allow(offset, slack); });
+  };
+  // A slow network allows both clocks, which is no reason to go back to one that was proved wrong.
+  if (allowed({}, kResumeWithin) && (std::chrono::abs(offset_) <= kPromptWithin || !allowed(offset_, {}))) {
+    move_to({});
+  } else if (!allowed(offset_, kLeaveBeyond)) {
     if (votes_.size() < kQuorum) return;
-    std::vector<Duration> least;
-    least.reserve(votes_.size());
-    for (const auto& [group, bounds] : votes_) least.push_back(bounds.least);
-    const auto median = least.begin() + std::ssize(least) / 2;
-    std::ranges::nth_element(least, median);
-    offset_ = *median + kTypicalDelay;
+    std::vector<Duration> guesses;
+    guesses.reserve(votes_.size());
+    for (const auto& [group, bounds] : votes_)
+      guesses.push_back(bounds.least + std::min(kTypicalDelay, (bounds.most - bounds.least) / 2));
+    const auto median = guesses.begin() + std::ssize(guesses) / 2;
+    std::ranges::nth_element(guesses, median);
+    move_to(*median);
   }
-  last_verdict_ = last_borne_out_ = now;
+  last_verdict_ = now;
   ahead_of_leaders_since_.reset();
+  if (enough([this](const Bounds& bounds) { return bounds.confirm(offset_); }))
+    last_confirmed_ = last_borne_out_ = now;
 }
 
 void FleetClock::follow_leaders(Bounds bounds, Instant now) {
@@ -117,10 +158,11 @@ void FleetClock::follow_leaders(Bounds bounds, Instant now) {
   }
   const bool long_ahead = ahead_of_leaders_since_ && now - *ahead_of_leaders_since_ > kLongestStall;
   if (std::chrono::abs(bounds.least) <= kResumeWithin) {
-    offset_ = {};
+    move_to({});
   } else if (long_ahead || !bounds.allow(offset_, kLeaveBeyond)) {
-    offset_ = bounds.least;
+    move_to(bounds.least);
   }
+  if (bounds.look_prompt(offset_)) last_confirmed_ = now;
 }
 
 }  // namespace harborline::host

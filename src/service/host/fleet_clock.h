@@ -16,18 +16,22 @@ namespace harborline::host {
 // A report's date alone proves nothing, since a slow network or a replay makes it look just as a fast clock
 // does. But a report that echoes something which this node sent was made after that, and before it arrived.
 // That bounds the difference between the two clocks on both sides, whatever has delayed it.
+// Until the bounds have been narrow, the time is in doubt unless most requests look prompt.
 class FleetClock {
  public:
   // The node's reading, with the fleet's time of day.
   Now correct(Now node);
-  // A vehicle dated `sent` a request that it made between the two instants. Only one in good standing has a
-  // group here, and a vote. The others can at most bear out the clock as it is.
-  void observe(std::optional<GroupId> group, WallTime sent, Instant after, Instant arrived);
+  // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something has
+  // the first, and only one in good standing has a group here. It takes both to have a vote. Returns how
+  // much younger than by the corrected time its report is best taken to be, which is nothing unless in doubt.
+  Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after, Instant arrived);
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
   void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
   // The corrected time, if this lane's own vehicles have lately borne it out.
   std::optional<WallTime> attested(Now now) const;
+  // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
+  bool in_doubt(Instant now) const;
 
   // A number for a vehicle to echo, if its reports seem too old to be given a frame. It is never zero.
   std::uint32_t challenge(std::uint64_t random, Instant now);
@@ -45,9 +49,14 @@ class FleetClock {
     bool allow(Duration offset, Duration slack) const {
       return offset + slack >= least && offset - slack <= most;
     }
+    // The message would have been quick, with that offset.
+    bool look_prompt(Duration offset) const;
+    // They leave no room for that offset to be far wrong.
+    bool confirm(Duration offset) const;
   };
 
   Duration offset_if(WallTime date, Instant instant) const;
+  void move_to(Duration offset);
   void decide(Instant now);
   void follow_vehicles(Instant now);
   void follow_leaders(Bounds bounds, Instant now);
@@ -61,6 +70,10 @@ class FleetClock {
   Instant next_decision_;
   Instant last_verdict_{-1h};
   Instant last_borne_out_{-1h};                                    // By this lane's own vehicles.
+  Instant last_confirmed_{-1h};  // By those, or by another leader.
+  int requests_ = 0;             // Of the latest window that had any.
+  int prompt_requests_ = 0;
+  Instant requests_until_;
   std::array<std::pair<std::uint32_t, Instant>, 8> challenges_{};  // The newest first.
 };
 

@@ -36,6 +36,7 @@ class Leadership : private region::Outlet {
   }
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
+  bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 

@@ -8,6 +8,7 @@ class StandIns::StandIn final : private region::Outlet {
  public:
   StandIn(Services services, RegionId id, Block block, Now now)
       : feed_(services.feed),
+        clock_(services.clock),
         id_(id),
         cluster_(services.context.cluster),
         region_({.city = *cluster_->city,
@@ -32,6 +33,7 @@ class StandIns::StandIn final : private region::Outlet {
   // Neighbours that heard from the region would send it dossiers.
   void send(RegionId /*to*/, region::MessageKind /*kind*/, Bytes /*message*/, Now /*now*/) override {}
   bool watched() const override { return feed_.wants_scenes(id_); }
+  bool time_in_doubt(Instant now) const override { return clock_.in_doubt(now); }
   // Readers take a load record to mean that the region has a leader.
   void publish(const Record& record) override {
     if (std::holds_alternative<SceneRecord>(record)) feed_.publish(id_, record);
@@ -39,6 +41,7 @@ class StandIns::StandIn final : private region::Outlet {
   void settle(region::Finding /*finding*/) override {}
 
   Feed& feed_;
+  const FleetClock& clock_;
   RegionId id_;
   std::shared_ptr<const cluster::Cluster> cluster_;
   region::Region region_;

@@ -73,11 +73,13 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   const bool stepped_back = now.wall <= stream.last_time && stream.last_time - now.wall < kDeadline;
   scene.time = stream.last_time = stepped_back ? stream.last_time + 1ms : now.wall;
   scene.degraded = marks.degraded;
-  frame.stale = marks.stale;
+  const bool misdated = marks.misdated || scene.time - now.wall > kMostMisdating;
+  frame.stale = marks.stale || misdated;
   nearly_exhausted_ |= counter_limit_ - stream.counter < kBlockSize / 8;
   ++counters_.frames;
 
   if (!stream.waiters.empty()) {
+    for (Waiter& waiter : stream.waiters) waiter.stale = misdated || now.mono - waiter.arrived > kDeadline;
     count_answers(stream, frame, now.mono);
     outlet.answer(scene, stream.waiters, now);
     stream.waiters.clear();
@@ -103,7 +105,7 @@ void Framer::count_answers(const Stream& stream, SceneRecord& frame, Instant now
     slowest_answer_ = std::max(slowest_answer_, waited);
     counters_.degraded_answers += frame.scene.degraded ? 1 : 0;
     counters_.truncated_answers += frame.scene.truncated ? 1 : 0;
-    if (waited > kDeadline) {
+    if (waiter.stale) {
       ++counters_.stale_answers;
       frame.stale = true;
     }

@@ -13,7 +13,8 @@ namespace harborline::region {
 struct FrameMarks {
   bool degraded = false;
   bool truncated = false;
-  bool stale = false;
+  bool stale = false;     // It has no recent report.
+  bool misdated = false;  // Its time may be wrong, so it is stale for every vehicle too.
 };
 
 // Decides when each segment's next frame is cut, numbers it, and answers the reports that waited for it.

@@ -13,6 +13,7 @@ enum class Ticket : std::uint64_t {};  // The caller's name for a report that aw
 struct Waiter {
   Ticket ticket{};
   Instant arrived;
+  bool stale = false;  // Of its answer, once it has one.
 };
 
 // The synced outcome of an operator's inquiry.
@@ -31,6 +32,8 @@ class Outlet {
   virtual void send(RegionId to, MessageKind kind, Bytes message, Now now) = 0;
   // Whether anyone reads this region's scenes from the feed.
   virtual bool watched() const = 0;
+  // Whether the time of day that the region is given may be wrong.
+  virtual bool time_in_doubt(Instant /*now*/) const { return false; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

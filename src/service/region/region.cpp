@@ -121,7 +121,8 @@ Instant Region::work(Now now) {
     const bool complete = own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
-                           .stale = now.mono - newest_measured_ > kRound + kDeadline};
+                           .stale = now.mono - newest_measured_ > kRound + kDeadline,
+ .misdated = outlet_.time_in_doubt(now.mono)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(own_reports_, commit_sent_, now));

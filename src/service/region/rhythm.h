@@ -43,6 +43,8 @@ inline constexpr Duration kFeedGap = 90ms;
 inline constexpr Duration kOldestReport = 500ms;
 // A report dated this far ahead comes from a wrong clock, and counts towards the alarm.
 inline constexpr Duration kClockTolerance = 250ms;
+// A frame is stale if keeping its segment's times in order puts it further ahead of the clock than this.
+inline constexpr Duration kMostMisdating = 30ms;
 // Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
 // has been heard again.
 inline constexpr Duration kIncompleteFor = kRound + kDeadline;

@@ -59,7 +59,7 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   clocks_ = clocks;
   const Instant now = clocks.mono;
   if (pending_.size() == kMaxPending) settle_oldest(1);
-  Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++, .due = due, .base = base_});
+  Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++, .due = due, .base = base_, .base_arrived = base_arrived_});
   pending.record = {sealer_.vehicle(), report.measured};
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   wire::write_report(report, pending.report);
@@ -148,7 +148,8 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
                      .sent = clocks_.wall + (now - clocks_.mono),
                      .wants_held = options_.wants_held,
                      .wants_uncertainty = options_.wants_uncertainty,
-                     .wants_city = options_.memory != nullptr && !city_};
+                     .wants_city = options_.memory != nullptr && !city_,
+ .echo_delay = pending.base ? now - pending.base_arrived : Duration{}};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
@@ -255,7 +256,10 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
-  if (head.number > last) deliver(std::move(*decoded), freshness, last);
+  if (head.number > last) {
+    base_arrived_ = now;
+    deliver(std::move(*decoded), freshness, last);
+  }
   if (!pending.record.latency || !head.degraded) {
     pending.record = {sealer_.vehicle(),    pending.record.time, now - pending.due,
                       head.segment,         head.number,         head.digest,

@@ -77,6 +77,7 @@ class Core {
     Instant due;
     Bytes report;
     std::shared_ptr<const wire::HeldFrame> base;
+    Instant base_arrived;
     std::vector<Attempt> attempts;
     Instant resend_at = Instant::max();
     DeliveryRecord record;  // The best so far.
@@ -111,6 +112,7 @@ class Core {
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.
   std::shared_ptr<const wire::HeldFrame> base_;
+  Instant base_arrived_;
   std::optional<wire::CityId> city_;  // Asked for only by a client with a memory.
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
   absl::flat_hash_map<std::string, std::optional<FrameNumber>> last_frames_;
