@@ -62,7 +62,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                        arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                        elapsed_s,
                                        {fit.close, fit.astray},
-                                       looks_.fill(tracker_, view, area_, now)};
+                                       looks_.fill(tracker_, view, area_, now),
+                                       &held.standing};
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.judged = arrival.report.measured;
   dossier.bearings.alignment =

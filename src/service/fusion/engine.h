@@ -89,6 +89,7 @@ class Engine {
     Instant measured;
     Load load;
     Clips clips;
+    trust::StandingViews standing;
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);

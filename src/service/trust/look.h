@@ -71,6 +71,8 @@ struct Fit {
   int astray = 0;  // Sightings that lie on none, near one that the report then lacks.
 };
 
+struct StandingViews;
+
 // One report, as the judge needs it.
 struct Examination {
   const Identity& sender;
@@ -80,6 +82,7 @@ struct Examination {
   float elapsed_s = 0;  // Since its last judged report, here or elsewhere.
   Fit fit;
   std::span<Look> looks;
+  StandingViews* standing = nullptr;  // From its last reports, if any are kept.
 };
 
 }  // namespace harborline::trust

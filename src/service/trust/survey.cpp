@@ -19,6 +19,11 @@ constexpr float kOverlapM = 0.3F;
 constexpr int kSightingsOfTheSighted = 12;
 constexpr int kSightingsOfTheBlind = 4;  // The same for a box that only it sees.
 
+// How long a view stands: one of an object that is hidden, and one of an object that shows. A truck's stands
+// half as long. Longer casts fewer rays, and is later to notice that a view has opened or closed.
+constexpr float kHiddenStandsS = 0.45F;
+constexpr float kShownStandsS = 0.25F;
+
 // A thinned list's earlier sightings still stand.
 bool lists(const Look& look) {
   return look.listing == Listing::kListed ||
@@ -175,7 +180,11 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < 1) return false;
   const float inside_deg = reach_.inside_deg(offset);
   Exposure exposure;
-  if (inside_deg <= kFieldMarginDeg || !shadows_.expose(index, optics_, exposure)) return false;
+  if (inside_deg <= kFieldMarginDeg) return false;
+  if (!shadows_.expose(index, optics_, exposure)) {
+    let_stand(examination.looks[index], family, {.hidden = true});
+    return false;
+  }
   if (levels_ && !levels_->is_surely(levels_of(figure))) return false;
   std::ranges::copy(exposure.shares, view.begin());
   view[kExpected] = exposure.expected;
@@ -194,7 +203,30 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   return true;
 }
 
+const StandingView* Survey::standing_view(const Look& look) {
+  return look.before == Before::kUnlisted && look.listing == Listing::kNone ? standing_.find(look.object)
+                                                                            : nullptr;
+}
+
+// A miss that may be evidence is worked out for every report.
+void Survey::let_stand(const Look& look, Family family, StandingView view) {
+  const bool evidence = look.others.sure >= 2 && view.miss.nats >= kCoveredNats;
+  view.object = look.object;
+  view.left_s =
+      evidence ? 0 : (view.hidden ? kHiddenStandsS : kShownStandsS) * (family == Family::kLarge ? 0.5F : 1);
+  standing_.put(view);
+}
+
+void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
+  misses_[index] = view.miss;
+  look.miss_nats = view.vote_nats;
+  look.covered = view.vote_nats >= kCoveredNats;
+  in_view_ += view.vote_nats > 0 ? 1 : 0;
+}
+
 bool Survey::is_in_the_open(const Examination& examination, std::size_t index) {
+  const StandingView* standing = standing_view(examination.looks[index]);
+  if (standing != nullptr && standing->hidden) return false;
   const auto family = family_of(examination.looks[index].reference);
   sight::View view;
   return family && view_of(examination, index, *family, view) && view[sight::kExpected] >= 0.9F &&
@@ -250,6 +282,10 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
   if (blinded_) return;
+  // A flood of reports, or a stopped clock, makes no view stand for more of them.
+  unkept_.views.clear();
+  standing_.open(examination.standing != nullptr ? *examination.standing : unkept_,
+                 std::max(examination.elapsed_s, kReportS));
   choose_looks(examination, sampling);
   for (const std::size_t index : chosen_) {
     Look& look = examination.looks[index];
@@ -261,10 +297,14 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const auto known = family_of(look.reference);
     if (!known && (look.reference.size.length > 0 || !is_witnessed(look.others) || !missed)) continue;
     const Family family = known.value_or(Family::kPedestrian);
-    sight::View view;
-    if (!(sampled || dossier.forgotten_s > 0 || matters(look, family, dossier.pairs)) ||
-        !view_of(examination, index, family, view))
+    if (!sampled && dossier.forgotten_s == 0 && !matters(look, family, dossier.pairs)) continue;
+    const StandingView* standing = standing_view(look);
+    if (standing != nullptr && (standing->hidden || !sampled)) {
+      vote(look, index, *standing);
       continue;
+    }
+    sight::View view;
+    if (!view_of(examination, index, family, view)) continue;
     const auto [rate, pure] = kind_of(view, family);
     view[sight::kMissedLikeThis] = rates[rate];
     view[sight::kMissedInOpen] = rates[is_small(family) ? kMissOpenSmall : kMissOpen];
@@ -278,17 +318,21 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
     const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
-    if (nats < kLeastVoteNats) continue;
+    if (nats < kLeastVoteNats) {
+      let_stand(look, family, {});
+      continue;
+    }
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
     const bool whole = view[sight::kExpectedWider] >= 0.95F && view[sight::kInsideListM] >= 0;
     const bool open = view[sight::kFlatWide] >= 0.95F;
     const float flicker =
         rate < kMissOverLower ? rates[rate] : rates[kMissOpen] + (open ? 0 : 4 * rates[rate]);
-    misses_[index] = {evidence_nats(view, nats), shared, whole ? flicker : 1, open};
-    if (!known) continue;
-    look.miss_nats = shared ? nats / 2 : nats;
-    look.covered = look.miss_nats >= kCoveredNats;
-    ++in_view_;
+    const StandingView seen{.vote_nats = !known   ? 0
+                                         : shared ? nats / 2
+                                                  : nats,
+                            .miss = {evidence_nats(view, nats), shared, whole ? flicker : 1, open}};
+    let_stand(look, family, seen);
+    vote(look, index, seen);
   }
 }
 

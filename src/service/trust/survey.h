@@ -5,6 +5,7 @@
 #include "sight/reach.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
+#include "trust/standing_views.h"
 
 namespace harborline::trust {
 
@@ -21,14 +22,6 @@ inline bool is_refuted(const Ballot& others) {
   return others.missed >= 2 &&
          others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight);
 }
-
-// A vehicle's view of an object that it didn't list.
-struct Miss {
-  float nats = 0;       // The odds that an honest sensor would have seen it. Zero if they are poor.
-  bool shared = false;  // It misses another on that bearing, so something unknown may be in the way.
-  float flicker = 1;    // How often honest sensors miss an object in such a view, if only for a report.
-  bool open = false;    // Not even a lower object is in the way.
-};
 
 // What a miss in this view counts against its vehicle, given the odds of seeing that the trees put on it.
 float evidence_nats(const sight::View& view, float seeing_nats);
@@ -60,6 +53,9 @@ class Survey {
   Levels levels_of(const Figure& figure) const;
   void choose_looks(const Examination& examination, bool sampling);
   bool is_in_the_open(const Examination& examination, std::size_t index);
+  const StandingView* standing_view(const Look& look);
+  void let_stand(const Look& look, Family family, StandingView view);
+  void vote(Look& look, std::size_t index, const StandingView& view);
   bool shares_a_shadow(const Examination& examination, std::size_t index);
   // False if the vehicle can't be expected to see the object at all.
   bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
@@ -74,6 +70,8 @@ class Survey {
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   std::vector<Wall> walls_;
+  StandingIndex standing_;
+  StandingViews unkept_;  // For a report that comes with none.
   std::vector<Miss> misses_;
   std::vector<Unlisted> unlisted_;
   std::vector<std::uint32_t> chosen_;  // The looks in range that were missed, or may be sampled.
