@@ -15,6 +15,9 @@ using trust::Look;
 
 // A reference has a velocity once that is known as well as this.
 constexpr float kKnownVelocityMps = 1.5F;
+// A track that nobody has listed for this long gets no look, or for the second if two witnesses had it.
+constexpr Duration kGoneAfter = 350ms;
+constexpr Duration kWitnessedGoneAfter = 500ms;
 // A person this far outside a group's box may still be of it.
 constexpr float kGroupMarginM = 0.6F;
 
@@ -125,6 +128,11 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
            (norm_squared(onlooker.forecast[slot] - view.standpoint) < square(trust::kLookRangeM));
   });
   for (const Slot slot : slots_) tracks.hint_standing(slot);
+  tracker::keep_if(slots_, [&](Slot slot) {
+    const Track& track = tracks[slot];
+    return (track.tally.reporters > 0) | (now - track.seen < kGoneAfter) | track.denied | track.restored |
+           (now - track.seen_by_two < kWitnessedGoneAfter) | (tracker.matches().last_vote(slot) != nullptr);
+  });
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
   Look* end = room_.data();
   const bool plain = !voter.grouped && !voter.sender.on_trial;
