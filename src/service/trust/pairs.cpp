@@ -18,6 +18,8 @@ Rate long_runs_of(Lie lie) {
   return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
 }
 
+bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
+
 // Takes a run that is under way to have gone on while nobody could judge it.
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
@@ -175,17 +177,23 @@ class Update {
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
     const Look* nearest = nullptr;
-    float least = 1;
+    float least = 2;
+    const bool phantom = pair.lie == Lie::kPhantom;
     for (const Look& look : looks_) {
       const float apart = distance(pair, look.reference.position, 0);
-      if (apart < least &&
-          (pair.lie == Lie::kPhantom ? look.listing != Listing::kNone : look.others.seen > 0))
-        std::tie(nearest, least) = std::pair(&look, apart);
+      if (apart >= 1 || (phantom ? look.listing == Listing::kNone : look.others.seen == 0)) continue;
+      // After an outage the gate is wide, and a phantom's own sighting comes before all else in it.
+      const float rank = apart + (phantom && !is_lone(look) ? 1.0F : 0.0F);
+      if (rank < least) std::tie(nearest, least) = std::pair(&look, rank);
     }
     const float step_s = scales_.step_s;
-    pair.position =
-        nearest != nullptr ? nearest->reference.position : pair.position + pair.velocity * elapsed_s_;
-    if (nearest != nullptr) pair.velocity = nearest->reference.velocity;
+    pair.position += pair.velocity * elapsed_s_;
+    if (nearest != nullptr) {
+      // A track that only this vehicle lists has coasted since its last report.
+      const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
+      pair.position = figure.position;
+      pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
+    }
     // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
