@@ -158,7 +158,7 @@ inline constexpr float kHistoryS =
 inline constexpr float kHeldHistory = 1.4F;  // A flag that follows this many is held.
 
 // Live learning.
-inline constexpr float kSampleEveryS = 0.5F;   // Less learns sooner, and casts more rays.
+inline constexpr float kSampleEveryS = 1;      // Less learns sooner, and casts more rays.
 inline constexpr float kFlickerS = 0.6F;       // A shorter miss says nothing of what hides what.
 inline constexpr float kTrimmedShare = 0.06F;  // Of the groups at each end, which teach nothing.
 inline constexpr float kTrimmedGroups = 2;     // And at least this many.
