@@ -38,3 +38,18 @@ the longest task of the page was:
 | 300 pins, rows redrawn when they change, and cached formats and search text | 107 | under 50 | under 50 | under 50 |
 
 The three changes were not measured apart.
+
+## Clearing and confirmed flags
+
+Clearing resets the whole dossier, so it can't take one flag and leave another. That gave two surprises. A sweep by make skipped a confirmed flag without a
+word, and clearing a later flag by its id took a confirmed one with it.
+
+| option | verdict |
+| --- | --- |
+| clear single flags in the dossier | Not built. The sums and pairs behind one flag can't be told from the rest, and the record would change for a rare case |
+| demand the id of every open flag | It would break scripts that clear a vehicle by its latest id, as 0.3.0's runbook says to |
+| demand the id of each confirmed flag | Chosen. A sweep lists what it spared and exits with 1, and the browser asks for a tick |
+
+The first version of this trusted the list of flags. With three of six nodes killed, a held flag was listed as open, because its hold was stored in a silent
+region. A confirmation can vanish in the same way. So while a region is silent, a sweep is refused, and earlier flags must be named too. The check is made by
+the operator's program and not by the holder, so a confirmation that arrives during the clearing is not seen.

@@ -146,6 +146,10 @@ def test_the_command_line_counts_holds_and_confirms_by_make_and_place(cluster):
 
     assert list(flags(cluster, "--vehicle", "a-hider")) == ["a-hider-1"]
     assert not flags(cluster, "--vehicle", "A-Hider"), "that would be another vehicle"
+    assert not flags(cluster, "--make", "default") and not flags(cluster, "--segment", "ROAD-5")
+    for field in ("make", "group", "segment", "region"):
+        typo = cluster.run("flags list", f"--{field}", "acmee", check=False)
+        assert typo.returncode == 2 and f"no {field} named 'acmee'" in typo.stderr
 
     cluster.run("flags hold", "--make", "Borealis", "--reason", "new firmware")
     cluster.run("flags confirm", "--segment", "road-3", "--kind", "hidden", "--reason", "on camera")
@@ -232,6 +236,8 @@ def test_in_an_outage_the_load_is_unknown_and_an_export_says_that_it_is_incomple
     eventually(saved.exists)
     for text in (saved.read_text(), cluster.run("audit", "--timeout", 1, check=False).stdout):
         assert next(csv.DictReader(io.StringIO(text)))["type"] == "incomplete"
+    sweep = cluster.run("flags clear", "--make", "acme", "--reason", "all", "--timeout", 1, check=False)
+    assert sweep.returncode == 2 and "not known which flags are confirmed" in sweep.stderr
 
     page.click("Regions")
     page.until(lambda _: ["unknown" in row for row in page.texts("tbody tr")] == [True] * 6)

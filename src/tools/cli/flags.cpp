@@ -38,6 +38,7 @@ Json chosen_flags(const Arguments& arguments, console::Desk& desk) {
   });
   std::erase_if(answer["flags"].get_ref<Json::array_t&>(),
                 [&](const Json& flag) { return !arguments.filter.accepts(flag); });
+  if (answer["flags"].empty()) arguments.filter.require_known(desk);
   return answer;
 }
 
@@ -71,6 +72,11 @@ int decide(Arguments& arguments, console::Desk& desk) {
   if (decision.flags.empty()) {
     arguments.filter.open_only = true;
     answer = chosen_flags(arguments, desk);
+    if (decision.kind == FlagEventKind::kCleared && !answer["silent_regions"].empty()) {
+      throw Error(
+          "nothing was cleared: some regions did not answer, so it is not known which flags are confirmed. "
+          "Clear flags by their ids, or wait for those regions");
+    }
     for (const Json& flag : answer["flags"]) {
       if (flag["state"] != "confirmed") {
         decision.flags.push_back(flag["id"]);

@@ -30,7 +30,7 @@ void check_unnamed_flags(Desk& desk, const Decision& decision, const Ledger& led
     if (flag.record.vehicle != order.flag.vehicle || flag.is_closed() || contains(order.serials, serial))
       continue;
     if (flag.state == FlagState::kConfirmed) refuse(serial, "it is confirmed as a real lie");
-    if (!decision.clears_earlier) refuse(serial, "it is open too");
+    if (!decision.clears_earlier || serial > order.flag.serial) refuse(serial, "it is open too");
     if (!ledger.silent.empty()) refuse(serial, "a region that is silent may have its confirmation");
   }
 }

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "cluster/composed.h"
+#include "cluster/makes.h"
 
 namespace harborline::console {
 
@@ -20,6 +22,28 @@ bool FlagFilter::accepts(const Json& flag) const {
            (value.is_string() &&
             cluster::folded(value.get_ref<const std::string&>()) == cluster::folded(field.second));
   });
+}
+
+void FlagFilter::require_known(Desk& desk) const {
+  std::map<std::string, std::set<std::string>> known{
+      {"make", {}}, {"group", {}}, {"segment", {}}, {"region", {}}};
+  const auto note = [&](const char* field, std::string_view name) {
+    known[field].insert(cluster::folded(name));
+  };
+  note("make", cluster::kDefaultMakeName);
+  for (const auto& [vehicle, enrolment] : desk.registry().all()) {
+    note("make", enrolment.make);
+    note("group", enrolment.group);
+  }
+  const City city = desk.city();
+  for (const Segment& segment : city.segments()) {
+    note("segment", segment.name);
+    note("region", region_name(segment.region));
+  }
+  for (const auto& [field, name] : fields) {
+    if (!name.empty() && known.contains(field) && !known[field].contains(cluster::folded(name)))
+      throw Error("the cluster has no {} named '{}'", field, name);
+  }
 }
 
 Json grouped_by(const std::string& field, Json answer) {

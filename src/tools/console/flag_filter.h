@@ -12,6 +12,8 @@ struct FlagFilter {
 
   bool is_empty() const;
   bool accepts(const Json& flag) const;
+  // Throws Error for a make, group, segment or region that the cluster lacks, as a misspelt one is.
+  void require_known(Desk& desk) const;
 };
 
 // Replaces an answer's "flags" with "groups": one for each value of the field, those with most held flags

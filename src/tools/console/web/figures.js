@@ -33,10 +33,12 @@ export function figures({regions, nodes, open_flags: open, held_flags: held, nul
   const load = (name, value, tone, unit, ...rest) =>
     figure(name, atLeast(value, isWhole), tone, (isWhole || value > 0) && html("small", {}, unit), ...rest);
   const nullShare = !isWhole ? "unknown" : nullTrust === null ? "–" : percent(nullTrust);
+  const served = regions.filter(({health}) => health !== "down").length;
+  const hasAllFlags = served === regions.length && ledger.silent_regions.length === 0;
   const slowest =
     regions.reduce((worst, region) => (region.slowest_answer_ms > worst.slowest_answer_ms ? region : worst));
   return [
-    share("Regions served", regions.filter(({health}) => health !== "down").length, regions.length),
+    share("Regions served", served, regions.length),
     share("Nodes up", nodes.filter(({state}) => !["silent", "out"].includes(state)).length, nodes.length),
     load("Vehicles", total("dossiers"), "", ""),
     load("Reports", total("reports"), "", "/s", sparkline(histories.reports, total("reports"))),
@@ -44,7 +46,7 @@ export function figures({regions, nodes, open_flags: open, held_flags: held, nul
       "ms", sparkline(histories.slowest, slowest.slowest_answer_ms ?? 0)),
     load("Refused", total("refused"), total("refused") > 0 ? "caution" : "", "/s"),
     figure("Null trust", nullShare, nullTrust > 0.01 ? "caution" : ""),
-    figure("Held flags", atLeast(held, ledger.silent_regions.length === 0), held > 0 ? "suspect" : "",
+    figure("Held flags", atLeast(held, hasAllFlags), held > 0 ? "suspect" : "",
       html("small", {}, `of ${count(open)} open`)),
   ];
 }
