@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "base/vectorised.h"
 #include "wire/packing.h"
 #include "wire/runs.h"
 
@@ -182,7 +183,8 @@ void read_tables(Reader& reader, Script& script) {
 
 }  // namespace
 
-void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t runs_above_bytes) {
+HARBORLINE_VECTORISED void write_delta(const Frame& base, const Frame& frame, Bytes& out,
+                                       std::size_t runs_above_bytes) {
   prefetch(std::span(base.ids));
   prefetch(base.columns.values());
   Script& script = scratch();

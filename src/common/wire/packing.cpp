@@ -1,5 +1,7 @@
 #include "wire/packing.h"
 
+#include "base/vectorised.h"
+
 namespace harborline::wire {
 namespace {
 
@@ -82,7 +84,7 @@ void unpack_plane(Reader& reader, std::size_t rows, Plane& plane) {
 
 }  // namespace
 
-void pack(const Columns& columns, Bytes& out) {
+HARBORLINE_VECTORISED void pack(const Columns& columns, Bytes& out) {
   const std::size_t rows = columns.rows();
   const std::size_t stride = columns.stride();
   if (rows == 0) return;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/vectorised.h"
+
 namespace harborline::wire {
 namespace {
 
@@ -121,7 +123,7 @@ bool unpack_column(CodeReader& reader, std::span<std::uint16_t> column) {
 
 }  // namespace
 
-void pack_runs(const Columns& columns, Bytes& out) {
+HARBORLINE_VECTORISED void pack_runs(const Columns& columns, Bytes& out) {
   thread_local Bytes codes;
   const std::size_t most_bytes = kColumnCount * (kHeadCodes + 2 * columns.rows()) * kLongestCodeBytes;
   codes.resize(std::max(codes.size(), most_bytes + sizeof(std::uint64_t)));
