@@ -187,5 +187,20 @@ TEST_F(MeshTest, PassesANewerClusterFileToTheOlderEndAlone) {
   EXPECT_TRUE(b->files.empty());
 }
 
+TEST_F(MeshTest, AsksOnePeerAtATimeForANewerClusterFile) {
+  link_up();
+  ++listing.version;
+  const Instant announced = read_clocks().mono;
+  for (int peer = 0; peer < 3; ++peer) b->mesh->set_cluster(file_of(listing));
+  ASSERT_TRUE(run_until([&] { return a->files.size() >= 2; }));  // As if the first had never come.
+  EXPECT_GE(read_clocks().mono - announced, 250ms);
+
+  a->mesh->set_cluster(file_of(listing));
+  const std::size_t copies = a->files.size();
+  const Instant taken = read_clocks().mono;
+  ASSERT_TRUE(run_until([&] { return read_clocks().mono - taken > 400ms; }));
+  EXPECT_EQ(a->files.size(), copies);
+}
+
 }  // namespace
 }  // namespace harborline::link

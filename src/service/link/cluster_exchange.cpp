@@ -3,6 +3,13 @@
 #include "base/codec.h"
 
 namespace harborline::link {
+namespace {
+
+// How long one peer has to send its file. Longer spares a slow network copies, and waits longer for a dead
+// peer.
+constexpr Duration kAskNextAfter = 250ms;
+
+}  // namespace
 
 void announce_cluster(const cluster::ClusterFile& own, Connection& connection) {
   connection.send({.kind = MessageKind::kHaveCluster, .body = encode(own.cluster->version)});
@@ -19,6 +26,25 @@ std::optional<Bytes> exchange_cluster(const cluster::ClusterFile& own, Connectio
   }
   connection.flush();
   return std::nullopt;
+}
+
+void ClusterOffers::add(Connection& connection, const Message& announcement) {
+  offers_.push_back({connection.weak_from_this(), decode<std::uint64_t>(announcement.body).value_or(0)});
+  if (!asking_) ask_next();
+}
+
+void ClusterOffers::ask_next() {
+  for (asking_ = false; !asking_ && !offers_.empty(); offers_.pop_front()) {
+    const auto connection = offers_.front().connection.lock();
+    asking_ = offers_.front().version > own_.cluster->version && connection &&
+              connection->send({MessageKind::kWantCluster});
+    if (asking_) connection->flush();
+  }
+  if (!asking_) return;
+  timer_.expires_after(kAskNextAfter);
+  timer_.async_wait([this](asio::error_code moved) {
+    if (!moved) ask_next();
+  });
 }
 
 }  // namespace harborline::link

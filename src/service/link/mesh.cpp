@@ -2,8 +2,6 @@
 
 #include <asio/post.hpp>
 
-#include "link/cluster_exchange.h"
-
 namespace harborline::link {
 namespace {
 
@@ -85,6 +83,7 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
                     const Agreement& agreement) {
   const auto on_message = [this, id](Connection& connection, const Message& message) {
     if (message.kind == MessageKind::kPayload) return events_.on_message(id, message.region, message.body);
+    if (message.kind == MessageKind::kHaveCluster) return offers_.add(connection, message);
     if (auto file = exchange_cluster(file_, connection, message)) events_.on_cluster_file(std::move(*file));
   };
   const auto on_end = [this, id](Connection& connection, const std::string& cause) {
@@ -119,6 +118,7 @@ void Mesh::report_lost(NodeId id, const std::string& cause) {
 
 void Mesh::set_cluster(cluster::ClusterFile file) {
   file_ = std::move(file);
+  offers_.ask_next();
   for (const auto& [id, peer] : peers_) {
     for (const Link& link : peer.links) {
       may_link(id) ? announce_cluster(file_, *link.connection) : link.connection->abort("it is revoked");

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "cluster/cluster_file.h"
+#include "link/cluster_exchange.h"
 #include "link/connection.h"
 #include "link/dial.h"
 
@@ -74,6 +75,7 @@ class Mesh {
   Tolerance tolerance_;
   cluster::ClusterFile file_;
   Events& events_;
+  ClusterOffers offers_{io_, file_};
   absl::node_hash_map<NodeId, Peer> peers_;
   std::vector<Peer*> to_flush_;
 };
