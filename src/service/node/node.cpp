@@ -11,6 +11,7 @@
 #include "node/lane.h"
 #include "node/monitor.h"
 #include "node/process_lock.h"
+#include "region/neighbours.h"
 
 namespace harborline::node {
 namespace {
@@ -54,6 +55,21 @@ asio::ip::address listening_address(const cluster::Node& self) {
   if (own.is_loopback())
     spdlog::warn("{} resolves to {} here, where vehicles can't reach it", self.host, own.to_string());
   return own.is_v4() ? asio::ip::address(asio::ip::address_v4::any()) : asio::ip::address_v6::any();
+}
+
+// A city draws each area when it is first asked for. At a millisecond or more each, that would hold up a
+// region's first frames and every takeover.
+std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId self) {
+  return std::jthread([cluster = std::move(cluster), self](const std::stop_token& stop) {
+    const City& city = *cluster->city;
+    for (const RegionId region : cluster->regions_of(self)) {
+      if (stop.stop_requested()) return;
+      city.tracked_area(region);
+      for (const SegmentId segment : city.segments_of(region)) city.scene_area(segment);
+      for (const RegionId neighbour : region::regions_around(city, region, kSceneMarginM))
+        city.tracked_area(neighbour);
+    }
+  });
 }
 
 // One run of a node, from reading its disk. Its own thread takes signals, callers and cluster files.
@@ -209,6 +225,7 @@ class Node {
   void use(cluster::ClusterFile file) {
     file_ = std::move(file);
     monitored_cluster_ = file_.cluster;
+    drawing_ = draw_areas(file_.cluster, self_.id);
     for (const auto& lane : lanes_) lane->set_cluster(file_);
     sessions_.cluster_changed();
     if (file_.cluster->node_with(self_.key) != nullptr) return;
@@ -288,6 +305,7 @@ class Node {
   const cluster::Node self_;
   const std::size_t region_count_ = file_.cluster->city->region_count();
   std::atomic<std::shared_ptr<const cluster::Cluster>> monitored_cluster_{file_.cluster};
+  std::jthread drawing_ = draw_areas(file_.cluster, self_.id);
   std::atomic<std::uint64_t> links_refused_ = 0;
   std::optional<DiskThread> disk_;
   Sessions sessions_;
