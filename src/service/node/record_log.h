@@ -31,7 +31,7 @@ class RecordLog {
   struct Empty {};
   RecordLog(const std::filesystem::path& folder, Empty);
 
-  void apply(RegionId region, bool wipe, ByteView header, const Changes& changes);
+  void apply(RegionId region, bool wipe, ByteView header, std::span<const Change> changes);
   void turn_if_full();
   void copy_some(pb::LogEntry& entry);
 
