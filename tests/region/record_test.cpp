@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "region/keys.h"
-#include "schema/message.h"
 #include "tests/region/street.h"
 
 namespace harborline::region {
@@ -39,27 +38,6 @@ TEST_F(RecordTest, SteadyTrafficSyncsOnlyItsCheckpoints) {
   gather(-250, 18s);
   EXPECT_GE(west.syncs, 9);
   EXPECT_LE(west.syncs, 14);
-}
-
-TEST_F(RecordTest, ALongCheckpointIsSharedAmongTheBeatsAndLeavesNoDossierBehind) {
-  const auto name_of = [](int index) { return fmt::format("v{}", index); };
-  constexpr int kVehicles = 30;
-  for (int round = 0; round < 150; ++round) {
-    const State before = west.committed;
-    for (int index = 0; index < kVehicles; ++index)
-      send(0, name_of(index), report_at({-400 + 8.0F * static_cast<float>(index), 0}));
-    wait(kRound);
-    if (round < 100) continue;
-    int recorded = 0;
-    for (int index = 0; index < kVehicles; ++index) {
-      const Key key = synced_dossier_key(vehicle_id(name_of(index)));
-      recorded += before.at(key) != west.committed.at(key) ? 1 : 0;
-      const auto saved = schema::parse<pb::SavedDossier>(west.committed.at(key)).value();
-      EXPECT_LT(now.wall - trust::read_dossier(schema::bytes_in(saved.dossier())).value().judged,
-                2s + kRound);
-    }
-    EXPECT_LT(recorded, kVehicles);
-  }
 }
 
 TEST_F(RecordTest, ACrashLosesNoEvidence) {

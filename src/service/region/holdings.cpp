@@ -14,18 +14,11 @@ namespace {
 // would lose. Below the first of these, a fall by the second is synced. Finer writes more.
 constexpr float kNearConviction = 0.7F;
 constexpr float kFineStep = 0.04F;
-constexpr std::size_t kDossiersInAPage = 16;
-constexpr std::size_t kBeatsToACheckpoint = kCheckpointAfter / kSyncBeat + 1;
 
 bool has_fallen(const Held& held, const Stamp& stamp) {
   const float trust = held.dossier.trust;
   return !held.synced || stamp.trust < held.synced->trust ||
          (held.unsynced && trust < kNearConviction && trust < held.recorded_trust - kFineStep);
-}
-
-bool is_due(const Held& held, const Stamp& stamp, Instant now) {
-  return !held.recorded || stamp != held.synced ||
-         (held.unsynced_since && now - *held.unsynced_since >= kCheckpointAfter);
 }
 
 bool is_leaving(const Held& held, Instant now) {
@@ -148,28 +141,15 @@ Held* Holdings::take_in(const custody::Received& received, custody::Hop hop, boo
   return held;
 }
 
-Holdings::Need Holdings::need(Instant last_round, Instant now) {
+Holdings::Need Holdings::need(Instant now) const {
   Need most = Need::kNone;
-  for (auto& [vehicle, held] : held_) {
+  for (const auto& [vehicle, held] : held_) {
     const Stamp stamp = held.dossier.stamp();
-    if (held.unsynced && !held.unsynced_since) held.unsynced_since = last_round;
-    if (is_leaving(held, now) || has_fallen(held, stamp)) most = Need::kThisRound;
-    if (is_due(held, stamp, now) || is_silent(held, now)) most = std::max(most, Need::kOnBeat);
+    if (is_leaving(held, now) || has_fallen(held, stamp)) return Need::kThisRound;
+    if (held.unsynced) most = std::max(most, Need::kCheckpoint);
+    if (stamp != held.synced || !held.recorded || is_silent(held, now)) most = Need::kOnBeat;
   }
   return most;
-}
-
-// A sync writes whole pages, and most have little to put in theirs. So each beat takes its share of a long
-// checkpoint, oldest first.
-void Holdings::bring_share_forward() {
-  if (held_.size() <= kDossiersInAPage) return;
-  std::vector<std::pair<Instant, VehicleId>> waiting;
-  for (const auto& [vehicle, held] : held_) {
-    if (held.unsynced_since) waiting.emplace_back(*held.unsynced_since, vehicle);
-  }
-  std::ranges::sort(waiting);
-  waiting.resize((waiting.size() + kBeatsToACheckpoint - 1) / kBeatsToACheckpoint);
-  for (const auto& [since, vehicle] : waiting) find(vehicle)->unsynced_since = since - kCheckpointAfter;
 }
 
 std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody, Instant now) {
@@ -195,13 +175,11 @@ std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody
   return handed_off;
 }
 
-void Holdings::prepare_sync(Checkpoint checkpoint, Instant now, custody::Custody& custody, Changes& out) {
-  if (checkpoint == Checkpoint::kShare) bring_share_forward();
+void Holdings::prepare_sync(bool checkpoint, custody::Custody& custody, Changes& out) {
   std::ranges::move(std::exchange(for_next_sync_, {}), std::back_inserter(out));
   for (auto& [vehicle, held] : held_) {
     const Stamp stamp = held.dossier.stamp();
-    if (!is_due(held, stamp, now) && !has_fallen(held, stamp) &&
-        !(checkpoint == Checkpoint::kAll && held.unsynced))
+    if (held.recorded && stamp == held.synced && !has_fallen(held, stamp) && !(checkpoint && held.unsynced))
       continue;
     if (stamp.flags > 0 && (!held.recorded || !held.synced || stamp.flags > held.synced->flags))
       custody.note_flagged(vehicle, stamp.version);
@@ -210,7 +188,6 @@ void Holdings::prepare_sync(Checkpoint checkpoint, Instant now, custody::Custody
     held.recorded_trust = held.dossier.trust;
     held.recorded = true;
     held.unsynced = false;
-    held.unsynced_since.reset();
   }
 }
 

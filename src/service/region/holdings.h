@@ -37,7 +37,6 @@ struct Held {
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
   // unjudged only while that one is being synced.
   std::optional<Leaving> leaving;
-  std::optional<Instant> unsynced_since;  // The last round before the oldest change that the record lacks.
   bool doubted = false;   // It comes from a state that lacks commits. It has no weight, and stays here.
   bool unsynced = false;  // The record lacks a change.
   bool recorded = false;  // The record has some copy.
@@ -54,9 +53,7 @@ std::map<VehicleId, pb::SavedDossier> working_copies_in(const State& state);
 class Holdings {
  public:
   // How soon the dossiers need a sync.
-  enum class Need : std::uint8_t { kNone, kOnBeat, kThisRound };
-  // Which changed dossiers a sync records, besides those whose time has come.
-  enum class Checkpoint : std::uint8_t { kNone, kShare, kAll };
+  enum class Need : std::uint8_t { kNone, kCheckpoint, kOnBeat, kThisRound };
 
   Holdings(Epoch epoch, bool durable) : epoch_(epoch), durable_(durable) {}
   // Throws Error if the record can't be read.
@@ -66,18 +63,17 @@ class Holdings {
   // Null if the dossier can't be read. It is then kept as it is, and its vehicle has no weight.
   Held* take_in(const custody::Received& received, custody::Hop hop, bool synced, Instant now);
 
-  Need need(Instant last_round, Instant now);
+  Need need(Instant now) const;
   // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
   std::size_t send_off(fusion::Engine& engine, custody::Custody& custody, Instant now);
-  // Records those that are new here, have a new stamp or have waited kCheckpointAfter.
-  void prepare_sync(Checkpoint checkpoint, Instant now, custody::Custody& custody, Changes& out);
+  // Records those that are new here or have a new stamp or, at a `checkpoint`, all that have changed.
+  void prepare_sync(bool checkpoint, custody::Custody& custody, Changes& out);
   void synced();
   void prepare_round(Instant now, Changes& out);
 
   const std::map<VehicleId, Held>& all() const { return held_; }
 
  private:
-  void bring_share_forward();
   Held* add(VehicleId vehicle, ByteView stored, custody::Hop hop, Instant now);
   void resume_evidence(VehicleId vehicle, Held& held, std::pair<std::uint32_t, std::uint64_t> recorded_at);
   void record(VehicleId vehicle, ByteView dossier, custody::Hop hop, Changes& out) const;

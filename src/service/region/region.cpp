@@ -122,7 +122,7 @@ Instant Region::work(Now now) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline,
-                           .misdated = outlet_.time_in_doubt(now.mono)};
+ .misdated = outlet_.time_in_doubt(now.mono)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(own_reports_, commit_sent_, now));
@@ -173,31 +173,31 @@ Changes Region::prepare_commit(Now now) {
 
   Changes changes;
   if (proposal_.syncs) save_record(changes, now);
-  if (now.mono >= next_sync_beat_) next_sync_beat_ = next_beat(now.mono, kSyncBeat, setup_.round_phase);
   holdings_.prepare_round(now.mono, changes);
   if (proposal_.has_round) save_round(changes, now);
   return changes;
 }
 
 bool Region::should_sync(Instant last_round, Instant now) {
-  const Holdings::Need need = holdings_.need(last_round, now);
-  if (!unsynced_since_ && custody_.has_changes()) unsynced_since_ = last_round;
+  const Holdings::Need need = holdings_.need(now);
+  if (!unsynced_since_ && (need != Holdings::Need::kNone || custody_.has_changes()))
+    unsynced_since_ = last_round;
   const bool on_beat = now >= next_sync_beat_;
+  if (on_beat) next_sync_beat_ = next_beat(now, kSyncBeat, setup_.round_phase);
   return sync_now_ || need == Holdings::Need::kThisRound ||
          (on_beat && (need == Holdings::Need::kOnBeat || custody_.awaits_sync() || checkpoint_due(now)));
 }
 
 void Region::save_record(Changes& changes, Now now) {
   changes = std::exchange(upgrade_, {});
-  using enum Holdings::Checkpoint;
-  const auto checkpoint = !open_inquiries_.empty() ? kAll : now.mono >= next_sync_beat_ ? kShare : kNone;
-  unsynced_since_.reset();
+  const bool checkpoint = checkpoint_due(now.mono) || !open_inquiries_.empty();
+  if (checkpoint) unsynced_since_.reset();
   for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
     if (const Held* held = holdings_.find(vehicle)) finding.dossier = trust::stored(held->dossier);
     proposal_.findings.push_back(std::move(finding));
   }
   counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
-  holdings_.prepare_sync(checkpoint, now.mono, custody_, changes);
+  holdings_.prepare_sync(checkpoint, custody_, changes);
   archive_.prepare_sync(changes);
   custody_.prepare_sync(changes);
   if (!std::exchange(rollback_noted_, false)) return;

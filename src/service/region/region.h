@@ -165,7 +165,7 @@ class Region {
   bool commit_early_ = false;
   bool sync_now_ = false;
   Instant next_sync_beat_;
-  std::optional<Instant> unsynced_since_;  // Custody's oldest change that no letter waits for.
+  std::optional<Instant> unsynced_since_;  // The oldest change that waits for a checkpoint.
   std::vector<OpenInquiry> open_inquiries_;
   bool rollback_noted_ = false;
   std::optional<WallTime> rollback_seen_;
