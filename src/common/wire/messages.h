@@ -68,13 +68,15 @@ struct Request {
   }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
   void head_fields(auto& io) {
-    io(sequence, sent, route_digest);
-    const auto steps = std::clamp<Duration::rep>(echo_delay / kEchoStep, 0, 15);
-    std::array bits{(steps & 1) != 0, (steps & 2) != 0, (steps & 4) != 0, (steps & 8) != 0};
-    flag_byte(io, resent, wants_held, wants_uncertainty, wants_city, bits[0], bits[1], bits[2], bits[3]);
-    if constexpr (std::is_same_v<decltype(io), Reader&>)
-      echo_delay = (bits[0] + 2 * bits[1] + 4 * bits[2] + 8 * bits[3]) * kEchoStep;
-    io(acknowledged);
+    const auto steps = static_cast<int>(std::clamp<Duration::rep>(echo_delay / kEchoStep, 0, 15));
+    auto flags = static_cast<std::uint8_t>(resent | wants_held << 1 | wants_uncertainty << 2 |
+                                           wants_city << 3 | steps << 4);
+    io(sequence, sent, route_digest, flags, acknowledged);
+    if constexpr (std::is_same_v<decltype(io), Reader&>) {
+      std::tie(resent, wants_held, wants_uncertainty, wants_city) =
+          std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);
+      echo_delay = (flags >> 4) * kEchoStep;
+    }
   }
 };
 
