@@ -153,8 +153,8 @@ void Engine::committed() {
   finds_committed_ = finds_proposed_;
 }
 
-bool Engine::restore(ByteView saved, Duration age, Instant now) {
-  if (!tracker_.restore(saved, age, now)) return false;
+bool Engine::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
+  if (!tracker_.restore(saved, age, now, is_sure)) return false;
   held_.clear();
   return true;
 }

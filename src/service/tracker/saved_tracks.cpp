@@ -82,12 +82,15 @@ bool is_restored_and_moving(Slot slot, const Tracks& tracks) {
   return tracks[slot].restored && norm_squared(tracks.velocity(slot)) > square(kVelocitySigmaMps);
 }
 
-std::optional<Estimate> estimate(const Claim& claim, Instant instant, Slot slot, const Tracks& tracks) {
+std::optional<Estimate> estimate(const Claim& claim, Instant instant, float misdated_s, Slot slot,
+                                 const Tracks& tracks) {
   const Vec2 velocity = tracks.velocity(slot);
   const Vec2 offset = claim.position - tracks.position(slot, instant);
   const float more_s = dot(offset, velocity) / norm_squared(velocity);
   const bool alike = claim.kind == ObjectClass::kUnknown || family_of(claim.kind) == tracks[slot].family;
-  if (std::abs(more_s) > kMostMisdatedS || !alike) return {};
+  // One that has braked to a stop has gone half as far.
+  const float leeway_s = misdated_s + std::max(in_seconds(instant - tracks[slot].seen), 0.0F) / 2;
+  if (std::abs(more_s) > std::min(leeway_s, kMostMisdatedS) || !alike) return {};
   const float unseen_s =
       std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
   const float swerve_mps = is_small(tracks[slot].family) ? 0 : kManoeuvreMps2 * unseen_s;
@@ -174,7 +177,7 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
   return true;
 }
 
-float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
+float date_restored_tracks(const View& view, float misdated_s, Tracks& tracks, Instant now) {
   const Instant instant = view.instant();
   std::vector<Slot> moving;
   std::ranges::copy_if(tracks.in_id_order(), std::back_inserter(moving),
@@ -182,7 +185,7 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   std::vector<Estimate> estimates;
   for (std::size_t index = 0; index < view.claims.size() && estimates.size() < kMostEstimates; ++index) {
     for (const Slot slot : moving) {
-      if (const auto found = estimate(view.claims[index], instant, slot, tracks))
+      if (const auto found = estimate(view.claims[index], instant, misdated_s, slot, tracks))
         estimates.emplace_back(*found).claim = index;
     }
   }
@@ -202,19 +205,22 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   return most;
 }
 
-Slot find_restored_track(const Claim& claim, Instant instant, const Associator& matches, Tracks& tracks) {
+Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, const Associator& matches,
+                         Tracks& tracks) {
   Slot best = kNoSlot;
   float most = 0;
+  float more_s = 0;
   for (const Slot slot : tracks.in_id_order()) {
     if (!is_restored_and_moving(slot, tracks) || matches.claim_on(slot) >= 0) continue;
-    const std::optional<Estimate> found = estimate(claim, instant, slot, tracks);
+    const std::optional<Estimate> found = estimate(claim, instant, misdated_s, slot, tracks);
     // Of a track and its duplicate, the one with the evidence matters.
     const float worth =
         found ? found->likeness * (1 + tracks[slot].belief.working.evidence()) / (1 + std::abs(found->more_s))
               : 0;
-    if (worth > most) std::tie(best, most) = std::pair(slot, worth);
+    if (worth > most) std::tie(best, most, more_s) = std::tuple(slot, worth, found->more_s);
   }
   if (best == kNoSlot) return best;
+  tracks[best].seen -= from_seconds(std::max(more_s, 0.0F));
   tracks.place(best, claim.position, claim.has_velocity ? claim.velocity : tracks.velocity(best), instant);
   return best;
 }

@@ -34,7 +34,7 @@ void Tracker::begin(const View& view, Instant now) {
   voters_.expire(now);
   voter_ = &voters_.enter(view.sender, now);
   if (views_to_date_ > 0 && now < dating_until_)
-    views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
+    views_to_date_ -= date_restored_tracks(view, misdated_s_, tracks_, now) >= kViewsToDate;
 }
 
 Fit Tracker::locate(View& view, bool searching, Instant now) {
@@ -139,7 +139,8 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view.claims)) {
-      if (now < dating_until_) claim.slot = find_restored_track(claim, view.instant(), associator_, tracks_);
+      if (now < dating_until_)
+        claim.slot = find_restored_track(claim, view.instant(), misdated_s_, associator_, tracks_);
       if (claim.slot != kNoSlot) {
         note_found(claim.slot);
         tracks_[claim.slot].seen = view.instant();
@@ -294,7 +295,7 @@ void Tracker::end_round(Instant now) {
   tracks_.end_round(now);
 }
 
-bool Tracker::restore(ByteView saved, Duration age, Instant now) {
+bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   Tracks tracks(region_, regions_);
   if (!restore_tracks(saved, age, now, tracks)) return false;
   voters_.clear();
@@ -303,6 +304,8 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now) {
   tracks_ = std::move(tracks);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;
+  // In a lane, each vehicle is on the path of those behind it, so a wider search trades their beliefs.
+  misdated_s_ = is_sure && age >= 0s && age <= kOutageLifetime ? kMostLagS : kMostMisdatedS;
   return true;
 }
 

@@ -25,7 +25,7 @@ class Tracker {
   // Merges, prunes and ages the tracks, about every 100 ms.
   void end_round(Instant now);
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
-  bool restore(ByteView saved, Duration age, Instant now);
+  bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
   // How often a restored belief has been found again that the next leader might miss, unless it is saved
   // anew.
   std::uint32_t hard_finds() const { return hard_finds_; }
@@ -78,6 +78,7 @@ class Tracker {
   std::vector<Watched> watched_;
   Instant overflow_until_ = kLongAgo;
   Instant dating_until_ = kLongAgo;
+  float misdated_s_ = 0;  // The most by which restored tracks may be.
   int views_to_date_ = 0;
   std::uint32_t hard_finds_ = 0;
 
