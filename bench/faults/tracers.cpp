@@ -31,12 +31,21 @@ void Tracers::add_to(Report& report, VehicleId vehicle) {
 }
 
 void Tracers::on_delivery(const DeliveryRecord& delivery) {
+  if (delivery.latency)
+    first_answers_.try_emplace({city_.segment(delivery.segment).region, leader_of(delivery.frame)},
+                               world_.now());
   for (Tracer& tracer : recent_) {
     if (!delivery.latency || tracer.vehicle != delivery.vehicle || tracer.measured != delivery.time) continue;
     tracer.answered = tracer.sent + *delivery.latency;
     tracer.region = city_.segment(delivery.segment).region;
     tracer.block = block_of(delivery.frame);
   }
+}
+
+std::optional<Duration> Tracers::first_answer_after(RegionId region, Epoch epoch) const {
+  const auto next = first_answers_.upper_bound({region, epoch});
+  return next != first_answers_.end() && next->first.first == region ? std::optional(next->second)
+                                                                     : std::nullopt;
 }
 
 bool Tracers::is_well_inside(Vec2 place, SegmentId segment) const {
@@ -48,6 +57,12 @@ bool Tracers::is_well_inside(Vec2 place, SegmentId segment) const {
 void Tracers::on_scene(const Scene& scene, int machine) {
   const Epoch epoch = leader_of(scene.frame);
   world_.tally.count(scene.truncated ? Event::kTruncatedScene : Event::kWholeScene);
+  // Any report that a successor answers may have an object that its predecessor never hears of.
+  const RegionId region = city_.segment(scene.segment).region;
+  require(scene.truncated ||
+              world_.now() - first_answer_after(region, epoch).value_or(world_.now()) <= kOwedAfter,
+          "nothing is dropped: segment {} is whole long after another leader has answered",
+          raw(scene.segment));
   for (Tracer& tracer : recent_) {
     const auto near = [&](const SceneObject& object) {
       return norm(object.position - tracer.place) <= kShownWithinM;
@@ -55,8 +70,7 @@ void Tracers::on_scene(const Scene& scene, int machine) {
     if (std::ranges::any_of(scene.objects, near)) tracer.shown.emplace(scene.segment, machine, epoch);
     const Duration now = world_.now();
     // The mark excuses only what was reported to someone else.
-    const bool own =
-        tracer.region == city_.segment(scene.segment).region && tracer.block == block_of(scene.frame);
+    const bool own = tracer.region == region && tracer.block == block_of(scene.frame);
     if ((scene.truncated && !own) || !tracer.answered || now - *tracer.answered <= kOwedAfter ||
         now - tracer.sent > kOwedUntil || !is_well_inside(tracer.place, scene.segment))
       continue;

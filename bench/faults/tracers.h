@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "bench/faults/world.h"
@@ -25,6 +26,8 @@ class Tracers {
   void add_to(Report& report, VehicleId vehicle);
   void on_delivery(const DeliveryRecord& delivery);
   void on_scene(const Scene& scene, int machine);
+  // When a vehicle first had an answer from the region's next leader after that one.
+  std::optional<Duration> first_answer_after(RegionId region, Epoch epoch) const;
 
  private:
   struct Tracer {
@@ -42,6 +45,7 @@ class Tracers {
 
   World& world_;
   const City& city_;
+  std::map<std::pair<RegionId, Epoch>, Duration> first_answers_;
   std::deque<Tracer> recent_;
 };
 

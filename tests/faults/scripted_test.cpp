@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/faults/testbed.h"
+#include "region/rhythm.h"
 
 namespace harborline::faults {
 namespace {
@@ -202,6 +203,25 @@ TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut
   const Vehicle::Outcomes with_leader = cars[resident].take_outcomes();
   EXPECT_GT(with_leader.fresh, 150);
   EXPECT_EQ(with_leader.whole, 0);
+}
+
+// Followers that lose their links need no time to give up on it, and it may go on calling scenes whole.
+TEST_P(Scripted, ASuccessorAnswersNothingWhileALeaderThatIsCutOffMayStillAttest) {
+  settle();
+  world_.run_for(GetParam() * 12ms);
+  Vehicle& vehicle = testbed_.vehicles[Convoy::kLiar];
+  const RegionId region = region_of(vehicle);
+  const Machine& leader = *members()[0];
+  const Epoch epoch = leader.status(region).value_or(replica::ReplicaStatus{}).route.epoch;
+  while (world_.now() - testbed_.ledger.confirmed_at(region, epoch) > 10ms) world_.run_for(1ms);
+  cut_off_from_machines(leader);
+  for (int other = 0; other < testbed_.network.stations(); ++other) {
+    if (other >= kMachines) testbed_.network.block(other, leader.number());
+    if (other < kMachines && other != leader.number()) testbed_.network.break_link(leader.number(), other);
+  }
+  world_.run_for(500ms);
+  const auto answered = testbed_.referee.tracers.first_answer_after(region, epoch);
+  EXPECT_GE(answered.value_or(0s) - testbed_.ledger.confirmed_at(region, epoch), region::kAttestFor);
 }
 
 TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {

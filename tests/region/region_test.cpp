@@ -365,6 +365,53 @@ TEST(Takeover, ACarOnATrucksPathDoesNotDateItsTrackAndTakeIt) {
       }));
 }
 
+// The first report has only a truck that is further up the lane, and was never seen before.
+TEST(Takeover, ANewcomerInALaneDoesNotTakeTheBeliefsOfThoseBehindIt) {
+  Street street;
+  float second = 0;
+  watch_lane(street, 60, second);
+  street.sites[0].time_is_sure = true;
+  watch_lane(street, 6, second);
+  street.fail_over(0);
+  Report report = street.report_at({-150, 25});
+  report.objects.push_back({.kind = ObjectClass::kTruck,
+                            .offset = Vec2{-300 + 14 * (second + kTrucksInLane + 1), 0} - Vec2{-150, 25},
+                            .velocity = Vec2{14, 0}});
+  street.send(0, "passer", report);
+  watch_lane(street, 3, second);
+  const auto is_believed_in_place = [&](const SceneObject& object) {
+    return object.existence > 0.9F && object.position.x < -300 + 14 * (second + kTrucksInLane);
+  };
+  EXPECT_EQ(std::ranges::count_if(street.sites[0].answers.back().second.objects, is_believed_in_place),
+            kTrucksInLane);
+}
+
+// The next leader would have to look as far, and might not find it.
+TEST(Outage, ABeliefThatIsFoundFarAlongItsPathIsSavedBeforeItIsUsed) {
+  Street street;
+  float second = 0;
+  // Each has a road of its own, and the first may be so many seconds ahead of itself.
+  const auto see_buses = [&](float ahead_s) {
+    Report report = street.report_at({-400, 0});
+    for (const float north_m : {-40.0F, 20.0F, 40.0F}) {
+      const Vec2 offset{5 * (second + std::exchange(ahead_s, 0)), north_m};
+      report.objects.push_back({.kind = ObjectClass::kBus, .offset = offset, .velocity = Vec2{5, 0}});
+    }
+    street.send(0, "a", report);
+  };
+  for (int round = 0; round < 20; ++round, second += 0.1F) {
+    see_buses(0);
+    street.wait(100ms);
+  }
+  street.fail_over(0);
+  street.sites[0].stalled = true;
+  see_buses(3);
+  street.wait(15ms);
+  const Scene& scene = street.sites[0].answers.back().second;
+  ASSERT_EQ(std::ranges::count(scene.objects, ObjectClass::kBus, &SceneObject::kind), 3);
+  EXPECT_TRUE(scene.degraded);
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);
@@ -539,6 +586,25 @@ TEST(Views, ANeighbourThatStaysCutOffIsNeverForgotten) {
   street.sites[1].cut_off = true;
   drive_on_both_sides(street, 40s, true);
   EXPECT_LE(cyclist_dropped_for(street), 100ms);
+}
+
+TEST(Views, ARegionListensAsFarAsItsVehiclesSee) {
+  const City city({53.54, 9.97}, {{"near", {{0, 0}, {500, 0}}}, {"far", {{0, 220}, {500, 220}}}}, {});
+  ASSERT_EQ(city.region_count(), 2);
+  const trust::SensorModel model;
+  for (const float range_m : {80.0F, 200.0F}) {
+    Street::Site site;
+    Now now{Instant{1h}, from_unix_seconds(1799150000)};
+    Region region({city, model, city.segment(SegmentId{0}).region, Epoch{1}}, {}, now.mono, site,
+                  site.counters, now);
+    for (int round = 0; round < 3; ++round, now = {now.mono + 60ms, now.wall + 60ms}) {
+      const Report report{
+          .measured = now.wall, .position = city.plane().to_lat_lon({250, 0}), .range_m = range_m};
+      region.accept({}, report, Waiter{{}, now.mono}, now);
+      region.work(now);
+    }
+    EXPECT_EQ(site.answers.back().second.truncated, range_m > 80) << "the far region is cut off";
+  }
 }
 
 TEST(Views, ALeaderThatMayHaveASuccessorAttestsNothing) {

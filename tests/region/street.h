@@ -18,6 +18,7 @@ class Street {
       outbox.emplace_back(to, std::move(message));
     }
     bool watched() const override { return true; }
+    bool time_confirmed(Instant /*now*/) const override { return time_is_sure; }
     void publish(const Record& record) override {
       if (const auto* scene = std::get_if<SceneRecord>(&record)) scenes.push_back(*scene);
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
@@ -44,6 +45,7 @@ class Street {
     std::vector<FlagEvent> events;
     std::vector<Finding> findings;
     int syncs = 0;
+    bool time_is_sure = false;
     Duration clock_error{};  // Of its time of day.
   };
 

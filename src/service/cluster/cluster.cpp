@@ -80,6 +80,13 @@ std::vector<wire::Contact> Cluster::contacts_of(RegionId region) const {
   return contacts;
 }
 
+float Cluster::longest_range_m() const {
+  float longest_m = 0;
+  for (const auto& [vehicle, enrolment] : vehicles)
+    longest_m = std::max(longest_m, enrolment.profile.min_range_m);
+  return longest_m;
+}
+
 bool Cluster::is_revoked(VehicleId vehicle, const wire::PublicKey& key) const {
   const auto sole = sole_keys.find(vehicle);
   return (sole != sole_keys.end() && sole->second != key) || revoked_keys.contains({vehicle, key});

@@ -99,6 +99,8 @@ struct Cluster {
   // The region's preferred leader, active followers and standbys.
   std::vector<NodeId> members_of(RegionId region) const;
   std::vector<wire::Contact> contacts_of(RegionId region) const;
+  // Of any enrolled sensor.
+  float longest_range_m() const;
   bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;
   // Who the certificate's holder is today, or nothing if its key is revoked. It checks no signature.
   std::optional<Identity> holder_of(const wire::Certificate& certificate) const;

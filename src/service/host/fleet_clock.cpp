@@ -20,8 +20,8 @@ constexpr Duration kLeaveBeyond = 30ms;
 constexpr Duration kResumeWithin = 15ms;
 // What a request is taken to have spent on the way, when the clock is set.
 constexpr Duration kTypicalDelay = 20ms;
-// A message that took longer than this one way, or the second there and back, leaves no time for a fresh scene.
-// Less lets a smaller error pass unmarked, and doubts a right clock on a slower network.
+// A message that took longer than this one way, or the second there and back, leaves no time for a fresh
+// scene. Less lets a smaller error pass unmarked, and doubts a right clock on a slower network.
 constexpr Duration kPromptWithin = 60ms;
 constexpr Duration kNarrowWithin = kDeadline;
 // A clock that was confirmed drifts by at most kLeaveBeyond in this time.
@@ -66,7 +66,7 @@ Duration FleetClock::offset_if(WallTime date, Instant instant) const {
 }
 
 Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
-                         Instant arrived) {
+                             Instant arrived) {
   const Bounds bounds{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
   if (std::exchange(requests_until_, next_decision_) != next_decision_) requests_ = prompt_requests_ = 0;
   ++requests_;
@@ -91,8 +91,10 @@ std::optional<WallTime> FleetClock::attested(Now now) const {
   return now.mono - last_borne_out_ < 2 * kWindow ? std::optional(now.wall) : std::nullopt;
 }
 
+bool FleetClock::confirmed(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
+
 bool FleetClock::in_doubt(Instant now) const {
-  return now - last_confirmed_ > kConfirmedFor && (offset_ != 0s || 4 * prompt_requests_ <= requests_);
+  return !confirmed(now) && (offset_ != 0s || 4 * prompt_requests_ <= requests_);
 }
 
 std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {

@@ -21,15 +21,18 @@ class FleetClock {
  public:
   // The node's reading, with the fleet's time of day.
   Now correct(Now node);
-  // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something has
-  // the first, and only one in good standing has a group here. It takes both to have a vote. Returns how
+  // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something
+  // has the first, and only one in good standing has a group here. It takes both to have a vote. Returns how
   // much younger than by the corrected time its report is best taken to be, which is nothing unless in doubt.
-  Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after, Instant arrived);
+  Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
+                   Instant arrived);
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
   void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
   // The corrected time, if this lane's own vehicles have lately borne it out.
   std::optional<WallTime> attested(Now now) const;
+  // Whether vehicles or another leader have borne it out, and not long ago.
+  bool confirmed(Instant now) const;
   // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
   bool in_doubt(Instant now) const;
 
@@ -69,7 +72,7 @@ class FleetClock {
   std::optional<Instant> ahead_of_leaders_since_;
   Instant next_decision_;
   Instant last_verdict_{-1h};
-  Instant last_borne_out_{-1h};                                    // By this lane's own vehicles.
+  Instant last_borne_out_{-1h};  // By this lane's own vehicles.
   Instant last_confirmed_{-1h};  // By those, or by another leader.
   int requests_ = 0;             // Of the latest window that had any.
   int prompt_requests_ = 0;

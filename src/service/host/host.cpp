@@ -91,6 +91,8 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   context_.cluster = std::move(cluster);
   door_.gateway().revocations_changed();
   follow_placement(now.mono);
+  const float range_m = context_.cluster->longest_range_m();
+  for (const auto& [region, leadership] : leaderships_) leadership->region().expect_range(range_m);
   if (new_map_or_model) {
     // A new epoch starts the region afresh from its committed state, on the new map and model.
     for (const auto& [region, leadership] : leaderships_) {

@@ -21,6 +21,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
               services.registers.last_commit_started(id), *this, services.context.counters.regions, now),
       answerer_(services, id, *city_, Crowd::Server::kLeader) {
   region_.use_block(block_.index);
+  region_.expect_range(services.context.cluster->longest_range_m());
   answerer_.arrange(region_, now.mono);
 }
 
@@ -48,6 +49,17 @@ bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) co
                       (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
   return silent && follower.may_be_active && follower.fitness != replica::Fitness::kFailedDisk &&
          !services_.router.has_stopped(follower.node);
+}
+
+// One that has not heard of this epoch still tells its neighbours that they have all of the region's reports.
+void Leadership::wait_for_predecessors(Instant now) {
+  Instant until = Instant::min();
+  for (const replica::Peer& peer : services_.registers.all_peers(id_)) {
+    if (!peer.version && !services_.router.has_stopped(peer.node))
+      until = std::max(until, peer.led_until + region::kAttestFor);
+  }
+  region_.hold_frames_until(until);
+  waits_for_predecessors_ = now < until;
 }
 
 // Returns when a member that is being asked now would count as silent.
@@ -80,6 +92,8 @@ Instant Leadership::work(Now now) {
     region_.confirm(registers.last_commit_started(id_));
     return std::min(watch_members(now.mono), region_.work(now));
   }
+  if (member_was_absent_) watch_members(now.mono);
+  if (waits_for_predecessors_) wait_for_predecessors(now.mono);
   const Instant next = region_.work(now);
   if (region_.needs_new_block()) {
     lender_.take_next_block();

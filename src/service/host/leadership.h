@@ -37,10 +37,12 @@ class Leadership : private region::Outlet {
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
+  bool time_confirmed(Instant now) const override { return services_.clock.confirmed(now); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 
   bool may_answer_alone(const replica::Peer& follower, Instant now) const;
+  void wait_for_predecessors(Instant now);
   Instant watch_members(Instant now);
   void follow_lender();
 
@@ -54,8 +56,9 @@ class Leadership : private region::Outlet {
   Lender lender_;
   std::uint64_t last_newcomer_ = 0;  // Its nonce, which it repeats until it gets a loan.
   bool commit_pending_ = false;
+  bool waits_for_predecessors_ = true;
   bool had_crowd_ = false;
-  // At the last commit, so it may have answered vehicles since. At first that is the last leader.
+  // At the last look, so it may have answered vehicles since. At first that is the last leader.
   bool member_was_absent_ = true;
 };
 

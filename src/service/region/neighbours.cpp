@@ -13,6 +13,11 @@ constexpr Duration kListenFor = 1s;
 // A message costs its two nodes as much as fusing this many views does. Fewer wait for a second gap.
 constexpr int kViewsWorthABatch = 8;
 constexpr float kRoadSampleM = 20;
+// Claimed ranges are rounded up to the first, and believed up to the second, which bounds what a false one
+// costs.
+constexpr float kRangeStepM = 20;
+constexpr float kLongestClaimedRangeM = 300;
+constexpr Duration kRememberRangeFor = 10min;
 
 }  // namespace
 
@@ -36,8 +41,29 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
 }
 
 Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
-  for (const RegionId region : regions_around(city, self, kSceneMarginM + kHysteresisM))
-    neighbours_[region].adjoins = true;
+  listen_as_far_as(kTrackingMarginM, Instant::max());
+}
+
+void Neighbours::listen_as_far_as(float range_m, Instant until) {
+  if (range_m < kTrackingMarginM) return;
+  for (const RegionId region :
+       regions_around(city_, self_, kSceneMarginM + kHysteresisM + range_m - kTrackingMarginM))
+    expect_views(neighbours_[region], until);
+}
+
+void Neighbours::note_range(float range_m, Instant now) {
+  if (range_m <= kTrackingMarginM) return;
+  range_m = std::min(std::ceil(range_m / kRangeStepM) * kRangeStepM, kLongestClaimedRangeM);
+  if (range_m <= range_m_ && now < range_noted_until_) return;
+  range_m_ = range_m;
+  range_noted_until_ = now + kRememberRangeFor / 10;
+  listen_as_far_as(range_m, now + kRememberRangeFor);
+}
+
+void Neighbours::expect_views(Neighbour& neighbour, Instant until) {
+  const bool was_awaited = awaits(neighbour);
+  neighbour.matters_until = std::max(neighbour.matters_until, until);
+  if (!was_awaited && awaits(neighbour)) owe_reply(neighbour);
 }
 
 void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
@@ -67,12 +93,9 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   Neighbour& neighbour = neighbours_[from];
   const bool had_views = batch.views_size() > 0;
   const bool was_awaited = awaits(neighbour);
+  if (had_views) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
-  if (had_views) neighbour.heard_views = now;
-  if (!was_awaited && awaits(neighbour)) {
-    neighbour.reports.advance_to(now);
-    owe_reply(neighbour);
-  }
+  if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
   if (neighbour.leader > departure.epoch) {
     if (had_views) neighbour.reports.note_gap(now);
@@ -99,7 +122,7 @@ bool Neighbours::just_heard(RegionId region, Instant now) const {
 }
 
 bool Neighbours::awaits(const Neighbour& neighbour) const {
-  return listening_ && (neighbour.adjoins || neighbour.heard - neighbour.heard_views < kListenFor);
+  return listening_ && neighbour.heard < neighbour.matters_until;
 }
 
 void Neighbours::owe_reply(Neighbour& neighbour) { anything_queued_ = neighbour.owed_reply = true; }
@@ -127,21 +150,25 @@ Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now)
   if (now.mono < due) return due;
   next_pulse_ = Instant::max();
   anything_queued_ = false;
+  next_flush_ = next_beat(now.mono, kViewGap);
+  const auto due_after = [](Instant last, Duration gap) {
+    return next_beat(last + gap - kViewGap, kViewGap);
+  };
   for (auto& [region, neighbour] : neighbours_) {
-    const auto due_after = [&sent = neighbour.sent](Duration gap) {
-      return next_beat(sent + gap - kViewGap, kViewGap);
-    };
     const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
+    // A batch that left during a commit attested less than its date, so the next is due sooner.
+    const Instant pulsed = own.through(now.mono) > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();
     if (neighbour.owed_reply || views >= kViewsWorthABatch ||
-        (views > 0 && now.mono >= due_after(2 * kViewGap)) || (pulses && now.mono >= due_after(kPulse))) {
+        (views > 0 && now.mono >= due_after(neighbour.sent, 2 * kViewGap)) ||
+        (pulses && now.mono >= due_after(pulsed, kPulse))) {
       send(region, neighbour, own, commit_sent, now);
     } else if (views > 0) {
       anything_queued_ = true;
     }
-    if (pulses) next_pulse_ = std::min(next_pulse_, due_after(kPulse));
+    if (pulses)
+      next_pulse_ = std::min(next_pulse_, std::max(due_after(neighbour.attested, kPulse), next_flush_));
   }
-  next_flush_ = next_beat(now.mono, kViewGap);
   return anything_queued_ ? next_flush_ : next_pulse_;
 }
 
@@ -159,6 +186,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Completeness& own
   batch.clear_complete_to_age_us();
   neighbour.owed_reply = false;
   neighbour.sent = now.mono;
+  neighbour.attested = own.through(now.mono).value_or(now.mono);
 }
 
 }  // namespace harborline::region

@@ -28,6 +28,10 @@ class Neighbours {
   bool just_heard(RegionId region, Instant now) const;
 
   void listen(bool listening);
+  // Listens to every region from which a sensor of that range could see into this one's scenes.
+  void listen_as_far_as(float range_m, Instant until);
+  // Vehicles next door are likely to see as far as one here says that it does.
+  void note_range(float range_m, Instant now);
   bool complete(Instant now) const;
   bool any_listens(Instant now) const;
 
@@ -37,21 +41,23 @@ class Neighbours {
  private:
   struct Neighbour {
     const Area* tracked = nullptr;
-    bool adjoins = false;  // A vehicle that it serves can see into our scenes, at the usual range.
+    // Its vehicles may see into our scenes, until it is heard from after this. Silence ends no doubt.
+    Instant matters_until = Instant::min();
 
     pb::Envelope outgoing;  // Until it leaves, each view's age is counted from the clock's zero.
     Instant sent{-1h};
+    Instant attested{-1h};  // By the last batch. As `sent`, if that attested nothing.
     bool owed_reply = false;
     Instant listens_until{-1h};
 
     Instant heard{-1h};
-    Instant heard_views{-2h};
     std::optional<Epoch> leader;
     std::uint32_t batches_heard = 0;  // With views, from that leader.
     Completeness reports;
   };
 
   bool awaits(const Neighbour& neighbour) const;
+  void expect_views(Neighbour& neighbour, Instant until);
   void owe_reply(Neighbour& neighbour);
   void send(RegionId to, Neighbour& neighbour, const Completeness& own, Instant commit_sent, Now now);
 
@@ -59,6 +65,8 @@ class Neighbours {
   RegionId self_;
   Post& post_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
+  float range_m_ = 0;  // The longest that has been noted, until the instant below.
+  Instant range_noted_until_;
   bool listening_ = false;
   bool anything_queued_ = false;
   Instant next_flush_;

@@ -34,6 +34,8 @@ class Outlet {
   virtual bool watched() const = 0;
   // Whether the time of day that the region is given may be wrong.
   virtual bool time_in_doubt(Instant /*now*/) const { return false; }
+  // Whether vehicles or other leaders have borne it out, which is more than the absence of doubt.
+  virtual bool time_confirmed(Instant /*now*/) const { return false; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

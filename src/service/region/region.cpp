@@ -56,7 +56,7 @@ void Region::restore(const State& committed, Now now) {
   const auto tracks = schema::parse<pb::SavedTracks>(value_of(committed, kTracksKey));
   if (tracks && !tracks->tracks().empty()) {
     engine_.restore(schema::bytes_in(tracks->tracks()), now.wall - schema::time_of(tracks->time_of_day_us()),
-                    now.mono);
+                    now.mono, tracks->time_confirmed() && outlet_.time_confirmed(now.mono));
   }
 }
 
@@ -117,12 +117,14 @@ Instant Region::work(Now now) {
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   if (std::exchange(has_shed_, false)) own_reports_.note_gap(now.mono);
   own_reports_.advance_to(std::min(now.mono, commit_sent_ + kAttestFor));
-  if (!is_idle(now.mono)) {
+  if (now.mono < frames_held_until_) {
+    next = frames_held_until_;
+  } else if (!is_idle(now.mono)) {
     const bool complete = own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline,
- .misdated = outlet_.time_in_doubt(now.mono)};
+                           .misdated = outlet_.time_in_doubt(now.mono)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(own_reports_, commit_sent_, now));
@@ -219,6 +221,7 @@ void Region::save_round(Changes& changes, Now now) {
   if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
   pb::SavedTracks tracks;
   tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
+  tracks.set_time_confirmed(outlet_.time_confirmed(now.mono));
   tracks.set_tracks(packed.data(), packed.size());
   changes.push_back({kTracksKey, schema::serialize(tracks)});
 }

@@ -50,6 +50,10 @@ class Region {
   void count_refusal(Refusal cause);
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
+  // No frame is cut before this instant, which may be brought forward.
+  void hold_frames_until(Instant instant) { frames_held_until_ = instant; }
+  // A sensor of that range is enrolled.
+  void expect_range(float range_m) { neighbours_.listen_as_far_as(range_m, Instant::max()); }
   // Returns when the message left.
   Departure receive(RegionId from, ByteView message, Now now);
 
@@ -162,6 +166,7 @@ class Region {
   bool asleep_ = false;
   Instant confirmed_{-1h};
   Instant waking_until_;  // Or until a commit.
+  Instant frames_held_until_ = Instant::min();
   bool commit_early_ = false;
   bool sync_now_ = false;
   Instant next_sync_beat_;

@@ -33,9 +33,10 @@ inline constexpr Duration kPulse = 60ms;
 // A scene has every report that a neighbour accepted this long before, or is marked truncated. Shorter marks
 // more scenes on a busy machine.
 inline constexpr Duration kViewsDueWithin = 100ms;
-// A leader vouches for its region's reports until this long after its last commit was sent, since it may then
-// have a successor. It must exceed a round.
-inline constexpr Duration kAttestFor = 130ms;
+// A leader vouches for its region's reports until this long after its last commit was sent, and a successor
+// that can't reach it answers none until then. Longer slows a takeover, and shorter marks scenes for a slower
+// commit.
+inline constexpr Duration kAttestFor = kRound;
 // The longest between a segment's frames on the feed. Under 100 ms, so that a late timer still meets that.
 inline constexpr Duration kFeedGap = 90ms;
 

@@ -67,6 +67,11 @@ void Replica::withdraw() {
   lose_leader(Duration{context_.environment.random() % stand_backoff_.count()});
 }
 
+// What came before this process started is forgotten.
+Instant Replica::last_append_of(NodeId node) {
+  return appended_at_.try_emplace(node, context_.started).first->second;
+}
+
 void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
   const Epoch epoch{prepare.epoch()};
   if (epoch <= promise_) {
@@ -90,11 +95,23 @@ void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
   promise.set_answers_version(prepare.has_version());
   if (has_copy_ && prepare.has_version()) offer_since(read(prepare.version()), *promise.mutable_patch());
   if (prepare.wants_working_state()) write(copy_.working_keys(), state(), *promise.mutable_working_state());
+  for (const NodeId member : other_members()) {
+    const Duration since = context_.now - last_append_of(member);
+    if (since >= kServed) continue;
+    pb::Absence& absence = *promise.add_since_appends();
+    absence.set_node(raw(member));
+    absence.set_silent_ms(since / 1ms);
+  }
   send_once_synced(from, std::move(reply));
 }
 
 void Replica::on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise) {
   if (promise.nonce() != standing.nonce) return;
+  for (const pb::Absence& since : promise.since_appends()) {
+    const auto node = static_cast<NodeId>(since.node());
+    const Instant appended = std::max(last_append_of(node), context_.now - since.silent_ms() * 1ms);
+    appended_at_[node] = appended;
+  }
   const auto known = standing.promises.find(sender.node);
   if (known != standing.promises.end() && known->second.sender.life == sender.life &&
       known->second.sender.vote() == sender.vote()) {
@@ -161,6 +178,7 @@ void Replica::win(Standing standing, const Promises& promises) {
   for (Peer& peer : leading.peers) {
     const auto promise = standing.promises.find(peer.node);
     peer.refresh_at = context_.now + kWarmUp;
+    peer.led_until = last_append_of(peer.node);
     if (promise == standing.promises.end()) {
       peer.late_until = context_.now + kLate;
       continue;

@@ -64,6 +64,7 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   const Epoch epoch{append.alive().epoch()};
   if (epoch < promise_) return refuse(from, epoch);
   granted_.reset();
+  appended_at_[from] = context_.now;
   hear_leader(from, append.alive(), kSilence);
   stand_backoff_ = {};
 

@@ -30,7 +30,7 @@ void Replica::govern(Leading& leading) {
     pb::Message message;
     write(copy_.version(), *message.mutable_handover()->mutable_version());
     for (const auto& [node, since] : absent_since_) {
-      pb::Handover::Absence& absence = *message.mutable_handover()->add_absences();
+      pb::Absence& absence = *message.mutable_handover()->add_absences();
       absence.set_node(raw(node));
       absence.set_silent_ms((context_.now - since) / 1ms);
     }

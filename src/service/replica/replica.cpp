@@ -107,7 +107,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
     send(from, std::move(reply));
   } else if (following && message.has_handover() && version_in(message.handover()) == version() &&
              copy_.version().epoch == promise_) {
-    for (const pb::Handover::Absence& absence : message.handover().absences()) {
+    for (const pb::Absence& absence : message.handover().absences()) {
       const auto node = static_cast<NodeId>(absence.node());
       if (roster_.has(node)) absent_since_[node] = context_.now - absence.silent_ms() * 1ms;
     }

@@ -120,6 +120,7 @@ class Replica {
   void tick(Standing& standing);
   void ask_for_promise(const Standing& standing, NodeId node);
   void withdraw();
+  Instant last_append_of(NodeId node);
   void on_prepare(NodeId from, const pb::Prepare& prepare);
   void on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise);
   void count_promises(Standing& standing, bool is_news);
@@ -196,6 +197,7 @@ class Replica {
   // Members that were silent when this replica last led or was handed the lead, and have been since. Their
   // absence goes on counting.
   std::map<NodeId, Instant> absent_since_;
+  std::map<NodeId, Instant> appended_at_;  // The last Append of each, here or at one that has promised.
   std::optional<Granted> granted_;
   std::optional<Vouching> vouching_;
   Duration stand_backoff_{};
