@@ -830,6 +830,22 @@ TEST(Handoff, ANewHolderPassesOnNoStampOlderThanTheOneItsDossierCameWith) {
   }
 }
 
+// Its vote would stand for a second, and its flags are now another's to raise.
+TEST(Handoff, ASlowSendersWeightLapsesWhereItsDossierHasLeft) {
+  Street street;
+  const auto report_from = [&](float east_m) {
+    street.send(0, "watcher", street.report_at({-100, 0}));
+    street.send(east_m < 0 ? 0 : 1, "slow", street.report_at({east_m, 0}));
+  };
+  for (int second = 0; second < 4; ++second, street.wait(1s)) report_from(-5);
+  report_from(15);
+  street.wait(100ms);
+  ASSERT_TRUE(street.sites[0].stamp_of("slow"));
+  while (street.sites[0].region->holdings().all().contains(vehicle_id("slow"))) street.wait(5ms);
+  street.wait(kForeignLease + kFeedGap);
+  EXPECT_FALSE(street.sites[0].stamp_of("slow"));
+}
+
 TEST_F(RegionTest, WitnessesOverABoundaryConvictAndTheNeighbourLearnsOfIt) {
   catch_liar(0);
   EXPECT_EQ(west.flags.size(), 1U);

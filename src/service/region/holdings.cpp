@@ -162,6 +162,8 @@ std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody
       continue;
     }
     engine.close(vehicle);
+    // This region may not hear of its next flag, nor have used one that this very sync raises.
+    engine.expire_by(vehicle, now + kForeignLease);
     if (held.leaving) {
       custody.release(vehicle, trust::stored(held.dossier), held.leaving->to, now);
       ++handed_off;
