@@ -224,6 +224,16 @@ TEST_P(Scripted, ASuccessorAnswersNothingWhileALeaderThatIsCutOffMayStillAttest)
   EXPECT_GE(answered.value_or(0s) - testbed_.ledger.confirmed_at(region, epoch), region::kAttestFor);
 }
 
+// The region's own scenes lack the last reports to its old leader, and its neighbours have them all.
+TEST_P(Scripted, AHandoverMarksOnlyItsOwnRegionsScenesAndBriefly) {
+  settle();
+  const auto marked = [&] { return world_.tally.events.at(raw(Event::kTruncatedScene)); };
+  const auto before = marked();
+  members()[0]->retire();
+  world_.run_for(2s);
+  EXPECT_LE(marked() - before, region::kIncompleteFor / region::kFeedGap + 2);
+}
+
 TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {
   settle();
   members()[GetParam() % 3]->crash(Machine::Crash::kKill, std::nullopt);

@@ -150,6 +150,7 @@ void Host::follow_register(RegionId region, Now now) {
   const std::optional<Epoch> epoch = registers_.leading(region);
   if (Leadership* leadership = leadership_of(region)) {
     if (epoch == leadership->epoch()) return leadership->follow_register(now);
+    leadership->stop(now);
     leaderships_.erase(region);
   }
   unservable_.erase(region);

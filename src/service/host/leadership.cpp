@@ -19,7 +19,8 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       model_(services.context.cluster->sensor_model),
       region_({*city_, model_, id, epoch, round_phase}, services.registers.state(id),
               services.registers.last_commit_started(id), *this, services.context.counters.regions, now),
-      answerer_(services, id, *city_, Crowd::Server::kLeader) {
+      answerer_(services, id, *city_, Crowd::Server::kLeader),
+      started_(now.mono) {
   region_.use_block(block_.index);
   region_.expect_range(services.context.cluster->longest_range_m());
   answerer_.arrange(region_, now.mono);
@@ -65,13 +66,20 @@ void Leadership::wait_for_predecessors(Instant now) {
 // Returns when a member that is being asked now would count as silent.
 Instant Leadership::watch_members(Instant now) {
   bool absent = false;
+  members_in_touch_ = true;
   Instant next = Instant::max();
   for (const replica::Peer& peer : services_.registers.all_peers(id_)) {
+    members_in_touch_ &= !peer.is_late(now) || !peer.may_be_active || services_.router.has_stopped(peer.node);
     absent |= may_answer_alone(peer, now);
     if (peer.asked_at && now - *peer.asked_at < kOutOfTouch)
       next = std::min(next, *peer.asked_at + kOutOfTouch);
   }
-  if (std::exchange(member_was_absent_, absent) || absent) region_.note_rival(now);
+  if (!std::exchange(member_was_absent_, absent) && !absent) return next;
+  if (now - started_ < replica::kLate) {
+    region_.note_unheard_member(now);
+  } else {
+    region_.note_rival(now);
+  }
   return next;
 }
 

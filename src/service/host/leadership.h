@@ -19,6 +19,8 @@ class Leadership : private region::Outlet {
   // Acts on a commit that has completed.
   void follow_register(Now now);
   Instant work(Now now);
+  // The epoch has ended.
+  void stop(Now now) { region_.stop_leading(members_in_touch_, now); }
   void publish_stored_flags(std::optional<SessionId> only);
 
   void send_bulletin(std::optional<WallTime> fleet_time);
@@ -57,6 +59,8 @@ class Leadership : private region::Outlet {
   std::uint64_t last_newcomer_ = 0;  // Its nonce, which it repeats until it gets a loan.
   bool commit_pending_ = false;
   bool waits_for_predecessors_ = true;
+  Instant started_;
+  bool members_in_touch_ = false;
   bool had_crowd_ = false;
   // At the last look, so it may have answered vehicles since. At first that is the last leader.
   bool member_was_absent_ = true;

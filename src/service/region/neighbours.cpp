@@ -102,13 +102,21 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     return;
   }
 
-  // Views may have died with the last leader.
-  const bool same_leader =
-      std::exchange(neighbour.leader, departure.epoch).value_or(departure.epoch) == departure.epoch;
+  const std::optional<Epoch> last_leader = std::exchange(neighbour.leader, departure.epoch);
+  const bool same_leader = last_leader.value_or(departure.epoch) == departure.epoch;
+  if (!same_leader) {
+    neighbour.follows_on = neighbour.leader_left && last_leader == Epoch{raw(departure.epoch) - 1} &&
+                           neighbour.reports.complete(now);
+    neighbour.batches_heard = 0;
+  }
+  neighbour.leader_left = batch.last();
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
-  if (!same_leader || !in_step || (had_views && dropped)) neighbour.reports.note_gap(now);
-  if (departure.earliest && batch.has_complete_to_age_us())
+  // Views may have died with the last leader.
+  if ((!same_leader && !neighbour.follows_on) || !in_step || (had_views && dropped))
+    neighbour.reports.note_gap(now);
+  if (departure.earliest && batch.has_complete_to_age_us() &&
+      (neighbour.follows_on || !batch.just_took_over()))
     neighbour.reports.advance_to(*departure.earliest - schema::duration_of(batch.complete_to_age_us()));
   if (batch.listens()) {
     if (now >= neighbour.listens_until || !same_leader) owe_reply(neighbour);
@@ -145,7 +153,7 @@ bool Neighbours::any_listens(Instant now) const {
                              [now](const auto& entry) { return now < entry.second.listens_until; });
 }
 
-Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now) {
+Instant Neighbours::flush(const Attestation& own, Now now) {
   const Instant due = anything_queued_ ? next_flush_ : next_pulse_;
   if (now.mono < due) return due;
   next_pulse_ = Instant::max();
@@ -157,12 +165,12 @@ Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now)
   for (auto& [region, neighbour] : neighbours_) {
     const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
     // A batch that left during a commit attested less than its date, so the next is due sooner.
-    const Instant pulsed = own.through(now.mono) > neighbour.attested ? neighbour.attested : neighbour.sent;
+    const Instant pulsed = own.through > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();
     if (neighbour.owed_reply || views >= kViewsWorthABatch ||
         (views > 0 && now.mono >= due_after(neighbour.sent, 2 * kViewGap)) ||
         (pulses && now.mono >= due_after(pulsed, kPulse))) {
-      send(region, neighbour, own, commit_sent, now);
+      send(region, neighbour, own, now);
     } else if (views > 0) {
       anything_queued_ = true;
     }
@@ -172,21 +180,29 @@ Instant Neighbours::flush(const Completeness& own, Instant commit_sent, Now now)
   return anything_queued_ ? next_flush_ : next_pulse_;
 }
 
-void Neighbours::send(RegionId to, Neighbour& neighbour, const Completeness& own, Instant commit_sent,
-                      Now now) {
+void Neighbours::flush_all(const Attestation& own, Now now) {
+  for (auto& [region, neighbour] : neighbours_) {
+    if (neighbour.outgoing.views().views_size() > 0 || now.mono < neighbour.listens_until)
+      send(region, neighbour, own, now);
+  }
+}
+
+void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now) {
   pb::ViewBatch& batch = *neighbour.outgoing.mutable_views();
   for (pb::View& view : *batch.mutable_views())
     view.set_age_us(view.age_us() + now.mono.time_since_epoch().count());
   if (batch.views_size() > 0) batch.set_batches(batch.batches() + 1);
   batch.set_listens(awaits(neighbour));
-  batch.set_commit_age_us((now.mono - commit_sent).count());
-  if (const auto through = own.through(now.mono)) batch.set_complete_to_age_us((now.mono - *through).count());
+  batch.set_commit_age_us((now.mono - own.commit_sent).count());
+  if (own.through) batch.set_complete_to_age_us((now.mono - *own.through).count());
+  batch.set_just_took_over(own.just_took_over);
+  batch.set_last(own.last);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
   batch.clear_views();
   batch.clear_complete_to_age_us();
   neighbour.owed_reply = false;
   neighbour.sent = now.mono;
-  neighbour.attested = own.through(now.mono).value_or(now.mono);
+  neighbour.attested = own.through.value_or(now.mono);
 }
 
 }  // namespace harborline::region

@@ -12,6 +12,14 @@ namespace harborline::region {
 // In rising order, the other regions whose tracked areas may come within `radius_m` of this one's roads.
 std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m);
 
+// What a leader can tell its neighbours of its own region's reports.
+struct Attestation {
+  std::optional<Instant> through;  // It has shared all that it accepted before this, and has had no rival.
+  Instant commit_sent;
+  bool just_took_over = false;
+  bool last = false;
+};
+
 // Batches a region's reports for the regions that track what they saw, and knows whether it has all of
 // theirs. Silence can't tell a quiet neighbour from one that is cut off, so a region that shows scenes
 // listens to its neighbours, and they then send a batch at least every kPulse, with views or without.
@@ -35,8 +43,10 @@ class Neighbours {
   bool complete(Instant now) const;
   bool any_listens(Instant now) const;
 
-  // Sends what is due, and returns when more will be. `own` is of this region's vehicles.
-  Instant flush(const Completeness& own, Instant commit_sent, Now now);
+  // Sends what is due, and returns when more will be.
+  Instant flush(const Attestation& own, Now now);
+  // Sends all that is queued, and a batch to each that listens.
+  void flush_all(const Attestation& own, Now now);
 
  private:
   struct Neighbour {
@@ -53,13 +63,15 @@ class Neighbours {
     Instant heard{-1h};
     std::optional<Epoch> leader;
     std::uint32_t batches_heard = 0;  // With views, from that leader.
+    bool leader_left = false;         // It has sent its last batch.
+    bool follows_on = false;          // From one that did, at once, so nothing was lost between the two.
     Completeness reports;
   };
 
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
   void owe_reply(Neighbour& neighbour);
-  void send(RegionId to, Neighbour& neighbour, const Completeness& own, Instant commit_sent, Now now);
+  void send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now);
 
   const City& city_;
   RegionId self_;

@@ -38,7 +38,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     sync_now_ = true;
   }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
-  if (raw(setup.epoch) > 1) own_reports_.note_gap(now.mono);
+  if (raw(setup.epoch) > 1) inherited_gap_until_ = now.mono + kIncompleteFor;
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.
@@ -63,6 +63,23 @@ void Region::restore(const State& committed, Now now) {
 void Region::note_rival(Instant now) {
   own_reports_.note_gap(now);
   if (setup_.durable) engine_.note_outage(now);
+}
+
+void Region::note_unheard_member(Instant now) {
+  inherited_gap_until_ = now + kIncompleteFor;
+  engine_.note_outage(now);
+}
+
+void Region::stop_leading(bool members_in_touch, Now now) {
+  Attestation last = attest(now.mono);
+  last.last = members_in_touch;
+  neighbours_.flush_all(last, now);
+}
+
+Attestation Region::attest(Instant now) {
+  if (std::exchange(has_shed_, false)) own_reports_.note_gap(now);
+  own_reports_.advance_to(std::min(now, commit_sent_ + kAttestFor));
+  return {own_reports_.through(now), commit_sent_, now < inherited_gap_until_};
 }
 
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
@@ -115,19 +132,19 @@ Instant Region::work(Now now) {
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono)) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
-  if (std::exchange(has_shed_, false)) own_reports_.note_gap(now.mono);
-  own_reports_.advance_to(std::min(now.mono, commit_sent_ + kAttestFor));
+  const Attestation own = attest(now.mono);
   if (now.mono < frames_held_until_) {
     next = frames_held_until_;
   } else if (!is_idle(now.mono)) {
-    const bool complete = own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
+    const bool complete =
+        !own.just_took_over && own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline,
                            .misdated = outlet_.time_in_doubt(now.mono)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
-  next = std::min(next, neighbours_.flush(own_reports_, commit_sent_, now));
+  next = std::min(next, neighbours_.flush(own, now));
   const auto round_due = [&] {
     return is_idle(now.mono) && custody_.idle() ? next_load_record_ : next_round_;
   };

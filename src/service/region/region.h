@@ -50,6 +50,11 @@ class Region {
   void count_refusal(Refusal cause);
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
+  // Just after the takeover, one has yet to answer. It may have stood in before, and can't have begun to
+  // since.
+  void note_unheard_member(Instant now);
+  // Sends the last views. With its members in touch, a prompt successor leaves the neighbours no gap.
+  void stop_leading(bool members_in_touch, Now now);
   // No frame is cut before this instant, which may be brought forward.
   void hold_frames_until(Instant instant) { frames_held_until_ = instant; }
   // A sensor of that range is enrolled.
@@ -135,6 +140,7 @@ class Region {
   // region.cpp
   void restore(const State& committed, Now now);
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
+  Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
   void end_round(Now now);
@@ -178,6 +184,7 @@ class Region {
   Instant last_input_;
   Instant newest_measured_;
   Completeness own_reports_;
+  Instant inherited_gap_until_ = Instant::min();
   bool has_shed_ = false;  // A report has been dropped for overload since the last work().
   Instant next_round_;
   Instant next_load_record_;
