@@ -412,6 +412,23 @@ TEST(Outage, ABeliefThatIsFoundFarAlongItsPathIsSavedBeforeItIsUsed) {
   EXPECT_TRUE(scene.degraded);
 }
 
+// Among a crowd's tracks, some always are.
+TEST(Takeover, ATrackThatWasLongUnseenBeforeAQuickTakeoverDegradesNoScene) {
+  Street street;
+  street.sites[0].time_is_sure = true;
+  float second = 0;
+  watch_lane(street, 60, second);
+  for (int round = 0; round < 24; ++round, second += 0.1F) {
+    street.sites[0].region->note_rival(street.now.mono);
+    street.send(0, "a", street.report_at({-480, 25}));
+    street.wait(100ms);
+  }
+  street.fail_over(0);
+  street.sites[0].answers.clear();
+  watch_lane(street, 3, second);
+  for (const auto& [ticket, scene] : street.sites[0].answers) EXPECT_TRUE(!scene.degraded && believes(scene));
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);

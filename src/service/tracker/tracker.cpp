@@ -153,7 +153,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
 }
 
 void Tracker::note_found(Slot slot) {
-  hard_finds_ += was_hard_to_find(slot, tracks_, dating_until_ - kOutageLifetime) ? 1 : 0;
+  hard_finds_ += !save_is_fresh_ && was_hard_to_find(slot, tracks_, dating_until_ - kOutageLifetime) ? 1 : 0;
 }
 
 // Distance can't tell two objects from two tracks of one, but a report that lists both can.
@@ -306,6 +306,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   dating_until_ = now + kOutageLifetime;
   // In a lane, each vehicle is on the path of those behind it, so a wider search trades their beliefs.
   misdated_s_ = is_sure && age >= 0s && age <= kOutageLifetime ? kMostLagS : kMostMisdatedS;
+  save_is_fresh_ = is_sure && age >= 0s && age <= kTimeToReturn;
   return true;
 }
 
