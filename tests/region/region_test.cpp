@@ -365,13 +365,17 @@ TEST(Takeover, ACarOnATrucksPathDoesNotDateItsTrackAndTakeIt) {
       }));
 }
 
+// Whether the new leader's clock has been confirmed, which it has not after a restart.
+class Successor : public testing::TestWithParam<bool> {};
+
 // The first report has only a truck that is further up the lane, and was never seen before.
-TEST(Takeover, ANewcomerInALaneDoesNotTakeTheBeliefsOfThoseBehindIt) {
+TEST_P(Successor, LetsNoNewcomerInALaneTakeTheBeliefsOfThoseBehindIt) {
   Street street;
   float second = 0;
   watch_lane(street, 60, second);
   street.sites[0].time_is_sure = true;
   watch_lane(street, 6, second);
+  street.sites[0].time_is_sure = GetParam();
   street.fail_over(0);
   Report report = street.report_at({-150, 25});
   report.objects.push_back({.kind = ObjectClass::kTruck,
@@ -384,6 +388,24 @@ TEST(Takeover, ANewcomerInALaneDoesNotTakeTheBeliefsOfThoseBehindIt) {
   };
   EXPECT_EQ(std::ranges::count_if(street.sites[0].answers.back().second.objects, is_believed_in_place),
             kTrucksInLane);
+}
+
+INSTANTIATE_TEST_SUITE_P(Confirmed, Successor, testing::Bool());
+
+TEST(Takeover, ALeaderWhoseVehiclesShowThatItsClockWasWrongLooksFurther) {
+  for (const Duration error : {-1s, 2s}) {
+    Street street;
+    Street::Site& site = street.sites[0];
+    site.time_is_sure = true;
+    float second = 0;
+    watch_lane(street, 60, second);
+    pause_for(error < 0s ? 1500ms : 100ms, street, second);
+    site.time_is_sure = false;
+    site.clock_error = error;
+    street.fail_over(0);
+    site.clock_error = {};
+    expect_lane_is_believed(street, second);
+  }
 }
 
 // The next leader would have to look as far, and might not find it.

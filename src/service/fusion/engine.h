@@ -83,6 +83,7 @@ class Engine {
   // Adopts the tracks that an earlier leader saved, as committed. `age` is a guess, unless `is_sure`. False
   // if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
+  void doubt_restored_age() { tracker_.doubt_restored_age(); }
 
  private:
   // What is kept beside a held dossier. Losing it loses no evidence.

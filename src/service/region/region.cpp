@@ -56,8 +56,18 @@ void Region::restore(const State& committed, Now now) {
   const auto tracks = schema::parse<pb::SavedTracks>(value_of(committed, kTracksKey));
   if (tracks && !tracks->tracks().empty()) {
     engine_.restore(schema::bytes_in(tracks->tracks()), now.wall - schema::time_of(tracks->time_of_day_us()),
-                    now.mono, tracks->time_confirmed() && outlet_.time_confirmed(now.mono));
+                    now.mono, tracks->time_confirmed());
+    if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
   }
+}
+
+// A clock that is wrong by more than a report may be late shows that in the first date that it meets.
+void Region::check_restored_age(WallTime date, Instant now) {
+  if (!restored_by_ ||
+      std::chrono::abs(date - restored_by_->wall - (now - restored_by_->mono)) <= kOldestReport)
+    return;
+  restored_by_.reset();
+  engine_.doubt_restored_age();
 }
 
 void Region::note_rival(Instant now) {

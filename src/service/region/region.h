@@ -139,6 +139,7 @@ class Region {
 
   // region.cpp
   void restore(const State& committed, Now now);
+  void check_restored_age(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
@@ -181,6 +182,7 @@ class Region {
   bool rollback_noted_ = false;
   std::optional<WallTime> rollback_seen_;
 
+  std::optional<Now> restored_by_;  // The clock that aged the inherited tracks, if nothing had confirmed it.
   Instant last_input_;
   Instant newest_measured_;
   Completeness own_reports_;

@@ -90,6 +90,7 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, Now now
   const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return {*refusal};
   if (held != nullptr) held->last_report = now.mono;
+  check_restored_age(arrival.report.measured, now.mono);
   note_input(arrival.measured, now.mono);
 
   std::optional<Stamp> stamp;
@@ -128,6 +129,7 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
   if (too_old) return;
+  check_restored_age(departure.time_of_day, now.mono);
   const Instant weight_until =
       departure.earliest ? *departure.earliest - schema::duration_of(batch.commit_age_us()) + kForeignLease
                          : Instant::min();

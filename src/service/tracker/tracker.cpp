@@ -295,6 +295,11 @@ void Tracker::end_round(Instant now) {
   tracks_.end_round(now);
 }
 
+void Tracker::doubt_restored_age() {
+  misdated_s_ = kMostMisdatedS;
+  save_is_fresh_ = false;
+}
+
 bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   Tracks tracks(region_, regions_);
   if (!restore_tracks(saved, age, now, tracks)) return false;

@@ -26,6 +26,7 @@ class Tracker {
   void end_round(Instant now);
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
+  void doubt_restored_age();
   // How often a restored belief has been found again that the next leader might miss, unless it is saved
   // anew.
   std::uint32_t hard_finds() const { return hard_finds_; }
