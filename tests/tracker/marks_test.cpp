@@ -13,11 +13,11 @@ TEST(Marks, ListsExactlyTheMarkedOnesWhateverTheirCountAndDensity) {
   std::vector<Slot> listed;
   for (const std::size_t slots : {0, 1, 7, 8, 9, 500, 8192, 3}) {
     for (const double share : {0.0, 0.2, 1.0}) {
-      std::uint8_t* mark = clear_marks(marks, slots);
+      marks.assign((slots + kMarksAtOnce - 1) / kMarksAtOnce * kMarksAtOnce, 0);
       std::vector<Slot> expected;
       for (std::size_t slot = 0; slot < slots; ++slot) {
-        mark[slot] = std::bernoulli_distribution(share)(random) ? 1 : 0;
-        if (mark[slot] != 0) expected.push_back(slot);
+        marks[slot] = std::bernoulli_distribution(share)(random) ? 1 : 0;
+        if (marks[slot] != 0) expected.push_back(slot);
       }
       list_marked(marks, listed);
       EXPECT_EQ(listed, expected);

@@ -25,10 +25,6 @@ class Area {
     return row * static_cast<std::int32_t>(64 * words_per_row_) + column;
   }
   bool has_cell(std::int32_t cell) const { return has_cell(words_.data(), cell); }
-  void has_cells(std::span<const std::int32_t> cells, std::uint8_t* out) const {
-    const std::uint64_t* words = words_.data();
-    for (const std::int32_t cell : cells) *out++ = has_cell(words, cell);
-  }
 
  private:
   static bool has_cell(const std::uint64_t* words, std::uint32_t cell) {

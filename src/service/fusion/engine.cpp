@@ -14,6 +14,10 @@ constexpr float kLongestAbsenceS = 5;
 // After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
 
+// A lane turns from region to region, so room that each had of its own would always be out of the cache.
+thread_local Looks looks;
+thread_local tracker::View foreign_view;
+
 Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
   const auto second_tier =
       static_cast<std::uint32_t>(std::ranges::count_if(dossier.pairs, &trust::Pair::second_tier));
@@ -32,6 +36,7 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
 void Engine::expect(VehicleId vehicle) {
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter == nullptr) return;
+  hint_items(voter->subjects);
   hint_items(voter->misses);
   hint_items(voter->sightings);
 }
@@ -50,6 +55,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
       fresh ? arrival.report.measured - dossier.judged : arrival.measured - held.measured;
   const float elapsed_s = std::clamp(in_seconds(elapsed), 0.0F, kLongestAbsenceS);
   held.measured = arrival.measured;
+  hint_items(held.standing.views);
 
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;
@@ -62,7 +68,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                        arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                        elapsed_s,
                                        {fit.close, fit.astray},
-                                       looks_.fill(tracker_, view, area_, now),
+                                       looks.fill(tracker_, view, area_, now),
                                        &held.standing};
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.judged = arrival.report.measured;
@@ -74,7 +80,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   Judgement judgement{verdict.lost && !committed.down_weighted() ? std::nullopt : std::optional(committed),
                       held.clips.record({tracker_, examination, verdict, dossier, now}),
                       std::move(verdict.events)};
-  if (!verdict.lost && !committed.down_weighted()) looks_.list_misses(view.misses);
+  if (!verdict.lost && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
   return judgement;
 }
@@ -98,14 +104,14 @@ bool Engine::write_last_view(const Area& area, Bytes& out) const { return write_
 
 bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                        const std::optional<Stamp>& committed, Instant now) {
-  if (!read_view(vehicle, group, measured, view, foreign_view_)) return false;
-  tracker_.locate_aligned(foreign_view_, now);
-  tracker_.update(foreign_view_, committed, now);
+  if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
+  tracker_.locate_aligned(foreign_view, now);
+  tracker_.update(foreign_view, committed, now);
   return true;
 }
 
 void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now) {
-  if (read_view(vehicle, group, measured, view, foreign_view_)) tracker_.show(foreign_view_, now);
+  if (read_view(vehicle, group, measured, view, foreign_view)) tracker_.show(foreign_view, now);
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {

@@ -105,8 +105,6 @@ class Engine {
   std::uint32_t finds_proposed_ = 0;
   std::uint32_t finds_committed_ = 0;
   tracker::View last_view_;
-  tracker::View foreign_view_;
-  Looks looks_;
 };
 
 }  // namespace harborline::fusion

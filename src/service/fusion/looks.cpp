@@ -8,6 +8,7 @@ namespace {
 
 using tracker::Claim;
 using tracker::in_seconds;
+using tracker::is_group;
 using tracker::Slot;
 using tracker::Track;
 using trust::Listing;
@@ -30,56 +31,56 @@ struct Onlooker {
   trust::Before unlisted{};  // What it means that its last votes lack a track.
 };
 
-std::uint8_t saturated(int count) { return static_cast<std::uint8_t>(std::min(count, 255)); }
-
 void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
-  to.seen = saturated(ballot.seen);
-  to.sure = saturated(ballot.sure);
-  to.sized = saturated(ballot.sized);
-  to.missed = saturated(ballot.missed);
-  to.seen_weight = static_cast<float>(ballot.seen_trust) * (1 / tracker::kTrustSteps);
-  to.missed_weight = static_cast<float>(ballot.missed_trust) * (1 / tracker::kTrustSteps);
-  to.miss_nats = static_cast<float>(ballot.nats) * (1 / tracker::kStepsPerNat);
+  using Counts [[gnu::vector_size(4 * sizeof(std::int16_t))]] = std::int16_t;
+  const Counts counts =
+      lesser(Counts{ballot.seen, ballot.sure, ballot.sized, ballot.missed}, Counts{} + UINT8_MAX);
+  const Floats sums =
+      floats_of(Ints{ballot.seen_trust, ballot.missed_trust, ballot.nats, ballot.covered_trust}) *
+      Floats{1 / tracker::kTrustSteps, 1 / tracker::kTrustSteps, 1 / tracker::kStepsPerNat};
+  using Bytes [[gnu::vector_size(4)]] = std::uint8_t;
+  static_assert(offsetof(trust::Ballot, missed) == 3 && offsetof(trust::Ballot, miss_nats) == 12);
+  const Bytes bytes = __builtin_convertvector(counts, Bytes);
+  std::memcpy(&to.seen, &bytes, sizeof bytes);
+  std::memcpy(&to.seen_weight, &sums, 3 * sizeof(float));
 }
 
 // A track's class and box are as of the last round, so they may owe something to this vehicle or its group.
 void take_shape(const tracker::Tally& others, Look& look) {
-  if (others.namers > 0) look.reference.kind = others.likeliest_class(look.reference.kind);
-  if (others.size.weight == 0) return;
-  const auto [length, width, height] = others.size.mean();
-  look.reference.size = {length, width, height};
+  if (others.names.namers > 0) look.reference.kind = others.names.likeliest(look.reference.kind);
+  if (others.has(tracker::kSize)) look.reference.size = size_of(others.mean_size());
 }
 
-// Writes all but the listing, the claim and its confidence. Flags are factors, since no processor could
+// Writes all but the listing, the claim and its confidence. It has no branches, since no processor could
 // predict them from track to track.
-[[gnu::always_inline]] inline void look_at(const Onlooker& onlooker, Slot slot, Look& look) {
-  const tracker::Tracks& tracks = onlooker.tracker.tracks();
-  const Track& track = tracks[slot];
-  const bool listed_before = onlooker.tracker.matches().last_vote(slot) != nullptr;
-  const auto measured = static_cast<float>(track.measured);
+[[gnu::always_inline]] inline void look_at(const Onlooker& onlooker, Slot slot, bool listed_before,
+                                           Look& __restrict look) {
+  const Track& track = onlooker.forecast.tracks[slot];
+  const Floats motion = onlooker.forecast.motion(slot);
+  const float since_s = in_seconds(onlooker.instant - track.seen);
   look.object = track.id;
-  look.before = std::array{onlooker.unlisted, trust::Before::kListed}[listed_before];
-  look.reference.position = onlooker.forecast[slot];
-  look.reference.velocity = tracks.velocity(slot);
-  look.reference.axis = track.axis() * static_cast<float>(track.has_heading);
-  look.reference.size = {track.size.length * measured, track.size.width * measured,
-                         track.size.height * measured};
+  look.before = listed_before ? trust::Before::kListed : onlooker.unlisted;
+  look.reference.position = low_of(motion);
+  look.reference.velocity = high_of(motion);
+  look.reference.axis =
+      std::bit_cast<Vec2>(std::bit_cast<std::int64_t>(track.axis()) & -std::int64_t{track.has_heading});
+  look.reference.size = size_of(lanes_of(track.size) * static_cast<float>(track.measured));
   look.reference.kind = track.kind;
   look.reference.has_velocity = track.covariance.velocity < square(kKnownVelocityMps);
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
-  look.age_s = std::max(in_seconds(onlooker.instant - track.seen), 0.0F);
+  look.age_s = since_s > 0 ? since_s : 0;
+  look.awaited = track.denied;
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =
-      in_seconds(onlooker.now - std::array{track.seen_by_two, track.seen_by_three}[listed_before]) *
-      static_cast<float>(track.tally.ballot.seen < 2);
-  look.awaited = track.denied;
+      choose(mask_if(track.tally.ballot.seen < 2),
+             in_seconds(onlooker.now - (listed_before ? track.seen_by_three : track.seen_by_two)), 0.0F);
   look.miss_nats = 0;
   look.covered = false;
   take_ballot(track.tally.ballot, look.others);
 }
 
 // Leaves out the vehicle's group, and lets vehicles on trial witness each other.
-void mend_ballot(const Onlooker& onlooker, Slot slot, Look& look) {
+[[gnu::noinline]] void mend_ballot(const Onlooker& onlooker, Slot slot, Look& look) {
   const tracker::Voter& voter = onlooker.tracker.voter();
   const Track& track = onlooker.tracker.tracks()[slot];
   const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
@@ -97,12 +98,9 @@ void mend_ballot(const Onlooker& onlooker, Slot slot, Look& look) {
   look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_three);
   if (&others == &track.tally || ballot.seen == 0) return;
   take_shape(others, look);
-  look.reference.velocity = tracker::vector_of(others.velocity.mean());
-  look.reference.position = others.position_at(onlooker.instant, look.reference.velocity);
-}
-
-bool is_group(ObjectClass kind, Size size) {
-  return (kind == ObjectClass::kPedestrian) & (std::max(size.length, size.width) > tracker::kShortestGroupM);
+  const Floats motion = others.motion_at(onlooker.instant);
+  look.reference.position = low_of(motion);
+  look.reference.velocity = high_of(motion);
 }
 
 // With no axis, the box may lie any way.
@@ -122,36 +120,51 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
   const Onlooker onlooker{tracker, view.instant(), now, tracks.forecast(view.instant()),
                           has_last ? trust::Before::kUnlisted : trust::Before::kUnknown};
-  tracks.near(Bounds::around(view.standpoint, trust::kLookRangeM), onlooker.instant, slots_);
-  tracker::keep_if(slots_, [&](Slot slot) {
-    return (tracker.matches().claim_on(slot) < 0) &
-           (norm_squared(onlooker.forecast[slot] - view.standpoint) < square(trust::kLookRangeM));
+  tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, [&](tracker::Marks& marks) {
+    for (const Claim& claim : view.claims) {
+      if (claim.slot != tracker::kNoSlot) marks[claim.slot] = 0;
+    }
   });
-  for (const Slot slot : slots_) tracks.hint_standing(slot);
-  tracker::keep_if(slots_, [&](Slot slot) {
-    const Track& track = tracks[slot];
-    return (track.tally.reporters > 0) | (now - track.seen < kGoneAfter) | track.denied | track.restored |
-           (now - track.seen_by_two < kWitnessedGoneAfter) | (tracker.matches().last_vote(slot) != nullptr);
-  });
+  const tracker::Associator& matches = tracker.matches();
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
   Look* end = room_.data();
   const bool plain = !voter.grouped && !voter.sender.on_trial;
+  bool has_groups = !plain;
+
+  // The other tracks are fetched a few at a time, while the claims are looked at.
+  auto fetch = [&, rest = std::span<const Slot>(slots_)](std::size_t most) mutable {
+    const std::size_t count = std::min(most, rest.size());
+    for (const Slot slot : rest.first(count)) onlooker.forecast.tracks[slot].hint_standing();
+    rest = rest.subspan(count);
+  };
 
   for (const Claim& claim : view.claims) {
+    fetch(2);
+    has_groups |= is_group(claim.kind, claim.size);
     if (claim.slot == tracker::kNoSlot || !area.contains(claim.position)) continue;
     Look& look = *end++;
-    look_at(onlooker, claim.slot, look);
+    look_at(onlooker, claim.slot, matches.was_listed(claim.slot), look);
     // With fewer witnesses nothing is judged by the shape.
-    if (look.others.seen >= 2) take_shape(tracks[claim.slot].tally, look);
+    if (look.others.seen >= 2) take_shape(onlooker.forecast.tracks[claim.slot].tally, look);
     if (!plain) mend_ballot(onlooker, claim.slot, look);
     look.listing = claim.age_s > 0  ? Listing::kExcused
                    : claim.own_body ? Listing::kOwnBody
                                     : Listing::kListed;
-    look.claim = {
-        claim.position, claim.velocity, kDirections[claim.heading] * static_cast<float>(claim.has_heading),
-        claim.size,     claim.kind,     claim.has_velocity};
+    look.claim.position = claim.position;
+    look.claim.velocity = claim.velocity;
+    look.claim.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
+    look.claim.size = claim.size;
+    look.claim.kind = claim.kind;
+    look.claim.has_velocity = claim.has_velocity;
     look.confidence = claim.confidence;
   }
+
+  fetch(slots_.size());
+  tracker::keep_if(slots_, [&](Slot slot) {
+    const Track& track = onlooker.forecast.tracks[slot];
+    return (track.tally.reporters > 0) | (track.seen > now - kGoneAfter) | track.denied | track.restored |
+           (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
+  });
 
   // What a thinned list gave before it was first heard here is not known.
   const bool may_stand =
@@ -160,19 +173,20 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
-    look_at(onlooker, slot, look);
-    if (!plain) mend_ballot(onlooker, slot, look);
-    look.listing =
-        std::array{Listing::kNone, Listing::kExcused}[may_stand | tracker.matches().is_excused(slot)];
+    look_at(onlooker, slot, matches.was_listed(slot), look);
+    has_groups |= onlooker.forecast.tracks[slot].group;
+    look.listing = may_stand || matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
     look.claim = {};
     look.confidence = 1;
   }
-  excuse_groups(view);
+  for (std::size_t index = 0; !plain && index < slots_.size(); ++index)
+    mend_ballot(onlooker, slots_[index], unlisted_[index]);
+  if (has_groups) excuse_groups(view);
   return {room_.data(), end};
 }
 
 // Some detectors list people who walk together one by one, and others as one box.
-void Looks::excuse_groups(const tracker::View& view) {
+[[gnu::noinline]] void Looks::excuse_groups(const tracker::View& view) {
   const auto is_missed_person = [](const Look& look) {
     return look.listing == Listing::kNone && look.reference.kind == ObjectClass::kPedestrian;
   };

@@ -105,7 +105,7 @@ HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& are
     inside[head.claims] = &claim;
     head.claims +=
         area.contains(claim.position) | (norm_squared(claim.position - view.standpoint) > square(reach_m) &&
-                                         area.contains(view.as_reported(claim.position)));
+                                         area.contains(view.unaligner()(claim.position)));
   }
   for (const Claim* claim : std::span(inside).first(head.claims)) {
     const PackedClaim packed = pack(*claim, view.standpoint);

@@ -281,7 +281,7 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
 }
 
 void Shadows::project() {
-  while (count_ % kLanes != 0) add({.axis = {1, 0}});
+  for (; count_ % kLanes != 0; ++count_) remove_matter(count_);
   candidates_.resize(count_ / 64 + 1);
   project_all(std::span(blocks_).first(count_ / kLanes));
 }

@@ -1,5 +1,6 @@
 #include "tracker/align.h"
 
+#include "base/batch.h"
 #include "base/vectorised.h"
 
 namespace harborline::tracker {
@@ -50,16 +51,59 @@ int witnesses_for(const View& view, const Track& track) {
   return track.tally.ballot.seen + (view.sender.on_trial ? track.tally.on_trial.seen : 0);
 }
 
-// Matches only say how vehicles differ, so with nothing else any bias would add up report by report, and the
-// fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should be
-// none.
-Vec2 mean_correction(const View& view, const Claim& claim, const Tracks& tracks) {
-  const Tally& tally = tracks[claim.slot].tally;
-  const auto sums = tally.position.mean();
-  const float own_share =
-      view.weight / (view.weight + static_cast<float>(witnesses_for(view, tracks[claim.slot])));
-  return Vec2{sums[2], sums[3]} * (1 - own_share) +
-         view.bounded_correction(claim.position, tracks.velocity(claim.slot)) * own_share;
+// A claim, and what the other vehicles say of its object. It has no weight if it has no witnesses.
+struct Match {
+  float x, y;  // As claimed.
+  float track_x, track_y, vx, vy;
+  float others_x, others_y, others_weight;  // The sums of their corrections.
+  float witnesses;
+};
+
+// A match's terms in the least-squares sums. Its rows are (1, 0, lever.y, motion.x) east, and
+// (0, 1, -lever.x, motion.y) north.
+struct Terms {
+  float shifts, x_turn, x_lead, y_turn, y_lead, turns, turn_lead, leads;  // Of the normal matrix.
+  float pull_x, pull_y, pull_turn, pull_lead;
+  float residual_x, residual_y, matches;
+};
+
+Terms terms_of(const Match& match, const View& view, float tolerance_m) {
+  const Vec2 place{match.x, match.y};
+  const Vec2 velocity{match.vx, match.vy};
+  const float matches = std::min(match.witnesses, 1.0F);
+  const Vec2 residual = (Vec2{match.track_x, match.track_y} - place) * matches;
+  // Matches only say how vehicles differ, so with nothing else any bias would add up report by report, and
+  // the fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should
+  // be none.
+  const float own_share = view.weight / (view.weight + match.witnesses);
+  const Vec2 mean_correction =
+      Vec2{match.others_x, match.others_y} *
+          ((1 - own_share) / (Tally::kValueSteps * std::max(match.others_weight, 1.0F))) +
+      view.bounded_correction(place, velocity) * own_share;
+  const Vec2 miss = residual - mean_correction * kAnchorShare;
+  const Vec2 lever = (place - view.standpoint) * (1 / kLeverM);
+  const Vec2 turn{lever.y, -lever.x};
+  const Vec2 motion = velocity * (1 / kLeverMps);
+  // Far objects, and fast ones, must not steer the fit alone.
+  const float leverage = std::max((norm_squared(lever) + norm_squared(motion)) / 4, 1.0F);
+  const float weight = 0.5F * std::min(match.witnesses, 2.0F) /
+                       (leverage * square(1 + norm_squared(residual) / square(tolerance_m)));
+  // Those far off count in full in the residuals, so that a report can't hide a shift by making it large.
+  return {weight,
+          weight * turn.x,
+          weight * motion.x,
+          weight * turn.y,
+          weight * motion.y,
+          weight * norm_squared(turn),
+          weight * dot(turn, motion),
+          weight * norm_squared(motion),
+          weight * miss.x,
+          weight * miss.y,
+          weight * dot(miss, turn),
+          weight * dot(miss, motion),
+          residual.x,
+          residual.y,
+          matches};
 }
 
 bool is_close(const Claim& claim, Vec2 position) {
@@ -72,40 +116,44 @@ bool is_close(const Claim& claim, Vec2 position) {
 // One robust least-squares step. Matches much farther off than the tolerance count for little, so one lie
 // moves nothing. Only the tracks' velocities say what a wrong clock would do, and never the vehicle's own.
 HARBORLINE_VECTORISED void Aligner::refit(View& view, float tolerance_m) const {
-  const Instant instant = view.instant();
-  std::array<Column, 4> normal{};
-  Column pull{};
-  Vec2 residuals;
-  float matches = 0;
-  for (const Claim& claim : view.claims) {
-    if (claim.slot == kNoSlot || (claim.by_extent && tolerance_m <= kFollowToleranceM)) continue;
-    const int witnesses = witnesses_for(view, tracks_[claim.slot]);
-    // One vehicle alone may draw another a little way, and never by a leap.
-    if (witnesses < (tolerance_m > kFollowToleranceM ? 2 : 1)) continue;
-    const Vec2 residual = tracks_.position(claim.slot, instant) - claim.position;
-    const Vec2 miss = residual - mean_correction(view, claim, tracks_) * kAnchorShare;
-    const Vec2 lever = (claim.position - view.standpoint) * (1 / kLeverM);
-    const Vec2 motion = tracks_.velocity(claim.slot) * (1 / kLeverMps);
-    // Far objects, and fast ones, must not steer the fit alone.
-    const float leverage = std::max((norm_squared(lever) + norm_squared(motion)) / 4, 1.0F);
-    const float weight = 0.5F * static_cast<float>(std::min(witnesses, 2)) /
-                         (leverage * square(1 + norm_squared(residual) / square(tolerance_m)));
-    // Those far off count in full here, so that a report can't hide a shift by making it large.
-    residuals += residual;
-    ++matches;
-    const Column east{1, 0, lever.y, motion.x};
-    const Column north{0, 1, -lever.x, motion.y};
-    for (std::size_t row = 0; row < 4; ++row)
-      normal[row] += weight * east[row] * east + weight * north[row] * north;
-    pull += weight * miss.x * east + weight * miss.y * north;
+  const Tracks::Forecast forecast = tracks_.forecast(view.instant());
+  const bool following = tolerance_m <= kFollowToleranceM;
+  Batch<Match> matches;
+  Batch<Terms> terms;
+  Batch<Terms> sums;
+  for (std::span<const Claim> rest = view.claims; !rest.empty();
+       rest = rest.subspan(std::min(rest.size(), kBatchLanes))) {
+    matches = {};
+    for (std::size_t lane = 0; lane < std::min(rest.size(), kBatchLanes); ++lane) {
+      const Claim& claim = rest[lane];
+      if (claim.slot == kNoSlot || (claim.by_extent && following)) continue;
+      const Track& track = forecast.tracks[claim.slot];
+      const Floats motion = forecast.motion(claim.slot);
+      const int witnesses = witnesses_for(view, track);
+      // One vehicle alone may draw another a little way, and never by a leap.
+      matches.set(lane, {claim.position.x, claim.position.y, motion[0], motion[1], motion[2], motion[3],
+                         static_cast<float>(track.tally.corrections[0]),
+                         static_cast<float>(track.tally.corrections[1]),
+                         static_cast<float>(track.tally.weights[kPlace]),
+                         static_cast<float>(following || witnesses >= 2 ? witnesses : 0)});
+    }
+    terms.map(matches, [&](const Match& match) { return terms_of(match, view, tolerance_m); });
+    sums.add(terms);
   }
+  const Terms sum = sums.total();
+  std::array<Column, 4> normal{{{sum.shifts, 0, sum.x_turn, sum.x_lead},
+                                {0, sum.shifts, sum.y_turn, sum.y_lead},
+                                {sum.x_turn, sum.y_turn, sum.turns, sum.turn_lead},
+                                {sum.x_lead, sum.y_lead, sum.turn_lead, sum.leads}}};
+  Column pull{sum.pull_x, sum.pull_y, sum.pull_turn, sum.pull_lead};
   const Column held = column_of(view.alignment);
   for (std::size_t row = 0; row < 4; ++row) {
     normal[row][row] += kInertia + kLeastAnchor;
     pull[row] -= kLeastAnchor * held[row];
   }
   view.realign(bounded(held + solve(normal, pull)));
-  view.weight = weight_of(view.alignment, residuals * (1 / (matches + kInertia)));
+  view.weight =
+      weight_of(view.alignment, Vec2{sum.residual_x, sum.residual_y} * (1 / (sum.matches + kInertia)));
 }
 
 Aligner::Support Aligner::support_with(const Alignment& alignment, View& view) {
@@ -151,23 +199,26 @@ void Aligner::search(View& view) {
 }
 
 Fit Aligner::fit_of(const View& view) {
-  const Instant instant = view.instant();
+  const Tracks::Forecast forecast = tracks_.forecast(view.instant());
   Fit fit;
-  Bounds bounds;
-  lone_.clear();
+  lone_.resize(view.claims.size());
+  Vec2* end = lone_.data();
   for (const Claim& claim : view.claims) {
-    const int witnesses = claim.slot == kNoSlot ? 0 : witnesses_for(view, tracks_[claim.slot]);
-    fit.close += witnesses >= 2 && is_close(claim, tracks_.position(claim.slot, instant));
-    if (witnesses > 0) continue;
-    lone_.push_back(claim.position);
-    bounds.add(claim.position);
+    const int witnesses = claim.slot == kNoSlot ? 0 : witnesses_for(view, forecast.tracks[claim.slot]);
+    if (claim.slot != kNoSlot) fit.close += (witnesses >= 2) & is_close(claim, forecast[claim.slot]);
+    *end = claim.position;
+    end += witnesses == 0;
   }
-  if (lone_.empty()) return fit;
-  tracks_.near(bounds.widened(kAstrayWithinM), instant, near_);
+  lone_.resize(end - lone_.data());
+  // So few astray would decide nothing, and finding them means a search of the table.
+  if (lone_.empty() || 2 * std::ssize(lone_) < fit.close) return fit;
+  Bounds bounds;
+  for (const Vec2 place : lone_) bounds.add(place);
+  tracks_.near(bounds.widened(kAstrayWithinM), view.instant(), near_);
   for (const Slot slot : near_) {
     if (associator_.claim_on(slot) >= 0 || (view.sender.thinned && associator_.last_vote(slot) != nullptr))
       continue;
-    const Vec2 position = tracks_.position(slot, instant);
+    const Vec2 position = forecast[slot];
     const auto partner = std::ranges::find_if(
         lone_, [&](Vec2 place) { return norm_squared(place - position) < square(kAstrayWithinM); });
     if (partner == lone_.end() || witnesses_for(view, tracks_[slot]) < 2) continue;

@@ -8,7 +8,9 @@ namespace harborline::tracker {
 // How a whole report fits the objects that two witnesses see.
 struct Fit {
   int close = 0;
-  int astray = 0;  // Sightings on no other vehicle's track, near an object that the report lacks.
+  // Sightings on no other vehicle's track, near an object that the report lacks. Zero if they must be under
+  // half of `close`.
+  int astray = 0;
 };
 
 class Aligner {

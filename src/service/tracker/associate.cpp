@@ -87,13 +87,17 @@ void Associator::begin(const Voter& voter, Instant now) {
   lone_movers_.clear();
   last_vote_on_.assign(tracks_.slots(), -1);
   const float since_s = in_seconds(now - voter.instant);
-  for (std::size_t index = 0; index < voter.sightings.size(); ++index) {
-    const SeenVote& vote = voter.sightings[index];
-    if (!tracks_.holds(vote.slot, vote.generation)) continue;
-    last_vote_on_[vote.slot] = static_cast<std::int16_t>(index);
-    const Track& track = tracks_[vote.slot];
-    holds_a_spot_ |= vote.claim.own_body && track.occupant == voter.sender.vehicle;
-    if ((track.tally.reporters == 0) & (norm_squared(vote.claim.velocity * since_s) > square(kBeliedAfterM)))
+  const Track* const tracks = tracks_.data();
+  std::int16_t* const last_vote_on = last_vote_on_.data();
+  std::int16_t index = -1;
+  for (const SeenVote& vote : voter.sightings) {
+    const Track& track = tracks[vote.slot];
+    ++index;
+    if (track.generation != vote.generation) continue;
+    last_vote_on[vote.slot] = index;
+    if (vote.claim.own_body) holds_a_spot_ |= track.occupant == voter.sender.vehicle;
+    if (choose(mask_if(track.tally.reporters == 0), norm_squared(vote.claim.velocity * since_s), 0.0F) >
+        square(kBeliedAfterM))
       lone_movers_.push_back(&vote);
   }
 }
@@ -167,27 +171,34 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
   tracks_.near(bounds, instant_, near_);
   const Tracks::Forecast forecast = tracks_.forecast(instant_);
   leads_.resize(std::max(leads_.size(), near_.size()));
-  Lead* last = leads_.data();
+  Lead* const first = leads_.data();
+  Lead* last = first;
+  std::size_t most = 0;
   for (const Slot slot : near_) {
-    *last = {strips.overlapping(forecast[slot], forecast.reach_m[slot]), slot};
-    last += last->claims != 0;
+    const Floats motion = forecast.motion(slot);
+    const float reach_m = tracks_.reach_m(slot);
+    const std::uint64_t claims = strips.overlapping(low_of(motion), reach_m);
+    *last = {claims, low_of(motion), reach_m, slot};
+    last += claims != 0;
+    most += std::popcount(claims);
   }
+  const std::size_t found = candidates_.size();
+  candidates_.resize(found + most);
+  Candidate* end = candidates_.data() + found;
   // Each pass takes one claim from every lead.
-  while (last != leads_.data()) {
-    const std::span<const Lead> leads(leads_.data(), last);
-    const std::size_t found = candidates_.size();
-    candidates_.resize(found + leads.size());
-    Candidate* end = &candidates_[found];
-    last = leads_.data();
-    for (const auto [claims, slot] : leads) {
-      const int bit = std::countr_zero(claims);
-      *end = {norm_squared(places[bit] - forecast[slot]), slot, batch[bit]};
-      end += end->squared_m < square(forecast.reach_m[slot] + reaches_m[bit]);
-      *last = {claims & (claims - 1), slot};
-      last += last->claims != 0;
+  while (last != first) {
+    const std::span<const Lead> leads(first, std::exchange(last, first));
+    for (Lead lead : leads) {
+      const int bit = std::countr_zero(lead.claims);
+      const float squared_m = norm_squared(places[bit] - lead.position);
+      *end = {squared_m, lead.slot, batch[bit]};
+      end += squared_m < square(lead.reach_m + reaches_m[bit]);
+      lead.claims &= lead.claims - 1;
+      *last = lead;
+      last += lead.claims != 0;
     }
-    candidates_.resize(end - candidates_.data());
   }
+  candidates_.resize(end - candidates_.data());
   // Only this vehicle says that they move, so they may still be where they were.
   for (const SeenVote* vote : lone_movers_) {
     const Vec2 was = vote->claim.position;
@@ -204,33 +215,39 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
 HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
   suitors_.assign(tracks_.slots(), 0);
   choices_.assign(view.claims.size(), {});
-  for (const Candidate& candidate : candidates_) {
-    const bool close = candidate.squared_m < square(kRivalM);
-    hint(tracks_[candidate.slot]);
-    suitors_[candidate.slot] += close;
-    choices_[candidate.claim].close += close;
-    ++choices_[candidate.claim].all;
-    choices_[candidate.claim].nearest_m2 =
-        std::min(choices_[candidate.claim].nearest_m2, candidate.squared_m);
+  const Track* const tracks = tracks_.data();
+  Claim* const claims = view.claims.data();
+  std::uint16_t* const suitors = suitors_.data();
+  Choices* const choices = choices_.data();
+  std::int16_t* const claim_on = claim_on_.data();
+  for (const auto [squared_m, slot, index] : candidates_) {
+    const bool close = squared_m < square(kRivalM);
+    tracks[slot].hint_standing();
+    suitors[slot] += close;
+    choices[index] = {static_cast<std::uint16_t>(choices[index].all + 1),
+                      static_cast<std::uint16_t>(choices[index].close + close),
+                      std::min(choices[index].nearest_m2, squared_m)};
   }
-  keep_if(candidates_, [&](const Candidate& candidate) {
-    const Choices choices = choices_[candidate.claim];
-    const bool sure = (candidate.squared_m < square(kUnlikeGateM)) & (suitors_[candidate.slot] == 1) &
-                      (choices.close == 1) & (claim_on_[candidate.slot] == kUnclaimed) &
-                      ((choices.all == 1) | (tracks_[candidate.slot].tally.ballot.seen >= 2));
+  keep_if(candidates_, [=](const Candidate& candidate) {
+    const auto [squared_m, slot, index] = candidate;
+    const bool alone =
+        ((suitors[slot] ^ 1) | (choices[index].close ^ 1) | (claim_on[slot] ^ kUnclaimed)) == 0;
+    const Mask sure = mask_if((squared_m < square(kUnlikeGateM)) & alone &
+                              ((choices[index].all == 1) | (tracks[slot].tally.ballot.seen >= 2)));
     // Both start one below zero.
-    view.claims[candidate.claim].slot += sure * (candidate.slot + 1);
-    claim_on_[candidate.slot] += sure * (candidate.claim + 1);
-    return !sure;
+    claims[index].slot += sure & (slot + 1);
+    claim_on[slot] += sure & (index + 1);
+    return sure + 1;
   });
   // A sure claim may still excuse a miss.
-  keep_if(candidates_, [&](const Candidate& candidate) {
-    const Choices choices = choices_[candidate.claim];
-    if (choices.all > kMostChoices && candidate.squared_m > choices.nearest_m2 + kCrowdedM2 &&
-        tracks_[candidate.slot].tally.ballot.seen < 2)
-      return 0;
-    return (view.claims[candidate.claim].slot == kNoSlot) |
-           ((claim_on_[candidate.slot] < 0) & (candidate.squared_m < square(kByFamily.back().merge_m)));
+  keep_if(candidates_, [=](const Candidate& candidate) {
+    const auto [squared_m, slot, index] = candidate;
+    const bool crowded_out = (choices[index].all > kMostChoices) &
+                             (squared_m > choices[index].nearest_m2 + kCrowdedM2) &
+                             (tracks[slot].tally.ballot.seen < 2);
+    return ((claims[index].slot == kNoSlot) |
+            ((claim_on[slot] < 0) & (squared_m < square(kByFamily.back().merge_m)))) &
+           !crowded_out;
   });
   options_.resize(candidates_.size());
   Option* end = options_.data();
@@ -303,7 +320,7 @@ void Associator::match(View& view, float slack_m) {
   for (Claim& claim : view.claims) {
     claim.slot = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
     claim.by_extent = false;
-    if (claim.slot != kNoSlot) hint(tracks_[claim.slot]);
+    if (claim.slot != kNoSlot) tracks_[claim.slot].hint_standing();
   }
   const auto claims = static_cast<std::int16_t>(view.claims.size());
   for (std::int16_t index = 0; index < claims; ++index) {

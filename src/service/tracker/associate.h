@@ -35,6 +35,7 @@ class Associator {
     const int index = last_vote_on_[slot];
     return index >= 0 ? &voter_->sightings[index] : nullptr;
   }
+  bool was_listed(Slot slot) const { return last_vote_on_[slot] >= 0; }
   // The tracks that the claim might have been of, besides its own.
   void rivals(const View& view, std::vector<Rivals>& out) const;
 
@@ -54,9 +55,9 @@ class Associator {
 
   // A claim near enough to a track that it may be in its gate.
   struct Candidate {
-    float squared_m = 0;
-    Slot slot = kNoSlot;
-    std::int16_t claim = 0;
+    float squared_m;
+    Slot slot;
+    std::int16_t claim;
   };
   struct Choices {
     std::uint16_t all = 0;
@@ -66,6 +67,8 @@ class Associator {
   // A track, and the bits of a batch's claims whose strips it shares.
   struct Lead {
     std::uint64_t claims = 0;
+    Vec2 position;
+    float reach_m = 0;
     Slot slot = kNoSlot;
   };
 

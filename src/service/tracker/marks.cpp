@@ -24,11 +24,6 @@ constexpr std::uint64_t kAddsBytes = 0x0101010101010101;
 
 }  // namespace
 
-std::uint8_t* clear_marks(Marks& marks, std::size_t slots) {
-  marks.assign((slots + kMarksAtOnce - 1) / kMarksAtOnce * kMarksAtOnce, 0);
-  return marks.data();
-}
-
 void list_marked(const Marks& marks, std::vector<Slot>& out) {
   using Slots [[gnu::vector_size(sizeof(Slot) * kMarksAtOnce)]] = Slot;
   out.resize(marks.size());

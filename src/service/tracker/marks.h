@@ -13,9 +13,6 @@ namespace harborline::tracker {
 using Marks = std::vector<std::uint8_t>;
 inline constexpr std::size_t kMarksAtOnce = 8;
 
-// Makes room for the marks of `slots`, and returns where to put them.
-std::uint8_t* clear_marks(Marks& marks, std::size_t slots);
-
 // In rising order.
 void list_marked(const Marks& marks, std::vector<Slot>& out);
 

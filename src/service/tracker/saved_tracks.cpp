@@ -66,7 +66,7 @@ void restore(const Row& row, Vec2 position, Duration age, Instant now, Tracks& t
     track.seen_by_two = track.seen_by_three = now - kThirdMayLapse;
   }
   const Existence existence = Existence::of(row.existence);
-  track.belief = {existence, existence.mean(), existence.mean(), true, true};
+  track.belief = {existence, existence.mean(), row.existence, true, true};
   tracks.update_shape(slot, now);
 }
 
@@ -129,8 +129,9 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
     const Track& track = tracks[slot];
     const Existence::Packed existence = track.belief.working.packed();
     // A track with no evidence starts again as it is, and one that has left the scenes is of little use.
-    const bool gone = track.belief.proposed <= kVerifiedAbove && track.tally.reporters == 0 &&
-                      !track.restored && now - track.seen > kDoubtedLinger;
+    const bool gone = track.tally.reporters == 0 &&
+                      Existence::of(track.belief.proposed).mean() <= kVerifiedAbove && !track.restored &&
+                      now - track.seen > kDoubtedLinger;
     if (existence == Existence::Packed{} || track.surplus || gone) continue;
     const Vec2 position = tracks.position(slot, now) * kStepsPerM;
     const Row row{raw(track.id), std::llround(position.x), std::llround(position.y)};

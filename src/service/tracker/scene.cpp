@@ -1,82 +1,150 @@
 #include "tracker/scene.h"
 
+#include <ranges>
+
+#include "base/batch.h"
+#include "base/masks.h"
 #include "base/vectorised.h"
 
 namespace harborline::tracker {
 namespace {
 
-// What follows joins its tests with & and |, since no processor could predict them from object to object.
+// What a scene needs to know of a track. A busy segment cuts a hundred frames a second, so tracks are weighed
+// in batches, and nothing here may branch.
+struct Evidence {
+  int seen, missed, covered, nats;  // Of the ballot.
+  int seen_otherwise, reporters, seconders;
+  int rounds, rounds_corroborated, rounds_to_show;
+  int since_seen_us, since_three_us;
+  int is_committed;
+  float committed, affirmed;
+  float position_variance, velocity_variance;
+  float acceleration_mps2;
+};
+
+struct Showing {
+  Mask shown;
+  int status, witnesses;
+  float age_s, sigma_m;
+};
+
+// Up to half an hour.
+constexpr int microseconds(Duration span) {
+  return static_cast<int>(std::min<Duration>(span, 30min).count());
+}
+
+Evidence evidence_of(const Track& track, Instant now) {
+  const Tally& tally = track.tally;
+  return {tally.ballot.seen,
+          tally.ballot.missed,
+          tally.ballot.covered,
+          tally.ballot.nats,
+          track.seen_otherwise(),
+          tally.reporters,
+          tally.seconders,
+          track.rounds,
+          track.rounds_corroborated,
+          track.rounds_to_show,
+          microseconds(now - track.seen),
+          microseconds(now - track.seen_by_three),
+          track.belief.is_committed,
+          track.belief.committed,
+          track.belief.working.affirmed,
+          track.covariance.position,
+          track.covariance.velocity,
+          track.parameters().acceleration_mps2};
+}
+
+Mask is_shown(const Evidence& track) {
+  const Mask believed = mask_if(track.committed > kVerifiedAbove) & mask_if(track.affirmed > kRoundsToLinger);
+  const int linger_us = choose(believed, microseconds(kBelievedLinger), microseconds(kDoubtedLinger));
+  return mask_if(track.reporters + track.rounds_to_show > 0) | mask_if(track.since_seen_us <= linger_us);
+}
 
 // All who cover it, less one reporter. Those who miss it may include its last reporter, or the vehicle that
 // speaks for its reporter.
-int witnesses_of(const Tally& tally) {
-  const Ballot& ballot = tally.ballot;
-  const bool reporter_counted = (ballot.seen > 0) | (tally.reporters == 0) | (tally.seconders > 0);
-  return std::max(ballot.seen + ballot.covered - reporter_counted, 0);
+int witnesses_of(const Evidence& track) {
+  const Mask reporter_counted = mask_if(track.seen + track.seconders > 0) | mask_if(track.reporters == 0);
+  return std::max(track.seen + track.covered - (1 & reporter_counted), 0);
 }
 
 // A miss makes a witness, but bears nothing out: two sightings must not turn verified because a third vehicle
 // looks and sees nothing.
-bool borne_out(const Track& track, int witnesses, Instant now) {
-  const Ballot& ballot = track.tally.ballot;
-  const int otherwise = track.seen_otherwise();
-  const int seen = ballot.seen - otherwise;
-  const bool lapse = now - track.seen_by_three < kThirdMayLapse;
-  const bool outlasts_doubt = (ballot.missed == 0) | (track.rounds_corroborated >= kRoundsToBeHeard);
-  return (witnesses - otherwise >= 2) & (seen >= 3 - lapse) & (seen > ballot.missed) & outlasts_doubt &
-         (track.rounds >= kRoundsToBeHeard) & (track.belief.committed > kVerifiedAbove);
+Mask is_borne_out(const Evidence& track, int witnesses) {
+  const int seen = track.seen - track.seen_otherwise;
+  const int needed = choose(mask_if(track.since_three_us < microseconds(kThirdMayLapse)), 2, 3);
+  const Mask outlasts_doubt =
+      mask_if(track.missed == 0) | mask_if(track.rounds_corroborated >= kRoundsToBeHeard);
+  return mask_if(witnesses - track.seen_otherwise >= 2) & mask_if(seen >= needed) &
+         mask_if(seen > track.missed) & outlasts_doubt & mask_if(track.rounds >= kRoundsToBeHeard) &
+         mask_if(track.committed > kVerifiedAbove);
 }
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
-bool disproved(const Track& track, Instant now) {
-  const Ballot& ballot = track.tally.ballot;
-  return (ballot.covered >= 2) & (ballot.covered > ballot.seen) &
-         (static_cast<float>(ballot.nats) >= kRefutingNats * kStepsPerNat) &
-         (track.belief.committed < kRefutedBelow) & (now - track.seen_by_three >= kCorroboration);
+Mask is_disproved(const Evidence& track) {
+  return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen) &
+         mask_if(static_cast<float>(track.nats) >= kRefutingNats * kStepsPerNat) &
+         mask_if(track.committed < kRefutedBelow) &
+         mask_if(track.since_three_us >= microseconds(kCorroboration));
 }
 
-Status status_of(const Track& track, int witnesses, Instant now) {
+Showing showing_of(const Evidence& track, Mask trusted) {
   static_assert(raw(Status::kUnverified) == 0 && kRefutedBelow < kVerifiedAbove);
-  const bool decidable = (witnesses >= 2) & track.belief.is_committed;
-  return static_cast<Status>(decidable * (borne_out(track, witnesses, now) * raw(Status::kVerified) +
-                                          disproved(track, now) * raw(Status::kRefuted)));
+  const int witnesses = witnesses_of(track) & trusted;
+  const Mask decidable = mask_if(witnesses >= 2) & mask_if(track.is_committed != 0);
+  const float since_s = static_cast<float>(track.since_seen_us) * 1e-6F;
+  const float variance = track.position_variance +
+                         Covariance{0, track.velocity_variance}.growth(since_s, track.acceleration_mps2);
+  return {is_shown(track),
+          decidable & ((is_borne_out(track, witnesses) & raw(Status::kVerified)) |
+                       (is_disproved(track) & raw(Status::kRefuted))),
+          std::min(witnesses, 255), std::max(since_s, 0.0F),
+          std::min(std::sqrt(variance + square(kSharedSigmaM)), float{kMostSigmaM})};
 }
 
 }  // namespace
 
-bool shows(const Track& track, Instant now) {
-  const bool believed =
-      (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
-  const Duration linger = believed ? kBelievedLinger : kDoubtedLinger;
-  return (track.tally.reporters > 0) | (track.rounds_to_show > 0) | (now - track.seen <= linger);
-}
+bool shows(const Track& track, Instant now) { return is_shown(evidence_of(track, now)) != 0; }
 
 HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                                      std::vector<SceneObject>& objects) {
-  const Marks& inside = tracks.inside(area, now);
   thread_local std::vector<Slot> slots;
   slots.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
-  keep_if(slots, [&](Slot slot) { return inside[slot] != 0; });
-  objects.clear();
-  const auto fetch = [&](std::size_t index) { tracks.hint_standing(slots[index]); };
-  visit_fetching(slots.size(), fetch, [&](std::size_t index) {
-    const Slot slot = slots[index];
-    const Track& track = tracks[slot];
-    if (!shows(track, now)) return;
-    const int witnesses = degraded ? 0 : witnesses_of(track.tally);
-    objects.push_back(
-        {.id = track.id,
-         .kind = track.kind,
-         .status = status_of(track, witnesses, now),
-         .witnesses = static_cast<std::uint8_t>(std::min(witnesses, 255)),
-         .position = tracks.position(slot, now),
-         .velocity = tracks.velocity(slot),
-         .heading_deg = degrees_of(track.heading),
-         .size = track.size,
-         .existence = track.belief.committed,
-         .age_s = std::max(in_seconds(now - track.seen), 0.0F),
-         .sigma_m = std::min(std::sqrt(track.variance_at(now) + square(kSharedSigmaM)), kMostSigmaM)});
-  });
+  keep_if(slots, tracks.inside(area, now));
+  objects.resize(slots.size());
+  SceneObject* __restrict end = objects.data();
+  const Tracks::Forecast forecast = tracks.forecast(now);
+  for (const Slot slot : slots | std::views::take(kBatchLanes)) forecast.tracks[slot].hint_standing();
+  Batch<Evidence> evidence;
+  Batch<Showing> showings;
+  for (std::span<const Slot> rest = slots; !rest.empty();) {
+    const std::span<const Slot> batch = rest.first(std::min(rest.size(), kBatchLanes));
+    rest = rest.subspan(batch.size());
+    for (std::size_t lane = 0; lane < batch.size(); ++lane)
+      evidence.set(lane, evidence_of(forecast.tracks[batch[lane]], now));
+    showings.map(evidence, [trusted = mask_if(!degraded)](const Evidence& track) {
+      return showing_of(track, trusted);
+    });
+    for (std::size_t lane = 0; lane < batch.size(); ++lane) {
+      const Track& track = forecast.tracks[batch[lane]];
+      forecast.tracks[lane < rest.size() ? rest[lane] : 0].hint_standing();
+      const Showing showing = showings[lane];
+      const Floats motion = forecast.motion(batch[lane]);
+      *end = {.id = track.id,
+              .kind = track.kind,
+              .status = static_cast<Status>(showing.status),
+              .witnesses = static_cast<std::uint8_t>(showing.witnesses),
+              .position = low_of(motion),
+              .velocity = high_of(motion),
+              .heading_deg = degrees_of(track.heading),
+              .size = track.size,
+              .existence = track.belief.committed,
+              .age_s = showing.age_s,
+              .sigma_m = showing.sigma_m};
+      end += showing.shown & 1;
+    }
+  }
+  objects.resize(end - objects.data());
   if (objects.size() <= kMaxSceneObjects) return true;
   const auto worth = [](const SceneObject& object) {
     return std::tuple(object.status == Status::kVerified, object.existence, -object.age_s, object.id);
@@ -90,14 +158,14 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
 void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, Instant now,
                        std::vector<Contributor>& out) {
   out.clear();
-  const Marks& inside = tracks.inside(area, now);
-  const auto is_inside = [&](const Vote& vote) {
-    return inside[vote.slot] && tracks.holds(vote.slot, vote.generation);
+  const Tracks::Inside inside = tracks.inside(area, now);
+  const auto is_inside = [&](const Subject& vote) {
+    return inside(vote.slot) && tracks.holds(vote.slot, vote.generation);
   };
+  for (const Voter& voter : voters.all()) hint_items(voter.subjects);
   for (const Voter& voter : voters.all()) {
     if (now <= voter.expires &&
-        (area.contains(voter.standpoint) || std::ranges::any_of(voter.sightings, is_inside) ||
-         std::ranges::any_of(voter.misses, is_inside)))
+        (area.contains(voter.standpoint) || std::ranges::any_of(voter.subjects, is_inside)))
       out.push_back({voter.sender.vehicle, voter.stamp, voter.standpoint});
   }
 }
@@ -115,8 +183,7 @@ void weigh_existence(Tracks& tracks, float rounds) {
     belief.working = {(belief.working.affirmed + affirmed) * kept, (belief.working.denied + denied) * kept};
     if (track.rounds_unwitnessed > kRoundsUnwitnessed)
       belief.working.affirmed *= 1 - (1 - kUnwitnessedKept) * rounds;
-    // Scenes use exactly what a restore would.
-    belief.proposed = Existence::of(belief.working.packed()).mean();
+    belief.proposed = belief.working.packed();
     belief.is_proposed = true;
   }
 }
@@ -124,7 +191,7 @@ void weigh_existence(Tracks& tracks, float rounds) {
 void commit_existence(Tracks& tracks) {
   for (const Slot slot : tracks.in_id_order()) {
     Belief& belief = tracks[slot].belief;
-    belief.committed = belief.proposed;
+    belief.committed = Existence::of(belief.proposed).mean();
     belief.is_committed = belief.is_proposed;
   }
 }

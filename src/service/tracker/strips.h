@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/lanes.h"
 #include "city/shapes.h"
 
 namespace harborline::tracker {
@@ -14,9 +15,9 @@ class Strips {
  public:
   // All that will be added lies within `bounds`.
   explicit Strips(const Bounds& bounds)
-      : origin_{bounds.low.x, -bounds.high.x, bounds.low.y, -bounds.high.y},
-        per_m_(kStrips /
-               (Sides{bounds.extent().x, bounds.extent().x, bounds.extent().y, bounds.extent().y} + 1)) {}
+      : per_m_(kStrips /
+               (Sides{bounds.extent().x, bounds.extent().x, bounds.extent().y, bounds.extent().y} + 1)),
+        origin_{bounds.low.x, bounds.high.x, bounds.low.y, bounds.high.y} {}
 
   void add(std::size_t index, Vec2 centre, float reach_m) {
     const Indices strips = strips_of(centre, -reach_m);
@@ -34,20 +35,20 @@ class Strips {
   }
 
  private:
-  using Sides [[gnu::vector_size(4 * sizeof(float))]] = float;
-  using Indices [[gnu::vector_size(4 * sizeof(int))]] = int;
+  using Sides = Floats;
+  using Indices = Ints;
   using Bits [[gnu::vector_size(4 * sizeof(std::uint64_t))]] = std::uint64_t;
   static constexpr int kStrips = 80;
 
   Indices strips_of(Vec2 centre, float beyond_m) const {
-    Sides strips = (Sides{centre.x, -centre.x, centre.y, -centre.y} + beyond_m - origin_) * per_m_;
-    strips = strips > 0 ? strips : 0;
-    strips = strips < kStrips - 1 ? strips : kStrips - 1;
-    return __builtin_convertvector(strips, Indices);
+    const Floats place = lanes_of(centre);
+    const Sides inside = (__builtin_shufflevector(place, place, 0, 0, 1, 1) - origin_) * Sides{1, -1, 1, -1};
+    const Indices strips = ints_of((inside + beyond_m) * per_m_);
+    return lesser(greater(strips, Indices{}), Indices{} + (kStrips - 1));
   }
 
-  Sides origin_;
   Sides per_m_;
+  Sides origin_;
   Bits begun_[kStrips]{};
 };
 

@@ -2,12 +2,16 @@
 // at the same cost however many they are. The sums are whole numbers, so a vote leaves no trace.
 #pragma once
 
+#include "base/lanes.h"
+#include "base/masks.h"
 #include "tracker/view.h"
 
 namespace harborline::tracker {
 
 // Weights are precisions in these steps.
 inline constexpr float kWeightSteps = 65536;
+// No vote has more, so that 31 bits hold its product with a trust, and the sum of 2,000.
+inline constexpr float kMostWeight = 16;
 // Trust is in these steps. A vote of no witness has one, so it shapes an object only when nothing else does.
 inline constexpr int kTrustBits = 10;
 inline constexpr float kTrustSteps = 1 << kTrustBits;
@@ -21,24 +25,28 @@ enum class Standing : std::uint8_t {
   kOnTrial,
 };
 
-// What a vehicle says of one track. A miss is no more than this.
-struct Vote {
+// The track that a vote is on.
+struct Subject {
   Slot slot = kNoSlot;
   std::uint16_t generation = 0;
+};
+
+// What a vehicle says of one track. A miss is no more than this.
+struct Vote : Subject {
   Standing standing{};
   bool seen = false;  // If so, it is a SeenVote.
   bool covered = false;
   std::uint8_t nats = 0;
 };
 
+// What a sighting says of its object. Each has a lane in a vector of weights.
+enum Aspect : std::uint8_t { kPlace, kVelocity, kSize, kHeading };
+
 struct SeenVote : Vote {
-  Claim claim;  // Its velocity is derived if none was given.
+  Claim claim;     // Its velocity is derived if none was given.
+  Ints weights{};  // By aspect. Zero where the claim doesn't give it.
   Vec2 correction;
   float velocity_variance = 0;
-  std::int32_t position_weight = 0;
-  std::int32_t velocity_weight = 0;
-  std::int32_t size_weight = 0;
-  std::int32_t heading_weight = 0;
   std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
 };
 
@@ -47,20 +55,20 @@ struct Ballot {
   std::int16_t seen = 0;
   std::int16_t sure = 0;
   std::int16_t sized = 0;
-  std::int16_t in_parts = 0;
   std::int16_t missed = 0;
   std::int16_t covered = 0;  // Those of `missed` with a good view.
+  std::int16_t in_parts = 0;
   std::int32_t seen_trust = 0;
   std::int32_t missed_trust = 0;
-  std::int32_t covered_trust = 0;
   std::int32_t nats = 0;
+  std::int32_t covered_trust = 0;
   std::int32_t precision = 0;
 
   // `sign` is 1 to add the vote and -1 to take it out.
   void count(const SeenVote& vote, int trust, int sign) {
     seen += sign;
     sure += sign * vote.claim.sure;
-    sized += sign * (vote.size_weight > 0);
+    sized += sign * (vote.weights[kSize] > 0);
     in_parts += sign * vote.claim.in_parts;
     seen_trust += sign * trust;
     precision += sign * vote.precision;
@@ -74,47 +82,66 @@ struct Ballot {
   }
 };
 
-template <std::size_t kCount>
-struct WeightedSum {
-  using Values = std::array<float, kCount>;
-  static constexpr float kSteps = 1024;
+// A heading's axis at twice its angle, where a half turn is none, and then its direction.
+inline constexpr auto kHeadingTerms = [] {
+  std::array<std::array<Vec2, 2>, kDirections.size()> terms{};
+  for (std::size_t heading = 0; heading < terms.size(); ++heading)
+    terms[heading] = {kDirections[2 * heading % terms.size()], kDirections[heading]};
+  return terms;
+}();
 
-  std::int64_t weight = 0;
-  std::array<std::int64_t, kCount> totals{};
+inline Floats terms_of(Heading heading) { return std::bit_cast<Floats>(kHeadingTerms[heading]); }
 
-  void add(std::int64_t by, const Values& values) {
-    weight += by;
-    for (std::size_t index = 0; index < kCount; ++index)
-      totals[index] += by * static_cast<std::int64_t>(values[index] * kSteps);
-  }
-  // These two need some weight.
-  float variance() const { return kWeightSteps / static_cast<float>(weight); }
-  Values mean() const {
-    const float share = variance() * (1 / (kWeightSteps * kSteps));
-    Values values;
-    for (std::size_t index = 0; index < kCount; ++index)
-      values[index] = static_cast<float>(totals[index]) * share;
-    return values;
-  }
-};
+// Classes that a detector may mix up are of one sort.
+enum Sort : std::uint8_t { kNoSort, kVehicles, kPeople, kSortCount };
+inline constexpr auto kSorts = [] {
+  std::array<Sort, kObjectClassCount> sorts{};
+  for (std::size_t kind = raw(ObjectClass::kUnknown) + 1; kind < kObjectClassCount; ++kind)
+    sorts[kind] = is_small(kFamilies[kind]) ? kPeople : kVehicles;
+  return sorts;
+}();
 
-constexpr Vec2 vector_of(const auto& values) { return {values[0], values[1]}; }
-
-struct Tally {
+// The votes on an object's class.
+struct Names {
   // A witness's vote for a class. Three that name none outvote one that does.
   static constexpr int kNamesClass = 32;
   static constexpr int kNamesNone = 12;
 
+  std::array<std::uint16_t, kSortCount + 1> sorts{};  // The last stays zero.
+  std::array<std::uint16_t, kObjectClassCount> classes{};
+  std::uint16_t namers = 0;  // Reporters whose class is a detector's, and not a guess from their own size.
+
+  void count(const Claim& claim, bool witness, int sign) {
+    const int full = claim.kind == ObjectClass::kUnknown ? kNamesNone : kNamesClass;
+    const int say = sign * choose(mask_if(claim.own_body), 1, witness ? full : 2);
+    sorts[kSorts[raw(claim.kind)]] += say;
+    classes[raw(claim.kind)] += say;
+    namers += sign * !claim.own_body;
+  }
+  // A tie goes to `standing`.
+  ObjectClass likeliest(ObjectClass standing) const {
+    std::size_t best = raw(standing);
+    if (2 * classes[best] >= sorts[kNoSort] + sorts[kVehicles] + sorts[kPeople]) return standing;
+    for (std::size_t kind = 0; kind < kObjectClassCount; ++kind)
+      best = classes[kind] > classes[best] ? kind : best;
+    return static_cast<ObjectClass>(best);
+  }
+};
+
+struct Tally {
+  static constexpr float kValueSteps = 1024;
+
   Ballot ballot;
   std::int16_t reporters = 0;  // Witnesses or not.
   std::int16_t seconders = 0;
-  std::array<std::uint16_t, kObjectClassCount> classes{};
-  std::int16_t namers = 0;     // Reporters whose class is a detector's, and not a guess from their own size.
-  WeightedSum<4> position;     // Each at its own instant, and its correction.
-  std::uint64_t instants = 0;  // With the positions' weights. It wraps, which differences survive.
-  WeightedSum<2> velocity;
-  WeightedSum<3> size;
-  WeightedSum<4> heading;  // The axis at twice its angle, where a half turn is none, and the direction.
+  Names names;
+  std::uint64_t instants = 0;  // With the places' weights. It wraps, which differences survive.
+  Ints weights{};
+  // The weighted sums. Vector instructions multiply doubles, which hold such whole numbers exactly.
+  Halves corrections{};
+  Doubles motions{};  // Each at its own instant.
+  Doubles sizes{};
+  Doubles headings{};
   Ballot on_trial;
 
   void count_in_ballot(const auto& vote, int trust, int sign) {
@@ -124,45 +151,46 @@ struct Tally {
   void count(const Vote& miss, int trust, Instant /*instant*/, int sign) {
     count_in_ballot(miss, trust, sign);
   }
-  [[gnu::always_inline]] void count(const SeenVote& vote, int trust, Instant instant, int sign) {
+  [[gnu::always_inline]] void count(const SeenVote& __restrict vote, int trust, Instant instant, int sign) {
     count_in_ballot(vote, trust, sign);
     const bool witness = vote.standing == Standing::kWitness;
     const Claim& claim = vote.claim;
-    const auto weighed = [&](std::int64_t weight) {
-      return sign * ((weight * (witness ? trust : 1) + (1 << kTrustBits) - 1) >> kTrustBits);
-    };
     reporters += sign;
     seconders += sign * (vote.standing == Standing::kSeconds);
-    namers += sign * !claim.own_body;
-    const int names = claim.kind == ObjectClass::kUnknown ? kNamesNone : kNamesClass;
-    classes[raw(claim.kind)] += sign * (claim.own_body ? 1 : witness ? names : 2);
-    const std::int64_t weight = weighed(vote.position_weight);
-    position.add(weight, {claim.position.x, claim.position.y, vote.correction.x, vote.correction.y});
-    instants += static_cast<std::uint64_t>(weight) * instant.time_since_epoch().count();
-    velocity.add(weighed(vote.velocity_weight), {claim.velocity.x, claim.velocity.y});
-    size.add(weighed(vote.size_weight), {claim.size.length, claim.size.width, claim.size.height});
-    const Vec2 axis = kDirections[static_cast<Heading>(2 * claim.heading)];
-    const Vec2 ahead = kDirections[claim.heading];
-    heading.add(weighed(vote.heading_weight), {axis.x, axis.y, ahead.x, ahead.y});
+    names.count(claim, witness, sign);
+    const Ints shares =
+        sign * ((vote.weights * (witness ? trust : 1) + ((1 << kTrustBits) - 1)) >> kTrustBits);
+    const Doubles by = __builtin_convertvector(shares, Doubles);
+    const auto steps = [](Floats values) { return ints_of(values * kValueSteps); };
+    const Ints correction = steps(lanes_of(vote.correction));
+    weights += shares;
+    motions += __builtin_shufflevector(by, by, kPlace, kPlace, kVelocity, kVelocity) *
+               __builtin_convertvector(steps(lanes_of(claim.position, claim.velocity)), Doubles);
+    sizes += by[kSize] * __builtin_convertvector(steps(lanes_of(claim.size)), Doubles);
+    headings += by[kHeading] * __builtin_convertvector(steps(terms_of(claim.heading)), Doubles);
+    corrections +=
+        by[kPlace] * __builtin_convertvector(__builtin_shufflevector(correction, correction, 0, 1), Halves);
+    instants += static_cast<std::uint64_t>(std::int64_t{shares[kPlace]}) * instant.time_since_epoch().count();
   }
 
-  // These two need a reporter. The mean place is carried on by the mean velocity, so no vehicle's own moves
-  // it.
-  float mean_age_s(Instant time) const {
-    const auto waited = static_cast<std::int64_t>(
-        static_cast<std::uint64_t>(position.weight) * time.time_since_epoch().count() - instants);
-    return static_cast<float>(waited) * position.variance() * (1e-6F / kWeightSteps);
-  }
-  Vec2 position_at(Instant time, Vec2 mean_velocity) const {
-    return vector_of(position.mean()) + mean_velocity * mean_age_s(time);
+  bool has(Aspect aspect) const { return weights[aspect] > 0; }
+  // Of the mean, by aspect. It is vast where there is no weight, and the mean is then zero.
+  Floats variances() const { return kWeightSteps / floats_of(greater(weights, Ints{} + 1)); }
+  Floats mean_size() const { return mean(sizes, variances()[kSize]); }
+  Floats mean_heading() const { return mean(headings, variances()[kHeading]); }
+  // The mean place is carried on by the mean velocity, so no vehicle's own moves it.
+  Floats motion_at(Instant time) const {
+    const Floats variance = variances();
+    const auto weight = static_cast<std::uint64_t>(weights[kPlace]);
+    const auto waited = static_cast<std::int64_t>(weight * time.time_since_epoch().count() - instants);
+    return carried(
+        mean(motions, __builtin_shufflevector(variance, variance, kPlace, kPlace, kVelocity, kVelocity)),
+        static_cast<float>(waited) * variance[kPlace] * (1e-6F / kWeightSteps));
   }
 
-  // A tie goes to `standing`.
-  ObjectClass likeliest_class(ObjectClass standing) const {
-    std::size_t best = raw(standing);
-    for (std::size_t kind = 0; kind < kObjectClassCount; ++kind)
-      best = classes[kind] > classes[best] ? kind : best;
-    return static_cast<ObjectClass>(best);
+ private:
+  static Floats mean(const Doubles& sums, auto variance) {
+    return __builtin_convertvector(sums, Floats) * (variance * (1 / (kWeightSteps * kValueSteps)));
   }
 };
 

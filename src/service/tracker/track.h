@@ -1,6 +1,7 @@
 // One object that a region knows of.
 #pragma once
 
+#include "base/masks.h"
 #include "base/prefetch.h"
 #include "tracker/packing.h"
 #include "tracker/tally.h"
@@ -39,15 +40,15 @@ struct Existence {
 // Scenes use only what a commit holds.
 struct Belief {
   Existence working;
-  float proposed = 0.5F;
   float committed = 0.5F;
+  Existence::Packed proposed{};  // Scenes use exactly what a restore would.
   bool is_proposed = false;
   bool is_committed = false;
 };
 
 inline constexpr Instant kLongAgo{-24h};
 
-// Its place and velocity are in the table's columns.
+// Its place and velocity are kept beside it, in the table.
 struct alignas(kCacheLineBytes) Track {
   Instant seen;
   Instant seen_by_two = kLongAgo;  // Witnesses, at the end of a round.
@@ -61,24 +62,30 @@ struct alignas(kCacheLineBytes) Track {
   Belief belief;
   Heading heading = 0;
   bool has_heading = false;
-  bool measured = false;  // Its size comes from boxes, and not from its class.
-  bool named = false;     // Its class is a detector's.
-  bool restored = false;  // From the last leader, and not seen since.
-  bool shared = false;    // Two vehicles have listed it at once.
-  bool surplus = false;   // It is beyond its one sender's share.
-  bool denied = false;    // Witnesses missed it when its last sender fell silent. Until it is listed again.
+  bool measured = false;    // Its size comes from boxes, and not from its class.
+  bool denied = false;      // Witnesses missed it when its last sender fell silent. Until it is listed again.
+  bool restored = false;    // From the last leader, and not seen since.
+  bool named : 1 = false;   // Its class is a detector's.
+  bool shared : 1 = false;  // Two vehicles have listed it at once.
+  bool surplus : 1 = false;      // It is beyond its one sender's share.
+  bool group : 1 = false;        // Its box holds several people.
+  Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
 
-  std::uint8_t rounds = 0;  // Since birth. This and the next two saturate.
+  std::uint8_t rounds = 0;  // Since birth. It saturates, as the next does.
   std::uint8_t rounds_corroborated = 0;
-  std::uint8_t rounds_unwitnessed = 0;
   std::uint8_t rounds_id_held = 0;  // Counts down from a sighting that came here with its id, or with none.
   std::uint8_t rounds_to_show = 0;  // Counts down from a sighting's arrival, however late.
   std::uint8_t rounds_apart = 0;    // Counts down from a report that listed it and another on its spot.
 
+  Tally tally;
+  std::uint8_t rounds_unwitnessed = 0;
   VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
-  Tally tally;
 
+  // A look or a scene reads the first two cache lines, and a vote five.
+  static constexpr std::size_t kStandingBytes = 2 * kCacheLineBytes;
+  void hint_standing() const { hint(this, kStandingBytes); }
+  void hint_sums() const { hint(this, offsetof(Track, tally.on_trial)); }
   const FamilyParameters& parameters() const { return kByFamily[raw(family)]; }
   Vec2 axis() const { return kDirections[heading]; }
   bool is_long() const { return size.length >= kLongestCarM; }
@@ -91,16 +98,7 @@ struct alignas(kCacheLineBytes) Track {
   float variance_at(Instant time) const { return covariance.position + growth_by(time); }
 
   // Witnesses that see a vehicle where the track is a person, or the reverse. They bear out neither.
-  int seen_otherwise() const {
-    int vehicles = 0;
-    int people = 0;
-    for (std::size_t other = raw(ObjectClass::kUnknown) + 1; other < kObjectClassCount; ++other)
-      (is_small(kFamilies[other]) ? people : vehicles) += tally.classes[other];
-    return named *
-           (vehicles * !confusable(kind, ObjectClass::kCar) +
-            people * !confusable(kind, ObjectClass::kPedestrian)) /
-           Tally::kNamesClass;
-  }
+  int seen_otherwise() const { return tally.names.sorts[other_sort] / Names::kNamesClass; }
 
   void set_class(ObjectClass to) {
     kind = to;
@@ -110,6 +108,14 @@ struct alignas(kCacheLineBytes) Track {
                                                         : family_of(apparent_class(kind, size.length));
   }
 };
+
+static_assert(offsetof(Track, tally.names.classes) <= Track::kStandingBytes);
+
+// Some detectors list people who walk together as one box.
+inline bool is_group(ObjectClass kind, Size size) {
+  return (mask_if(kind == ObjectClass::kPedestrian) &
+          mask_if(std::max(size.length, size.width) > kShortestGroupM)) != 0;
+}
 
 // Whether a place at this offset from a box's centre is within `margin_m` of it.
 inline bool box_holds(Size size, Vec2 axis, Vec2 offset, float margin_m) {

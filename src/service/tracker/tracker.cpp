@@ -188,26 +188,29 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
                         weighs && !view.sender.on_trial};
-  sightings_.resize(std::max(sightings_.size(), view.claims.size()));
-  SeenVote* end = sightings_.data();
+  // The room that the last voter gave up is still in the cache.
+  thread_local std::vector<SeenVote> sightings;
+  sightings.resize(view.claims.size());
+  sightings.resize(weigh(casting, associator_, tracks_, sightings.data()) - sightings.data());
+  std::swap(sightings, voter.sightings);
+  Track* const tracks = tracks_.data();
   for (Claim& claim : view.claims) {
     if (claim.slot == kNoSlot) continue;
-    weigh(claim, associator_.last_vote(claim.slot), casting, tracks_, *end++);
-    Track& track = tracks_[claim.slot];
-    const Instant seen = instant - Duration{static_cast<int>(claim.age_s * 1e6F)};
-    track.seen = track.restored ? seen : std::max(track.seen, seen);
+    Track& track = tracks[claim.slot];
+    const Instant seen = claim.age_s > 0 ? instant - Duration{static_cast<int>(claim.age_s * 1e6F)} : instant;
+    track.seen = track.restored | (seen > track.seen) ? seen : track.seen;
     track.restored = track.denied = false;
     tracks_.adopt(claim.slot, claim.object);
     claim.object = track.id;
     claim.apart = track.rounds_apart > kRoundsToShow + 1;
   }
-  voter.sightings.assign(sightings_.data(), end);
   voter.misses.resize(view.misses.size());
   std::ranges::transform(view.misses, voter.misses.begin(), [&](const Miss& miss) {
-    return Vote{.slot = miss.slot,
-                .generation = tracks_[miss.slot].generation,
-                .covered = miss.covered,
-                .nats = quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
+    return Vote{{miss.slot, tracks[miss.slot].generation},
+                Standing::kNone,
+                false,
+                miss.covered,
+                quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
   voter.stamp = stamp;
   voter.standpoint = view.standpoint;
@@ -218,8 +221,8 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   if (gap > 0s) voter.last_gap = gap > 2 * kLongestInterval ? 0s : gap;
   voter.instant = instant;
   voters_.cast(voter);
-  for (const Claim& claim : view.claims) {
-    if (claim.slot != kNoSlot && tracks_[claim.slot].rounds == 0) tracks_.update_shape(claim.slot, now);
+  for (const Vote& vote : voter.sightings) {
+    if (tracks[vote.slot].rounds == 0) tracks_.update_shape(vote.slot, now);
   }
   keep_shown(view, now);
 }
@@ -242,15 +245,28 @@ bool Tracker::stands_for(Slot slot, Vec2 place, Instant time, float within_m) co
 // Alignment and a gate together may put an object far from where it was reported, and other vehicles may
 // draw a thinly held track away. Such a sighting gets a track there too, so nothing reported is ever missing.
 void Tracker::keep_shown(const View& view, Instant now) {
+  // Most lie so near a track that three witnesses hold in place that they are not even watched.
+  const View::Unaligner as_reported = view.unaligner();
+  const Tracks::Forecast forecast = tracks_.forecast(view.measured);
+  Track* const tracks = tracks_.data();
+  std::array<const Claim*, kMaxClaims + 1> doubtful;
+  const Claim** end = doubtful.data();
   for (const Claim& claim : view.claims) {
     if (claim.age_s > 0) continue;
-    const Vec2 place = view.as_reported(claim.position);
+    *end++ = &claim;
+    if (claim.slot == kNoSlot) continue;
+    tracks[claim.slot].rounds_to_show = kRoundsToShow;
+    end -= (tracks[claim.slot].tally.ballot.seen >= 3) &
+           (norm_squared(as_reported(claim.position) - forecast[claim.slot]) < square(kSafelyShownM));
+  }
+  for (const Claim* each : std::span(doubtful.data(), end)) {
+    const Claim& claim = *each;
+    const Vec2 place = as_reported(claim.position);
     if (claim.slot == kNoSlot) {
       show_as_reported(claim, place, view.measured, voter_, now);
       continue;
     }
-    Track& track = tracks_[claim.slot];
-    track.rounds_to_show = kRoundsToShow;
+    const Track& track = tracks_[claim.slot];
     if (track.tally.ballot.seen >= 3 && stands_for(claim.slot, place, view.measured, kSafelyShownM)) continue;
     if (stands_for(claim.slot, place, view.measured, kShownWithinM)) {
       watched_.push_back({claim, place, view.measured, view.sender.vehicle, track.generation, kRoundsToShow});

@@ -84,7 +84,6 @@ class Tracker {
   int views_to_date_ = 0;
   std::uint32_t hard_finds_ = 0;
 
-  std::vector<SeenVote> sightings_;
   std::vector<Rivals> rivals_;
   std::vector<Slot> near_;
 };

@@ -13,20 +13,36 @@ constexpr Duration kReachHolds = 120ms;
 // More than a leader gives between two commits.
 constexpr std::uint32_t kIdsUnsaved = 4096;
 
-HARBORLINE_VECTORISED void mark_near(const float* x, const float* y, const float* vx, const float* vy,
-                                     const float* reach, std::uint8_t* __restrict marks, std::size_t count,
-                                     float time_s, Vec2 centre, Vec2 half) {
-  for (std::size_t index = 0; index < count; ++index) {
-    marks[index] = std::max(std::abs(x[index] + vx[index] * time_s - centre.x) - half.x,
-                            std::abs(y[index] + vy[index] * time_s - centre.y) - half.y) < reach[index];
+// Writes a value for each lane of the columns.
+template <class Value>
+void fill_lanes(std::span<const Columns> blocks, Value* __restrict out, auto value_of) {
+  for (const Columns& columns : blocks) {
+#pragma GCC unroll 1
+    for (std::size_t lane = 0; lane < Columns::kLanes; ++lane) out[lane] = value_of(columns, lane);
+    out += Columns::kLanes;
   }
 }
 
-HARBORLINE_VECTORISED void find_cells(const float* x, const float* y, const float* vx, const float* vy,
-                                      std::int32_t* __restrict cells, std::size_t count, float time_s,
-                                      const Area& area) {
-  for (std::size_t index = 0; index < count; ++index)
-    cells[index] = area.cell_at(Vec2{x[index], y[index]} + Vec2{vx[index], vy[index]} * time_s);
+HARBORLINE_VECTORISED void mark_near(std::span<const Columns> blocks, float time_s, Vec2 centre, Vec2 half,
+                                     std::uint8_t* marks) {
+  fill_lanes(blocks, marks, [=](const Columns& columns, std::size_t lane) {
+    const Vec2 offset = columns.position(lane, time_s) - centre;
+    return std::max(std::abs(offset.x) - half.x, std::abs(offset.y) - half.y) < columns.reach_m[lane];
+  });
+}
+
+HARBORLINE_VECTORISED void mark_within(std::span<const Columns> blocks, float time_s, Vec2 centre,
+                                       float radius_m, std::uint8_t* marks) {
+  fill_lanes(blocks, marks, [=](const Columns& columns, std::size_t lane) {
+    return norm_squared(columns.position(lane, time_s) - centre) < square(radius_m);
+  });
+}
+
+HARBORLINE_VECTORISED void find_cells(std::span<const Columns> blocks, float time_s, const Area& area,
+                                      std::int32_t* cells) {
+  fill_lanes(blocks, cells, [&](const Columns& columns, std::size_t lane) {
+    return area.cell_at(columns.position(lane, time_s));
+  });
 }
 
 void count_up(std::uint8_t& rounds) { rounds += rounds < UINT8_MAX; }
@@ -70,11 +86,11 @@ void update_heading(Track& track, Vec2 velocity) {
     track.has_heading = true;
     return;
   }
-  if (tally.heading.weight == 0) return;
+  if (!tally.has(kHeading)) return;
   // Detectors flip boxes end for end, so the axis comes first, and the direction only picks its end.
-  const auto [axis_x, axis_y, ahead_x, ahead_y] = tally.heading.mean();
-  const Heading axis = heading_from_turns(turns_of(axis_x, axis_y) / 2);
-  const float forwards = dot(kDirections[axis], Vec2{ahead_x, ahead_y} + track.axis() * 0.2F);
+  const Floats terms = tally.mean_heading();
+  const Heading axis = heading_from_turns(turns_of(terms[0], terms[1]) / 2);
+  const float forwards = dot(kDirections[axis], high_of(terms) + track.axis() * 0.2F);
   const auto heading = static_cast<Heading>(forwards < 0 ? axis + 128 : axis);
   // The way that a standing pedestrian faces is mostly noise, and following it would only cost scenes bytes.
   const bool slight = std::abs(static_cast<std::int8_t>(heading - track.heading)) < 48;
@@ -102,17 +118,21 @@ Slot Tracks::find(ObjectId id) const {
 }
 
 void Tracks::near(const Bounds& bounds, Instant time, std::vector<Slot>& out) {
-  mark_near(x_.data(), y_.data(), vx_.data(), vy_.data(), reach_.data(), clear_marks(marks_, slots()),
-            slots(), in_seconds(time - epoch_), bounds.centre(), bounds.extent() * 0.5F);
+  mark_near(columns_, in_seconds(time - epoch_), bounds.centre(), bounds.extent() * 0.5F, marks_.data());
   list_marked(marks_, out);
 }
 
-const Marks& Tracks::inside(const Area& area, Instant time) {
-  cells_.resize(slots());
-  find_cells(x_.data(), y_.data(), vx_.data(), vy_.data(), cells_.data(), slots(), in_seconds(time - epoch_),
-             area);
-  area.has_cells(cells_, clear_marks(marks_, slots()));
-  return marks_;
+void Tracks::within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
+                    absl::FunctionRef<void(Marks&)> leave_out) {
+  mark_within(columns_, in_seconds(time - epoch_), centre, radius_m, marks_.data());
+  leave_out(marks_);
+  list_marked(marks_, out);
+}
+
+Tracks::Inside Tracks::inside(const Area& area, Instant time) {
+  cells_.resize(marks_.size());
+  find_cells(columns_, in_seconds(time - epoch_), area, cells_.data());
+  return {area, cells_.data()};
 }
 
 void Tracks::update_shape(Slot slot, Instant now) {
@@ -120,26 +140,28 @@ void Tracks::update_shape(Slot slot, Instant now) {
   const Tally& tally = track.tally;
   if (tally.reporters > 0) {
     const ObjectClass kind =
-        tally.namers > 0 || !track.named ? tally.likeliest_class(track.kind) : track.kind;
-    track.named |= tally.namers > 0;
+        tally.names.namers > 0 || !track.named ? tally.names.likeliest(track.kind) : track.kind;
+    track.named |= tally.names.namers > 0;
     // A box that no witness still gives stays, unless it was measured of something else.
     track.measured &= family_of(kind) == family_of(track.kind);
-    if (tally.size.weight > 0 && (tally.ballot.sized > 0 || tally.ballot.seen == 0)) {
-      const auto [length, width, height] = tally.size.mean();
-      track.size = {length, width, height};
+    if (tally.has(kSize) && (tally.ballot.sized > 0 || tally.ballot.seen == 0)) {
+      track.size = size_of(tally.mean_size());
       track.measured = true;
     }
     // Nor does a box that two don't give outweigh a class that three do, or outlast its giver against one.
-    if (tally.ballot.sized < 2 && (tally.ballot.seen >= 3 || tally.size.weight == 0))
+    if (tally.ballot.sized < 2 && (tally.ballot.seen >= 3 || !tally.has(kSize)))
       track.measured &= suits(track.size, kind);
     track.set_class(kind);
     update_heading(track, velocity(slot));
   }
+  const Sort sort = track.named ? kSorts[raw(track.kind)] : kNoSort;
+  track.other_sort = std::array{kSortCount, kPeople, kVehicles}[sort];
+  track.group = track.measured && is_group(track.kind, track.size);
   const float gate_m = std::sqrt(squared_gate(track, velocity(slot), now + kReachHolds));
   // One vehicle's word makes no box that every other sighting near it must be priced against.
   const float half_m =
       track.is_long() && track.shared ? std::min(track.size.length, kLongestVehicleM) / 2 : 0;
-  reach_[slot] = std::max(gate_m, half_m);
+  columns_[slot / Columns::kLanes].reach_m[slot % Columns::kLanes] = std::max(gate_m, half_m);
 }
 
 void Tracks::enter(Slot slot, ObjectId id) {
@@ -169,7 +191,11 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
     if (slots() == kMaxTracks) return kNoSlot;
     free_.push_back(static_cast<Slot>(slots()));
     tracks_.emplace_back();
-    for (std::vector<float>* column : {&x_, &y_, &vx_, &vy_, &reach_}) column->emplace_back();
+    motions_.emplace_back();
+    if (slots() > marks_.size()) {
+      columns_.emplace_back().x.fill(kNowhere.x);
+      marks_.resize(marks_.size() + Columns::kLanes);
+    }
   }
   const Slot slot = free_.back();
   free_.pop_back();
@@ -192,15 +218,13 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
   return slot;
 }
 
-void Tracks::adopt(Slot slot, ObjectId id) {
-  Track& track = tracks_[slot];
-  if (id != ObjectId{} && id != track.id) {
-    // A region that has only a neighbour's sightings sends none back, so the neighbour can't learn its id.
-    if ((track.rounds_id_held > 0 && !IdSource::is_older(id, track.id)) || by_id_.contains(id)) return;
-    leave(slot);
-    enter(slot, id);
-  }
-  track.rounds_id_held = kRoundsIdHeld;
+bool Tracks::rename(Slot slot, ObjectId id) {
+  const Track& track = tracks_[slot];
+  // A region that has only a neighbour's sightings sends none back, so the neighbour can't learn its id.
+  if ((track.rounds_id_held > 0 && !IdSource::is_older(id, track.id)) || by_id_.contains(id)) return false;
+  leave(slot);
+  enter(slot, id);
+  return true;
 }
 
 // The votes on the track that ends are void. Their vehicles' next reports bring them to the other.
@@ -227,14 +251,20 @@ bool Tracks::has_ended(const Track& track, Instant now) const {
   return track.surplus || (now - track.seen > lifetime && !(track.restored && now < spared_until_));
 }
 
-void Tracks::end_round(Instant now) {
+HARBORLINE_VECTORISED void Tracks::end_round(Instant now) {
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
-  for (std::size_t slot = 0; slot < slots(); ++slot) {
-    x_[slot] += vx_[slot] * step_s;
-    y_[slot] += vy_[slot] * step_s;
+  for (Floats& motion : motions_) motion = carried(motion, step_s);
+  for (Columns& columns : columns_) {
+    for (std::size_t lane = 0; lane < Columns::kLanes; ++lane) {
+      const Vec2 position = columns.position(lane, step_s);
+      columns.x[lane] = position.x;
+      columns.y[lane] = position.y;
+    }
   }
+  std::size_t next = 8;  // Tracks are fetched this far ahead.
   std::erase_if(order_, [&](Slot slot) {
+    hint(tracks_[order_[std::min(next++, order_.size() - 1)]]);
     Track& track = tracks_[slot];
     age(track, now);
     if (!has_ended(track, now)) {

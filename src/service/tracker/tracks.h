@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <span>
 
@@ -35,45 +36,64 @@ class IdSource {
   std::uint32_t last_;
 };
 
+// The motions of some slots again, with their reaches, for the searches that read every slot.
+struct alignas(kCacheLineBytes) Columns {
+  static constexpr std::size_t kLanes = 32;
+  std::array<float, kLanes> x, y, vx, vy, reach_m;
+
+  Vec2 position(std::size_t lane, float time_s) const {
+    return {x[lane] + vx[lane] * time_s, y[lane] + vy[lane] * time_s};
+  }
+};
+
 class Tracks {
  public:
   Tracks(RegionId region, std::size_t regions) : ids_(region, regions) {}
 
   Track& operator[](Slot slot) { return tracks_[slot]; }
   const Track& operator[](Slot slot) const { return tracks_[slot]; }
+  // By slot, for a loop that would otherwise read the vector again after each write.
+  Track* data() { return tracks_.data(); }
   bool holds(Slot slot, std::uint16_t generation) const { return tracks_[slot].generation == generation; }
-  // Asks for all of a track but the sums that only a vote needs.
-  void hint_standing(Slot slot) const { hint(&tracks_[slot], offsetof(Track, tally.position)); }
   Slot find(ObjectId id) const;
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }
   IdSource& ids() { return ids_; }
   const IdSource& ids() const { return ids_; }
 
-  Vec2 velocity(Slot slot) const { return {vx_[slot], vy_[slot]}; }
-  Vec2 position(Slot slot, Instant time) const {
-    return Vec2{x_[slot], y_[slot]} + velocity(slot) * in_seconds(time - epoch_);
-  }
-  // The same for many slots. Valid until the next spawn.
+  Vec2 velocity(Slot slot) const { return high_of(motions_[slot]); }
+  Vec2 position(Slot slot, Instant time) const { return forecast(time)[slot]; }
+  // The table at one instant, for a loop over many slots. Valid until the next spawn.
   struct Forecast {
-    const float *x, *y, *vx, *vy;
-    // No sighting farther than this from the centre, less its own reach, is in the gate.
-    const float* reach_m;
+    const Track* tracks;
+    const Floats* motions;
     float time_s;
 
-    Vec2 operator[](Slot slot) const { return {x[slot] + vx[slot] * time_s, y[slot] + vy[slot] * time_s}; }
+    Floats motion(Slot slot) const { return carried(motions[slot], time_s); }
+    Vec2 operator[](Slot slot) const { return low_of(motion(slot)); }
   };
   Forecast forecast(Instant time) const {
-    return {x_.data(), y_.data(), vx_.data(), vy_.data(), reach_.data(), in_seconds(time - epoch_)};
+    return {tracks_.data(), motions_.data(), in_seconds(time - epoch_)};
   }
+  // No sighting farther than this from the centre, less its own reach, is in the gate.
+  float reach_m(Slot slot) const { return columns_[slot / Columns::kLanes].reach_m[slot % Columns::kLanes]; }
   // Lists the tracks that reach into `bounds` at that time.
   void near(const Bounds& bounds, Instant time, std::vector<Slot>& out);
-  // Marks the slots whose tracks are in `area` at that time. Valid until the next of these two calls.
-  const Marks& inside(const Area& area, Instant time);
+  // The same for those whose centres are within `radius_m`, apart from the ones that `leave_out` unmarks.
+  void within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
+              absl::FunctionRef<void(Marks&)> leave_out);
+  // Tells whether a slot's track is in `area` at that time. Valid until the next call.
+  struct Inside {
+    const Area& area;
+    const std::int32_t* cells;
+
+    bool operator()(Slot slot) const { return area.has_cell(cells[slot]); }
+  };
+  Inside inside(const Area& area, Instant time);
 
   void place(Slot slot, Vec2 position, Vec2 velocity, Instant time);
   // Takes place, velocity and covariance from the track's votes, if it has any.
-  void update_motion(Slot slot);
+  void update_motion(Slot slot, Track& track);
   // The same for class, size, heading and reach, which change slowly enough to wait for the end of a round.
   void update_shape(Slot slot, Instant now);
 
@@ -81,7 +101,10 @@ class Tracks {
   Slot spawn(const Claim& claim, Heading ahead, Instant time);
   // Notes the id that a sighting came with, if any. The track takes it if it is free, and older or the only
   // one in use.
-  void adopt(Slot slot, ObjectId id);
+  void adopt(Slot slot, ObjectId id) {
+    Track& track = tracks_[slot];
+    if (id == ObjectId{} || id == track.id || rename(slot, id)) track.rounds_id_held = kRoundsIdHeld;
+  }
   // Ends the lesser of two tracks of one object.
   void merge(Slot one, Slot other);
   // Moves the epoch to `now`, ages every track, and prunes those that nobody has seen for long.
@@ -91,8 +114,10 @@ class Tracks {
   void prune_none_before(Instant time) { spared_until_ = time; }
 
  private:
+  void set_motion(Slot slot, Floats motion);
   void enter(Slot slot, ObjectId id);
   void leave(Slot slot);
+  bool rename(Slot slot, ObjectId id);
   void release(Slot slot);
   bool has_ended(const Track& track, Instant now) const;
 
@@ -101,12 +126,8 @@ class Tracks {
   Instant outage_until_ = kLongAgo;
   Instant spared_until_ = kLongAgo;
   std::vector<Track> tracks_;
-  // Motion at the epoch, apart from the rest, since every report reads all of it.
-  std::vector<float> x_;
-  std::vector<float> y_;
-  std::vector<float> vx_;
-  std::vector<float> vy_;
-  std::vector<float> reach_;
+  std::vector<Floats> motions_;  // At the epoch.
+  std::vector<Columns> columns_;
   absl::flat_hash_map<ObjectId, Slot> by_id_;
   std::vector<Slot> order_;
   std::vector<Slot> free_;
@@ -114,27 +135,27 @@ class Tracks {
   std::vector<std::int32_t> cells_;
 };
 
-inline void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
-  const Vec2 at_epoch = position + velocity * in_seconds(epoch_ - time);
-  x_[slot] = at_epoch.x;
-  y_[slot] = at_epoch.y;
-  vx_[slot] = velocity.x;
-  vy_[slot] = velocity.y;
+inline void Tracks::set_motion(Slot slot, Floats motion) {
+  motions_[slot] = motion;
+  Columns& columns = columns_[slot / Columns::kLanes];
+  const std::size_t lane = slot % Columns::kLanes;
+  columns.x[lane] = motion[0];
+  columns.y[lane] = motion[1];
+  columns.vx[lane] = motion[2];
+  columns.vy[lane] = motion[3];
 }
 
-inline void Tracks::update_motion(Slot slot) {
-  Track& track = tracks_[slot];
+inline void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
+  set_motion(slot, carried(lanes_of(position, velocity), in_seconds(epoch_ - time)));
+}
+
+inline void Tracks::update_motion(Slot slot, Track& track) {
   const Tally& tally = track.tally;
   if (tally.reporters == 0) return;
-  const Vec2 motion = vector_of(tally.velocity.mean());
-  const Vec2 position = tally.position_at(epoch_, motion);
-  const float scale = tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps;
-  track.covariance = {std::min(tally.position.variance() * scale, kMostCoastingM2),
-                      std::min(tally.velocity.variance() * scale, square(track.parameters().speed_mps))};
-  x_[slot] = position.x;
-  y_[slot] = position.y;
-  vx_[slot] = motion.x;
-  vy_[slot] = motion.y;
+  const Floats variances = lesser(tally.variances() * (tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps),
+                                  Floats{kMostCoastingM2, square(track.parameters().speed_mps)});
+  set_motion(slot, tally.motion_at(epoch_));
+  track.covariance = {variances[kPlace], variances[kVelocity]};
 }
 
 // The square of a track's gate at that time, before the sighting's own variance is added.

@@ -10,33 +10,15 @@ constexpr float kShortestStepS = 0.02F;
 // Others that know less than this still say what is far off, or a dissenter would take long to lose weight.
 constexpr float kMostOthersVariance = 1;
 
-std::int32_t steps_of(float weight) { return static_cast<std::int32_t>(weight * kWeightSteps) + 1; }
-
-// Cauchy's weight. Its long tail tells the far from the very far, so a fit recovers from any start.
-float agreement(float squared_residual, float squared_scale) {
-  return squared_scale / (squared_scale + squared_residual);
-}
-
-float agreement(Vec2 residual, float variance, float others_variance) {
-  return agreement(norm_squared(residual),
-                   kScaleVariances * (variance + std::min(others_variance, kMostOthersVariance)));
-}
-
-float agreement(Size one, std::array<float, 3> other) {
-  const auto share = [](float a, float b) { return square((a - b) / (std::min(a, b) + 0.1F)); };
-  return agreement(share(one.length, other[0]) + share(one.width, other[1]) + share(one.height, other[2]),
-                   square(kSizeScale));
-}
-
 // The given velocity, unless the vehicle's own sightings belie it. Otherwise a Kalman filter on the steps
 // between those sightings, in which the vehicle's lasting errors cancel.
-void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& tracks, SeenVote& vote) {
+void find_velocity(const SeenVote* last, const Casting& casting, const Track& track, Vec2 fused,
+                   SeenVote& vote) {
   Claim& claim = vote.claim;
-  const Track& track = tracks[claim.slot];
   vote.velocity_variance = square(kVelocitySigmaMps);
   if (last == nullptr || casting.step_s < kShortestStepS || claim.age_s > 0) {
     if (claim.has_velocity) return;
-    claim.velocity = last != nullptr ? last->claim.velocity : tracks.velocity(claim.slot);
+    claim.velocity = last != nullptr ? last->claim.velocity : fused;
     vote.velocity_variance =
         last != nullptr ? last->velocity_variance : track.covariance.velocity + square(kVelocitySigmaMps);
     return;
@@ -45,7 +27,7 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& t
   const Vec2 step = claim.position - last->claim.position + last->claim.velocity * last->claim.age_s;
   if (claim.has_velocity) {
     const float claimed = norm_squared(claim.velocity * step_s);
-    if (claimed < square(kBeliedAfterM) || 4 * norm_squared(step) > claimed) return;
+    if (claimed < std::max(square(kBeliedAfterM), 4 * norm_squared(step))) return;
     claim.has_velocity = false;
   }
   const float noise = kJitterShare * claim.variance / square(step_s);
@@ -62,51 +44,71 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Tracks& t
   vote.velocity_variance = (1 - gain) * variance;
 }
 
-}  // namespace
+// By aspect, from 0 to 1: Cauchy's weight of the vote's residual. Its long tail tells the far from the very
+// far, so a fit recovers from any start.
+Floats agreement(const Claim& claim, const Track& track, Floats motion, Vec2 variances) {
+  const Floats apart = lanes_of(claim.position, claim.velocity) - motion;
+  const Floats size = lanes_of(claim.size);
+  const Floats mean_size = track.tally.mean_size();
+  const Floats stretch = (size - mean_size) / (lesser(size, mean_size) + 0.1F);
+  const Floats turn = terms_of(claim.heading) - track.tally.mean_heading();
+  const Floats stretches = pair_sums(stretch * stretch, stretch * stretch);
+  const Floats residuals =
+      pair_sums(apart * apart, __builtin_shufflevector(stretches, turn * turn, 0, 1, 4, 5)) *
+      Floats{0.5F, 1, 1, 1};
+  const Floats others =
+      lesser(lanes_of(std::bit_cast<Vec2>(track.covariance)), Floats{} + kMostOthersVariance);
+  const Floats scales = kScaleVariances * (lanes_of(variances) + others) +
+                        Floats{0, 0, square(kSizeScale), square(kHeadingScale)};
+  const Floats weights = scales / (scales + residuals);
+  // A gate bounds a place's residual, so it can have Geman and McClure's weight, which falls away sooner.
+  return weights * Floats{weights[kPlace], 1, 1, 1};
+}
 
-HARBORLINE_VECTORISED void weigh(const Claim& claim, const SeenVote* last, const Casting& casting,
-                                 const Tracks& tracks, SeenVote& vote) {
-  const Track& track = tracks[claim.slot];
+// Flags are masks here, since no processor could predict them from claim to claim.
+void weigh_vote(const Casting& casting, const Track& track, Floats motion, SeenVote& vote) {
+  const Claim& claim = vote.claim;
   const Tally& others = track.tally;
-  vote.claim = claim;
-  vote.slot = claim.slot;
-  vote.generation = track.generation;
-  vote.seen = true;
-  vote.correction = casting.view.bounded_correction(claim.position, tracks.velocity(claim.slot));
-  find_velocity(last, casting, tracks, vote);
-
   const float age_s = claim.age_s + casting.mean_age_s;
   const float acceleration_mps2 = track.parameters().acceleration_mps2;
-  const float variance =
-      claim.variance + Covariance{0, vote.velocity_variance}.growth(age_s, acceleration_mps2);
-  const float velocity_variance = vote.velocity_variance + square(acceleration_mps2 * age_s);
-  float position = 1 / variance;
-  float velocity = 1 / velocity_variance;
-  float size = 1;
-  float heading = 1;
-  vote.precision = static_cast<std::int32_t>(256 / variance + 1);
-  if (others.ballot.seen >= 2)
-    position = std::min(position, kMostPrecisionShare / 256 * static_cast<float>(others.ballot.precision));
+  const Vec2 variances{
+      claim.variance + Covariance{0, vote.velocity_variance}.growth(age_s, acceleration_mps2),
+      vote.velocity_variance + square(acceleration_mps2 * age_s)};
+  const Floats precisions = 1 / lanes_of(variances, {1, 1});
+  vote.precision = static_cast<std::int32_t>(256 * precisions[kPlace] + 1);
+  const float most = kMostPrecisionShare / 256 *
+                     static_cast<float>(others.ballot.precision + (int{others.ballot.seen < 2} << 20));
+
   // A witness need not agree with those that are none.
-  if (others.ballot.seen > 0 || (others.reporters > 0 && !casting.witness)) {
-    // A gate bounds this residual, so it can have Geman and McClure's weight, which falls away sooner.
-    const Vec2 residual = claim.position - tracks.position(claim.slot, casting.instant);
-    position *= square(agreement(residual * std::sqrt(0.5F), variance, track.covariance.position));
-    velocity *= agreement(vote.claim.velocity - tracks.velocity(claim.slot), velocity_variance,
-                          track.covariance.velocity);
-    if (others.size.weight > 0 && (others.ballot.sized > 0 || !casting.witness))
-      size = agreement(claim.size, others.size.mean());
-    if (others.heading.weight > 0) {
-      const auto mean = others.heading.mean();
-      heading = agreement(
-          norm_squared(kDirections[static_cast<Heading>(2 * claim.heading)] - Vec2{mean[0], mean[1]}),
-          square(kHeadingScale));
-    }
+  const int compared = -((others.ballot.seen > 0) | ((others.reporters > 0) & !casting.witness));
+  const int sized = -((others.ballot.sized > 0) | !casting.witness);
+  const Ints held = (others.weights > 0) & compared & Ints{-1, -1, sized, -1};
+  const Floats weights = lesser(precisions, Floats{std::min(most, kMostWeight), kMostWeight, 1, 1}) *
+                         (held ? agreement(claim, track, motion, variances) : Floats{} + 1) *
+                         Floats{casting.view.weight, 1, 1, 1};
+  vote.weights = (ints_of(weights * kWeightSteps) + 1) &
+                 Ints{-1, -1, -int{claim.size.length > 0}, -int{claim.has_heading}};
+}
+
+}  // namespace
+
+HARBORLINE_VECTORISED SeenVote* weigh(const Casting& casting, const Associator& matches, const Tracks& tracks,
+                                      SeenVote* __restrict votes) {
+  const Tracks::Forecast forecast = tracks.forecast(casting.instant);
+  for (const Claim& claim : casting.view.claims) {
+    if (claim.slot == kNoSlot) continue;
+    const Track& track = forecast.tracks[claim.slot];
+    const Floats motion = forecast.motion(claim.slot);
+    SeenVote& vote = *votes++;
+    vote.claim = claim;
+    vote.slot = claim.slot;
+    vote.generation = track.generation;
+    vote.seen = true;
+    vote.correction = casting.view.bounded_correction(claim.position, high_of(motion));
+    find_velocity(matches.last_vote(claim.slot), casting, track, high_of(motion), vote);
+    weigh_vote(casting, track, motion, vote);
   }
-  vote.position_weight = steps_of(position * casting.view.weight);
-  vote.velocity_weight = steps_of(velocity);
-  vote.size_weight = claim.size.length > 0 ? steps_of(size) : 0;
-  vote.heading_weight = claim.has_heading ? steps_of(heading) : 0;
+  return votes;
 }
 
 }  // namespace harborline::tracker

@@ -4,7 +4,7 @@
 // reweighted least-squares fit. A lone dissenter ends with little weight, even if it spoke first.
 #pragma once
 
-#include "tracker/voters.h"
+#include "tracker/associate.h"
 
 namespace harborline::tracker {
 
@@ -17,8 +17,8 @@ struct Casting {
   bool witness = false;
 };
 
-// The sender's votes must be out of the tally. `last` is its last sighting of the track, or null.
-void weigh(const Claim& claim, const SeenVote* last, const Casting& casting, const Tracks& tracks,
-           SeenVote& vote);
+// Writes a vote for each claim that has a track, and returns their end. The sender's last votes must be out
+// of the tallies.
+SeenVote* weigh(const Casting& casting, const Associator& matches, const Tracks& tracks, SeenVote* votes);
 
 }  // namespace harborline::tracker

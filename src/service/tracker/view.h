@@ -79,17 +79,22 @@ struct View {
   // What the claims describe.
   Instant instant() const { return measured - Duration{static_cast<int>(alignment.lead_s * 1e6F)}; }
   // Where an aligned place was said to be, at `measured`.
-  Vec2 as_reported(Vec2 place) const {
-    const Vec2 offset = place - standpoint;
-    return standpoint - alignment.shift +
-           turned(offset, {-alignment.turn_rad, 1}) * (1 / (1 + square(alignment.turn_rad)));
+  struct Unaligner {
+    Vec2 standpoint, origin, turn;
+
+    Vec2 operator()(Vec2 place) const { return origin + turned(place - standpoint, turn); }
+  };
+  Unaligner unaligner() const {
+    return {standpoint, standpoint - alignment.shift,
+            Vec2{-alignment.turn_rad, 1} * (1 / (1 + square(alignment.turn_rad)))};
   }
   // What alignment has added at a place, up to kAnchorReachM.
   Vec2 bounded_correction(Vec2 place, Vec2 velocity) const {
     const Vec2 lever = place - standpoint;
     const Vec2 correction =
         alignment.shift + Vec2{lever.y, -lever.x} * alignment.turn_rad + velocity * alignment.lead_s;
-    return correction * (kAnchorReachM / std::max(norm(correction), kAnchorReachM));
+    return correction *
+           (kAnchorReachM / std::sqrt(std::max(norm_squared(correction), square(kAnchorReachM))));
   }
   void realign(const Alignment& to);
 };

@@ -83,31 +83,46 @@ HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
   const bool weighs = voter.stamp && !voter.stamp->down_weighted();
   voter.trust = weighs ? static_cast<int>(voter.stamp->trust * kTrustSteps) : 0;
   const Standing standing = standing_of(voter);
-  const auto count = [&](auto& vote) {
-    const bool holds = tracks_.holds(vote.slot, vote.generation);
+  Track* const tracks = tracks_.data();
+  voter.subjects.resize(voter.sightings.size() + voter.misses.size());
+  Subject* subject = voter.subjects.data();
+  const auto count = [&, trust = voter.trust, instant = voter.instant, grouped = voter.grouped](auto& vote) {
+    Track& track = tracks[vote.slot];
+    *subject++ = vote;
+    const bool holds = track.generation == vote.generation;
     vote.standing = holds ? standing : Standing::kNone;
-    if (voter.grouped && has_voice(vote.standing)) take_seat(voter, vote);
-    if (holds) tracks_[vote.slot].tally.count(vote, voter.trust, voter.instant, 1);
+    if (grouped && has_voice(vote.standing)) take_seat(voter, vote);
+    if (holds) track.tally.count(vote, trust, instant, 1);
   };
-  for (SeenVote& vote : voter.sightings) count(vote);
+  for (SeenVote& vote : voter.sightings) {
+    count(vote);
+    tracks_.update_motion(vote.slot, tracks[vote.slot]);
+  }
   for (Vote& vote : voter.misses) count(vote);
-  for (const Vote& vote : voter.sightings) tracks_.update_motion(vote.slot);
   voter.counted = true;
   earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
 }
 
 HARBORLINE_VECTORISED void Voters::withdraw(Voter& voter) {
   if (!std::exchange(voter.counted, false)) return;
-  const auto take_out = [&](const auto& vote) {
-    if (voter.grouped && has_voice(vote.standing)) seats_.erase(seat_of(voter, vote));
-    if (tracks_.holds(vote.slot, vote.generation))
-      tracks_[vote.slot].tally.count(vote, voter.trust, voter.instant, -1);
+  Track* const tracks = tracks_.data();
+  const auto take_out = [&, trust = voter.trust, instant = voter.instant,
+                         grouped = voter.grouped](const auto& vote) {
+    Track& track = tracks[vote.slot];
+    if (grouped && has_voice(vote.standing)) seats_.erase(seat_of(voter, vote));
+    if (track.generation == vote.generation) track.tally.count(vote, trust, instant, -1);
   };
-  for (const Vote& vote : voter.misses) tracks_.hint_standing(vote.slot);
-  const auto fetch = [&](std::size_t index) { hint(tracks_[voter.sightings[index].slot]); };
-  visit_fetching(voter.sightings.size(), fetch, [&](std::size_t index) { take_out(voter.sightings[index]); });
+  const std::span<const Subject> subjects = voter.subjects;
+  const SeenVote* const sightings = voter.sightings.data();
+  for (const Subject& subject : subjects.last(voter.misses.size())) tracks[subject.slot].hint_standing();
+  visit_fetching(
+      voter.sightings.size(), [&](std::size_t index) { tracks[subjects[index].slot].hint_sums(); },
+      [&](std::size_t index) {
+        const SeenVote& vote = sightings[index];
+        take_out(vote);
+        tracks_.update_motion(vote.slot, tracks[vote.slot]);
+      });
   for (const Vote& vote : voter.misses) take_out(vote);
-  for (const Vote& vote : voter.sightings) tracks_.update_motion(vote.slot);
 }
 
 const Tally& Voters::without_group(const Voter& voter, Slot slot) {

@@ -26,6 +26,7 @@ struct Voter {
   bool grouped = false;      // Another voter here is of its group.
   std::vector<SeenVote> sightings;
   std::vector<Vote> misses;
+  std::vector<Subject> subjects;  // Of both, side by side, for those who need no more.
 };
 
 class Voters {

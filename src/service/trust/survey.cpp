@@ -1,20 +1,13 @@
 #include "trust/survey.h"
 
+#include "base/lanes.h"
+#include "base/masks.h"
 #include "base/ramp.h"
-#include "base/vectorised.h"
+#include "trust/occluders.h"
 
 namespace harborline::trust {
 namespace {
 
-using sight::Matter;
-
-// No box casts a larger shadow than a real object of its family could.
-constexpr ByFamily<Size> kLargest{{{2, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, {22, 3, 4.5F}}};
-// How far an unmeasured object may reach beyond its class's usual box.
-constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.2F, 2};
-constexpr float kLeastHeightShare = 0.65F;
-constexpr float kOwnHalfLengthM = 2;
-constexpr float kOverlapM = 0.3F;
 // A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
 constexpr int kSightingsOfTheSighted = 12;
 constexpr int kSightingsOfTheBlind = 4;  // The same for a box that only it sees.
@@ -23,50 +16,6 @@ constexpr int kSightingsOfTheBlind = 4;  // The same for a box that only it sees
 // half as long. Longer casts fewer rays, and is later to notice that a view has opened or closed.
 constexpr float kHiddenStandsS = 0.45F;
 constexpr float kShownStandsS = 0.25F;
-
-// A thinned list's earlier sightings still stand.
-bool lists(const Look& look) {
-  return look.listing == Listing::kListed ||
-         (look.listing == Listing::kExcused && look.claim.position != Vec2{});
-}
-
-// A refuted box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
-Matter matter_of(const Look& look, Family family) {
-  if (look.listing == Listing::kOwnBody || is_refuted(look.others)) return Matter::kNone;
-  if (lists(look) || look.others.seen >= 2 || look.since_witnessed_s < kShadowLingersS)
-    return is_small(family) ? Matter::kPerson : Matter::kVehicle;
-  return look.others.missed > 0 || is_small(family) ? Matter::kNone : Matter::kDoubtful;
-}
-
-sight::Box box_of(const Look& look, const Examination& examination) {
-  const Figure& figure = lists(look) && look.others.seen == 0 ? look.claim : look.reference;
-  const bool nameless = figure.kind == ObjectClass::kUnknown && figure.size.length == 0;
-  const Family family = nameless ? Family::kCar : family_of(figure).value_or(Family::kPedestrian);
-  const Size typical = typical_size(nameless ? ObjectClass::kCar : figure.kind);
-  // A box far too low for its class is another object's.
-  const bool measured = figure.size.length > 0 &&
-                        (figure.size.height == 0 || figure.size.height > kLeastHeightShare * typical.height);
-  Size size = measured ? size_or_typical(figure.size, figure.kind) : typical;
-  const float slack_m = measured ? 0 : kUnmeasuredSlackM[raw(family)];
-  const Size& largest = kLargest[raw(family)];
-  size = {std::min(size.length + 2 * slack_m, largest.length), std::min(size.width, largest.width),
-          std::clamp(size.height, 0.5F, largest.height)};
-  const bool oriented = figure.axis != Vec2{};
-  // With no known heading it lies along the vehicle's own road.
-  const Vec2 axis = oriented ? figure.axis : examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
-  const Vec2 centre = figure.position - examination.position;
-  // In the vehicle's own lane, too long a box must not swallow the sensor.
-  const float along_m = std::abs(dot(centre, axis));
-  if (std::abs(cross(centre, axis)) < size.width / 2 + kOverlapM && along_m > kOwnHalfLengthM + 1)
-    size.length = std::min(size.length, 2 * (along_m - kOwnHalfLengthM));
-  return {centre, axis, size, slack_m / 2 + (oriented ? 0 : (size.length - size.width) / 4),
-          matter_of(look, family)};
-}
-
-bool holds_sensor(const sight::Box& box) {
-  return std::abs(dot(box.centre, box.axis)) < box.size.length / 2 &&
-         std::abs(cross(box.centre, box.axis)) < box.size.width / 2 + kOverlapM;
-}
 
 // The kind of view whose live rate of misses says most about this one, and whether it is a pure example of
 // it.
@@ -101,14 +50,39 @@ bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
          });
 }
 
-// A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
-bool matters(const Look& look, Family family, std::span<const Pair> pairs) {
-  if (look.others.seen == 0) return look.age_s < kVotedOnForS || look.awaited;
-  if (look.others.seen < kManyWitnesses || look.before != Before::kUnlisted || family == Family::kLarge)
-    return true;
-  return std::ranges::any_of(pairs, [&](const Pair& pair) {
-    return norm_squared(pair.position - look.reference.position) < square(kFarthestMoveM);
-  });
+// Whether a place is near enough to one of a dossier's pairs to be its object. It tests four at once.
+class NearPairs {
+ public:
+  explicit NearPairs(std::span<const Pair> pairs) : used_((pairs.size() + 3) / 4) {
+    for (std::size_t index = 0; index < 4 * used_; ++index) {
+      const Vec2 place = pairs[std::min(index, pairs.size() - 1)].position;
+      x_.at(index / 4)[index % 4] = place.x;
+      y_.at(index / 4)[index % 4] = place.y;
+    }
+  }
+  bool operator()(Vec2 place) const {
+    Ints near{};
+    for (std::size_t four = 0; four < used_; ++four) {
+      const Floats east = x_[four] - place.x;
+      const Floats north = y_[four] - place.y;
+      near |= east * east + north * north < square(kFarthestMoveM);
+    }
+    return any_of(near);
+  }
+
+ private:
+  std::size_t used_;
+  std::array<Floats, (kMaxPairs + 3) / 4> x_{}, y_{};
+};
+
+// A vote on what many see changes nothing, so such a view is worked out only where it may be evidence: here,
+// and near a pair.
+bool matters(const Look& look) {
+  const Figure& figure = look.reference;
+  const bool large = harborline::family_of(apparent_class(figure.kind, figure.size.length)) == Family::kLarge;
+  const bool open = (look.others.seen < kManyWitnesses) | (look.before != Before::kUnlisted) | large;
+  return choose(mask_if(look.others.seen == 0), int{(look.age_s < kVotedOnForS) | look.awaited}, int{open}) !=
+         0;
 }
 
 }  // namespace
@@ -128,7 +102,7 @@ float evidence_nats(const sight::View& view, float forest_nats) {
   return std::max(nats * std::lerp(1.0F, kFaintShare, faint), 0.01F);
 }
 
-HARBORLINE_VECTORISED void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
+void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
   int shared = 0;
   for (const Look& look : examination.looks) {
@@ -147,17 +121,11 @@ HARBORLINE_VECTORISED void Survey::cast_shadows(const Examination& examination, 
 
   const Size own = size_or_typical(examination.report.size, ObjectClass::kCar);
   shadows_.stand(own.height + kMastM);
-  blinded_ = false;
-  for (const Look& look : examination.looks) {
-    sight::Box box = box_of(look, examination);
-    if (holds_sensor(box)) {
-      const bool witnessed = box.matter == Matter::kVehicle && look.others.seen > 0;
-      const bool foreign = look.listing != Listing::kOwnBody || box.size.length > 2 * own.length;
-      blinded_ |= foreign && shared < (witnessed ? kSightingsOfTheSighted : kSightingsOfTheBlind);
-      box.matter = Matter::kNone;
-    }
-    if (levels_ && !levels_->meets(levels_of(look.reference))) box.matter = Matter::kNone;
-    shadows_.add(box);
+  const Overlap overlap = add_occluders(examination, own.length, shadows_);
+  blinded_ = (overlap.witnessed && shared < kSightingsOfTheSighted) ||
+             (overlap.other && shared < kSightingsOfTheBlind);
+  for (std::size_t index = 0; levels_ && index < examination.looks.size(); ++index) {
+    if (!levels_->meets(levels_of(examination.looks[index].reference))) shadows_.remove_matter(index);
   }
   walls_.clear();
   city_.walls_near(examination.position, kJudgedRangeM, walls_, levels_.value_or(kGround));
@@ -248,26 +216,32 @@ bool Survey::shares_a_shadow(const Examination& examination, std::size_t index) 
 }
 
 // These two lists are made without branches, since no processor could predict them from look to look.
-void Survey::choose_looks(const Examination& examination, bool sampling) {
+void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
   const std::span<const Look> looks = examination.looks;
+  const NearPairs near_pairs(dossier.pairs);
+  const bool forgotten = dossier.forgotten_s > 0;
+  const Vec2 sensor = examination.position;
   unlisted_.resize(looks.size());
   chosen_.resize(looks.size());
-  std::size_t unlisted = 0;
-  std::size_t chosen = 0;
+  Unlisted* unlisted = unlisted_.data();
+  std::uint32_t* chosen = chosen_.data();
   const float most_m2 = square(std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) + 0.01F);
   for (std::uint32_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
-    const Vec2 offset = look.reference.position - examination.position;
-    const bool in_range = norm_squared(offset) <= most_m2;
     const bool missed = look.listing == Listing::kNone;
+    if (!missed && !sampling) continue;  // This one is easy to predict, since listed looks come first.
+    const Vec2 offset = look.reference.position - sensor;
+    const bool in_range = norm_squared(offset) <= most_m2;
     const bool sure = look.others.sure >= 2;
-    unlisted_[unlisted] = {offset, index};
+    *unlisted = {offset, index};
     unlisted += in_range & missed & sure;
-    chosen_[chosen] = index;
-    chosen += in_range & (missed | (sampling & sure));
+    *chosen = index;
+    chosen += in_range & ((missed & (forgotten | matters(look) |
+                                     ((look.others.seen > 0) & near_pairs(look.reference.position)))) |
+                          (sampling & sure));
   }
-  unlisted_.resize(unlisted);
-  chosen_.resize(chosen);
+  unlisted_.resize(unlisted - unlisted_.data());
+  chosen_.resize(chosen - chosen_.data());
 }
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
@@ -286,7 +260,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   unkept_.views.clear();
   standing_.open(examination.standing != nullptr ? *examination.standing : unkept_,
                  std::max(examination.elapsed_s, kReportS));
-  choose_looks(examination, sampling);
+  choose_looks(examination, sampling, dossier);
   for (const std::size_t index : chosen_) {
     Look& look = examination.looks[index];
     const bool missed = look.listing == Listing::kNone;
@@ -297,7 +271,6 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const auto known = family_of(look.reference);
     if (!known && (look.reference.size.length > 0 || !is_witnessed(look.others) || !missed)) continue;
     const Family family = known.value_or(Family::kPedestrian);
-    if (!sampled && dossier.forgotten_s == 0 && !matters(look, family, dossier.pairs)) continue;
     const StandingView* standing = standing_view(look);
     if (standing != nullptr && (standing->hidden || !sampled)) {
       vote(look, index, *standing);

@@ -19,8 +19,8 @@ inline bool is_witnessed(const Ballot& others) {
 }
 
 inline bool is_refuted(const Ballot& others) {
-  return others.missed >= 2 &&
-         others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight);
+  return (others.missed >= 2) &
+         (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
 }
 
 // What a miss in this view counts against its vehicle, given the odds of seeing that the trees put on it.
@@ -51,7 +51,7 @@ class Survey {
 
   void cast_shadows(const Examination& examination, Dossier& dossier);
   Levels levels_of(const Figure& figure) const;
-  void choose_looks(const Examination& examination, bool sampling);
+  void choose_looks(const Examination& examination, bool sampling, const Dossier& dossier);
   bool is_in_the_open(const Examination& examination, std::size_t index);
   const StandingView* standing_view(const Look& look);
   void let_stand(const Look& look, Family family, StandingView view);
@@ -64,7 +64,8 @@ class Survey {
   Observer* observer_;
   sight::Reach reach_;
   sight::Optics optics_;
-  sight::Shadows shadows_;
+  // Shared by a thread's regions, so that it stays in the cache. Only run() uses it.
+  static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
   bool blinded_ = false;
   std::uint32_t in_view_ = 0;
@@ -74,7 +75,7 @@ class Survey {
   StandingViews unkept_;  // For a report that comes with none.
   std::vector<Miss> misses_;
   std::vector<Unlisted> unlisted_;
-  std::vector<std::uint32_t> chosen_;  // The looks in range that were missed, or may be sampled.
+  std::vector<std::uint32_t> chosen_;  // The looks in range whose misses matter, or that may be sampled.
 };
 
 }  // namespace harborline::trust
