@@ -48,3 +48,9 @@ of 10 seeds, for three reasons.
 
 The price is that a clock which is 1 to 2 s fast now carries tracks too far. A right clock is the commoner case. Scenes are degraded until a moving
 track that was carried over 1.3 s is saved again. Doing so for every long-lost track degraded nearly all first scenes, and two tests refused it.
+
+## The last restored track
+
+`test_random_faults_lose_nothing_that_should_carry_over` lost a truck's belief in two seeds of six. Dating goes on for several views, and moves every track that
+is still restored. Once the cars had been found, the truck was the only one left. The hider's next view had no claim of it, so nothing supported the present
+date, and the hider's own body on the truck's path pulled it 1.4 s back. A claim that lies on a track which has been found again now dates nothing.

@@ -189,6 +189,21 @@ TEST_F(TrackerTest, ADoubtedEchoDoesNotStandInForItsObjectWhenRestoredTracksAreD
   EXPECT_GT(tracks[send(1, {seen}).at(0)].belief.committed, 0.9F);
 }
 
+// As when the first vehicles to report to a new leader don't see the car ahead, or hide it.
+TEST_F(TrackerTest, ASightingOfATrackThatWasFoundAgainDatesNoOtherRestoredTrack) {
+  const Claim ahead = car({34, 1.8F}, {8, 0});
+  const Claim behind = car({20, 0}, {8, 0});
+  for (const Claim& claim : {ahead, behind})
+    tracks[add(claim)].belief.working = {.affirmed = kExistenceMemory};
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  const Slot unseen = tracks.in_id_order().front();
+  for (const int vehicle : {1, 2}) send(vehicle, {behind});
+  EXPECT_NEAR(tracks.position(unseen, now).x, 34, 0.1);
+  EXPECT_EQ(send(3, {behind, ahead}).at(1), unseen);
+}
+
 TEST_F(TrackerTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubts) {
   const auto status_after_a_round = [&] {
     send(1, {person({20, 0})});

@@ -183,8 +183,17 @@ float date_restored_tracks(const View& view, float misdated_s, Tracks& tracks, I
   std::vector<Slot> moving;
   std::ranges::copy_if(tracks.in_id_order(), std::back_inserter(moving),
                        [&](Slot slot) { return is_restored_and_moving(slot, tracks); });
+  std::vector<Vec2> found_again;
+  for (const Slot slot : tracks.in_id_order()) {
+    if (!tracks[slot].restored && tracks[slot].belief.committed > kVerifiedAbove)
+      found_again.push_back(tracks.position(slot, instant));
+  }
   std::vector<Estimate> estimates;
   for (std::size_t index = 0; index < view.claims.size() && estimates.size() < kMostEstimates; ++index) {
+    // A claim that has its track says nothing of the rest, which it would drag onto itself.
+    const Vec2 place = view.claims[index].position;
+    const auto is_there = [&](Vec2 other) { return norm_squared(other - place) < square(kOffPathM); };
+    if (std::ranges::any_of(found_again, is_there)) continue;
     for (const Slot slot : moving) {
       if (const auto found = estimate(view.claims[index], instant, misdated_s, slot, tracks))
         estimates.emplace_back(*found).claim = index;
