@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "city/shapes.h"
 
 namespace harborline {
@@ -16,6 +17,11 @@ class Area {
 
   bool contains(Vec2 place) const { return has_cell(words_.data(), cell_at(place)); }
 
+  // Starts to fetch a small raster, before many tests.
+  void expect() const {
+    if (words_.size() <= kMostFetchedWords) hint_items(words_);
+  }
+
   // The two halves of contains(), for many places. The first vectorises, having no branches: a place beyond
   // the raster falls on its empty rim.
   [[gnu::always_inline]] std::int32_t cell_at(Vec2 place) const {
@@ -27,6 +33,8 @@ class Area {
   bool has_cell(std::int32_t cell) const { return has_cell(words_.data(), cell); }
 
  private:
+  static constexpr std::size_t kMostFetchedWords = 512;
+
   static bool has_cell(const std::uint64_t* words, std::uint32_t cell) {
     return (words[cell / 64] >> cell % 64 & 1) != 0;
   }

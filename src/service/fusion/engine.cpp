@@ -34,6 +34,7 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
       judge_(city, model, std::move(observer)) {}
 
 void Engine::expect(VehicleId vehicle) {
+  held_.prefetch(vehicle);
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter == nullptr) return;
   hint_items(voter->subjects);
@@ -56,6 +57,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const float elapsed_s = std::clamp(in_seconds(elapsed), 0.0F, kLongestAbsenceS);
   held.measured = arrival.measured;
   hint_items(held.standing.views);
+  area_.expect();
 
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;

@@ -90,6 +90,7 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
 HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
   std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
   std::uint8_t* end = rows.data();
+  area.expect();
   Head head{view.standpoint,
             view.alignment,
             view.weight,

@@ -48,7 +48,7 @@ float weight_of(const Alignment& alignment, Vec2 mean_residual) {
 
 // A vehicle on trial is aligned with the others on trial too.
 int witnesses_for(const View& view, const Track& track) {
-  return track.tally.ballot.seen + (view.sender.on_trial ? track.tally.on_trial.seen : 0);
+  return view.sender.on_trial ? track.tally.seen_with_trials() : track.tally.ballot.seen;
 }
 
 // A claim, and what the other vehicles say of its object. It has no weight if it has no witnesses.

@@ -110,7 +110,7 @@ float Associator::preference(const Claim& claim, Slot slot) const {
   // A new leader has no votes to go by, nor has one whose vehicles have yet to regain their weight.
   const bool vouched = (track.restored | (track.tally.reporters > 0)) & (track.tally.ballot.seen == 0) &
                        (track.rounds_corroborated > 0);
-  const int others = track.tally.ballot.seen + track.tally.on_trial.seen + 3 * vouched;
+  const int others = track.tally.seen_with_trials() + 3 * vouched;
   float cost = kThinSupportCost[!small][std::min(others, 3)];
   if (family_of(claim.kind) != family_of(track.kind))
     cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;
@@ -176,7 +176,7 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
   std::size_t most = 0;
   for (const Slot slot : near_) {
     const Floats motion = forecast.motion(slot);
-    const float reach_m = tracks_.reach_m(slot);
+    const float reach_m = forecast.reach_m(slot);
     const std::uint64_t claims = strips.overlapping(low_of(motion), reach_m);
     *last = {claims, low_of(motion), reach_m, slot};
     last += claims != 0;
@@ -339,6 +339,10 @@ void Associator::match(View& view, float slack_m) {
   price_contested(view);
   assign_cheapest_first(view);
   static_assert(kExcused == kUnclaimed - 1);
+  // Those that the sender's last votes were on are in the cache already.
+  for (const Claim& claim : view.claims) {
+    if (claim.slot != kNoSlot && !was_listed(claim.slot)) tracks_[claim.slot].hint_sums();
+  }
   for (const Option& option : options_)
     claim_on_[option.slot] -= option.excuses & (claim_on_[option.slot] == kUnclaimed);
 }

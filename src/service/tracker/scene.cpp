@@ -114,7 +114,7 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
   objects.resize(slots.size());
   SceneObject* __restrict end = objects.data();
   const Tracks::Forecast forecast = tracks.forecast(now);
-  for (const Slot slot : slots | std::views::take(kBatchLanes)) forecast.tracks[slot].hint_standing();
+  for (const Slot slot : slots | std::views::take(2 * kBatchLanes)) forecast.tracks[slot].hint_standing();
   Batch<Evidence> evidence;
   Batch<Showing> showings;
   for (std::span<const Slot> rest = slots; !rest.empty();) {
@@ -127,7 +127,7 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
     });
     for (std::size_t lane = 0; lane < batch.size(); ++lane) {
       const Track& track = forecast.tracks[batch[lane]];
-      forecast.tracks[lane < rest.size() ? rest[lane] : 0].hint_standing();
+      forecast.tracks[lane + kBatchLanes < rest.size() ? rest[lane + kBatchLanes] : 0].hint_standing();
       const Showing showing = showings[lane];
       const Floats motion = forecast.motion(batch[lane]);
       *end = {.id = track.id,
@@ -171,6 +171,7 @@ void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, I
 }
 
 void weigh_existence(Tracks& tracks, float rounds) {
+  for (const Slot slot : tracks.in_id_order()) tracks[slot].hint_standing();
   for (const Slot slot : tracks.in_id_order()) {
     Track& track = tracks[slot];
     Belief& belief = track.belief;

@@ -173,6 +173,11 @@ struct Tally {
     instants += static_cast<std::uint64_t>(std::int64_t{shares[kPlace]}) * instant.time_since_epoch().count();
   }
 
+  // The second ballot is seldom in the cache, and seldom needed.
+  int seen_with_trials() const {
+    return reporters == ballot.seen ? ballot.seen : ballot.seen + on_trial.seen;
+  }
+
   bool has(Aspect aspect) const { return weights[aspect] > 0; }
   // Of the mean, by aspect. It is vast where there is no weight, and the mean is then zero.
   Floats variances() const { return kWeightSteps / floats_of(greater(weights, Ints{} + 1)); }

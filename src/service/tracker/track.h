@@ -48,7 +48,7 @@ struct Belief {
 
 inline constexpr Instant kLongAgo{-24h};
 
-// Its place and velocity are kept beside it, in the table.
+// Its place and velocity are in the table's columns.
 struct alignas(kCacheLineBytes) Track {
   Instant seen;
   Instant seen_by_two = kLongAgo;  // Witnesses, at the end of a round.

@@ -40,6 +40,7 @@ void Tracker::begin(const View& view, Instant now) {
 Fit Tracker::locate(View& view, bool searching, Instant now) {
   begin(view, now);
   Voter& voter = *voter_;
+  tracks_.expect_search();
   voters_.withdraw(voter);
   voter.judged_here = true;
   // The lesser of two gaps, so that one lost report lengthens no vote.

@@ -130,6 +130,7 @@ void Tracks::within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>
 }
 
 Tracks::Inside Tracks::inside(const Area& area, Instant time) {
+  area.expect();
   cells_.resize(marks_.size());
   find_cells(columns_, in_seconds(time - epoch_), area, cells_.data());
   return {area, cells_.data()};
@@ -191,7 +192,6 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
     if (slots() == kMaxTracks) return kNoSlot;
     free_.push_back(static_cast<Slot>(slots()));
     tracks_.emplace_back();
-    motions_.emplace_back();
     if (slots() > marks_.size()) {
       columns_.emplace_back().x.fill(kNowhere.x);
       marks_.resize(marks_.size() + Columns::kLanes);
@@ -254,7 +254,6 @@ bool Tracks::has_ended(const Track& track, Instant now) const {
 HARBORLINE_VECTORISED void Tracks::end_round(Instant now) {
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
-  for (Floats& motion : motions_) motion = carried(motion, step_s);
   for (Columns& columns : columns_) {
     for (std::size_t lane = 0; lane < Columns::kLanes; ++lane) {
       const Vec2 position = columns.position(lane, step_s);

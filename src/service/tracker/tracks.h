@@ -36,7 +36,7 @@ class IdSource {
   std::uint32_t last_;
 };
 
-// The motions of some slots again, with their reaches, for the searches that read every slot.
+// The motions of some slots at the table's epoch, and their reaches. Each report searches them all.
 struct alignas(kCacheLineBytes) Columns {
   static constexpr std::size_t kLanes = 32;
   std::array<float, kLanes> x, y, vx, vy, reach_m;
@@ -61,22 +61,29 @@ class Tracks {
   IdSource& ids() { return ids_; }
   const IdSource& ids() const { return ids_; }
 
-  Vec2 velocity(Slot slot) const { return high_of(motions_[slot]); }
+  Vec2 velocity(Slot slot) const { return high_of(forecast(epoch_).at_epoch(slot)); }
   Vec2 position(Slot slot, Instant time) const { return forecast(time)[slot]; }
   // The table at one instant, for a loop over many slots. Valid until the next spawn.
   struct Forecast {
     const Track* tracks;
-    const Floats* motions;
+    const Columns* columns;
     float time_s;
 
-    Floats motion(Slot slot) const { return carried(motions[slot], time_s); }
+    Floats at_epoch(Slot slot) const {
+      const Columns& block = columns[slot / Columns::kLanes];
+      const std::size_t lane = slot % Columns::kLanes;
+      return Floats{block.x[lane], block.y[lane], block.vx[lane], block.vy[lane]};
+    }
+    Floats motion(Slot slot) const { return carried(at_epoch(slot), time_s); }
+    // No sighting farther than this from the centre, less its own reach, is in the gate.
+    float reach_m(Slot slot) const { return columns[slot / Columns::kLanes].reach_m[slot % Columns::kLanes]; }
     Vec2 operator[](Slot slot) const { return low_of(motion(slot)); }
   };
   Forecast forecast(Instant time) const {
-    return {tracks_.data(), motions_.data(), in_seconds(time - epoch_)};
+    return {tracks_.data(), columns_.data(), in_seconds(time - epoch_)};
   }
-  // No sighting farther than this from the centre, less its own reach, is in the gate.
-  float reach_m(Slot slot) const { return columns_[slot / Columns::kLanes].reach_m[slot % Columns::kLanes]; }
+  // Starts to fetch what every search reads.
+  void expect_search() const { hint_items(columns_); }
   // Lists the tracks that reach into `bounds` at that time.
   void near(const Bounds& bounds, Instant time, std::vector<Slot>& out);
   // The same for those whose centres are within `radius_m`, apart from the ones that `leave_out` unmarks.
@@ -126,7 +133,6 @@ class Tracks {
   Instant outage_until_ = kLongAgo;
   Instant spared_until_ = kLongAgo;
   std::vector<Track> tracks_;
-  std::vector<Floats> motions_;  // At the epoch.
   std::vector<Columns> columns_;
   absl::flat_hash_map<ObjectId, Slot> by_id_;
   std::vector<Slot> order_;
@@ -136,7 +142,6 @@ class Tracks {
 };
 
 inline void Tracks::set_motion(Slot slot, Floats motion) {
-  motions_[slot] = motion;
   Columns& columns = columns_[slot / Columns::kLanes];
   const std::size_t lane = slot % Columns::kLanes;
   columns.x[lane] = motion[0];
