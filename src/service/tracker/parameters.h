@@ -129,8 +129,6 @@ inline constexpr float kThinnedPersonS = 0.65F;
 inline constexpr float kThinnedTravelM = 5.5F;
 // A track outlives its last sighting by this much. More keeps ids through gaps, and costs time on ghosts.
 inline constexpr Duration kTrackLifetime = 1300ms;
-// The same for one that only one vehicle has listed, which is most often a ghost.
-inline constexpr Duration kLoneLifetime = 650ms;
 // The same for one that witnesses deny while its sender is silent, since only the sender's next report can be
 // judged by their votes. More catches slower liars, and keeps more ghosts' tracks. Scenes don't show them.
 inline constexpr Duration kDeniedLifetime = 5s;

@@ -247,8 +247,7 @@ bool Tracks::has_ended(const Track& track, Instant now) const {
   if (track.tally.reporters > 0 || track.rounds_to_show > 0) return false;
   const Duration lifetime = track.denied          ? kDeniedLifetime
                             : now < outage_until_ ? kOutageLifetime
-                            : track.shared        ? kTrackLifetime
-                                                  : kLoneLifetime;
+                                                  : kTrackLifetime;
   return track.surplus || (now - track.seen > lifetime && !(track.restored && now < spared_until_));
 }
 
