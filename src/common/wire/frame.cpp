@@ -1,15 +1,11 @@
 #include "wire/frame.h"
 
-#include <bit>
 #include <cstring>
-
-#include "base/vectorised.h"
 
 namespace harborline::wire {
 namespace {
 
 constexpr int kStatusBits = 2;
-constexpr float kOneColumn = INT16_MAX;
 
 // Fletcher's sums in parallel lanes, folded with a multiplicative hash.
 class Checksum {
@@ -39,87 +35,42 @@ class Checksum {
 
 using Floats [[gnu::vector_size(16)]] = float;
 using Integers [[gnu::vector_size(16)]] = std::int32_t;
-using Words [[gnu::vector_size(16)]] = std::uint32_t;
 
 // Four values at once, each to the nearest step and within plus or minus its limit.
-Words quantise_four(Floats values, Floats steps_per_unit, Floats limit) {
+Integers quantise_four(Floats values, Floats steps_per_unit, Floats limit) {
   Floats steps = values * steps_per_unit;
   steps = steps < limit ? steps : limit;
   steps = steps > -limit ? steps : -limit;
-  return std::bit_cast<Words>(
-      __builtin_convertvector(steps + (steps < 0 ? Floats{} - 0.5F : Floats{} + 0.5F), Integers));
+  return __builtin_convertvector(steps + (steps < 0 ? Floats{} - 0.5F : Floats{} + 0.5F), Integers);
 }
 
-using Block [[gnu::vector_size(16)]] = std::uint16_t;
-using Square = std::array<Block, Columns::kBlockRows>;
-
-// An object's values fill a row of each of two squares, in these orders. The second also has its sigma.
-constexpr std::array kMotionOrder{kXLow, kXHigh, kYLow, kYHigh, kVelocityX, kWitnesses, kVelocityY, kLabel};
-constexpr std::array kBoxOrder{kHeading, kExistence, kLength, kAge, kWidth, kColumnCount, kHeight};
-constexpr std::size_t kSigmaPlace = 5;
-
-Block motion_of(const SceneObject& object) {
+void quantise_object(const SceneObject& object, Columns& columns, std::size_t row) {
+  constexpr float kOneColumn = INT16_MAX;
   constexpr float kTwoColumns = 0x1p30F;
-  const Words motion = quantise_four(
+  const Integers motion = quantise_four(
       Floats{object.position.x, object.position.y, object.velocity.x, object.velocity.y},
       Floats{kPositionStepsPerM, kPositionStepsPerM, kVelocityStepsPerMps, kVelocityStepsPerMps},
       Floats{kTwoColumns, kTwoColumns, kOneColumn, kOneColumn});
-  // The high half is rounded, so that the low half is signed and nothing carries at the middle of the city.
-  constexpr Words kHalf{0x8000, 0x8000};
-  const std::uint32_t label = raw(object.kind) << kStatusBits | raw(object.status);
-  return std::bit_cast<Block>((((motion + kHalf) ^ kHalf) & Words{~0U, ~0U, 0xFFFF, 0xFFFF}) |
-                              Words{0, 0, object.witnesses, label} << 16);
-}
-
-Block box_of(const SceneObject& object) {
-  const Words box = quantise_four(
+  const Integers box = quantise_four(
       Floats{object.heading_deg, object.size.length, object.size.width, object.size.height},
       Floats{kHeadingStepsPerDegree, kSizeStepsPerM, kSizeStepsPerM, kSizeStepsPerM}, Floats{} + kOneColumn);
-  const Words belief = quantise_four(Floats{object.existence, object.age_s + 0.4999F / kAgeStepsPerS,
-                                            std::max(object.sigma_m, 1 / kSigmaStepsPerM)},
-                                     Floats{kExistenceSteps, kAgeStepsPerS, kSigmaStepsPerM},
-                                     Floats{kOneColumn, kOneColumn, UINT8_MAX});
-  return std::bit_cast<Block>((box & Words{0xFF, 0xFFFF, 0xFFFF, 0xFFFF}) | belief << 16);
-}
-
-// Three perfect shuffles of the rows transpose eight of them.
-Square transposed(Square square) {
-#pragma GCC unroll 3
-  for (int pass = 0; pass < 3; ++pass) {
-    const Square rows = square;
-#pragma GCC unroll 4
-    for (std::size_t row = 0; row < 4; ++row) {
-      square[2 * row] = __builtin_shufflevector(rows[row], rows[row + 4], 0, 8, 1, 9, 2, 10, 3, 11);
-      square[2 * row + 1] = __builtin_shufflevector(rows[row], rows[row + 4], 4, 12, 5, 13, 6, 14, 7, 15);
-    }
-  }
-  return square;
-}
-
-// Up to a block of objects, from this row on.
-void quantise_block(std::span<const SceneObject> objects, std::size_t row, Frame& frame) {
-  Square motions{};
-  Square boxes{};
-  for (std::size_t index = 0; index < objects.size(); ++index) {
-    frame.ids[row + index] = raw(objects[index].id);
-    motions[index] = motion_of(objects[index]);
-    boxes[index] = box_of(objects[index]);
-  }
-  std::uint16_t* const first = frame.columns[0] + row;
-  const std::size_t stride = frame.columns.stride();
-  const auto store = [&](const Square& square, const auto& order) {
-#pragma GCC unroll 8
-    for (std::size_t place = 0; place < order.size(); ++place) {
-      if (order[place] != kColumnCount)
-        std::memcpy(first + order[place] * stride, &square[place], sizeof(Block));
-    }
-  };
-  boxes = transposed(boxes);
-  store(transposed(motions), kMotionOrder);
-  store(boxes, kBoxOrder);
-  using Sigmas [[gnu::vector_size(Columns::kBlockRows)]] = std::uint8_t;
-  const auto sigmas = __builtin_convertvector(boxes[kSigmaPlace], Sigmas);
-  std::memcpy(&frame.sigmas[row], &sigmas, sizeof sigmas);
+  const Integers belief = quantise_four(Floats{object.existence, object.age_s + 0.4999F / kAgeStepsPerS},
+                                        Floats{kExistenceSteps, kAgeStepsPerS}, Floats{} + kOneColumn);
+  columns[kXLow][row] = motion[0];
+  columns[kYLow][row] = motion[1];
+  // Rounded, so that the low half is signed and nothing carries at the middle of the city.
+  columns[kXHigh][row] = (motion[0] + 0x8000) >> 16;
+  columns[kYHigh][row] = (motion[1] + 0x8000) >> 16;
+  columns[kVelocityX][row] = motion[2];
+  columns[kVelocityY][row] = motion[3];
+  columns[kHeading][row] = static_cast<std::uint8_t>(box[0]);
+  columns[kLength][row] = box[1];
+  columns[kWidth][row] = box[2];
+  columns[kHeight][row] = box[3];
+  columns[kExistence][row] = belief[0];
+  columns[kAge][row] = belief[1];
+  columns[kWitnesses][row] = object.witnesses;
+  columns[kLabel][row] = raw(object.kind) << kStatusBits | raw(object.status);
 }
 
 SceneObject object_of(const Frame& frame, std::size_t row) {
@@ -149,17 +100,19 @@ SceneObject object_of(const Frame& frame, std::size_t row) {
 
 }  // namespace
 
-HARBORLINE_VECTORISED void quantise_scene(const Scene& scene, Frame& frame) {
+void quantise_scene(const Scene& scene, Frame& frame) {
   const std::size_t rows = std::min(scene.objects.size(), kMaxSceneObjects);
   frame.head = {scene.segment, scene.frame, scene.time, scene.degraded,
                 scene.truncated || rows < scene.objects.size()};
   frame.ids.resize(rows);
-  frame.columns.resize(rows);
-  frame.sigmas.resize(frame.columns.stride());
-  for (std::size_t row = 0; row < rows; row += Columns::kBlockRows)
-    quantise_block(std::span(scene.objects).subspan(row, std::min(Columns::kBlockRows, rows - row)), row,
-                   frame);
+  frame.columns.reset(rows);
   frame.sigmas.resize(rows);
+  for (std::size_t row = 0; row < rows; ++row) {
+    frame.ids[row] = raw(scene.objects[row].id);
+    quantise_object(scene.objects[row], frame.columns, row);
+    const float sigma = std::max(1.0F, std::min(255.0F, scene.objects[row].sigma_m * kSigmaStepsPerM + 0.5F));
+    frame.sigmas[row] = static_cast<std::uint8_t>(sigma);
+  }
   frame.head.digest = digest_of(frame);
 }
 

@@ -44,16 +44,11 @@ class Columns {
  public:
   static constexpr std::size_t kBlockRows = 8;
 
-  // The caller sets every value, and the padding.
-  void resize(std::size_t rows) {
-    rows_ = rows;
-    stride_ = (rows + kBlockRows - 1) / kBlockRows * kBlockRows;
-    values_.resize(stride_ * kColumnCount + kBlockRows);
-  }
   // All zeros.
   void reset(std::size_t rows) {
-    values_.clear();
-    resize(rows);
+    rows_ = rows;
+    stride_ = (rows + kBlockRows - 1) / kBlockRows * kBlockRows;
+    values_.assign(stride_ * kColumnCount + kBlockRows, 0);
   }
   std::size_t rows() const { return rows_; }
   std::size_t stride() const { return stride_; }
