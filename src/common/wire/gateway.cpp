@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "base/prefetch.h"
 #include "wire/reassembler.h"
 #include "wire/report_codec.h"
 
@@ -71,7 +70,6 @@ Gateway::Opened Gateway::open_ticketed(const TicketedHeader& header, const Seale
   const auto known = tickets_.find(header.ticket);
   if (known == tickets_.end()) return Refusal::kUnauthenticated;
   Sender& sender = *known->second;
-  hint(sender);
   if (sender.allowance.spent(now)) return Refusal::kTooFrequent;
   const std::optional<Piece> piece = open_piece(sealed, sender.keys.receive, buffer_);
   if (!piece) return Refusal::kUnauthenticated;

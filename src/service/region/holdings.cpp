@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "base/error.h"
-#include "base/prefetch.h"
 #include "region/keys.h"
 #include "region/rhythm.h"
 #include "schema/message.h"
@@ -205,9 +204,6 @@ void Holdings::prepare_round(Instant now, Changes& out) {
   thread_local Bytes rows;
   rows.clear();
   Writer writer(rows);
-  // The dossiers have left the cache. Asked for together, their waits overlap.
-  for (const auto& [vehicle, held] : index_) hint(*held);
-  for (const auto& [vehicle, held] : index_) hint_items(held->dossier.pairs);
   for (auto& [vehicle, held] : held_) {
     if (held.unsynced) writer(vehicle, Varint{held.hop}, trust::stored(held.dossier));
   }
