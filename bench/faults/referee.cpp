@@ -18,6 +18,9 @@ constexpr Duration kInheritShownWithin = 250ms;
 // A track may leave a segment's area this far ahead of its truck.
 constexpr float kTrackErrorM = 0.5F;
 
+// An object that has gone unseen for longer says by its age that it may be anywhere.
+constexpr float kShownForS = 0.7F;
+
 constexpr std::size_t kFramesKept = 200;
 
 // Returns the entry, and whether it is new. The oldest make room first, so that a long run stays small.
@@ -100,7 +103,7 @@ void Referee::measure_errors(const SceneRecord& record) {
   if (record.stale) return;
   worst_fresh_misdating_ = std::max(worst_fresh_misdating_, misdating);
   for (const SceneObject& object : record.scene.objects) {
-    if (object.kind == ObjectClass::kTruck && object.status != Status::kRefuted)
+    if (object.kind == ObjectClass::kTruck && object.status != Status::kRefuted && object.age_s <= kShownForS)
       worst_misplacement_m_ = std::max(worst_misplacement_m_, norm(object.position - convoy_.truck_place(0)));
   }
 }

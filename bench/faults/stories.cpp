@@ -21,6 +21,8 @@ constexpr Duration kStandInWithin = 1s;
 constexpr Duration kCatchWithin = 3s;
 constexpr Duration kCatchHuntedWithin = 8s;
 constexpr Duration kDatedWithin = 10ms;
+constexpr Duration kFreshDatedWithin = 75ms;
+constexpr float kPlacedWithinM = 7;  // What it drives in the half second by which a report may be late.
 
 std::optional<std::string> lapse(Testbed& testbed) {
   if (auto flaw = testbed.flaw()) return flaw;
@@ -147,6 +149,15 @@ void night(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(dawn + world.between(300ms, 2s));
 }
 
+// With the vehicles' clocks right, and whatever the nodes' have said.
+void check_times_and_places(Referee& referee) {
+  const Duration misdating = referee.take_worst_fresh_misdating();
+  require(misdating <= kFreshDatedWithin, "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
+  const float misplacement_m = referee.take_worst_misplacement_m();
+  require(misplacement_m <= kPlacedWithinM, "places: a fresh scene had the truck {:.1f} m out",
+          misplacement_m);
+}
+
 enum class Story : std::uint8_t {
   kStorm,
   kAmbush,
@@ -209,6 +220,7 @@ void play(World& world, const Town& town) {
   require(misdating <= kDatedWithin ||
               faults.at(raw(Fault::kClockJump)) + faults.at(raw(Fault::kVehicleClockJump)) > 0,
           "time: a scene was dated {} ms wrong, though every clock was right", misdating / 1ms);
+  if (faults.at(raw(Fault::kVehicleClockJump)) == 0) check_times_and_places(testbed.referee);
   if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();

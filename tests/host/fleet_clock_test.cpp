@@ -139,6 +139,13 @@ TEST_F(FleetClockTest, ItIsInDoubtFromItsStartUntilRequestsLookPromptOrProveIt) 
   EXPECT_FALSE(clock.in_doubt(mono));
 }
 
+TEST_F(FleetClockTest, RequestsFromBeforeAJumpSayNothingForTheClockAfterIt) {
+  clock.observe(GroupId{}, truth(), std::nullopt, read().mono);
+  node_error = 900ms;
+  run(400ms, {});
+  EXPECT_TRUE(read().wall == truth() || clock.in_doubt(mono));
+}
+
 TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
   node_error = 1h;
   delay = 300ms;

@@ -451,6 +451,21 @@ TEST(Takeover, ATrackThatWasLongUnseenBeforeAQuickTakeoverDegradesNoScene) {
   for (const auto& [ticket, scene] : street.sites[0].answers) EXPECT_TRUE(!scene.degraded && believes(scene));
 }
 
+TEST(Outage, ACarNearWhereATruckMayBeIsNotShownAsThatTruck) {
+  Street street;
+  float second = 0;
+  watch_truck(street, 60, second);
+  const SceneObject truck = *std::ranges::find(street.sites[0].answers.back().second.objects,
+                                               ObjectClass::kTruck, &SceneObject::kind);
+  pause_for(2400ms, street, second);
+  street.fail_over(0);
+  const Vec2 place = truck.position + truck.velocity * 2.4F + Vec2{0, 8};
+  street.send(0, "passer", street.report_at(place));
+  street.wait(15ms);
+  for (const SceneObject& object : street.sites[0].answers.back().second.objects)
+    EXPECT_TRUE(object.kind != ObjectClass::kTruck || norm(object.position - place) > 4);
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);

@@ -54,6 +54,7 @@ Now FleetClock::correct(Now node) {
     offset_ -= jump;
     votes_.clear();
     leaders_.reset();
+    prompt_requests_ = 0;
   }
   node_origin_ = origin;
   if (node.mono >= next_decision_) decide(node.mono);

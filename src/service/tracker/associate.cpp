@@ -139,8 +139,12 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   }
   const bool is_alike = alike(claim, track);
   const bool same_box = std::abs(claim.size.length - track.size.length) < kSameBoxShare * track.size.length;
+  // A restored track's wide gate takes in other vehicles, so there the family must agree too.
+  const bool may_have_turned =
+      track.restored && family_of(apparent_class(claim.kind, claim.size.length)) == track.family;
   float gate = (is_alike | same_box)
-                   ? squared_gate(track, tracks_.velocity(slot), instant_) + kGateVariances * claim.variance
+                   ? squared_gate(track, may_have_turned ? tracks_.velocity(slot) : Vec2{}, instant_) +
+                         kGateVariances * claim.variance
                    : square(kUnlikeGateM);
   if (slack_m_ > 0) gate = square(std::sqrt(gate) + slack_m_);
   float cost = squared_m < gate ? squared_m : kNoFit;
