@@ -53,14 +53,30 @@ struct Head {
   void fields(auto& io) { io(standpoint, alignment, weight, ahead, interval, displaced, on_trial, claims); }
 };
 
+// As quantise() rounds.
+Ints nearest_steps(Floats steps, float least, float most) {
+  steps = lesser(greater(steps, Floats{} + least), Floats{} + most);
+  return ints_of(steps + (steps < 0 ? Floats{} - 0.49F : Floats{} + 0.49F));
+}
+
 PackedClaim pack(const Claim& claim, Vec2 standpoint) {
+  const Ints motion =
+      nearest_steps(lanes_of(claim.position - standpoint, claim.velocity) * PackedVec2::kStepsPerUnit,
+                    INT16_MIN, INT16_MAX);
+  const Ints box = nearest_steps(
+      Floats{claim.size.length, claim.size.width, claim.size.height, std::sqrt(claim.variance)} *
+          Floats{PackedSize::kLengthStepsPerM, PackedSize::kGirthStepsPerM, PackedSize::kGirthStepsPerM,
+                 kSigmaStepsPerM},
+      0, UINT8_MAX);
+  const auto word = [&](int lane) { return static_cast<std::int16_t>(motion[lane]); };
+  const auto byte = [&](int lane) { return static_cast<std::uint8_t>(box[lane]); };
   return {claim.object,
-          PackedVec2::of(claim.position - standpoint),
-          PackedVec2::of(claim.velocity),
-          PackedSize::of(claim.size),
+          {word(0), word(1)},
+          {word(2), word(3)},
+          {byte(0), byte(1), byte(2)},
           claim.heading,
-          quantise<std::uint8_t>(std::sqrt(claim.variance), kSigmaStepsPerM),
-          quantise<std::uint8_t>(claim.age_s, kAgeStepsPerS),
+          byte(3),
+          claim.age_s > 0 ? quantise<std::uint8_t>(claim.age_s, kAgeStepsPerS) : std::uint8_t{0},
           claim.kind,
           static_cast<std::uint8_t>(claim.has_velocity | claim.has_heading << 1 | claim.own_body << 2 |
                                     claim.sure << 3 | claim.in_parts << 4 | claim.apart << 5)};
@@ -125,7 +141,8 @@ HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& are
   return true;
 }
 
-bool read_view(VehicleId vehicle, GroupId group, Instant measured, ByteView bytes, tracker::View& view) {
+HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant measured, ByteView bytes,
+                                     tracker::View& view) {
   Reader reader(bytes);
   Head head;
   reader(head);

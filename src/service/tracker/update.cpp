@@ -1,5 +1,6 @@
 #include "tracker/update.h"
 
+#include "base/batch.h"
 #include "base/vectorised.h"
 
 namespace harborline::tracker {
@@ -44,50 +45,115 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
   vote.velocity_variance = (1 - gain) * variance;
 }
 
-// By aspect, from 0 to 1: Cauchy's weight of the vote's residual. Its long tail tells the far from the very
-// far, so a fit recovers from any start.
-Floats agreement(const Claim& claim, const Track& track, Floats motion, Vec2 variances) {
-  const Floats apart = lanes_of(claim.position, claim.velocity) - motion;
-  const Floats size = lanes_of(claim.size);
-  const Floats mean_size = track.tally.mean_size();
-  const Floats stretch = (size - mean_size) / (lesser(size, mean_size) + 0.1F);
-  const Floats turn = terms_of(claim.heading) - track.tally.mean_heading();
-  const Floats stretches = pair_sums(stretch * stretch, stretch * stretch);
-  const Floats residuals =
-      pair_sums(apart * apart, __builtin_shufflevector(stretches, turn * turn, 0, 1, 4, 5)) *
-      Floats{0.5F, 1, 1, 1};
-  const Floats others =
-      lesser(lanes_of(std::bit_cast<Vec2>(track.covariance)), Floats{} + kMostOthersVariance);
-  const Floats scales = kScaleVariances * (lanes_of(variances) + others) +
-                        Floats{0, 0, square(kSizeScale), square(kHeadingScale)};
-  const Floats weights = scales / (scales + residuals);
-  // A gate bounds a place's residual, so it can have Geman and McClure's weight, which falls away sooner.
-  return weights * Floats{weights[kPlace], 1, 1, 1};
-}
+// A sighting, beside what the other vehicles say of its object.
+struct Comparison {
+  float x, y, vx, vy, length, width, height, axis_x, axis_y;  // The axis is at twice its angle.
+  float variance, velocity_variance, age_s;
+  int has_heading;
+  float track_x, track_y, track_vx, track_vy, track_variance, track_velocity_variance, acceleration_mps2;
+  float lengths, widths, heights, axes_x, axes_y;  // These are sums, with the next two weights.
+  int size_weight, heading_weight;
+  int seen, sized, precision, reporters;
+};
 
-// Flags are masks here, since no processor could predict them from claim to claim.
-void weigh_vote(const Casting& casting, const Track& track, Floats motion, SeenVote& vote) {
+struct Weights {
+  int place, velocity, size, heading, precision;
+  float correction_x, correction_y;
+};
+
+Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epoch) {
   const Claim& claim = vote.claim;
   const Tally& others = track.tally;
-  const float age_s = claim.age_s + casting.mean_age_s;
-  const float acceleration_mps2 = track.parameters().acceleration_mps2;
-  const Vec2 variances{
-      claim.variance + Covariance{0, vote.velocity_variance}.growth(age_s, acceleration_mps2),
-      vote.velocity_variance + square(acceleration_mps2 * age_s)};
-  const Floats precisions = 1 / lanes_of(variances, {1, 1});
-  vote.precision = static_cast<std::int32_t>(256 * precisions[kPlace] + 1);
-  const float most = kMostPrecisionShare / 256 *
-                     static_cast<float>(others.ballot.precision + (int{others.ballot.seen < 2} << 20));
+  const Floats sizes = __builtin_convertvector(others.sizes, Floats);
+  const Floats axes = __builtin_convertvector(others.headings, Floats);
+  const Vec2 axis = kHeadingTerms[claim.heading][0];
+  return {claim.position.x,
+          claim.position.y,
+          claim.velocity.x,
+          claim.velocity.y,
+          claim.size.length,
+          claim.size.width,
+          claim.size.height,
+          axis.x,
+          axis.y,
+          claim.variance,
+          vote.velocity_variance,
+          claim.age_s,
+          claim.has_heading,
+          at_epoch[0],
+          at_epoch[1],
+          at_epoch[2],
+          at_epoch[3],
+          track.covariance.position,
+          track.covariance.velocity,
+          track.parameters().acceleration_mps2,
+          sizes[0],
+          sizes[1],
+          sizes[2],
+          axes[0],
+          axes[1],
+          others.weights[kSize],
+          others.weights[kHeading],
+          others.ballot.seen,
+          others.ballot.sized,
+          others.ballot.precision,
+          others.reporters};
+}
+
+// Cauchy's weight. Its long tail tells the far from the very far, so a fit recovers from any start.
+float agreement(Mask compared, float squared_residual, float squared_scale) {
+  return choose(compared, squared_scale / (squared_scale + squared_residual), 1.0F);
+}
+
+float agreement(Mask compared, float squared_residual, float variance, float others_variance) {
+  return agreement(compared, squared_residual,
+                   kScaleVariances * (variance + std::min(others_variance, float{kMostOthersVariance})));
+}
+
+int steps_of(float weight) {
+  return static_cast<int>(std::min(weight, float{kMostWeight}) * kWeightSteps) + 1;
+}
+
+// It takes a batch at once, so it must not branch.
+Weights weights_of(const Comparison& one, const Casting& casting, float time_s) {
+  const float age_s = one.age_s + casting.mean_age_s;
+  const float variance =
+      one.variance + Covariance{0, one.velocity_variance}.growth(age_s, one.acceleration_mps2);
+  const float velocity_variance = one.velocity_variance + square(one.acceleration_mps2 * age_s);
+  const float precision = 1 / std::max(variance, 1 / kMostWeight);
+  const float most = choose(mask_if(one.seen >= 2),
+                            kMostPrecisionShare / 256 * static_cast<float>(one.precision), precision);
 
   // A witness need not agree with those that are none.
-  const int compared = -((others.ballot.seen > 0) | ((others.reporters > 0) & !casting.witness));
-  const int sized = -((others.ballot.sized > 0) | !casting.witness);
-  const Ints held = (others.weights > 0) & compared & Ints{-1, -1, sized, -1};
-  const Floats weights = lesser(precisions, Floats{std::min(most, kMostWeight), kMostWeight, 1, 1}) *
-                         (held ? agreement(claim, track, motion, variances) : Floats{} + 1) *
-                         Floats{casting.view.weight, 1, 1, 1};
-  vote.weights = (ints_of(weights * kWeightSteps) + 1) &
-                 Ints{-1, -1, -int{claim.size.length > 0}, -int{claim.has_heading}};
+  const Mask outsider = mask_if(!casting.witness);
+  const Mask compared = mask_if(one.seen > 0) | (mask_if(one.reporters > 0) & outsider);
+  const Vec2 track_velocity{one.track_vx, one.track_vy};
+  const Vec2 residual = Vec2{one.x, one.y} - (Vec2{one.track_x, one.track_y} + track_velocity * time_s);
+  // A gate bounds this residual, so it can have Geman and McClure's weight, which falls away sooner.
+  const float place = square(agreement(compared, norm_squared(residual) / 2, variance, one.track_variance));
+  const float velocity = agreement(compared, norm_squared(Vec2{one.vx, one.vy} - track_velocity),
+                                   velocity_variance, one.track_velocity_variance);
+  const auto per = [](int weight) {
+    return 1 / (Tally::kValueSteps * static_cast<float>(std::max(weight, 1)));
+  };
+  const auto stretch = [share = per(one.size_weight)](float side, float sum) {
+    return square((side - sum * share) / (std::min(side, sum * share) + 0.1F));
+  };
+  const float size = agreement(
+      compared & mask_if(one.size_weight > 0) & (mask_if(one.sized > 0) | outsider),
+      stretch(one.length, one.lengths) + stretch(one.width, one.widths) + stretch(one.height, one.heights),
+      square(kSizeScale));
+  const Vec2 turn = Vec2{one.axis_x, one.axis_y} - Vec2{one.axes_x, one.axes_y} * per(one.heading_weight);
+  const float heading =
+      agreement(compared & mask_if(one.heading_weight > 0), norm_squared(turn), square(kHeadingScale));
+  const Vec2 correction = casting.view.bounded_correction({one.x, one.y}, track_velocity);
+  return {steps_of(std::min(precision, most) * place * casting.view.weight),
+          steps_of(velocity / std::max(velocity_variance, 1 / kMostWeight)),
+          steps_of(size) & mask_if(one.length > 0),
+          steps_of(heading) & mask_if(one.has_heading != 0),
+          static_cast<int>(256 * precision + 1),
+          correction.x,
+          correction.y};
 }
 
 }  // namespace
@@ -95,18 +161,30 @@ void weigh_vote(const Casting& casting, const Track& track, Floats motion, SeenV
 HARBORLINE_VECTORISED SeenVote* weigh(const Casting& casting, const Associator& matches, const Tracks& tracks,
                                       SeenVote* __restrict votes) {
   const Tracks::Forecast forecast = tracks.forecast(casting.instant);
-  for (const Claim& claim : casting.view.claims) {
-    if (claim.slot == kNoSlot) continue;
-    const Track& track = forecast.tracks[claim.slot];
-    const Floats motion = forecast.motion(claim.slot);
-    SeenVote& vote = *votes++;
-    vote.claim = claim;
-    vote.slot = claim.slot;
-    vote.generation = track.generation;
-    vote.seen = true;
-    vote.correction = casting.view.bounded_correction(claim.position, high_of(motion));
-    find_velocity(matches.last_vote(claim.slot), casting, track, high_of(motion), vote);
-    weigh_vote(casting, track, motion, vote);
+  Batch<Comparison> comparisons;
+  Batch<Weights> weights;
+  for (auto claim = casting.view.claims.begin(); claim != casting.view.claims.end();) {
+    std::size_t count = 0;
+    for (; claim != casting.view.claims.end() && count < kBatchLanes; ++claim) {
+      if (claim->slot == kNoSlot) continue;
+      const Track& track = forecast.tracks[claim->slot];
+      const Floats motion = forecast.at_epoch(claim->slot);
+      SeenVote& vote = votes[count];
+      vote.claim = *claim;
+      vote.slot = claim->slot;
+      vote.generation = track.generation;
+      vote.seen = true;
+      find_velocity(matches.last_vote(claim->slot), casting, track, high_of(motion), vote);
+      comparisons.set(count++, comparison_of(vote, track, motion));
+    }
+    weights.map(comparisons,
+                [&](const Comparison& one) { return weights_of(one, casting, forecast.time_s); });
+    for (std::size_t lane = 0; lane < count; ++lane, ++votes) {
+      const Weights found = weights[lane];
+      votes->weights = Ints{found.place, found.velocity, found.size, found.heading};
+      votes->correction = {found.correction_x, found.correction_y};
+      votes->precision = found.precision;
+    }
   }
   return votes;
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/vectorised.h"
+
 namespace harborline::tracker {
 namespace {
 
@@ -49,7 +51,7 @@ void drop_heaps(std::vector<Claim>& claims, Vec2 standpoint) {
 
 }  // namespace
 
-void View::realign(const Alignment& to) {
+HARBORLINE_VECTORISED void View::realign(const Alignment& to) {
   // One turn undoes the old alignment and makes the new.
   const Vec2 turn =
       turned({to.turn_rad, 1}, {-alignment.turn_rad, 1}) * (1 / (1 + square(alignment.turn_rad)));
@@ -59,8 +61,8 @@ void View::realign(const Alignment& to) {
   alignment = to;
 }
 
-void place_report(const Identity& sender, const Report& report, Vec2 position, float north_deg,
-                  Instant measured, View& view) {
+HARBORLINE_VECTORISED void place_report(const Identity& sender, const Report& report, Vec2 position,
+                                        float north_deg, Instant measured, View& view) {
   view.sender = {sender.vehicle, sender.group, sender.thinned, sender.on_trial};
   view.measured = measured;
   view.alignment = {};
