@@ -43,11 +43,6 @@ constexpr std::size_t kLanes = Shadows::kLanes;
 // From -32768 to 32767.
 constexpr int wrapped(int bearings) { return static_cast<int>(static_cast<unsigned>(bearings) << 16) >> 16; }
 
-// Up to 511 m, in steps of under a centimetre.
-std::uint16_t steps_of(float range_m) {
-  return static_cast<std::uint16_t>(static_cast<int>(std::min(range_m * 128, 65535.0F)));
-}
-
 HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
   for (Block& __restrict block : blocks) {
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
@@ -87,10 +82,8 @@ HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
       block.wide[lane] = static_cast<int>(std::min(kWideM * bearings_per_m, kMostWidening));
       block.wider[lane] = wider;
       block.round[lane] = round;
-      block.shadow_first[lane] = static_cast<std::uint16_t>(first + from);
-      block.shadow_span[lane] =
-          static_cast<std::uint16_t>(std::min(std::max(span + wider, middle + round) - from, 0xFFFF));
-      block.near_steps[lane] = steps_of(block.near_m[lane]);
+      block.shadow_first[lane] = first + from;
+      block.shadow_span[lane] = std::max(span + wider, middle + round) - from;
     }
   }
 }
@@ -106,26 +99,33 @@ struct Target {
 enum InnerRule : std::uint8_t { kTallWide = kRuleCount, kPeopleAlone, kTallPeople, kInnerRuleCount };
 using Hidden = std::array<Rays, kInnerRuleCount>;
 
-// Bit b of lane l is set if box l of block b may be in the way. So there are at most as many blocks as lanes.
-using Candidates = Shadows::Lanes<std::uint16_t>;
+// A word has a bit for each box of four blocks.
+constexpr std::size_t kBlocksAWord = 64 / kLanes;
 
-Candidates candidates(std::span<const Block> blocks, const Target& target) {
-  const auto first = static_cast<std::uint16_t>(target.first);
-  const auto span = static_cast<std::uint16_t>(target.span);
-  const std::uint16_t far_steps = steps_of(target.far_m);
-  Candidates found{};
-  std::uint16_t bit = 1;
-  for (const Block& block : blocks) {
+// The boxes that may be in the way.
+std::uint64_t candidates(std::span<const Block> blocks, const Target& target) {
+  static constexpr auto kBits = [] {
+    Shadows::Lanes<std::uint32_t> bits{};
+    for (std::size_t lane = 0; lane < kLanes; ++lane) bits[lane] = 1U << lane;
+    return bits;
+  }();
+  const auto of_two = [&](std::size_t index) {
+    const Block& one = blocks[std::min(index, blocks.size() - 1)];
+    const Block& other = blocks[std::min(index + 1, blocks.size() - 1)];
+    std::uint32_t found = 0;
 #pragma GCC unroll 1
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const bool meets =
-          (static_cast<std::uint16_t>(first - block.shadow_first[lane]) <= block.shadow_span[lane]) |
-          (static_cast<std::uint16_t>(block.shadow_first[lane] - first) <= span);
-      found[lane] |= bit & -static_cast<std::uint16_t>(meets & (block.near_steps[lane] < far_steps));
+      const auto bit = [&](const Block& block) {
+        const int apart = target.first - block.shadow_first[lane];
+        const bool meets = ((apart & 0xFFFF) <= block.shadow_span[lane]) | ((-apart & 0xFFFF) <= target.span);
+        return kBits[lane] & -static_cast<std::uint32_t>(meets & (block.near_m[lane] < target.far_m));
+      };
+      found |= bit(one) | bit(other) << kLanes;
     }
-    bit <<= 1;
-  }
-  return found;
+    return std::uint64_t{found};
+  };
+  const std::uint64_t found = of_two(0) | (blocks.size() > 2 ? of_two(2) << 2 * kLanes : 0);
+  return found & ~std::uint64_t{0} >> (kBlocksAWord - blocks.size()) * kLanes;
 }
 
 // Copies what `shade` reads of a box.
@@ -206,7 +206,8 @@ void shade(const Block& block, int count, const Target target, float sensor_heig
 }
 
 HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, float sensor_height_m,
-                                      const Optics& optics, Block& in_the_way, Exposure& exposure) {
+                                      const Optics& optics, std::uint64_t* found, Block& in_the_way,
+                                      Exposure& exposure) {
   const Block& own = blocks[box / kLanes];
   const std::size_t lane = box % kLanes;
   const Target target{{own.right_x[lane], own.right_y[lane]},
@@ -217,28 +218,20 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
                       kRayCount / static_cast<float>(own.span[lane]),
                       own.first[lane],
                       own.span[lane]};
-  constexpr int kAtOnce = 6;
   Hidden hidden{};
+  // Every word comes first, so that a mispredicted loop below never waits for one.
+  const std::size_t words = (blocks.size() + kBlocksAWord - 1) / kBlocksAWord;
+  for (std::size_t word = 0; word < words; ++word) {
+    const std::size_t first = word * kBlocksAWord;
+    found[word] = candidates(blocks.subspan(first, std::min(kBlocksAWord, blocks.size() - first)), target);
+  }
+  found[box / 64] &= ~(std::uint64_t{1} << box % 64);
   int count = 0;
-  for (std::size_t first = 0; first < blocks.size(); first += kLanes) {
-    const std::span<const Block> some = blocks.subspan(first, std::min(kLanes, blocks.size() - first));
-    // One list for all four words, so that only one loop's end is mispredicted.
-    std::array<std::uint8_t, kLanes * kLanes + kAtOnce> places;
-    std::uint8_t* end = places.data();
-    int offset = 0;
-    for (std::uint64_t bits : std::bit_cast<std::array<std::uint64_t, 4>>(candidates(some, target))) {
-      std::uint8_t* next = std::exchange(end, end + std::popcount(bits));
-      do {
-        for (int turn = 0; turn < kAtOnce; ++turn, bits &= bits - 1)
-          *next++ = offset + std::countr_zero(bits);
-      } while (bits != 0);
-      offset += 64;
-    }
-    for (const std::uint8_t place : std::span(places.data(), end)) {
+  for (std::size_t word = 0; word < words; ++word) {
+    for (std::uint64_t bits = found[word]; bits != 0; bits &= bits - 1) {
       if (count == kLanes) shade(in_the_way, std::exchange(count, 0), target, sensor_height_m, hidden);
-      const Block& block = some[place % kLanes];
-      copy_box(block, place / kLanes, in_the_way, count);
-      count += (&block != &own) | (place / kLanes != lane);
+      const std::size_t other = 64 * word + std::countr_zero(bits);
+      copy_box(blocks[other / kLanes], other % kLanes, in_the_way, count++);
     }
   }
   if (count > 0) shade(in_the_way, count, target, sensor_height_m, hidden);
@@ -289,12 +282,13 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
 
 void Shadows::project() {
   for (; count_ % kLanes != 0; ++count_) remove_matter(count_);
+  candidates_.resize(count_ / 64 + 1);
   project_all(std::span(blocks_).first(count_ / kLanes));
 }
 
 bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure) {
-  return expose_one(std::span(blocks_).first(count_ / kLanes), box, sensor_height_m_, optics, in_the_way_,
-                    exposure);
+  return expose_one(std::span(blocks_).first(count_ / kLanes), box, sensor_height_m_, optics,
+                    candidates_.data(), in_the_way_, exposure);
 }
 
 }  // namespace harborline::sight

@@ -77,8 +77,7 @@ class Shadows {
     Lanes<float> right_x, right_y, left_x, left_y, near_m, far_m;
     Lanes<std::int32_t> first, span, centre;  // Bearings. The last is counted from the first.
     Lanes<std::int32_t> wide, wider, round;   // How far it is widened on each side, and its disc's half span.
-    // For the search of all boxes, in half the bytes: the bearings by the widest rule, and near_m in steps.
-    Lanes<std::uint16_t> shadow_first, shadow_span, near_steps;
+    Lanes<std::int32_t> shadow_first, shadow_span;  // By the widest rule.
   };
 
   // Starts again, with no boxes.
@@ -116,7 +115,8 @@ class Shadows {
   float sensor_height_m_ = 0;
   std::size_t count_ = 0;
   std::vector<Block> blocks_;
-  // Room for copies of the boxes that may be in the way of one.
+  // Room for the boxes that may be in the way of one: a bit for each, and their copies.
+  std::vector<std::uint64_t> candidates_;
   Block in_the_way_{};
 };
 
