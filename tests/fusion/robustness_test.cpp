@@ -199,6 +199,21 @@ TEST_F(RobustnessTest, SilenceAfterEachPhantomDoesNotEraseWhatWitnessesSaidOfIt)
   EXPECT_GE(flags[0].flag.witnessed_by.size(), 2);
 }
 
+TEST_F(RobustnessTest, WitnessesAnswerAPhantomSoonAfterWhatHidItHasGone) {
+  for (const Vec2 side : {Vec2{3, 0}, Vec2{-3, 0}})
+    things.push_back({ObjectClass::kTruck, kEmptyPlace + side, {}, {3, 3, 4}});
+  for (const Vec2 side : {Vec2{0, 3}, Vec2{0, -3}})
+    things.push_back({ObjectClass::kTruck, kEmptyPlace + side, {}, {9, 3, 4}});
+  run(1s);
+  liar().tamper = [this](Report& report, int) { report.objects.push_back(phantom(kEmptyPlace)); };
+  run(1s);
+  ASSERT_EQ(objects_near(kEmptyPlace, 1).at(0).witnesses, 0);
+  things.resize(things.size() - 4);
+  // Their shadows linger for half a second, and a view of what is hidden stands for as long.
+  run(1200ms);
+  EXPECT_EQ(objects_near(kEmptyPlace, 1).at(0).witnesses, 3);
+}
+
 TEST_F(RobustnessTest, ADownWeightedVehiclesWordKeepsNoBeliefUp) {
   constexpr Vec2 kUnwitnessed{110, 2};
   liar().tamper = [&](Report& report, int) {

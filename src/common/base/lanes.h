@@ -47,9 +47,4 @@ inline Floats carried(Floats motion, float after_s) {
   return motion + __builtin_shufflevector(motion, Floats{}, 2, 3, 6, 7) * after_s;
 }
 
-// The sum of each half of `one`, and then of each half of `other`.
-inline Floats pair_sums(Floats one, Floats other) {
-  return __builtin_shufflevector(one, other, 0, 2, 4, 6) + __builtin_shufflevector(one, other, 1, 3, 5, 7);
-}
-
 }  // namespace harborline
