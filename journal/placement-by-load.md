@@ -17,6 +17,12 @@ replicas served nothing else missed 40 reports a pause, against 122. On servers,
 Load is counted in vehicles and not in processor time. The decision is then the same in the simulator as on a machine, and a neighbour's noise moves nothing.
 The price is that a slow machine is taken for as good as a fast one.
 
+### Between a node's lanes
+
+With the pilot on three nodes of three lanes, the junction's lane took 1.5 to 1.8 times the CPU of its neighbours, and with four lanes on four nodes 2.3 to 2.8 times. None was full.
+A replica could change lanes as if it had restarted, but its leadership would have to leave the node and come back. That is two handovers where declining the region is one, and it helps only if that lane is full
+on all five members while others have room. More lanes cure that case for a tenth more CPU, so it is still not built.
+
 ## Flapping
 
 `tests/faults/placement_test.cpp` moves a crowd through six regions, 20 s in each. With five members the first rule made 62 takeovers. A guest region moved on

@@ -43,4 +43,4 @@ halved its rays it was 29%. The next gains are fewer bytes of state and views, o
 
 Both ends cause it. In a profile the nodes spent twice their steady time in the kernel, 2.6 times on the disk and three times on key agreement, as they dialled homes and created 4,000 dossiers. Linux shares cores by session,
 so 120 nodes then crowd out `drive`. Four client threads in place of two cut the reports sent over 5 ms late from 9,000-13,700 to 2,900-6,200, on a later commit. Keeping `drive` to cores of its own left 1,300 to 2,300, and a p99 of 55 to 74 ms
-in the first quarter second, which is the nodes' part. That part is not fixed.
+in the first quarter second, which is the nodes' part. That part is [lessened, and not fixed](the-cost-outside-fusion.md#a-cold-start).
