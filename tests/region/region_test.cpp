@@ -390,6 +390,32 @@ TEST_P(Successor, LetsNoNewcomerInALaneTakeTheBeliefsOfThoseBehindIt) {
             kTrucksInLane);
 }
 
+// The first report has trucks that were never seen, one second behind, so it fits best with all moved back.
+TEST_P(Successor, ShiftsNoLaneByOneVehicle) {
+  for (const auto& [outage, clock_error] : {std::pair{1200ms, 0ms}, std::pair{0ms, -120ms}}) {
+    Street street;
+    Street::Site& site = street.sites[0];
+    site.time_is_sure = true;
+    float second = 0;
+    watch_lane(street, 60, second);
+    pause_for(outage, street, second);
+    site.time_is_sure = GetParam();
+    site.clock_error = clock_error;
+    street.fail_over(0);
+    Report report = street.report_at({-270, 25});
+    for (const float truck : {-1.0F, 0.0F, 1.0F, 2.0F}) {
+      report.objects.push_back({.kind = ObjectClass::kTruck,
+                                .offset = {-30 + 14 * (second + truck), -25},
+                                .velocity = Vec2{14, 0}});
+    }
+    street.send(0, "behind", report);
+    watch_lane(street, 3, second);
+    EXPECT_TRUE(std::ranges::any_of(site.answers.back().second.objects, [&](const SceneObject& object) {
+      return object.existence > 0.9F && object.position.x > -300 + 14 * (second + 2.5F);
+    })) << outage / 1ms;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Confirmed, Successor, testing::Bool());
 
 TEST(Takeover, ALeaderWhoseVehiclesShowThatItsClockWasWrongLooksFurther) {

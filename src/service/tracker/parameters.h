@@ -137,6 +137,8 @@ inline constexpr Duration kOutageLifetime = 2550ms;
 inline constexpr Duration kTimeToReturn = 500ms;
 // Restored tracks may have been carried on for this much too long or too short a time.
 inline constexpr float kMostMisdatedS = 5;
+// The same, by sure clocks. In a lane each vehicle is on the path of the rest, so more trades their beliefs.
+inline constexpr float kSurelyDatedS = 0.25F;
 // A vehicle keeps its spot this long after its votes lapse.
 inline constexpr Duration kSpotGrace = 240ms;
 // Tracks that one report listed both of don't merge for so many rounds. More lets a ghost split an object.

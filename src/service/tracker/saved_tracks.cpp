@@ -88,8 +88,9 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, float misd
   const Vec2 offset = claim.position - tracks.position(slot, instant);
   const float more_s = dot(offset, velocity) / norm_squared(velocity);
   const bool alike = claim.kind == ObjectClass::kUnknown || family_of(claim.kind) == tracks[slot].family;
-  // One that has braked to a stop has gone half as far.
-  const float leeway_s = misdated_s + std::max(in_seconds(instant - tracks[slot].seen), 0.0F) / 2;
+  // It may have braked or sped up, and one that has braked to a stop has gone half as far.
+  const float lost_s = std::max(in_seconds(instant - tracks[slot].seen), 0.0F);
+  const float leeway_s = misdated_s + lost_s / 2 * std::min(kManoeuvreMps2 * lost_s / norm(velocity), 1.0F);
   if (std::abs(more_s) > std::min(leeway_s, kMostMisdatedS) || !alike) return {};
   const float unseen_s =
       std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
@@ -178,7 +179,7 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
   return true;
 }
 
-float date_restored_tracks(const View& view, float misdated_s, Tracks& tracks, Instant now) {
+float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   const Instant instant = view.instant();
   std::vector<Slot> moving;
   std::ranges::copy_if(tracks.in_id_order(), std::back_inserter(moving),
@@ -195,7 +196,7 @@ float date_restored_tracks(const View& view, float misdated_s, Tracks& tracks, I
     const auto is_there = [&](Vec2 other) { return norm_squared(other - place) < square(kOffPathM); };
     if (std::ranges::any_of(found_again, is_there)) continue;
     for (const Slot slot : moving) {
-      if (const auto found = estimate(view.claims[index], instant, misdated_s, slot, tracks))
+      if (const auto found = estimate(view.claims[index], instant, kMostMisdatedS, slot, tracks))
         estimates.emplace_back(*found).claim = index;
     }
   }

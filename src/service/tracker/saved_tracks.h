@@ -13,7 +13,7 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks);
 // No clock says for sure how long ago the tracks were saved, but the traffic does: it has all moved on by the
 // same time. This finds the time that brings the most restored tracks to the view's claims, and moves them
 // all by it. It returns about how many claims bear that time out.
-float date_restored_tracks(const View& view, float misdated_s, Tracks& tracks, Instant now);
+float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
 
 // For a claim in no gate: the unclaimed restored track on whose path it lies best, moved there, or kNoSlot.
 // The tracks may be misdated yet, or the claim, since no witnesses are there to align it.

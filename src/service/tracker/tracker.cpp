@@ -33,8 +33,8 @@ Tracker::Tracker(RegionId region, std::size_t regions)
 void Tracker::begin(const View& view, Instant now) {
   voters_.expire(now);
   voter_ = &voters_.enter(view.sender, now);
-  if (views_to_date_ > 0 && now < dating_until_)
-    views_to_date_ -= date_restored_tracks(view, misdated_s_, tracks_, now) >= kViewsToDate;
+  if (views_to_date_ > 0 && !age_is_sure_ && now < dating_until_)
+    views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
 }
 
 Fit Tracker::locate(View& view, bool searching, Instant now) {
@@ -141,7 +141,8 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view.claims)) {
       if (now < dating_until_)
-        claim.slot = find_restored_track(claim, view.instant(), misdated_s_, associator_, tracks_);
+        claim.slot = find_restored_track(claim, view.instant(), age_is_sure_ ? kSurelyDatedS : kMostMisdatedS,
+                                         associator_, tracks_);
       if (claim.slot != kNoSlot) {
         note_found(claim.slot);
         tracks_[claim.slot].seen = view.instant();
@@ -312,12 +313,11 @@ void Tracker::end_round(Instant now) {
   tracks_.end_round(now);
 }
 
-void Tracker::doubt_restored_age() {
-  misdated_s_ = kMostMisdatedS;
-  save_is_fresh_ = false;
-}
+void Tracker::doubt_restored_age() { age_is_sure_ = save_is_fresh_ = false; }
 
 bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
+  // Two good clocks may differ by more than a handover takes.
+  if (age > -kDeadline) age = std::max(age, Duration{});
   Tracks tracks(region_, regions_);
   if (!restore_tracks(saved, age, now, tracks)) return false;
   voters_.clear();
@@ -326,9 +326,8 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   tracks_ = std::move(tracks);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;
-  // In a lane, each vehicle is on the path of those behind it, so a wider search trades their beliefs.
-  misdated_s_ = is_sure && age >= 0s && age <= kOutageLifetime ? kMostLagS : kMostMisdatedS;
-  save_is_fresh_ = is_sure && age >= 0s && age <= kTimeToReturn;
+  age_is_sure_ = is_sure && age >= 0s && age <= kOutageLifetime;
+  save_is_fresh_ = age_is_sure_ && age <= kTimeToReturn;
   return true;
 }
 
