@@ -146,6 +146,15 @@ TEST_F(FleetClockTest, RequestsFromBeforeAJumpSayNothingForTheClockAfterIt) {
   EXPECT_TRUE(read().wall == truth() || clock.in_doubt(mono));
 }
 
+TEST_F(FleetClockTest, ABulletinDoesNotConfirmTheCorrectionThatItMade) {
+  node_error = -1h;
+  for (int second = 0; second < 3; ++second) {
+    clock.hear_leader(truth() - 200ms, std::nullopt, read().mono);
+    run(1s, {});
+  }
+  EXPECT_TRUE(clock.in_doubt(mono));
+}
+
 TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
   node_error = 1h;
   delay = 300ms;

@@ -478,18 +478,20 @@ TEST(Takeover, ATrackThatWasLongUnseenBeforeAQuickTakeoverDegradesNoScene) {
 }
 
 TEST(Outage, ACarNearWhereATruckMayBeIsNotShownAsThatTruck) {
-  Street street;
-  float second = 0;
-  watch_truck(street, 60, second);
-  const SceneObject truck = *std::ranges::find(street.sites[0].answers.back().second.objects,
-                                               ObjectClass::kTruck, &SceneObject::kind);
-  pause_for(2400ms, street, second);
-  street.fail_over(0);
-  const Vec2 place = truck.position + truck.velocity * 2.4F + Vec2{0, 8};
-  street.send(0, "passer", street.report_at(place));
-  street.wait(15ms);
-  for (const SceneObject& object : street.sites[0].answers.back().second.objects)
-    EXPECT_TRUE(object.kind != ObjectClass::kTruck || norm(object.position - place) > 4);
+  for (const float aside_m : {8.0F, 0.0F}) {
+    Street street;
+    float second = 0;
+    watch_truck(street, 60, second);
+    const SceneObject truck = *std::ranges::find(street.sites[0].answers.back().second.objects,
+                                                 ObjectClass::kTruck, &SceneObject::kind);
+    pause_for(2400ms, street, second);
+    street.fail_over(0);
+    const Vec2 place = truck.position + truck.velocity * 2.4F + Vec2{0, aside_m};
+    street.send(0, "passer", street.report_at(place));
+    street.wait(15ms);
+    for (const SceneObject& object : street.sites[0].answers.back().second.objects)
+      EXPECT_TRUE(object.kind != ObjectClass::kTruck || norm(object.position - place) > 4) << aside_m;
+  }
 }
 
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {

@@ -165,7 +165,9 @@ void FleetClock::follow_leaders(Bounds bounds, Instant now) {
   } else if (long_ahead || !bounds.allow(offset_, kLeaveBeyond)) {
     move_to(bounds.least);
   }
-  if (bounds.look_prompt(offset_)) last_confirmed_ = now;
+  // A message can't confirm a correction that was taken from it, unless it shows its own delay to be short.
+  const bool independent = offset_ == 0s || confirmed(now) || bounds.most <= bounds.least + kPromptWithin;
+  if (independent && bounds.look_prompt(offset_)) last_confirmed_ = now;
 }
 
 }  // namespace harborline::host

@@ -17,6 +17,12 @@ constexpr float kMissGateM = 1;
 // A sighting this near a track that three witnesses hold in place is not watched.
 constexpr float kSafelyShownM = 2.2F;
 
+// A track that an outage has carried on for long may have come to anything's place.
+bool is_coincidence(const Claim& claim, const Track& track, Instant time) {
+  return track.restored && time - track.seen > kTrackLifetime && claim.kind != ObjectClass::kUnknown &&
+         family_of(claim.kind) != track.family;
+}
+
 bool is_repeat(const Claim& claim, std::span<const Claim> claims) {
   const float spot_m = kByFamily[raw(family_of(apparent_class(claim.kind, claim.size.length)))].merge_m;
   int tracked = 0;
@@ -132,6 +138,9 @@ Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* send
 void Tracker::spawn_unmatched(View& view, Instant now) {
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     Claim& claim = view.claims[index];
+    if (now < dating_until_ && claim.slot != kNoSlot &&
+        is_coincidence(claim, tracks_[claim.slot], view.instant()))
+      claim.slot = kNoSlot;
     if (claim.slot != kNoSlot) {
       Track& track = tracks_[claim.slot];
       if (track.restored) note_found(claim.slot);
