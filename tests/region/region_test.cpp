@@ -392,7 +392,8 @@ TEST_P(Successor, LetsNoNewcomerInALaneTakeTheBeliefsOfThoseBehindIt) {
 
 // The first report has trucks that were never seen, one second behind, so it fits best with all moved back.
 TEST_P(Successor, ShiftsNoLaneByOneVehicle) {
-  for (const auto& [outage, clock_error] : {std::pair{1200ms, 0ms}, std::pair{0ms, -120ms}}) {
+  for (const auto& [outage, clock_error] :
+       {std::pair{1200ms, 0ms}, std::pair{0ms, GetParam() ? -120ms : -50ms}}) {
     Street street;
     Street::Site& site = street.sites[0];
     site.time_is_sure = true;

@@ -61,11 +61,11 @@ void Region::restore(const State& committed, Now now) {
   }
 }
 
-// A clock that is wrong by more than a report may be late shows that in the first date that it meets.
+// A clock that is wrong by enough to matter shows that in the first date that it meets.
 void Region::check_restored_age(WallTime date, Instant now) {
-  if (!restored_by_ ||
-      std::chrono::abs(date - restored_by_->wall - (now - restored_by_->mono)) <= kOldestReport)
-    return;
+  if (!restored_by_) return;
+  const Duration age = restored_by_->wall + (now - restored_by_->mono) - date;
+  if (age >= -2 * kMostMisdating && age <= kClockTolerance) return;
   restored_by_.reset();
   engine_.doubt_restored_age();
 }

@@ -129,7 +129,6 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
   if (too_old) return;
-  check_restored_age(departure.time_of_day, now.mono);
   const Instant weight_until =
       departure.earliest ? *departure.earliest - schema::duration_of(batch.commit_age_us()) + kForeignLease
                          : Instant::min();
@@ -151,6 +150,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   }
   const ByteView sightings = schema::bytes_in(view.sightings());
   const ReportName name{schema::time_of(static_cast<std::int64_t>(view.measured_us())), view.fingerprint()};
+  check_restored_age(name.measured, now.mono);
   const Verdict verdict = visitor.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
   // The neighbour accepted the report, so its objects must show.
   if (verdict != Verdict{Novelty::kNew})
