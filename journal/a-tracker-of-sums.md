@@ -69,6 +69,14 @@ found that had been lost for 2.3 s at the takeover. An ordinary takeover has non
 Taking the older of two ids left 3% of objects in two scenes with two ids, against 29% in 0.3.0. A region whose own vehicles don't see an object sends no view of
 it, so its neighbour never hears the older id. With the newer taken once the older is unused, no vehicle had two, and 0.5 to 5% of pedestrians did.
 
+## A liar that falls silent
+
+The adversary reported a phantom at 0.6 Hz. Its track was pruned after 1.3 s, with the witnesses' misses, so each report started a new one that nobody had
+yet denied. Giving no weight to senders under 1 Hz would have left a liar that mixes short and long gaps. Storing the last ballot with the voter would
+have convicted with no witness to name. So a denied track lives for 5 s and witnesses go on voting on it (3913721), and the lie is caught in about five reports.
+That exposed a fault in pairs: after an outage on a bend, a phantom's pair followed the coasted track, or the liar's own body, and not the new sighting
+(385d650). I first blamed the order of findings, and then the late look. Changing either did nothing, and only a trace of the looks showed the cause.
+
 ## Cost
 
 Instructions and mispredicted branches for each report of `town.toml`, by cachegrind, for the tracker and the engine without the judge:
@@ -81,7 +89,7 @@ Instructions and mispredicted branches for each report of `town.toml`, by cacheg
 | wider vectors | 138,000 | 473 |
 | pricing only claims that have a close rival, and the new anchor | 134,000 | 426 |
 
-The profile is now flat. Votes are still taken out and cast again with each report: taking one out is how the judge gets its reference, and the two together
+[A later pass](less-work-for-each-report.md) went further. The profile was flat. Votes are still taken out and cast again with each report: taking one out is how the judge gets its reference, and the two together
 are a sixth of the instructions. Views are matched by id, so a report is searched for once. Shaping boxes and headings from every fourth report would save
 about 6% more, by estimate, and was not built.
 

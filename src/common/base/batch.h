@@ -27,12 +27,12 @@ class Batch {
   }
   // Fills every lane from the same lane of `rows`, whether or not that was set.
   template <class From>
-  void map(const Batch<From>& __restrict rows, auto function) __restrict {
+  void map(const Batch<From>& rows, auto function) {
 #pragma GCC unroll 1
     for (std::size_t lane = 0; lane < kBatchLanes; ++lane) set(lane, function(rows[lane]));
   }
   // These two are for rows of floats. The sums are taken in one order, whatever the width of a vector.
-  void add(const Batch& __restrict other) __restrict {
+  void add(const Batch& other) {
     for (std::size_t field = 0; field < kFields; ++field) {
       for (std::size_t lane = 0; lane < kBatchLanes; ++lane)
         add_to(columns_[field][lane], other.columns_[field][lane]);

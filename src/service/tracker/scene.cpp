@@ -1,7 +1,5 @@
 #include "tracker/scene.h"
 
-#include <ranges>
-
 #include "base/batch.h"
 #include "base/masks.h"
 #include "base/vectorised.h"
@@ -114,7 +112,8 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
   objects.resize(slots.size());
   SceneObject* __restrict end = objects.data();
   const Tracks::Forecast forecast = tracks.forecast(now);
-  for (const Slot slot : slots | std::views::take(2 * kBatchLanes)) forecast.tracks[slot].hint_standing();
+  for (const Slot slot : std::span(slots).first(std::min(slots.size(), 2 * kBatchLanes)))
+    forecast.tracks[slot].hint_standing();
   Batch<Evidence> evidence;
   Batch<Showing> showings;
   for (std::span<const Slot> rest = slots; !rest.empty();) {
