@@ -60,6 +60,7 @@ void Checker::take(Record&& record) {
     ++summary_.scenes;
     summary_.degraded_scenes += scene.scene.degraded ? 1 : 0;
     summary_.truncated_scenes += scene.scene.truncated ? 1 : 0;
+    if (scene.scene.time >= warm_from_) summary_.truncated_when_warm.add(scene.scene.truncated);
     frames_.add(scene.scene);
     trust_.add(scene);
     const auto objects = std::make_shared<const SceneObjects>(scene.scene.objects, scene.scene.time);

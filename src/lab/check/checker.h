@@ -30,6 +30,7 @@ class Checker {
   void add(const RecordedReport& report);
   // Truth and reports name their own vehicles. This is for those that only the log knows.
   void name(VehicleId vehicle, std::string_view name);
+  void end_warm_up_at(WallTime time) { warm_from_ = time; }
 
   // Call it once, last.
   Summary finish();
@@ -45,6 +46,7 @@ class Checker {
 
   City city_;
   Summary summary_;
+  WallTime warm_from_ = WallTime::max();
   std::multimap<std::pair<WallTime, std::size_t>, Event> held_;  // By time, and then by kind.
   absl::flat_hash_map<VehicleId, std::string> names_;
   absl::flat_hash_map<VehicleId, WallTime> last_arrivals_;

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 5;
+  static constexpr std::uint32_t kVersion = 6;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -103,6 +103,7 @@ void Summary::merge(const Summary& other) {
   scenes += other.scenes;
   degraded_scenes += other.degraded_scenes;
   truncated_scenes += other.truncated_scenes;
+  truncated_when_warm.merge(other.truncated_when_warm);
   flags += other.flags;
   breaches.merge(other.breaches);
   const auto add_up = [](auto& ours, const auto& theirs) { ours.merge(theirs); };

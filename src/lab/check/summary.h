@@ -141,6 +141,7 @@ struct Summary {
   std::uint64_t scenes = 0;
   std::uint64_t degraded_scenes = 0;
   std::uint64_t truncated_scenes = 0;
+  Share truncated_when_warm;  // Of the scenes after a warm-up, if there was one.
   std::uint64_t flags = 0;
   Breaches breaches;  // Those seen in single records or their neighbours. The verdict adds the rest.
   Table<VehicleId, VehicleSummary> vehicles;
@@ -159,8 +160,8 @@ struct Summary {
   std::string name_of(VehicleId vehicle) const;
 
   void fields(auto& io) {
-    io(options, scenes, degraded_scenes, truncated_scenes, flags, breaches, vehicles, lies, names, city, hot,
-       seconds, accuracy, load, frame_digests, stamps);
+    io(options, scenes, degraded_scenes, truncated_scenes, truncated_when_warm, flags, breaches, vehicles,
+       lies, names, city, hot, seconds, accuracy, load, frame_digests, stamps);
   }
 };
 

@@ -133,6 +133,7 @@ Json verdict_json(const Summary& summary) {
       {"scenes", summary.scenes},
       {"degraded_scenes", summary.degraded_scenes},
       {"truncated_scenes", summary.truncated_scenes},
+      {"truncated_after_warm_up", json_of(summary.truncated_when_warm)},
       {"flags", summary.flags},
       {"detection", json_of(score_of(summary))},
       {"accuracy", json_of(summary.accuracy)},

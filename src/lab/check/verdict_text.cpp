@@ -67,7 +67,8 @@ std::string latency_row(std::string_view label, const Responsiveness& service) {
 std::string scenes_text(const Summary& summary) {
   const Accuracy& accuracy = summary.accuracy;
   std::string text = "Scenes\n" + row_if_counted("degraded", {summary.degraded_scenes, summary.scenes}) +
-                     row_if_counted("truncated", {summary.truncated_scenes, summary.scenes});
+                     row_if_counted("truncated", {summary.truncated_scenes, summary.scenes}) +
+                     row_if_counted("truncated after the warm-up", summary.truncated_when_warm);
   if (accuracy.fused.count > 0)
     text += row("position error, fused", fmt::format("{:.2f} m", accuracy.fused.root_mean_square()));
   if (accuracy.single.count > 0)

@@ -8,6 +8,7 @@ void Scorer::begin(WallTime start, Duration warm_up) {
   const std::lock_guard lock(mutex_);
   start_ = start;
   warm_from_ = warm_up > Duration{} ? start + warm_up : WallTime::min();
+  if (warm_up > Duration{}) checker_.end_warm_up_at(warm_from_);
 }
 
 void Scorer::on_feed(Record record) {
