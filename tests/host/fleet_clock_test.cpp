@@ -172,6 +172,11 @@ TEST_F(FleetClockTest, TooFewVehiclesToMoveItLeaveItInDoubt) {
   EXPECT_TRUE(clock.in_doubt(mono));
 }
 
+TEST_F(FleetClockTest, VehiclesWhoseClocksAreEachWrongInTheirOwnWayCannotMoveIt) {
+  run(2s, {100s, 2s, 3s});
+  EXPECT_EQ(clock.offset(), 0ms);
+}
+
 TEST_F(FleetClockTest, TwoLiarsAloneCannotMoveIt) {
   run(2s, {1h, 1h});
   EXPECT_EQ(clock.offset(), 0ms);

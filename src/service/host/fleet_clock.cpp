@@ -9,7 +9,7 @@ namespace {
 
 // Every vehicle reports within one window.
 constexpr Duration kWindow = 150ms;
-// It takes this many groups, and three quarters of those heard, to move the clock.
+// It takes this many groups, and three quarters of those heard, to move the clock. Most must agree where to.
 constexpr std::size_t kQuorum = 3;
 constexpr std::size_t kMostVotes = 256;
 // A request that echoes something older bounds too little to count.
@@ -144,6 +144,8 @@ void FleetClock::follow_vehicles(Instant now) {
       guesses.push_back(bounds.least + std::min(kTypicalDelay, (bounds.most - bounds.least) / 2));
     const auto median = guesses.begin() + std::ssize(guesses) / 2;
     std::ranges::nth_element(guesses, median);
+    const auto agrees = [&](const auto& vote) { return vote.second.allow(*median, kLeaveBeyond); };
+    if (2 * std::ranges::count_if(votes_, agrees) <= std::ssize(votes_)) return;
     move_to(*median);
   }
   last_verdict_ = now;
