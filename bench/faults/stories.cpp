@@ -22,6 +22,8 @@ constexpr Duration kCatchWithin = 3s;
 constexpr Duration kCatchHuntedWithin = 8s;
 constexpr Duration kDatedWithin = 10ms;
 constexpr Duration kFreshDatedWithin = 75ms;
+// A clock that is behind by just what the radio delays looks right until a round trip is quick.
+constexpr Duration kSlowestRadio = 200ms;
 constexpr float kPlacedWithinM = 7;  // What it drives in the half second by which a report may be late.
 
 std::optional<std::string> lapse(Testbed& testbed) {
@@ -150,9 +152,10 @@ void night(Testbed& testbed, Nemesis& nemesis) {
 }
 
 // With the vehicles' clocks right, and whatever the nodes' have said.
-void check_times_and_places(Referee& referee) {
+void check_times_and_places(Referee& referee, bool had_bad_weather) {
   const Duration misdating = referee.take_worst_fresh_misdating();
-  require(misdating <= kFreshDatedWithin, "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
+  require(misdating <= kFreshDatedWithin + (had_bad_weather ? kSlowestRadio : 0s),
+          "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
   const float misplacement_m = referee.take_worst_misplacement_m();
   require(misplacement_m <= kPlacedWithinM, "places: a fresh scene had the truck {:.1f} m out",
           misplacement_m);
@@ -220,7 +223,8 @@ void play(World& world, const Town& town) {
   require(misdating <= kDatedWithin ||
               faults.at(raw(Fault::kClockJump)) + faults.at(raw(Fault::kVehicleClockJump)) > 0,
           "time: a scene was dated {} ms wrong, though every clock was right", misdating / 1ms);
-  if (faults.at(raw(Fault::kVehicleClockJump)) == 0) check_times_and_places(testbed.referee);
+  if (faults.at(raw(Fault::kVehicleClockJump)) == 0)
+    check_times_and_places(testbed.referee, faults.at(raw(Fault::kBadWeather)) > 0);
   if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();

@@ -63,5 +63,6 @@ def test_the_benchmark_measures_a_run_with_a_killed_leader(tmp_path):
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.splitlines()[-1].startswith("In short: p99")
+    assert "truncated after the warm-up" in result.stdout
     nodes = json.loads((tmp_path / "figures.json").read_text())["nodes"]
     assert len(nodes["killed"]) == 1 and nodes["cpu_us_per_report"] > 0 and nodes["peak_resident_bytes"] > 0
