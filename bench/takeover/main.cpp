@@ -34,7 +34,7 @@ void run(const Case& one, double slowdown, std::uint64_t seed, Result& result) {
   for (int car = 0; car < kCars; ++car) road.add_car(kRegion);
   road.world.run_for(2s);
   const auto slowed = [slowdown](Duration cost) { return from_seconds(seconds(cost) * slowdown); };
-  road.costs = {slowed(30us), slowed(75us), slowed(150us), slowed(600us)};
+  road.costs = {slowed(30us), slowed(35us), slowed(150us), slowed(600us), slowed(40us)};
   road.world.run_for(1s);
   for (int fault = 0; fault < kFaults; ++fault) {
     const auto leads = [](const LongRoad::Node& node) {

@@ -20,6 +20,7 @@ class LongRoad {
     Duration report{};
     Duration certificate{};
     Duration handshake{};
+    Duration judging{};  // Besides the rest of a report's.
   };
 
   class Node final : public host::Driver {
@@ -72,6 +73,8 @@ class LongRoad {
     Duration spend(Duration time) {
       const std::uint64_t reports = started_ ? host_.counters().regions.reports : 0;
       time += road_.costs.report * (reports - std::exchange(reports_paid_for_, reports));
+      const std::uint64_t judged = started_ ? reports - host_.counters().regions.unjudged_reports : 0;
+      time += road_.costs.judging * (judged - std::exchange(judged_paid_for_, judged));
       busy_until_ = std::max(busy_until_, road_.world.now()) + time;
       return busy_until_ - road_.world.now();
     }
@@ -148,6 +151,7 @@ class LongRoad {
     Duration wakes_at_ = Duration::max();
     Duration busy_until_{};
     std::uint64_t reports_paid_for_ = 0;
+    std::uint64_t judged_paid_for_ = 0;
     bool started_ = false;
     std::set<int> known_cars_;
     std::deque<std::function<void(host::Host&, Now)>> inbox_;

@@ -89,10 +89,16 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
 
 void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
   const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
+  if (voter != nullptr && arrival.measured < voter->measured) return show(arrival, now);
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
-  if (voter != nullptr && arrival.measured < voter->measured) return tracker_.show(last_view_, now);
   tracker_.locate(last_view_, voter == nullptr, now);
   tracker_.update(last_view_, std::nullopt, now);
+}
+
+void Engine::show(const Arrival& arrival, Instant now) {
+  const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
+  place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
+  tracker_.show(last_view_, now);
 }
 
 float Engine::last_reach_m() const {

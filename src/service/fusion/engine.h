@@ -43,8 +43,10 @@ class Engine {
   Judgement judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier, Instant now);
   // Fuses a report that nobody here can judge. It has no weight, and its objects still show.
   void fuse_unjudged(const Arrival& arrival, Instant now);
+  // Only makes sure that a report's objects show, at a third of the cost. Its vehicle's last votes stand.
+  void show(const Arrival& arrival, Instant now);
 
-  // How far from the vehicle the latest of those two calls says anything.
+  // How far from the vehicle the latest of those three calls says anything.
   float last_reach_m() const;
   // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
   bool write_last_view(const Area& area, Bytes& out) const;

@@ -16,7 +16,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   const Now dated = observe_time(region, request, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Reception reception =
-      region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived}, dated);
+      region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, dated);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
@@ -72,6 +72,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
   wire::SceneEncoder& encoder = services_.door.encoder(scene.segment, now.mono);
   encoder.set({city_.segment(scene.segment).name, city_.plane().origin()});
   encoder.push(scene);
+  if (TRIAL(TRACE, 0) && scene.degraded) services_.context.driver.log(fmt::format("degraded r{} {} trusted {}", raw(id_), waiters.size(), region.trusted(now.mono)));
   arrange(region, now.mono);
   for (const region::Waiter& waiter : waiters) {
     const Pending pending = pending_.extract(waiter.ticket).mapped();
@@ -81,7 +82,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
                         .steering = steering_for(pending, now.mono)};
     answer.held = pending.flag_held;
     // A node that only relays now and then would lack the frames that its vehicles hold.
-    if (caller.from_front && crowd_.is_front(caller.path.node)) {
+    if (caller.from_front && (TRIAL(SHARED, 1) ? crowd_.gathered() : crowd_.is_front(caller.path.node))) {
       peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();
       auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
       recipient.set_wants_uncertainty(pending.wants_uncertainty);
@@ -107,6 +108,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
 std::optional<wire::Acknowledged> Answerer::base_for(const Bundle& bundle, const Scene& scene, Instant now) {
   const auto epoch_of = [](FrameNumber frame) { return raw(frame) >> region::kCounterBits; };
   if (bundle.held && epoch_of(bundle.held->frame) == epoch_of(scene.frame)) return bundle.held;
+  if (!TRIAL(WHOLE, 1)) return bundle.held;
   WholeFrame& whole = whole_frames_[{bundle.path.node, scene.segment}];
   if (now - whole.sent < region::kRound) return wire::Acknowledged{scene.segment, whole.frame};
   whole = {scene.frame, now};

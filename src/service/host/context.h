@@ -4,6 +4,7 @@
 #include "cluster/cluster.h"
 #include "host/counters.h"
 #include "host/peer_messages.h"
+#include "host/trial.h"
 
 namespace harborline::host {
 

@@ -105,7 +105,12 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
 void Host::follow_placement(Instant now) { registers_.placement_changed(expected_regions(context_), now); }
 
 Duration Host::beat(Instant now) const {
-  return now - relay_.last_used() < region::kRound || leads_a_crowd() ? kRelayBeat : region::kFrameGap;
+  if (leads_a_crowd() || relay_.has_crowd(now)) return TRIAL(BEAT, 10000) * 1us;
+  return now - relay_.last_used() < region::kRound ? kRelayBeat : region::kFrameGap;
+}
+
+bool Host::heeds_links(Instant now) const {
+  return TRIAL(HEED, 1) && (relay_.has_crowd(now) || leads_a_crowd() || now < alarmed_until_);
 }
 
 bool Host::leads_a_crowd() const {
@@ -120,12 +125,12 @@ Instant Host::work(Now now) {
   serve_queue(now);
   // Frames wait a little for the rest of a beat's reports, which would otherwise miss them.
   if (!queue_.empty() && now.mono < frames_wait_until_.value_or(Instant::max())) {
-    if (!frames_wait_until_) frames_wait_until_ = now.mono + region::kFrameGap / 2;
+    if (!frames_wait_until_) frames_wait_until_ = now.mono + (leads_a_crowd() ? TRIAL(FRAMEWAIT, 15) * 1ms : region::kFrameGap / 2);
     return now.mono;
   }
   frames_wait_until_.reset();
 
-  Instant next = std::min(stand_ins_.work(now), next_sweep_);
+  Instant next = std::min({relay_.forward(now.mono), stand_ins_.work(now), next_sweep_});
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
@@ -165,6 +170,7 @@ void Host::follow_register(RegionId region, Now now) {
       return note(region, fmt::format("not served: {}", error.what()));
     }
     ++context_.counters.takeovers;
+    if (TRIAL(TRACE, 0)) note(region, "restored");
     router_.announce(region, now.mono);
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(clock_.attested(now));

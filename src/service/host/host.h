@@ -41,6 +41,8 @@ class Host : private replica::Environment {
 
   // How long input may gather before the next call, while it keeps coming.
   Duration beat(Instant now) const;
+  // Whether other nodes' messages should not wait for the beat, since they carry reports or answers.
+  bool heeds_links(Instant now) const;
 
   // The process is about to stop: hands over every leadership.
   void retire(Now now);
@@ -71,8 +73,8 @@ class Host : private replica::Environment {
   bool has_replica(RegionId region) const;
   // For a report that names none of this lane's regions. Only a member or a spare of the region that its
   // vehicle is in relays it. Any other node tells the vehicle where to send.
-  void direct(PendingReport report);
-  void enqueue(PendingReport report);
+  void direct(PendingReport report, Instant now);
+  void enqueue(PendingReport report, Instant now);
   void serve_queue(Now now);
   void serve_or_relay(PendingReport report, Now now);
   void release_kept(RegionId region, NodeId leader, Instant now);
@@ -112,6 +114,7 @@ class Host : private replica::Environment {
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::uint64_t sweeps_ = 0;
   Instant next_sweep_;
+  Instant alarmed_until_;
   std::optional<Instant> frames_wait_until_;
 };
 

@@ -40,9 +40,9 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   PendingReport report{
       request, request.region, {{context_.self, context_.lane.address(), from}, now.mono - waited}};
   if (has_replica(request.region) || relay_.fronts_for(request.region, now.mono)) {
-    enqueue(std::move(report));
+    enqueue(std::move(report), now.mono);
   } else {
-    direct(std::move(report));
+    direct(std::move(report), now.mono);
   }
 }
 
@@ -64,7 +64,7 @@ bool Host::has_replica(RegionId region) const {
 
 // A node is a seed to vehicles all over the city. If it relayed for them, a slow network would have it dial
 // every other node, which slows the network more. The spares are named too, as the region may have moved.
-void Host::direct(PendingReport report) {
+void Host::direct(PendingReport report, Instant now) {
   const wire::Request& request = report.request;
   const City& city = *context_.cluster->city;
   const Vec2 place = city.plane().to_plane(request.report.position);
@@ -78,7 +78,7 @@ void Host::direct(PendingReport report) {
   report.region = city.segment(*segment).region;
   const Route placed{.region = report.region, .members = context_.cluster->preferred_nodes(report.region)};
   if (contains(placed.members, context_.self) || has_replica(report.region))
-    return enqueue(std::move(report));
+    return enqueue(std::move(report), now);
   ++context_.counters.steered;
   door_.answer(request.sender.vehicle, report.caller.path,
                {.sequence = request.sequence,
@@ -86,25 +86,30 @@ void Host::direct(PendingReport report) {
                 .steering = door_.steering(placed, request.route_digest)});
 }
 
-void Host::enqueue(PendingReport report) {
+void Host::enqueue(PendingReport report, Instant now) {
+  report.queued = now;
   const RegionId region = report.region;
   if (!queue_.add(std::move(report))) refuse(region, Refusal::kOverloaded);
 }
 
 void Host::serve_queue(Now now) {
-  for (int served = 0; served < kSlice && !queue_.empty();) {
+  if (TRIAL(TRACE, 0) && !queue_.empty() && now.mono - queue_.oldest() > 35ms)
+    context_.driver.log(fmt::format("queue {} waited {}", queue_.size(), (now.mono - queue_.oldest()) / 1ms));
+  const bool crowded = leads_a_crowd();
+  for (int served = 0; served < (crowded ? TRIAL(SLICE, 8) : kSlice) && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
       refuse(report.region, *dropped);
     } else {
       ++served;
+      report.caller.hurried = now.mono - report.queued >= (crowded ? TRIAL(HURRY, 3) : TRIAL(HURRYALL, 20)) * 1ms;
       serve_or_relay(std::move(report), now);
     }
   }
 }
 
 void Host::serve_or_relay(PendingReport report, Now now) {
-  auto& [request, region, caller] = report;
+  auto& [request, region, caller, queued] = report;
   while (caller.hops <= kMostRelays) {
     Leadership* leadership = leadership_of(region);
     if (leadership == nullptr && !stand_ins_.stands_in(region, now.mono))
@@ -119,7 +124,7 @@ void Host::serve_or_relay(PendingReport report, Now now) {
 }
 
 void Host::release_kept(RegionId region, NodeId leader, Instant now) {
-  for (PendingReport& report : relay_.take_unsent(region, leader, now)) enqueue(std::move(report));
+  for (PendingReport& report : relay_.take_unsent(region, leader, now)) enqueue(std::move(report), now);
 }
 
 // A front has no seat, so it goes by what it has been told.
@@ -193,7 +198,9 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
       if (leadership != nullptr) leadership->on_enlisted(from, message.enlisted().has_room(), now.mono);
       return;
     case peer::Message::kUnanswered:
-      return registers_.suspect_leader(region, now.mono);
+      if (!TRIAL(ALARM, 1)) return;
+      alarmed_until_ = now.mono + region::kRound;
+      return registers_.suspect_leader(region, now.mono, TRIAL(CREDIT, 2));
     case peer::Message::kDeclined:
       if (balancer_.note_declined(from, region, now.mono)) follow_placement(now.mono);
       return;
@@ -208,7 +215,7 @@ void Host::take_report(const peer::Report& message, RegionId region, Now now) {
     ++context_.counters.malformed_messages;
     return;
   }
-  enqueue(std::move(*report));
+  enqueue(std::move(*report), now.mono);
 }
 
 void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now now) {

@@ -49,7 +49,7 @@ Route route_in(const peer::Route& message) {
 
 peer::Message report_message(const PendingReport& report, bool from_front,
                              const std::optional<wire::Acknowledged>& held, Instant now) {
-  const auto& [request, region, caller] = report;
+  const auto& [request, region, caller, queued] = report;
   peer::Message message;
   peer::Report& out = *message.mutable_report();
   out.set_node(raw(caller.path.node));

@@ -23,6 +23,7 @@ struct Caller {
   std::uint8_t hops = 0;
   bool from_front = false;                 // Straight from one.
   std::optional<wire::Acknowledged> held;  // That front's latest frame of the vehicle's segment.
+  bool hurried = false;                    // This lane is behind.
 };
 
 // A request that has yet to be answered, and the region that it seems to be for.
@@ -30,6 +31,7 @@ struct PendingReport {
   wire::Request request;
   RegionId region{};
   Caller caller;
+  Instant queued;  // In this lane.
 };
 
 // The way back to an operator.

@@ -51,25 +51,55 @@ void Relay::pass_on_as_front(PendingReport report, Instant now) {
   const RegionId region = report.region;
   Front& front = fronts_.at(region);
   const Route route = router_.route(region);
-  const bool behind = longest_wait(region, now) > kOverdue;
-  if (behind && now - front.heard > kOverdue && now >= front.next_alarm) {
-    front.next_alarm = now + replica::kProbeInterval;
-    peer::Message alarm;
-    alarm.mutable_unanswered();
-    tell_followers(route, alarm);
-  }
+  const bool behind = TRIAL(BEHIND, 1) && longest_wait(region, now) > kOverdue;
   // The vehicle's own front has the original, and waits for the same leader. A reserve has no originals to
   // tell that by.
   if (report.request.resent && front.both_manned && (front.in_reserve ? copies_pile_up(region) : behind))
     return;
-  const auto& acknowledged = report.request.acknowledged;
-  const auto held = acknowledged ? door_.latest_frame(acknowledged->segment) : std::nullopt;
-  router_.send(region, report_message(report, report.caller.hops == 0, held, now), Delivery::kFleeting, now);
-  keep({std::move(report), route.leader, true});
+  keep({std::move(report), route.leader, false});
+}
+
+// Returns when to look again.
+Instant Relay::watch_leader(RegionId region, Front& front, Instant now) {
+  const Duration wait = longest_wait(region, now);
+  if (wait == Duration{} || (front.in_reserve && TRIAL(QUIET, 1))) return Instant::max();
+  const Instant due = std::max(std::max(now - wait, front.heard) + kOverdue, front.next_alarm);
+  if (now < due) return due;
+  front.next_alarm = now + (TRIAL(QUIET, 1) ? kOverdue : replica::kProbeInterval);
+  peer::Message alarm;
+  alarm.mutable_unanswered();
+  tell_followers(router_.route(region), alarm);
+  if (TRIAL(TRACE, 0)) context_.driver.log("alarm");
+  return front.next_alarm;
+}
+
+Instant Relay::forward(Instant now) {
+  Instant next = Instant::max();
+  for (auto& [region, front] : fronts_) {
+    const auto is_unsent = [region = region](const Kept& kept) { return kept.report.region == region && !kept.sent; };
+    if (!fronts_for(region, now)) continue;
+    next = std::min(next, watch_leader(region, front, now));
+    if (std::ranges::none_of(kept_, is_unsent)) continue;
+    if (const Instant due = front.forwarded + (front.unanswered > 0 ? TRIAL(HOLD, 30) : TRIAL(LEAST, 8)) * 1ms; now < due) {
+      next = std::min(next, due);
+      continue;
+    }
+    front.forwarded = now;
+    front.unanswered = static_cast<int>(std::ranges::count_if(kept_, is_unsent) + 1) / 2;
+    for (Kept& kept : kept_) {
+      if (!is_unsent(kept)) continue;
+      const PendingReport& report = kept.report;
+      const auto& acknowledged = report.request.acknowledged;
+      const auto held = acknowledged ? door_.latest_frame(acknowledged->segment) : std::nullopt;
+      router_.send(region, report_message(report, report.caller.hops == 0, held, now), Delivery::kFleeting, now);
+      kept.sent = true;
+    }
+  }
+  return next;
 }
 
 void Relay::on_answers(const peer::Answers& answers, Instant now) {
-  if (!door_.pass_on(answers, now)) return;
+  if (!door_.pass_on(answers, now)) return context_.driver.log("undecodable");
   for (const peer::Answers::Recipient& to : answers.recipients()) {
     const auto answered = std::ranges::find_if(kept_, [&](const Kept& kept) {
       const wire::Request& request = kept.report.request;
@@ -79,8 +109,10 @@ void Relay::on_answers(const peer::Answers& answers, Instant now) {
   }
   if (!answers.has_shared()) return;
   if (const auto front = fronts_.find(static_cast<RegionId>(answers.shared().region()));
-      front != fronts_.end())
+      front != fronts_.end()) {
     front->second.heard = now;
+    front->second.unanswered -= answers.recipients_size();
+  }
 }
 
 void Relay::keep(Kept kept) {
@@ -97,6 +129,7 @@ std::vector<PendingReport> Relay::take_unsent(RegionId region, NodeId leader, In
   std::vector<PendingReport> unsent;
   for (auto kept = first; kept != kept_.end(); ++kept) unsent.push_back(std::move(kept->report));
   kept_.erase(first, kept_.end());
+  if (const auto front = fronts_.find(region); front != fronts_.end() && !unsent.empty()) front->second.forwarded = {};
   return unsent;
 }
 
@@ -105,7 +138,7 @@ void Relay::drop_old(Instant now) {
 }
 
 bool Relay::copies_pile_up(RegionId region) const {
-  return std::ranges::count_if(kept_, [&](const Kept& kept) {
+  return TRIAL(PILE, 1) && std::ranges::count_if(kept_, [&](const Kept& kept) {
            return kept.report.region == region && kept.report.request.resent && kept.sent;
          }) >= kMostCopiesUnanswered;
 }
@@ -151,8 +184,13 @@ bool Relay::is_member(RegionId region) const {
   return seat && contains(without_standbys(*seat).members, context_.self);
 }
 
+// The standbys too, since a takeover needs one of them.
 void Relay::tell_followers(const Route& route, const peer::Message& message) {
+  std::vector<NodeId> members = context_.cluster->members_of(route.region);
   for (const NodeId member : route.members) {
+    if (!contains(members, member)) members.push_back(member);
+  }
+  for (const NodeId member : members) {
     if (member != route.leader) context_.send(member, route.region, message, Delivery::kFleeting);
   }
 }

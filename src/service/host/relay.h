@@ -18,6 +18,8 @@ class Relay {
       : context_(context), registers_(registers), router_(router), door_(door) {}
 
   void pass_on(PendingReport report, Instant now);
+  // Sends each leader the reports that have gathered at its front, and returns when more will be due.
+  Instant forward(Instant now);
   void on_answers(const peer::Answers& answers, Instant now);
   // Removes and returns the region's reports that `leader` has not been sent.
   std::vector<PendingReport> take_unsent(RegionId region, NodeId leader, Instant now);
@@ -27,6 +29,7 @@ class Relay {
   bool fronts_for(RegionId region, Instant now) const;
   // Those that it fronts for, and is not only in reserve for.
   std::vector<RegionId> crowds(Instant now) const;
+  bool has_crowd(Instant now) const { return !crowds(now).empty(); }
   Instant last_used() const { return last_used_; }
 
  private:
@@ -41,10 +44,13 @@ class Relay {
     bool in_reserve = false;
     Instant next_greeting;
     Instant next_alarm;
+    Instant forwarded;
+    int unanswered = 0;  // Of that batch, beyond half of it.
   };
 
   void pass_on_as_member(PendingReport report, const Route& seat, Instant now);
   void pass_on_as_front(PendingReport report, Instant now);
+  Instant watch_leader(RegionId region, Front& front, Instant now);
   bool is_member(RegionId region) const;
   void keep(Kept kept);
   // Whether so many copies have gone unanswered that the leader must be behind, or gone. It has their

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
+#include <map>
 
 #include "host/peer_messages.h"
 
@@ -20,6 +20,8 @@ class ReportQueue {
   // False if there is no room.
   bool add(PendingReport report);
   bool empty() const { return waiting_.empty(); }
+  std::size_t size() const { return waiting_.size(); }
+  Instant oldest() const { return waiting_.begin()->second.caller.arrived; }
   // Removes the first. There must be one.
   Turn take(Instant now);
 
@@ -39,11 +41,13 @@ class ReportQueue {
     WallTime measured;
     Instant at;
     bool resent = false;
+    bool dropped_since = false;
   };
 
+  void favour(VehicleId vehicle);
   bool crossed_its_answer(const PendingReport& report) const;
 
-  std::deque<PendingReport> waiting_;
+  std::multimap<Instant, PendingReport> waiting_;
   absl::flat_hash_map<VehicleId, Served> served_;
   Instant standing_since_;  // Every wait has been long since then.
   Instant last_wait_noted_;

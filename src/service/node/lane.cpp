@@ -19,6 +19,14 @@ constexpr Duration kVigil = 100ms;
 // A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
 constexpr Duration kFeedBatchGap = 100ms;
 
+// A virtual machine takes about 7 ms to supply each new huge page, and a crowd's heir needs several at once.
+// The allocator keeps these once they are freed.
+void touch_spare_memory() {
+  constexpr std::size_t kSpareBytes = 16 << 20;
+  constexpr std::size_t kBlockBytes = 64 << 10;
+  const std::vector<Bytes> blocks(kSpareBytes / kBlockBytes, Bytes(kBlockBytes, 1));
+}
+
 }  // namespace
 
 Lane::Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
@@ -56,10 +64,12 @@ void Lane::run(const std::stop_token& stop) {
   const auto keep_running = asio::make_work_guard(io_);
   host_.emplace(mesh_.cluster_file().cluster, shared_.self, shared_.key, lane_, std::move(replicas_),
                 static_cast<host::Driver&>(*this), clocks());
+  if (shared_.crowd_limit < SIZE_MAX && TRIAL(TOUCH, 1)) touch_spare_memory();
   bool busy = false;
   while (!stop.stop_requested()) {
     const Instant began = clocks().mono;
     const Intake intake = take_input();
+    if (TRIAL(EARLY, 1) && (began < awake_until_ || host_->heeds_links(began))) mesh_.flush();
     const Instant due = work();
     flush();
     if (began >= feed_due_) flush_replies(began);
@@ -68,7 +78,9 @@ void Lane::run(const std::stop_token& stop) {
     if (intake.more_waiting || due <= ended) continue;
     // Waking costs as much as a report does, so while input keeps coming the lane takes it on a beat.
     const Duration beat = host_->beat(ended);
-    if (busy && intake.count > 0 && ended >= awake_until_) {
+    if (host_->heeds_links(ended)) {
+      io_.run_one_for(std::min(ended + beat + beat / 2, due) - ended);
+    } else if (busy && intake.count > 0 && ended >= awake_until_) {
       nap_until(std::min(region::next_beat(began, beat), due));
     } else {
       flush_replies(ended);

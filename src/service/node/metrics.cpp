@@ -46,6 +46,8 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"degraded_answers_total", "Scenes sent without trust.", FIELD(host.regions.degraded_answers)},
     LaneMetric{"truncated_answers_total", "Scenes sent that may lack objects.",
                FIELD(host.regions.truncated_answers)},
+    LaneMetric{"unjudged_reports_total", "Accepted reports that were shown and not judged, for lack of time.",
+               FIELD(host.regions.unjudged_reports)},
     LaneMetric{"null_trust_reports_total", "Accepted reports that had no weight.",
                FIELD(host.regions.null_trust_reports)},
     LaneMetric{"rollbacks_total", "Signs that a region has lost synced records.",

@@ -29,6 +29,7 @@ struct Counters {
   std::uint64_t degraded_answers = 0;
   std::uint64_t truncated_answers = 0;
   std::uint64_t null_trust_reports = 0;  // Of `reports`, those that had no weight on arrival.
+  std::uint64_t unjudged_reports = 0;    // Of `reports`, those that were only shown, for lack of time.
   std::uint64_t flags = 0;
   std::uint64_t rollbacks = 0;  // Signs that a region has lost synced state.
   std::uint64_t handoffs = 0;

@@ -11,7 +11,7 @@ constexpr Duration kReplyGap = 100ms;
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
 // A message costs its two nodes as much as fusing this many views does. Fewer wait for a second gap.
-constexpr int kViewsWorthABatch = 8;
+const int kViewsWorthABatch = getenv("VIEWS") ? atoi(getenv("VIEWS")) : 8;
 constexpr float kRoadSampleM = 20;
 // Claimed ranges are rounded up to the first, and believed up to the second, which bounds what a false one
 // costs.
@@ -67,7 +67,7 @@ void Neighbours::expect_views(Neighbour& neighbour, Instant until) {
 }
 
 void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
-                       const std::optional<Stamp>& stamp) {
+                       const std::optional<Stamp>& stamp, bool only_shown) {
   near_.clear();
   city_.regions_near(arrival.position, engine.last_reach_m(), near_);
   for (const RegionId region : near_) {
@@ -83,6 +83,7 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
     view.set_fingerprint(name.fingerprint);
     view.set_age_us(-arrival.measured.time_since_epoch().count());
     view.mutable_sightings()->assign(reinterpret_cast<const char*>(view_.data()), view_.size());
+    view.set_only_shown(only_shown);
     if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);
     anything_queued_ = true;
   }

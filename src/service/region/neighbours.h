@@ -29,7 +29,7 @@ class Neighbours {
 
   // Queues the report that the engine fused last.
   void share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
-             const std::optional<Stamp>& stamp);
+             const std::optional<Stamp>& stamp, bool only_shown);
   // With `dropped`, the batch's views were not fused.
   void account_for(RegionId from, const pb::ViewBatch& batch, const Departure& departure, bool dropped,
                    Instant now);

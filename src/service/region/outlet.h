@@ -13,6 +13,7 @@ enum class Ticket : std::uint64_t {};  // The caller's name for a report that aw
 struct Waiter {
   Ticket ticket{};
   Instant arrived;
+  bool hurried = false;  // The lane is behind, so the report may be shown and not judged.
   bool stale = false;  // Of its answer, once it has one.
 };
 

@@ -118,7 +118,7 @@ class Region {
 
   // region_reports.cpp
   RegionId region_ahead(const fusion::Arrival& arrival, Instant now) const;
-  Outcome fuse(const fusion::Arrival& arrival, Held* held, Now now);
+  Outcome fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now);
   std::optional<Stamp> judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);

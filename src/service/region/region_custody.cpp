@@ -85,7 +85,7 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
   // A report from before the latest that was judged may be from before the vehicle got here.
   const bool outdated =
       report->measured < held.dossier.judged && is_overtaken(report->measured, held.dossier.judged);
-  if (within_sight) fuse(arrival, &held, now);
+  if (within_sight) fuse(arrival, &held, false, now);
 
   // The stray itself shows that its origin is up, unless it lay long in a queue.
   if (origin == setup_.id || age > kOldestReport || is_also_here(arrival, within_sight, held, now.mono))

@@ -32,7 +32,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
 
   const Duration age = now.wall - report.measured;
   const fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{})};
-  if (const Outcome outcome = fuse(arrival, held, now); outcome.refusal) {
+  if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
     count_refusal(*outcome.refusal);
     // A resend adds nothing, but its vehicle still wants the scene.
     if (outcome.refusal != Refusal::kRepeated) return *outcome.refusal;
@@ -81,7 +81,7 @@ void Region::count_refusal(Refusal cause) {
   has_shed_ |= cause == Refusal::kOverloaded;
 }
 
-Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, Now now) {
+Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now) {
   const VehicleId vehicle = arrival.sender.vehicle;
   const bool judging = held != nullptr && held->is_believed() && held->synced && trusted(now.mono);
   const auto weight = judging ? stamps_.usable(vehicle) : std::nullopt;
@@ -94,13 +94,21 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, Now now
   note_input(arrival.measured, now.mono);
 
   std::optional<Stamp> stamp;
-  if (held != nullptr && weight && verdict == Verdict{Novelty::kNew}) {
+  const bool may_judge = held != nullptr && weight && verdict == Verdict{Novelty::kNew};
+  const bool only_shown = may_judge && hurried && now.mono < held->judge_by &&
+                          std::ranges::none_of(held->dossier.pairs, &trust::Pair::second_tier);
+  if (only_shown) {
+    ++counters_.unjudged_reports;
+    engine_.show(arrival, now.mono);
+  } else if (may_judge) {
+    static const int within = getenv("WITHIN") ? atoi(getenv("WITHIN")) : 150;
+    held->judge_by = now.mono + within * 1ms;
     stamp = judge(arrival, *weight, *held, now);
   } else {
     engine_.fuse_unjudged(arrival, now.mono);
   }
-  neighbours_.share(engine_, arrival, candidate.name, stamp);
-  return {.weighed = stamp.has_value()};
+  neighbours_.share(engine_, arrival, candidate.name, stamp, only_shown);
+  return {.weighed = stamp || only_shown};
 }
 
 std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now) {
@@ -153,7 +161,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   check_restored_age(name.measured, now.mono);
   const Verdict verdict = visitor.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
   // The neighbour accepted the report, so its objects must show.
-  if (verdict != Verdict{Novelty::kNew})
+  if (view.only_shown() || verdict != Verdict{Novelty::kNew})
     return engine_.show_view(vehicle, GroupId{view.group()}, sightings, measured, now.mono);
   if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
   engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono);

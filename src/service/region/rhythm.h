@@ -40,6 +40,10 @@ inline constexpr Duration kAttestFor = kRound;
 // The longest between a segment's frames on the feed. Under 100 ms, so that a late timer still meets that.
 inline constexpr Duration kFeedGap = 90ms;
 
+// A lane that is behind still judges a vehicle this soon after it last did, so every second report at 10 Hz.
+// Longer saves more, and lets the vehicle's votes lapse.
+inline constexpr Duration kJudgeWithin = 150ms;
+
 // A report measured longer ago than this says little of the present, and is refused.
 inline constexpr Duration kOldestReport = 500ms;
 // A report dated this far ahead comes from a wrong clock, and counts towards the alarm.

@@ -108,10 +108,13 @@ bool Replica::is_stranded(Instant now) const {
   return is_active_follower() && (!following || following->given_up) && now - leader_heard_ >= kStranded;
 }
 
-void Replica::suspect_leader() {
+void Replica::suspect_leader(int unanswered) {
   auto* following = std::get_if<Following>(&role_);
-  if (!following || following->probes > 0 || following->given_up) return;
-  if (!following->heard_at || context_.now - *following->heard_at >= kProbeInterval) probe(*following, false);
+  if (!following || following->given_up) return;
+  const auto silent_for = following->heard_at ? (context_.now - *following->heard_at) / kProbeInterval : kMostProbes;
+  if (silent_for == 0) return;
+  if (following->probes == 0) probe(*following, false);
+  following->probes = std::max<int>(following->probes, 1 + std::min<int>(unanswered, silent_for));
 }
 
 void Replica::link_lost(NodeId peer) {

@@ -92,8 +92,8 @@ void Registers::link_lost(NodeId peer, Instant now) {
   act_on_all(now, [peer](Replica& replica) { replica.link_lost(peer); });
 }
 
-void Registers::suspect_leader(RegionId region, Instant now) {
-  act(region, now, [](Replica& replica) { replica.suspect_leader(); });
+void Registers::suspect_leader(RegionId region, Instant now, int unanswered) {
+  act(region, now, [unanswered](Replica& replica) { replica.suspect_leader(unanswered); });
 }
 
 void Registers::placement_changed(const std::vector<RegionId>& expected, Instant now) {

@@ -32,7 +32,7 @@ class Replica {
   void synced();
   void disk_failed();
   void link_lost(NodeId peer);
-  void suspect_leader();
+  void suspect_leader(int unanswered = 0);
   // The cluster file gives the region to this node, which looks for it if it knows nothing of it.
   void expect();
   void placement_changed();
