@@ -164,6 +164,23 @@ TEST_F(CrowdedRegion, ALeaderThatIsPastItsLimitStillAnswersItsFollowers) {
   EXPECT_GT(next_second().fresh, 1500);
 }
 
+TEST_F(CrowdedRegion, ALeaderWithNoTimeToJudgeEveryReportStillAnswersThemAll) {
+  gather(300);
+  road_.costs = {.report = 100us, .judging = 300us};
+  road_.world.run_for(3s);
+  const region::Counters before = node(kLeader).host().counters().regions;
+  EXPECT_EQ(next_second().missed, 0);
+  const region::Counters& after = node(kLeader).host().counters().regions;
+  EXPECT_LE(after.unjudged_reports - before.unjudged_reports, (after.reports - before.reports) / 2);
+}
+
+TEST_F(CrowdedRegion, ALeaderThatKeepsUpJudgesEveryReport) {
+  gather(300);
+  road_.costs = {.report = 35us, .judging = 40us};
+  road_.world.run_for(3s);
+  EXPECT_EQ(node(kLeader).host().counters().regions.unjudged_reports, 0);
+}
+
 TEST_F(CrowdedRegion, ItIsServedAgainSoonAfterBothFrontsDie) {
   gather();
   node(kFront).alive = node(kOtherFront).alive = false;

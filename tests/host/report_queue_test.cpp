@@ -22,6 +22,24 @@ TEST(ReportQueue, ALaneThatKeepsUpAnswersEveryCopy) {
   EXPECT_FALSE(queue.take(kStart + 45ms).dropped);
 }
 
+TEST(ReportQueue, TwoFrontsBacklogsAreServedOldestFirst) {
+  ReportQueue queue;
+  for (const Duration arrived : {0ms, 80ms, 10ms, 90ms}) queue.add(report_of(arrived / 1ms, arrived));
+  for (const Duration arrived : {0ms, 10ms, 80ms, 90ms})
+    EXPECT_EQ(queue.take(kStart + 100ms).report.caller.arrived, kStart + arrived);
+}
+
+TEST(ReportQueue, WhatAFrontHoldsBackIsNoOverload) {
+  ReportQueue queue;
+  for (Duration arrived{}; arrived < 1s; arrived += 10ms) {
+    PendingReport report = report_of(1, arrived);
+    report.caller.from_front = true;
+    report.queued = kStart + arrived + 80ms;
+    queue.add(report);
+    EXPECT_FALSE(queue.take(report.queued + 1ms).dropped);
+  }
+}
+
 TEST(ReportQueue, AStallAfterAQuietSpellIsNoOverload) {
   ReportQueue queue;
   queue.note_wait(50ms, kStart);

@@ -105,7 +105,7 @@ class Placer {
 
   void add_spares() {
     for (std::size_t region = 0; region < placement_.size(); ++region) {
-      while (placement_[region].size() < std::min(kActivePerRegion + (getenv("SPARES") ? 5 : kSparesPerRegion), nodes_.size())) {
+      while (placement_[region].size() < std::min(kActivePerRegion + kSparesPerRegion, nodes_.size())) {
         placement_[region].push_back(std::ranges::min(nodes_, {}, [&](NodeId node) {
           return std::tuple{has(region, node), lot(region, node)};
         }));

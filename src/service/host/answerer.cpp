@@ -15,8 +15,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                                         const Caller& caller, Now now) {
   const Now dated = observe_time(region, request, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
-  const region::Reception reception =
-      region.accept(request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, dated);
+  const region::Reception reception = region.accept(
+      request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, dated);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
@@ -48,14 +48,15 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
 
 // Only a request that echoes a frame or a challenge of this node's is known to be fresh. Returns the time
 // by which to take its report's age. No doubt of the clock lets in one that is late by it, as a replay is.
-Now Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived, Now now) {
+Now Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived,
+                           Now now) {
   const auto& frame = request.acknowledged;
   const auto cut = frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt;
   const auto after = std::max(cut ? std::optional(*cut + request.echo_delay) : std::nullopt,
                               services_.clock.challenged_at(request.route_digest));
   const bool in_good_standing = !request.sender.on_trial && !region.is_down_weighted(request.sender.vehicle);
-  const Duration younger = services_.clock.observe(in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent,
-                          after, arrived);
+  const Duration younger = services_.clock.observe(
+      in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent, after, arrived);
   return now.wall - request.report.measured > region::kOldestReport ? now : Now{now.mono, now.wall - younger};
 }
 
@@ -72,17 +73,14 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
   wire::SceneEncoder& encoder = services_.door.encoder(scene.segment, now.mono);
   encoder.set({city_.segment(scene.segment).name, city_.plane().origin()});
   encoder.push(scene);
-  if (TRIAL(TRACE, 0) && scene.degraded) services_.context.driver.log(fmt::format("degraded r{} {} trusted {}", raw(id_), waiters.size(), region.trusted(now.mono)));
   arrange(region, now.mono);
   for (const region::Waiter& waiter : waiters) {
     const Pending pending = pending_.extract(waiter.ticket).mapped();
     const Caller& caller = pending.caller;
-    wire::Answer answer{.sequence = pending.sequence,
-                        .stale = waiter.stale,
-                        .steering = steering_for(pending, now.mono)};
+    wire::Answer answer{
+        .sequence = pending.sequence, .stale = waiter.stale, .steering = steering_for(pending, now.mono)};
     answer.held = pending.flag_held;
-    // A node that only relays now and then would lack the frames that its vehicles hold.
-    if (caller.from_front && (TRIAL(SHARED, 1) ? crowd_.gathered() : crowd_.is_front(caller.path.node))) {
+    if (caller.from_front && crowd_.gathered()) {
       peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();
       auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
       recipient.set_wants_uncertainty(pending.wants_uncertainty);
@@ -108,7 +106,6 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
 std::optional<wire::Acknowledged> Answerer::base_for(const Bundle& bundle, const Scene& scene, Instant now) {
   const auto epoch_of = [](FrameNumber frame) { return raw(frame) >> region::kCounterBits; };
   if (bundle.held && epoch_of(bundle.held->frame) == epoch_of(scene.frame)) return bundle.held;
-  if (!TRIAL(WHOLE, 1)) return bundle.held;
   WholeFrame& whole = whole_frames_[{bundle.path.node, scene.segment}];
   if (now - whole.sent < region::kRound) return wire::Acknowledged{scene.segment, whole.frame};
   whole = {scene.frame, now};

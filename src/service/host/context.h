@@ -4,7 +4,6 @@
 #include "cluster/cluster.h"
 #include "host/counters.h"
 #include "host/peer_messages.h"
-#include "host/trial.h"
 
 namespace harborline::host {
 

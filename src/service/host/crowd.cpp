@@ -92,6 +92,4 @@ const Route& Crowd::route_of(VehicleId vehicle) const {
   return gathered_ ? routes_[raw(vehicle) % kHalves] : own_;
 }
 
-bool Crowd::is_front(NodeId node) const { return contains(fronts_, node); }
-
 }  // namespace harborline::host

@@ -29,7 +29,6 @@ class Crowd {
 
   // Its `leader` is the node to send to, and its members are those to try after that.
   const Route& route_of(VehicleId vehicle) const;
-  bool is_front(NodeId node) const;
   std::size_t vehicles() const { return vehicles_; }
   bool gathered() const { return gathered_; }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "replica/timing.h"
-
 namespace harborline::host {
 namespace {
 
@@ -24,7 +22,6 @@ bool DialWindow::admit(NodeId node, Purpose purpose, Instant now) {
   if (driver_.has_link(node)) return true;
   const auto known = dialled_.find(node);
   if (known != dialled_.end() && now - known->second < kRememberFor) return true;
-  if (purpose == Purpose::kHome && now < homes_wait_until_) return false;
   absl::erase_if(dialled_, [&](const auto& dial) {
     return now - dial.second >= kRememberFor || driver_.has_link(dial.first);
   });
@@ -35,7 +32,5 @@ bool DialWindow::admit(NodeId node, Purpose purpose, Instant now) {
   dialled_[node] = now;
   return true;
 }
-
-void DialWindow::make_way(Instant now) { homes_wait_until_ = now + replica::kWarmUp; }
 
 }  // namespace harborline::host

@@ -21,13 +21,10 @@ class DialWindow {
 
   // Whether the node may be sent to now, which dials it if it has no link.
   bool admit(NodeId node, Purpose purpose, Instant now);
-  // Dials no home for a while, so that a takeover has the machine to itself.
-  void make_way(Instant now);
 
  private:
   const Driver& driver_;
   absl::btree_map<NodeId, Instant> dialled_;
-  Instant homes_wait_until_;
 };
 
 }  // namespace harborline::host

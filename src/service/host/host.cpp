@@ -10,8 +10,8 @@ namespace {
 
 // More saves packets, and risks a network that forgets a quiet path.
 constexpr std::uint64_t kSweepsPerGreeting = 10;
-// A relayed report waits for three lanes in turn, so they wake more often than frames are cut. Longer saves a
-// crowd's nodes CPU, and adds twice as much to its latency.
+// A relayed report waits for three lanes in turn, so they wake more often than frames are cut. Longer saves
+// CPU, and adds twice as much to its latency.
 constexpr Duration kRelayBeat = region::kFrameGap / 4;
 // What one thread of a server can lead with a fifth of its time to spare. Fewer move more regions about.
 constexpr std::size_t kVehiclesPerLane = 800;
@@ -105,12 +105,11 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
 void Host::follow_placement(Instant now) { registers_.placement_changed(expected_regions(context_), now); }
 
 Duration Host::beat(Instant now) const {
-  if (leads_a_crowd() || relay_.has_crowd(now)) return TRIAL(BEAT, 10000) * 1us;
-  return now - relay_.last_used() < region::kRound ? kRelayBeat : region::kFrameGap;
+  return now - relay_.last_used() < region::kRound && !heeds_links(now) ? kRelayBeat : region::kFrameGap;
 }
 
 bool Host::heeds_links(Instant now) const {
-  return TRIAL(HEED, 1) && (relay_.has_crowd(now) || leads_a_crowd() || now < alarmed_until_);
+  return now < alarmed_until_ || leads_a_crowd() || !relay_.crowds(now).empty();
 }
 
 bool Host::leads_a_crowd() const {
@@ -122,15 +121,16 @@ Instant Host::work(Now now) {
   if (now.mono >= registers_.next_deadline()) registers_.tick(now.mono);
   follow_registers(now);
   if (now.mono >= next_sweep_) sweep(now);
-  serve_queue(now);
+  const Pace pace = leads_a_crowd() ? kCrowdedPace : kUsualPace;
+  serve_queue(pace, now);
   // Frames wait a little for the rest of a beat's reports, which would otherwise miss them.
   if (!queue_.empty() && now.mono < frames_wait_until_.value_or(Instant::max())) {
-    if (!frames_wait_until_) frames_wait_until_ = now.mono + (leads_a_crowd() ? TRIAL(FRAMEWAIT, 15) * 1ms : region::kFrameGap / 2);
+    if (!frames_wait_until_) frames_wait_until_ = now.mono + pace.frames_wait;
     return now.mono;
   }
   frames_wait_until_.reset();
 
-  Instant next = std::min({relay_.forward(now.mono), stand_ins_.work(now), next_sweep_});
+  Instant next = std::min({relay_.work(now.mono), stand_ins_.work(now), next_sweep_});
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
@@ -170,8 +170,7 @@ void Host::follow_register(RegionId region, Now now) {
       return note(region, fmt::format("not served: {}", error.what()));
     }
     ++context_.counters.takeovers;
-    if (TRIAL(TRACE, 0)) note(region, "restored");
-    router_.announce(region, now.mono);
+    router_.announce(region);
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(clock_.attested(now));
     release_kept(region, context_.self, now.mono);

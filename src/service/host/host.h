@@ -41,7 +41,7 @@ class Host : private replica::Environment {
 
   // How long input may gather before the next call, while it keeps coming.
   Duration beat(Instant now) const;
-  // Whether other nodes' messages should not wait for the beat, since they carry reports or answers.
+  // Whether other nodes' messages should not wait for the beat, as when they carry a crowd's reports.
   bool heeds_links(Instant now) const;
 
   // The process is about to stop: hands over every leadership.
@@ -75,7 +75,7 @@ class Host : private replica::Environment {
   // vehicle is in relays it. Any other node tells the vehicle where to send.
   void direct(PendingReport report, Instant now);
   void enqueue(PendingReport report, Instant now);
-  void serve_queue(Now now);
+  void serve_queue(const Pace& pace, Now now);
   void serve_or_relay(PendingReport report, Now now);
   void release_kept(RegionId region, NodeId leader, Instant now);
   void release_to_known_leader(RegionId region, Instant now);

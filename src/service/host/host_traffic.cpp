@@ -1,6 +1,7 @@
 // Getting each datagram and message to the region that it is for.
 #include "base/contains.h"
 #include "host/host.h"
+#include "replica/timing.h"
 #include "schema/message.h"
 
 namespace harborline::host {
@@ -8,9 +9,6 @@ namespace {
 
 // A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
 constexpr std::uint8_t kMostRelays = 5;
-// Reports served in one turn. More spend less on turns, and keep followers' probes waiting. It bounds those
-// that look new too, since nothing says how long a report lay in a link.
-constexpr int kSlice = 32;
 
 RegionId region_hint(ByteView datagram) {
   Reader reader(datagram);
@@ -92,17 +90,14 @@ void Host::enqueue(PendingReport report, Instant now) {
   if (!queue_.add(std::move(report))) refuse(region, Refusal::kOverloaded);
 }
 
-void Host::serve_queue(Now now) {
-  if (TRIAL(TRACE, 0) && !queue_.empty() && now.mono - queue_.oldest() > 35ms)
-    context_.driver.log(fmt::format("queue {} waited {}", queue_.size(), (now.mono - queue_.oldest()) / 1ms));
-  const bool crowded = leads_a_crowd();
-  for (int served = 0; served < (crowded ? TRIAL(SLICE, 8) : kSlice) && !queue_.empty();) {
+void Host::serve_queue(const Pace& pace, Now now) {
+  for (int served = 0; served < pace.slice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
       refuse(report.region, *dropped);
     } else {
       ++served;
-      report.caller.hurried = now.mono - report.queued >= (crowded ? TRIAL(HURRY, 3) : TRIAL(HURRYALL, 20)) * 1ms;
+      report.caller.hurried = now.mono - report.queued >= pace.hurry_after;
       serve_or_relay(std::move(report), now);
     }
   }
@@ -198,9 +193,8 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
       if (leadership != nullptr) leadership->on_enlisted(from, message.enlisted().has_room(), now.mono);
       return;
     case peer::Message::kUnanswered:
-      if (!TRIAL(ALARM, 1)) return;
       alarmed_until_ = now.mono + region::kRound;
-      return registers_.suspect_leader(region, now.mono, TRIAL(CREDIT, 2));
+      return registers_.suspect_leader(region, now.mono, replica::kProbesInAnAlarm);
     case peer::Message::kDeclined:
       if (balancer_.note_declined(from, region, now.mono)) follow_placement(now.mono);
       return;

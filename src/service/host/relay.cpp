@@ -1,5 +1,7 @@
 #include "host/relay.h"
 
+#include <ranges>
+
 #include "base/contains.h"
 #include "replica/timing.h"
 
@@ -15,6 +17,8 @@ constexpr std::uint8_t kMostHopsToFanOut = 1;
 // A report that has waited this long at a front shows a leader that is behind, or gone if it has sent nothing
 // either. Less finds a dead one sooner, and deposes more that only stalled.
 constexpr Duration kOverdue = 30ms;
+// A little under a frame gap, so that a front keeps step with its leader's frames.
+constexpr Duration kLeastBatchGap = 8ms;
 // Keeps a front's link to each follower open, and the network's path warm, for the takeover.
 constexpr Duration kGreetEvery = 1s;
 
@@ -49,57 +53,60 @@ void Relay::pass_on_as_member(PendingReport report, const Route& seat, Instant n
 
 void Relay::pass_on_as_front(PendingReport report, Instant now) {
   const RegionId region = report.region;
-  Front& front = fronts_.at(region);
-  const Route route = router_.route(region);
-  const bool behind = TRIAL(BEHIND, 1) && longest_wait(region, now) > kOverdue;
+  const Front& front = fronts_.at(region);
   // The vehicle's own front has the original, and waits for the same leader. A reserve has no originals to
   // tell that by.
-  if (report.request.resent && front.both_manned && (front.in_reserve ? copies_pile_up(region) : behind))
+  if (report.request.resent && front.both_manned &&
+      (front.in_reserve ? copies_pile_up(region)
+                        : now - oldest_original(region, now).value_or(now) > kOverdue))
     return;
-  keep({std::move(report), route.leader, false});
+  keep({std::move(report), router_.route(region).leader, false});
 }
 
-// Returns when to look again.
-Instant Relay::watch_leader(RegionId region, Front& front, Instant now) {
-  const Duration wait = longest_wait(region, now);
-  if (wait == Duration{} || (front.in_reserve && TRIAL(QUIET, 1))) return Instant::max();
-  const Instant due = std::max(std::max(now - wait, front.heard) + kOverdue, front.next_alarm);
-  if (now < due) return due;
-  front.next_alarm = now + (TRIAL(QUIET, 1) ? kOverdue : replica::kProbeInterval);
-  peer::Message alarm;
-  alarm.mutable_unanswered();
-  tell_followers(router_.route(region), alarm);
-  if (TRIAL(TRACE, 0)) context_.driver.log("alarm");
-  return front.next_alarm;
-}
-
-Instant Relay::forward(Instant now) {
+Instant Relay::work(Instant now) {
   Instant next = Instant::max();
   for (auto& [region, front] : fronts_) {
-    const auto is_unsent = [region = region](const Kept& kept) { return kept.report.region == region && !kept.sent; };
-    if (!fronts_for(region, now)) continue;
-    next = std::min(next, watch_leader(region, front, now));
-    if (std::ranges::none_of(kept_, is_unsent)) continue;
-    if (const Instant due = front.forwarded + (front.unanswered > 0 ? TRIAL(HOLD, 30) : TRIAL(LEAST, 8)) * 1ms; now < due) {
-      next = std::min(next, due);
-      continue;
-    }
-    front.forwarded = now;
-    front.unanswered = static_cast<int>(std::ranges::count_if(kept_, is_unsent) + 1) / 2;
-    for (Kept& kept : kept_) {
-      if (!is_unsent(kept)) continue;
-      const PendingReport& report = kept.report;
-      const auto& acknowledged = report.request.acknowledged;
-      const auto held = acknowledged ? door_.latest_frame(acknowledged->segment) : std::nullopt;
-      router_.send(region, report_message(report, report.caller.hops == 0, held, now), Delivery::kFleeting, now);
-      kept.sent = true;
-    }
+    if (fronts_for(region, now))
+      next = std::min({next, forward(region, front, now), watch_leader(region, front, now)});
   }
   return next;
 }
 
+// Each exchange wakes the leader's machine, which costs as much as fusing several reports. So a batch follows
+// the answers to the last, and a slow leader gets fewer and larger ones.
+Instant Relay::forward(RegionId region, Front& front, Instant now) {
+  auto batch = kept_ | std::views::filter(
+                           [region](const Kept& kept) { return kept.report.region == region && !kept.sent; });
+  if (batch.empty()) return Instant::max();
+  const Instant due = front.forwarded + (front.answers_awaited > 0 ? kOverdue : kLeastBatchGap);
+  if (now < due) return due;
+  front.forwarded = now;
+  front.answers_awaited = (std::ranges::distance(batch) + 1) / 2;
+  for (Kept& kept : batch) {
+    const auto& acknowledged = kept.report.request.acknowledged;
+    const auto held = acknowledged ? door_.latest_frame(acknowledged->segment) : std::nullopt;
+    router_.send(region, report_message(kept.report, kept.report.caller.hops == 0, held, now),
+                 Delivery::kFleeting, now);
+    kept.sent = true;
+  }
+  return Instant::max();
+}
+
+// The probes that an alarm draws are a load on a leader that is only slow, so alarms are few.
+Instant Relay::watch_leader(RegionId region, Front& front, Instant now) {
+  const auto oldest = oldest_original(region, now);
+  if (!oldest || front.in_reserve) return Instant::max();
+  const Instant due = std::max({*oldest, front.heard, front.alarmed}) + kOverdue;
+  if (now < due) return due;
+  front.alarmed = now;
+  peer::Message alarm;
+  alarm.mutable_unanswered();
+  tell_followers(router_.route(region), alarm);
+  return now + kOverdue;
+}
+
 void Relay::on_answers(const peer::Answers& answers, Instant now) {
-  if (!door_.pass_on(answers, now)) return context_.driver.log("undecodable");
+  if (!door_.pass_on(answers, now)) return;
   for (const peer::Answers::Recipient& to : answers.recipients()) {
     const auto answered = std::ranges::find_if(kept_, [&](const Kept& kept) {
       const wire::Request& request = kept.report.request;
@@ -111,7 +118,7 @@ void Relay::on_answers(const peer::Answers& answers, Instant now) {
   if (const auto front = fronts_.find(static_cast<RegionId>(answers.shared().region()));
       front != fronts_.end()) {
     front->second.heard = now;
-    front->second.unanswered -= answers.recipients_size();
+    front->second.answers_awaited -= answers.recipients_size();
   }
 }
 
@@ -129,7 +136,8 @@ std::vector<PendingReport> Relay::take_unsent(RegionId region, NodeId leader, In
   std::vector<PendingReport> unsent;
   for (auto kept = first; kept != kept_.end(); ++kept) unsent.push_back(std::move(kept->report));
   kept_.erase(first, kept_.end());
-  if (const auto front = fronts_.find(region); front != fronts_.end() && !unsent.empty()) front->second.forwarded = {};
+  if (const auto front = fronts_.find(region); front != fronts_.end() && !unsent.empty())
+    front->second.forwarded = {};
   return unsent;
 }
 
@@ -138,17 +146,17 @@ void Relay::drop_old(Instant now) {
 }
 
 bool Relay::copies_pile_up(RegionId region) const {
-  return TRIAL(PILE, 1) && std::ranges::count_if(kept_, [&](const Kept& kept) {
+  return std::ranges::count_if(kept_, [&](const Kept& kept) {
            return kept.report.region == region && kept.report.request.resent && kept.sent;
          }) >= kMostCopiesUnanswered;
 }
 
-Duration Relay::longest_wait(RegionId region, Instant now) const {
+std::optional<Instant> Relay::oldest_original(RegionId region, Instant now) const {
   const auto oldest = std::ranges::find_if(kept_, [&](const Kept& kept) {
     const PendingReport& report = kept.report;
     return report.region == region && !report.request.resent && now - report.caller.arrived <= kDeadline;
   });
-  return oldest == kept_.end() ? Duration{} : now - oldest->report.caller.arrived;
+  return oldest == kept_.end() ? std::nullopt : std::optional(oldest->report.caller.arrived);
 }
 
 void Relay::on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now) {

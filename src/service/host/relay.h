@@ -18,8 +18,8 @@ class Relay {
       : context_(context), registers_(registers), router_(router), door_(door) {}
 
   void pass_on(PendingReport report, Instant now);
-  // Sends each leader the reports that have gathered at its front, and returns when more will be due.
-  Instant forward(Instant now);
+  // Sends a front's batches and alarms, and returns when more will be due.
+  Instant work(Instant now);
   void on_answers(const peer::Answers& answers, Instant now);
   // Removes and returns the region's reports that `leader` has not been sent.
   std::vector<PendingReport> take_unsent(RegionId region, NodeId leader, Instant now);
@@ -29,7 +29,6 @@ class Relay {
   bool fronts_for(RegionId region, Instant now) const;
   // Those that it fronts for, and is not only in reserve for.
   std::vector<RegionId> crowds(Instant now) const;
-  bool has_crowd(Instant now) const { return !crowds(now).empty(); }
   Instant last_used() const { return last_used_; }
 
  private:
@@ -43,21 +42,22 @@ class Relay {
     bool both_manned = false;  // Each half has a front.
     bool in_reserve = false;
     Instant next_greeting;
-    Instant next_alarm;
+    Instant alarmed;
     Instant forwarded;
-    int unanswered = 0;  // Of that batch, beyond half of it.
+    std::ptrdiff_t answers_awaited = 0;  // Until half of that batch is answered.
   };
 
   void pass_on_as_member(PendingReport report, const Route& seat, Instant now);
   void pass_on_as_front(PendingReport report, Instant now);
+  Instant forward(RegionId region, Front& front, Instant now);
   Instant watch_leader(RegionId region, Front& front, Instant now);
   bool is_member(RegionId region) const;
   void keep(Kept kept);
   // Whether so many copies have gone unanswered that the leader must be behind, or gone. It has their
   // originals, and more would only slow it.
   bool copies_pile_up(RegionId region) const;
-  // Of the region's reports that are kept, and are no copies.
-  Duration longest_wait(RegionId region, Instant now) const;
+  // When the oldest of the region's kept reports that is no copy arrived.
+  std::optional<Instant> oldest_original(RegionId region, Instant now) const;
   void tell_followers(const Route& route, const peer::Message& message);
 
   Context& context_;

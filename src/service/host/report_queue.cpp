@@ -1,6 +1,5 @@
 #include "host/report_queue.h"
 
-#include "host/trial.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
@@ -28,40 +27,28 @@ constexpr Duration kLostByResend = 35ms;
 
 bool ReportQueue::add(PendingReport report) {
   if (waiting_.size() == kMostWaiting) return false;
-  const auto served = served_.find(report.request.sender.vehicle);
-  const bool missed_last = (served == served_.end() || served->second.dropped_since) && !report.request.resent && TRIAL(PROMOTE, 1);
-  const Instant place = TRIAL(SORT, 1) ? report.caller.arrived - (missed_last ? region::kRound : 0s) : report.queued;
-  waiting_.emplace(place, std::move(report));
+  const auto arrival = [](const PendingReport& one) { return one.caller.arrived; };
+  const auto place = std::ranges::upper_bound(waiting_, arrival(report), {}, arrival);
+  waiting_.insert(place, std::move(report));
   return true;
 }
 
 ReportQueue::Turn ReportQueue::take(Instant now) {
-  Turn turn{std::move(waiting_.extract(waiting_.begin()).mapped())};
+  Turn turn{std::move(waiting_.front())};
+  waiting_.pop_front();
   const wire::Request& request = turn.report.request;
   const Duration waited = now - turn.report.caller.arrived;
-  const bool fronted = turn.report.caller.from_front && TRIAL(LOCAL, 1);
-  const Duration waited_here = fronted ? now - turn.report.queued : waited;
-  note_wait(waited_here, now);
+  // A front holds reports back on purpose, so that wait is no sign of a standing queue.
+  const Duration queued = turn.report.caller.from_front ? now - turn.report.queued : waited;
+  note_wait(queued, now);
   // A lane that keeps up answers every copy, since the way back of the original may be broken.
-  if (TRIAL(CROSSED, 1) && waited > kBehindAfter && crossed_its_answer(turn.report)) {
+  if (waited > kBehindAfter && crossed_its_answer(turn.report)) {
     turn.dropped = Refusal::kRepeated;
-  } else if (waited_here > longest_wait(request.sender.vehicle, now) || waited > (fronted ? TRIAL(OLDEST, 120) * 1ms : kLongestWait) ||
+  } else if (waited > kLongestWait || queued > longest_wait(request.sender.vehicle, now) ||
              (request.resent && waited + kLostByResend > kDeadline)) {
     turn.dropped = Refusal::kOverloaded;
-    if (!request.resent && TRIAL(PROMOTE, 1)) favour(request.sender.vehicle);
   }
   return turn;
-}
-
-void ReportQueue::favour(VehicleId vehicle) {
-  if (const auto served = served_.find(vehicle); served != served_.end()) served->second.dropped_since = true;
-  const auto next = std::ranges::find_if(waiting_, [vehicle](const auto& entry) {
-    return entry.second.request.sender.vehicle == vehicle && !entry.second.request.resent;
-  });
-  if (next == waiting_.end()) return;
-  auto entry = waiting_.extract(next);
-  entry.key() -= region::kRound;
-  waiting_.insert(std::move(entry));
 }
 
 // A copy that came after the answer left may mean that the answer was lost, and is answered again.

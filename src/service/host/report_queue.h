@@ -2,14 +2,25 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <deque>
 
 #include "host/peer_messages.h"
 
 namespace harborline::host {
 
-// Every report of a lane waits here, however it came. They leave in the order that they came. A lane that is
-// behind, as after a takeover, serves each once however many copies its vehicle sent, and drops what is late.
+// How a lane works through its queue.
+struct Pace {
+  int slice = 0;  // Reports served in one turn. More spend less on turns, and keep followers' probes waiting.
+  Duration hurry_after{};  // A report that has been queued this long may be shown and not judged.
+  Duration frames_wait{};  // For the queue to empty. Longer sends fewer frames, and later ones.
+};
+inline constexpr Pace kUsualPace{32, 20ms, 5ms};
+// A small machine that stays busy is held up by its host, so the leader of a crowd there hurries sooner.
+inline constexpr Pace kCrowdedPace{8, 3ms, 15ms};
+
+// Every report of a lane waits here, however it came. They leave in the order that they reached their first
+// node. A lane that is behind, as after a takeover, serves each once however many copies its vehicle sent,
+// and drops what is late.
 class ReportQueue {
  public:
   struct Turn {
@@ -20,8 +31,6 @@ class ReportQueue {
   // False if there is no room.
   bool add(PendingReport report);
   bool empty() const { return waiting_.empty(); }
-  std::size_t size() const { return waiting_.size(); }
-  Instant oldest() const { return waiting_.begin()->second.caller.arrived; }
   // Removes the first. There must be one.
   Turn take(Instant now);
 
@@ -41,13 +50,11 @@ class ReportQueue {
     WallTime measured;
     Instant at;
     bool resent = false;
-    bool dropped_since = false;
   };
 
-  void favour(VehicleId vehicle);
   bool crossed_its_answer(const PendingReport& report) const;
 
-  std::multimap<Instant, PendingReport> waiting_;
+  std::deque<PendingReport> waiting_;
   absl::flat_hash_map<VehicleId, Served> served_;
   Instant standing_since_;  // Every wait has been long since then.
   Instant last_wait_noted_;

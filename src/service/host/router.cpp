@@ -101,8 +101,7 @@ void Router::link_lost(NodeId peer) {
   }
 }
 
-void Router::announce(RegionId region, Instant now) {
-  if (TRIAL(MAKEWAY, 1)) dials_.make_way(now);
+void Router::announce(RegionId region) {
   const peer::Message news = route_message(route(region));
   for (const RegionId neighbour : region::regions_around(*context_.cluster->city, region, kNeighbourhoodM)) {
     for (const NodeId member : route(neighbour).members)

@@ -37,7 +37,7 @@ class Router {
   void learn(NodeId from, const Route& route);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
-  void announce(RegionId region, Instant now);
+  void announce(RegionId region);
 
   // Keeps up the link between a region's followers, which nothing else uses until a takeover.
   void greet_other_followers(const Route& route);

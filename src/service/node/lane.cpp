@@ -64,12 +64,14 @@ void Lane::run(const std::stop_token& stop) {
   const auto keep_running = asio::make_work_guard(io_);
   host_.emplace(mesh_.cluster_file().cluster, shared_.self, shared_.key, lane_, std::move(replicas_),
                 static_cast<host::Driver&>(*this), clocks());
-  if (shared_.crowd_limit < SIZE_MAX && TRIAL(TOUCH, 1)) touch_spare_memory();
+  if (shared_.crowd_limit < SIZE_MAX) touch_spare_memory();
   bool busy = false;
   while (!stop.stop_requested()) {
     const Instant began = clocks().mono;
     const Intake intake = take_input();
-    if (TRIAL(EARLY, 1) && (began < awake_until_ || host_->heeds_links(began))) mesh_.flush();
+    const bool heeds_links = host_->heeds_links(began);
+    // A probe's answer, or a takeover's next step, must not wait for reports to be fused.
+    if (heeds_links || began < awake_until_) mesh_.flush();
     const Instant due = work();
     flush();
     if (began >= feed_due_) flush_replies(began);
@@ -78,8 +80,8 @@ void Lane::run(const std::stop_token& stop) {
     if (intake.more_waiting || due <= ended) continue;
     // Waking costs as much as a report does, so while input keeps coming the lane takes it on a beat.
     const Duration beat = host_->beat(ended);
-    if (host_->heeds_links(ended)) {
-      io_.run_one_for(std::min(ended + beat + beat / 2, due) - ended);
+    if (heeds_links) {
+      io_.run_one_for(std::min(region::next_beat(began, beat), due) - ended);
     } else if (busy && intake.count > 0 && ended >= awake_until_) {
       nap_until(std::min(region::next_beat(began, beat), due));
     } else {

@@ -2,9 +2,7 @@
 
 #include "region/rhythm.h"
 
-#include <cstdlib>
 namespace harborline::region {
-static const int GAP = getenv("GAP") ? atoi(getenv("GAP")) : 10;
 
 Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
     : epoch_(epoch), counters_(counters) {
@@ -55,7 +53,7 @@ Instant Framer::cut_due(fusion::Engine& engine, FrameMarks marks, Outlet& outlet
 }
 
 void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
-  stream.next_cut = next_beat(now.mono, GAP * 1ms);
+  stream.next_cut = next_beat(now.mono, kFrameGap);
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
   const bool publishing = outlet.watched() && stream.next_publication < stream.next_cut;
   if (publishing) stream.next_publication = stream.next_cut + kFeedGap - kFrameGap;

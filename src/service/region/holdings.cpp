@@ -90,8 +90,6 @@ void Holdings::restore(const State& state, const custody::Custody& custody, bool
     held->synced = held->dossier.stamp();
     held->recorded = true;
     held->doubted = doubted;
-    // A takeover's backlog is partly judged at once, so that scenes have witnesses.
-    if (!getenv("NOSKIMNEW") && raw(vehicle) % 3 != 0) held->judge_by = now + kRound;
     resume_evidence(vehicle, *held, {record->epoch(), record->round()});
   }
 }

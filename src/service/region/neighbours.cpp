@@ -10,8 +10,6 @@ constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
-// A message costs its two nodes as much as fusing this many views does. Fewer wait for a second gap.
-const int kViewsWorthABatch = getenv("VIEWS") ? atoi(getenv("VIEWS")) : 8;
 constexpr float kRoadSampleM = 20;
 // Claimed ranges are rounded up to the first, and believed up to the second, which bounds what a false one
 // costs.
@@ -168,8 +166,7 @@ Instant Neighbours::flush(const Attestation& own, Now now) {
     // A batch that left during a commit attested less than its date, so the next is due sooner.
     const Instant pulsed = own.through > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();
-    if (neighbour.owed_reply || views >= kViewsWorthABatch ||
-        (views > 0 && now.mono >= due_after(neighbour.sent, 2 * kViewGap)) ||
+    if (neighbour.owed_reply || (views > 0 && now.mono >= due_after(neighbour.sent, 2 * kViewGap)) ||
         (pulses && now.mono >= due_after(pulsed, kPulse))) {
       send(region, neighbour, own, now);
     } else if (views > 0) {

@@ -14,7 +14,7 @@ struct Waiter {
   Ticket ticket{};
   Instant arrived;
   bool hurried = false;  // The lane is behind, so the report may be shown and not judged.
-  bool stale = false;  // Of its answer, once it has one.
+  bool stale = false;    // Of its answer, once it has one.
 };
 
 // The synced outcome of an operator's inquiry.

@@ -101,8 +101,7 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
     ++counters_.unjudged_reports;
     engine_.show(arrival, now.mono);
   } else if (may_judge) {
-    static const int within = getenv("WITHIN") ? atoi(getenv("WITHIN")) : 150;
-    held->judge_by = now.mono + within * 1ms;
+    held->judge_by = now.mono + kJudgeWithin;
     stamp = judge(arrival, *weight, *held, now);
   } else {
     engine_.fuse_unjudged(arrival, now.mono);

@@ -24,8 +24,8 @@ inline constexpr Duration kForeignLease = 295ms;
 // Between a busy segment's frames. It is most of a report's latency. Longer shares a frame among more
 // reports.
 inline constexpr Duration kFrameGap = 10ms;
-// Between batches of views to a neighbour, and twice this while they are short. Longer sends fewer messages,
-// and ages what is seen over a boundary.
+// Batches of views leave on this beat, and at most on every second one to each neighbour. Longer sends fewer
+// messages, and ages what is seen over a boundary.
 inline constexpr Duration kViewGap = 20ms;
 // The longest between batches to a neighbour that listens. Longer sends fewer messages, and leaves less room
 // for a late one.

@@ -107,7 +107,6 @@ void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
 
 void Replica::on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise) {
   if (promise.nonce() != standing.nonce) return;
-  if (getenv("TRACE")) note("promise " + name(sender.node));
   for (const pb::Absence& since : promise.since_appends()) {
     const auto node = static_cast<NodeId>(since.node());
     const Instant appended = std::max(last_append_of(node), context_.now - since.silent_ms() * 1ms);

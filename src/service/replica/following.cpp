@@ -111,7 +111,8 @@ bool Replica::is_stranded(Instant now) const {
 void Replica::suspect_leader(int unanswered) {
   auto* following = std::get_if<Following>(&role_);
   if (!following || following->given_up) return;
-  const auto silent_for = following->heard_at ? (context_.now - *following->heard_at) / kProbeInterval : kMostProbes;
+  const auto silent_for =
+      following->heard_at ? (context_.now - *following->heard_at) / kProbeInterval : kMostProbes;
   if (silent_for == 0) return;
   if (following->probes == 0) probe(*following, false);
   following->probes = std::max<int>(following->probes, 1 + std::min<int>(unanswered, silent_for));

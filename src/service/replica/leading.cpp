@@ -46,8 +46,7 @@ void Replica::rank_peers(Leading& leading) const {
     return std::pair(rank_of(peer.node, preferred_), peer.node);
   });
   leading.active = 0;
-  static const bool more = getenv("ACTIVE");
-  for (std::size_t dependable = 0; leading.active < leading.peers.size() && dependable < kActiveFollowers + (more && copy_.state().size() > 200);)
+  for (std::size_t dependable = 0; leading.active < leading.peers.size() && dependable < kActiveFollowers;)
     dependable += leading.peers[leading.active++].is_dependable(context_.now) ? 1 : 0;
   for (Peer& peer : std::span(leading.peers).first(leading.active)) {
     peer.told_standby = false;
@@ -182,7 +181,6 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
     return stand(promise_, name(sender.node) + " knows of commits that are lost",
                  {{{Table::kLoss}, Bytes{}}});
   if (ack.serial() != peer->serial) return;
-  if (!leading.last_commit_started && getenv("TRACE")) note("ack " + name(sender.node));
 
   // A beat counts only with the recovery that was sent beside it.
   peer->heard(sender, leading.beat);

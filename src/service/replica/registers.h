@@ -39,6 +39,7 @@ class Registers {
   // The link broke or was refused, so messages to it may be lost.
   void link_lost(NodeId peer, Instant now);
   // A client got no answer from the region's leader.
+  // `unanswered` is how many probes the caller's own evidence is worth.
   void suspect_leader(RegionId region, Instant now, int unanswered = 0);
   // preferred_nodes has changed.
   void placement_changed(const std::vector<RegionId>& expected, Instant now);

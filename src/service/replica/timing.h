@@ -26,6 +26,8 @@ inline constexpr Duration kLateMemory = 1s;
 // sooner, and depose more leaders that were only waiting for a processor.
 inline constexpr int kFewestProbes = 4;
 inline constexpr Duration kProbeInterval = 10ms;
+// A front's alarm counts as this many, since the leader has already left it unanswered for three intervals.
+inline constexpr int kProbesInAnAlarm = 2;
 // It allows up to this many to a leader that has lately been slow. With a client's wait before them and the
 // takeover after, reports must still meet their deadline: a longer stall misses it with or without a
 // takeover.
