@@ -150,7 +150,11 @@ void FleetClock::follow_vehicles(Instant now) {
   }
   last_verdict_ = now;
   ahead_of_leaders_since_.reset();
-  if (enough([this](const Bounds& bounds) { return bounds.confirm(offset_); }))
+  // A delayed request makes a slow clock look right, so only narrow bounds confirm one that others rule out.
+  const bool disputed = enough([this](const Bounds& bounds) { return !bounds.allow(offset_, kLeaveBeyond); });
+  if (enough([&](const Bounds& bounds) {
+        return bounds.confirm(offset_) && (!disputed || bounds.most <= bounds.least + kPromptWithin);
+      }))
     last_confirmed_ = last_borne_out_ = now;
 }
 
