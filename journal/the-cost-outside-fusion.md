@@ -40,7 +40,7 @@ The p99 did not move. The last makes what is seen across a quiet boundary 10 ms 
 | Prefetching a sender's keys and a round's dossiers (fd7ab1d) | 1.002 and 1.006 |
 | Link-time optimisation | 1.009 and 0.999 |
 | Linking protobuf, libsodium, jemalloc and libstdc++ statically | 0.998 and 1.006 |
-| The same, with the program's code copied to huge pages | 1.086 and 1.020. Each process then has its own copy in the shared cache |
+| The same, with the program's code copied to huge pages | 1.086 and 1.020, probably because each process then has its own copy in the shared cache |
 | Serving a beat's reports in order of region | 0.985 dense, on the shared machine, where runs differed by 3% |
 | and cutting each region's frames as soon as its reports are in | 1.006, and the p99 rose from 19 to 27 ms |
 | Prefetching a whole slice's vehicles in three passes | 0.994 dense, on the shared machine |
