@@ -44,9 +44,10 @@ The p99 did not move. The last makes what is seen across a quiet boundary 10 ms 
 | Serving a beat's reports in order of region | 0.985 dense, on the shared machine, where runs differed by 3% |
 | and cutting each region's frames as soon as its reports are in | 1.006, and the p99 rose from 19 to 27 ms |
 | Prefetching a whole slice's vehicles in three passes | 0.994 dense, on the shared machine |
+| A beat of 5 ms for busy lanes, for the sake of latency | 1.064 dense, on the shared machine. The p50 fell from 7.4 to 6.3 ms, and the p99 from 14-19 to 13-15 |
 | OpenSSL's cipher for the node's datagrams, a third time | Ciphers fell from 5.6 to 4.7% of the dense samples, and stayed at 6.3% of the sparse |
 
-The last seven were build options or patches of a few lines, and are not in the history.
+The last eight were build options or patches of a few lines, and are not in the history.
 
 **I guessed wrong twice.** The profile promised 20% for this list, and 5 to 7% came. And I expected a lane's regions to evict each other, so that order or
 prefetching would matter. Neither did. What gained was work that was no longer done, and no single piece of what is left is over 2% except the kernel's datagrams, the ciphers and the cut.
