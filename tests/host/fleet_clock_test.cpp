@@ -155,6 +155,12 @@ TEST_F(FleetClockTest, ABulletinDoesNotConfirmTheCorrectionThatItMade) {
   EXPECT_TRUE(clock.in_doubt(mono));
 }
 
+TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {
+  EXPECT_GT(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, read().mono), 300ms);
+  clock.note_past(truth() - 30ms, mono);
+  EXPECT_EQ(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono), 30ms);
+}
+
 TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
   node_error = 1h;
   delay = 300ms;

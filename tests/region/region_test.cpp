@@ -750,6 +750,34 @@ TEST(Views, NoSceneIsMarkedForANeighbourThatIsOnlyQuiet) {
   for (const auto& [ticket, scene] : street.sites[0].answers) EXPECT_FALSE(scene.truncated);
 }
 
+TEST(Views, ARegionThatWakesWaitsAMomentForItsNeighboursWord) {
+  for (const bool cut_off : {false, true}) {
+    Street street;
+    for (int second = 0; second < 15; ++second, street.wait(1s)) {
+      for (Street::Site& site : street.sites) site.region->confirm(street.now.mono);
+    }
+    street.sites[1].cut_off = cut_off;
+    street.send(0, "first", street.report_at({-250, 0}));
+    street.wait(kWakeWithin + 5ms);
+    ASSERT_EQ(street.sites[0].answers.size(), 1);
+    EXPECT_EQ(street.sites[0].answers.front().second.truncated, cut_off);
+  }
+}
+
+// The new leader has had no round trip to time the link by, and the two clocks are confirmed.
+TEST(Views, ALinkThatIsSlowFromATakeoverOnDoesNotMakeItsViewsYounger) {
+  Street street;
+  for (Street::Site& site : street.sites) site.time_is_sure = true;
+  street.sites[0].cut_off = true;
+  street.sites[1].mail_delay = 300ms;
+  street.fail_over(0);
+  street.gather(40, 1s);
+  for (const SceneRecord& record : street.sites[0].scenes) {
+    for (const SceneObject& object : record.scene.objects) EXPECT_GE(object.age_s, 0.3F);
+  }
+  EXPECT_FALSE(street.sites[0].scenes.empty());
+}
+
 TEST(Views, IdleRegionsSendNothing) {
   Street street;
   drive_on_both_sides(street, 1s, true);

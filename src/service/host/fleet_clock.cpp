@@ -54,6 +54,7 @@ Now FleetClock::correct(Now node) {
     offset_ -= jump;
     votes_.clear();
     leaders_.reset();
+    least_offset_.reset();
     prompt_requests_ = 0;
   }
   node_origin_ = origin;
@@ -79,8 +80,9 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
   }
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
-  return in_doubt(arrived) && !only_slow ? std::max(offset_ - bounds.least - kTypicalDelay, Duration{})
-                                         : Duration{};
+  if (!in_doubt(arrived) || only_slow) return {};
+  return std::max(offset_ - std::max(bounds.least + kTypicalDelay, least_offset_.value_or(Duration::min())),
+                  Duration{});
 }
 
 void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived) {

@@ -29,6 +29,8 @@ class FleetClock {
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
   void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
+  // A confirmed clock has read this before now, so no report is taken to be younger than that allows.
+  void note_past(WallTime date, Instant now) { least_offset_ = offset_if(date, now); }
   // The corrected time, if this lane's own vehicles have lately borne it out.
   std::optional<WallTime> attested(Now now) const;
   // Whether vehicles or another leader have borne it out, and not long ago.
@@ -65,6 +67,7 @@ class FleetClock {
   void follow_leaders(Bounds bounds, Instant now);
 
   Duration offset_{};
+  std::optional<Duration> least_offset_;
   // The node's time of day less its monotonic time, which a jump changes.
   std::optional<Duration> node_origin_;
   absl::flat_hash_map<GroupId, Bounds> votes_;  // One a group, so that sending more buys no more say.

@@ -22,6 +22,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       answerer_(services, id, *city_, Crowd::Server::kLeader),
       started_(now.mono) {
   region_.use_block(block_.index);
+  if (const auto saved = region_.saved_at()) services.clock.note_past(*saved, now.mono);
   region_.expect_range(services.context.cluster->longest_range_m());
   answerer_.arrange(region_, now.mono);
 }

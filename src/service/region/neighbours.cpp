@@ -134,11 +134,12 @@ bool Neighbours::awaits(const Neighbour& neighbour) const {
 
 void Neighbours::owe_reply(Neighbour& neighbour) { anything_queued_ = neighbour.owed_reply = true; }
 
-void Neighbours::listen(bool listening) {
-  if (std::exchange(listening_, listening) == listening) return;
+bool Neighbours::listen(bool listening) {
+  if (std::exchange(listening_, listening) == listening) return false;
   for (auto& [region, neighbour] : neighbours_) {
     if (awaits(neighbour)) owe_reply(neighbour);
   }
+  return listening;
 }
 
 bool Neighbours::complete(Instant now) const {

@@ -35,7 +35,8 @@ class Neighbours {
                    Instant now);
   bool just_heard(RegionId region, Instant now) const;
 
-  void listen(bool listening);
+  // Returns whether it begins to.
+  bool listen(bool listening);
   // Listens to every region from which a sensor of that range could see into this one's scenes.
   void listen_as_far_as(float range_m, Instant until);
   // Vehicles next door are likely to see as far as one here says that it does.

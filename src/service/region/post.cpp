@@ -24,6 +24,7 @@ Instant instant_of(const pb::LeaderTime& time) { return Instant{schema::duration
 void Post::send(RegionId to, MessageKind kind, pb::Envelope& envelope, Now now) {
   pb::Postmark& postmark = *envelope.mutable_postmark();
   postmark.set_time_of_day_us(schema::microseconds_of(now.wall));
+  postmark.set_time_confirmed(outlet_.time_confirmed(now.mono));
   write(epoch_, now.mono, *postmark.mutable_on_senders_clock());
   if (const auto clock = clocks_.find(to);
       clock != clocks_.end() && now.mono - clock->second.learnt < kForgetAfter) {
@@ -53,7 +54,9 @@ Departure Post::read(RegionId from, const pb::Postmark& postmark, Now now) {
   if (const pb::LeaderTime& ours = postmark.earliest_on_receivers_clock(); Epoch{ours.epoch()} == epoch_) {
     departure.earliest = std::min(instant_of(ours), latest);
     departure.likeliest = std::max(departure.likeliest, *departure.earliest);
-  } else if (best.epoch == lead.epoch && now.mono - best.learnt >= kSettledAfter) {
+  } else if (best.epoch == lead.epoch && now.mono - best.learnt >= kSettledAfter &&
+             !(postmark.time_confirmed() && outlet_.time_confirmed(now.mono))) {
+    // It may as well be a link that stalled, but one of the two times of day is not to be trusted.
     departure.likeliest = latest;
   }
   return departure;

@@ -29,6 +29,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       next_load_record_(next_beat(now.mono + 1s, kRound, setup.round_phase)) {
   if (raw(setup.epoch) >> kEpochBits != 0)
     throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
+  neighbours_.listen(setup.durable);
   if (upgrade_.empty()) {
     restore(committed, now);
   } else {
@@ -57,6 +58,7 @@ void Region::restore(const State& committed, Now now) {
   if (tracks && !tracks->tracks().empty()) {
     engine_.restore(schema::bytes_in(tracks->tracks()), now.wall - schema::time_of(tracks->time_of_day_us()),
                     now.mono, tracks->time_confirmed());
+    if (tracks->time_confirmed()) saved_at_ = schema::time_of(tracks->time_of_day_us());
     if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
   }
 }
@@ -138,16 +140,18 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
 
 Instant Region::work(Now now) {
   Instant next = Instant::max();
-  neighbours_.listen(!is_idle(now.mono) && setup_.durable);
+  if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono)) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   const Attestation own = attest(now.mono);
+  const bool own_complete = !own.just_took_over && own_reports_.complete(now.mono);
   if (now.mono < frames_held_until_) {
     next = frames_held_until_;
+  } else if (now.mono < neighbours_due_ && own_complete && !neighbours_.complete(now.mono)) {
+    next = neighbours_due_;
   } else if (!is_idle(now.mono)) {
-    const bool complete =
-        !own.just_took_over && own_reports_.complete(now.mono) && neighbours_.complete(now.mono);
+    const bool complete = own_complete && neighbours_.complete(now.mono);
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline,

@@ -90,6 +90,8 @@ class Region {
   const Archive& archive() const { return archive_; }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
+  // When the inherited tracks were saved, if the clock that dated them was confirmed.
+  std::optional<WallTime> saved_at() const { return saved_at_; }
   // When this region last saw a sign that it, or one that it deals with, had lost synced state.
   std::optional<WallTime> rollback_seen() const { return rollback_seen_; }
   // The dossiers held here that have no weight, because a later state of them is known.
@@ -174,6 +176,7 @@ class Region {
   Instant confirmed_{-1h};
   Instant waking_until_;  // Or until a commit.
   Instant frames_held_until_ = Instant::min();
+  Instant neighbours_due_ = Instant::min();  // To answer, since this region began to listen.
   bool commit_early_ = false;
   bool sync_now_ = false;
   Instant next_sync_beat_;
@@ -183,6 +186,7 @@ class Region {
   std::optional<WallTime> rollback_seen_;
 
   std::optional<Now> restored_by_;  // The clock that aged the inherited tracks, if nothing had confirmed it.
+  std::optional<WallTime> saved_at_;
   Instant last_input_;
   Instant newest_measured_;
   Completeness own_reports_;

@@ -62,7 +62,7 @@ inline constexpr Duration kIdleAfter = 3s;
 // without, it takes its majority for lost. It gives no weight on the strength of this.
 inline constexpr Duration kSleepingLease = 1400ms;
 // A region that wakes holds its frames for up to this long, so that its first commit can keep them from being
-// degraded.
+// degraded, and its neighbours' word from being truncated.
 inline constexpr Duration kWakeWithin = 40ms;
 // A silent vehicle's dossier goes home after this. Longer rides out tunnels, and keeps more state in each
 // round.
