@@ -57,6 +57,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const float elapsed_s = std::clamp(in_seconds(elapsed), 0.0F, kLongestAbsenceS);
   held.measured = arrival.measured;
   hint_items(held.standing.views);
+  held.walls.expect();
   area_.expect();
 
   tracker::View& view = last_view_;
@@ -71,7 +72,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                        elapsed_s,
                                        {fit.close, fit.astray},
                                        looks.fill(tracker_, view, area_, now),
-                                       &held.standing};
+                                       &held.standing,
+                                       &held.walls};
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.judged = arrival.report.measured;
   dossier.bearings.alignment =

@@ -3,6 +3,7 @@
 #include "city/city.h"
 #include "fusion/clips.h"
 #include "fusion/looks.h"
+#include "trust/standing_walls.h"
 
 namespace harborline::fusion {
 
@@ -94,6 +95,7 @@ class Engine {
     Load load;
     Clips clips;
     trust::StandingViews standing;
+    trust::StandingWalls walls;
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);

@@ -72,6 +72,7 @@ struct Fit {
 };
 
 struct StandingViews;
+class StandingWalls;
 
 // One report, as the judge needs it.
 struct Examination {
@@ -83,6 +84,7 @@ struct Examination {
   Fit fit;
   std::span<Look> looks;
   StandingViews* standing = nullptr;  // From its last reports, if any are kept.
+  StandingWalls* walls = nullptr;     // The same.
 };
 
 }  // namespace harborline::trust

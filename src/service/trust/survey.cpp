@@ -4,6 +4,7 @@
 #include "base/masks.h"
 #include "base/ramp.h"
 #include "trust/occluders.h"
+#include "trust/standing_walls.h"
 
 namespace harborline::trust {
 namespace {
@@ -127,9 +128,9 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   for (std::size_t index = 0; levels_ && index < examination.looks.size(); ++index) {
     if (!levels_->meets(levels_of(examination.looks[index].reference))) shadows_.remove_matter(index);
   }
-  walls_.clear();
-  city_.walls_near(examination.position, kJudgedRangeM, walls_, levels_.value_or(kGround));
-  for (const Wall& wall : walls_)
+  StandingWalls unkept;
+  StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
+  for (const Wall& wall : walls.near(city_, examination.position, kJudgedRangeM, levels_.value_or(kGround)))
     shadows_.add_wall(wall.from - examination.position, wall.to - examination.position, wall.height_m);
   shadows_.project();
 }

@@ -70,7 +70,6 @@ class Survey {
   bool blinded_ = false;
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
-  std::vector<Wall> walls_;
   StandingIndex standing_;
   StandingViews unkept_;  // For a report that comes with none.
   std::vector<Miss> misses_;
