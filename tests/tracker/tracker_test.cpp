@@ -104,6 +104,15 @@ TEST_F(TrackerTest, TwoWellSeenTracksOfOneBusMergeIntoTheStronger) {
   EXPECT_THAT(tracks.in_id_order(), testing::ElementsAre(stronger));
 }
 
+TEST_F(TrackerTest, ATwinThatWasMissedForItsRivalsSakeDoesNotOutliveIt) {
+  const Slot believed = add(claim_of(ObjectClass::kBus, {20, 0}));
+  const Slot twin = add(claim_of(ObjectClass::kBus, {21.5F, 0}));
+  tracks[believed].belief.working = {5, 0};
+  tracks[twin].belief.working = {4.5F, 4.5F};
+  tracks.merge(twin, believed);
+  EXPECT_THAT(tracks.in_id_order(), testing::ElementsAre(believed));
+}
+
 TEST_F(TrackerTest, TwoPeopleWhomOneReportListsSideBySideStayTwoForThoseWhoSeeOnlyOne) {
   add(person({20, 0}), 9);
   const Slot weaker = add(person({20.5F, 0}), 3);

@@ -66,6 +66,12 @@ void age(Track& track, Instant now) {
   count_down(track.rounds_id_held);
 }
 
+bool is_believed(const Track& track) { return track.belief.working.mean() > kVerifiedAbove; }
+bool is_disputed(const Track& track) {
+  const Existence& existence = track.belief.working;
+  return existence.denied > 1 && !is_believed(track) && existence.mean() >= kRefutedBelow;
+}
+
 bool suits(Size size, ObjectClass kind) {
   const Size typical = typical_size(kind);
   const auto near = [](float one, float other) {
@@ -230,6 +236,8 @@ bool Tracks::rename(Slot slot, ObjectId id) {
 // The votes on the track that ends are void. Their vehicles' next reports bring them to the other.
 void Tracks::merge(Slot one, Slot other) {
   const auto outlives = [](const Track& a, const Track& b) {
+    // Twins split an object's sightings, and the one that loses a sighting may be counted as missed.
+    if (is_disputed(a) != is_disputed(b) && (is_believed(a) || is_believed(b))) return is_believed(a);
     const float lead = a.belief.working.evidence() - b.belief.working.evidence();
     if (std::abs(lead) > kExistenceMemory / 4) return lead > 0;
     if (a.tally.ballot.seen != b.tally.ballot.seen) return a.tally.ballot.seen > b.tally.ballot.seen;
