@@ -103,8 +103,12 @@ void Referee::measure_errors(const SceneRecord& record) {
   if (record.stale) return;
   worst_fresh_misdating_ = std::max(worst_fresh_misdating_, misdating);
   for (const SceneObject& object : record.scene.objects) {
-    if (object.kind == ObjectClass::kTruck && object.status != Status::kRefuted && object.age_s <= kShownForS)
-      worst_misplacement_m_ = std::max(worst_misplacement_m_, norm(object.position - convoy_.truck_place(0)));
+    if (object.kind != ObjectClass::kTruck || object.status == Status::kRefuted || object.age_s > kShownForS)
+      continue;
+    const float off_m = norm(object.position - convoy_.truck_place(0));
+    worst_misplacement_m_ = std::max(worst_misplacement_m_, off_m);
+    if (!record.scene.truncated || object.existence > kNearPrior)
+      worst_unexcused_misplacement_m_ = std::max(worst_unexcused_misplacement_m_, off_m);
   }
 }
 

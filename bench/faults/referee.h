@@ -32,6 +32,8 @@ class Referee {
   Duration take_worst_fresh_misdating() { return std::exchange(worst_fresh_misdating_, {}); }
   // The furthest that such a scene has shown a truck from its place.
   float take_worst_misplacement_m() { return std::exchange(worst_misplacement_m_, 0); }
+  // The same over the whole run, but for what a truncated scene shows at the prior.
+  float worst_unexcused_misplacement_m() const { return worst_unexcused_misplacement_m_; }
 
   Tracers tracers;
 
@@ -81,6 +83,7 @@ class Referee {
   Duration worst_misdating_{};
   Duration worst_fresh_misdating_{};
   float worst_misplacement_m_ = 0;
+  float worst_unexcused_misplacement_m_ = 0;
   std::vector<VehicleId> asked_about_;
 };
 

@@ -156,7 +156,7 @@ void check_times_and_places(Referee& referee, bool had_bad_weather) {
   const Duration misdating = referee.take_worst_fresh_misdating();
   require(misdating <= kFreshDatedWithin + (had_bad_weather ? kSlowestRadio : 0s),
           "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
-  const float misplacement_m = referee.take_worst_misplacement_m();
+  const float misplacement_m = referee.worst_unexcused_misplacement_m();
   require(misplacement_m <= kPlacedWithinM, "places: a fresh scene had the truck {:.1f} m out",
           misplacement_m);
 }

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
+#include "region/keys.h"
 #include "region/rhythm.h"
 #include "schema/records.h"
 #include "tests/region/street.h"
@@ -955,6 +956,16 @@ TEST(Handoff, ASlowSendersWeightLapsesWhereItsDossierHasLeft) {
   while (street.sites[0].region->holdings().all().contains(vehicle_id("slow"))) street.wait(5ms);
   street.wait(kForeignLease + kFeedGap);
   EXPECT_FALSE(street.sites[0].stamp_of("slow"));
+}
+
+// After two power cuts, a leader may take its working state from a commit that never completed.
+TEST_F(RegionTest, WorkingStateHasNoStampThatOnlyItsOwnCommitSyncs) {
+  gather(-250, 1s);
+  gather(-250, 4s, true);
+  ASSERT_FALSE(west.flags.empty());
+  StampBook book;
+  book.restore(value_of(west.committed, kStampsKey), now.mono);
+  EXPECT_EQ(book.highest(vehicle_id("liar")).value_or(Stamp{}).flags, 0);
 }
 
 TEST_F(RegionTest, WitnessesOverABoundaryConvictAndTheNeighbourLearnsOfIt) {

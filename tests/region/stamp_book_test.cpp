@@ -10,11 +10,13 @@ constexpr Instant kStart{1h};
 constexpr Stamp kOld{.version = 3, .trust = 0.93F};
 constexpr Stamp kNew{.version = 12, .trust = 0.6F};
 
+bool is_held(VehicleId /*vehicle*/) { return false; }
+
 class StampBookTest : public testing::Test {
  protected:
   StampBookTest() {
     book.see(kVehicle, kOld, kStart);
-    book.prepare_commit(kStart);
+    book.prepare_commit(kStart, is_held);
     saved = book.save();
     book.committed();
   }
@@ -29,7 +31,7 @@ TEST_F(StampBookTest, TheCommittedStampServesUntilTheNextCommit) {
 
 TEST_F(StampBookTest, AStampThatWasOvertakenDuringAnOutageGivesNoWeight) {
   EXPECT_EQ(book.see(kVehicle, kNew, kStart + 3s), std::nullopt);
-  book.prepare_commit(kStart + 3s);
+  book.prepare_commit(kStart + 3s, is_held);
   book.committed();
   EXPECT_EQ(book.usable(kVehicle), kNew);
 }

@@ -245,7 +245,10 @@ void Region::save_round(Changes& changes, Now now) {
     if (const auto stamp = held.proposed ? held.proposed : held.synced)
       stamps_.see(vehicle, *stamp, now.mono);
   }
-  const bool stamps_changed = stamps_.prepare_commit(now.mono);
+  const bool stamps_changed = stamps_.prepare_commit(now.mono, [this](VehicleId vehicle) {
+    const Held* held = holdings_.find(vehicle);
+    return held != nullptr && held->recorded;
+  });
   Bytes packed;
   engine_.prepare_commit(now.mono, setup_.durable ? &packed : nullptr);
   if (!setup_.durable) return;

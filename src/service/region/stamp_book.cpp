@@ -47,16 +47,17 @@ void StampBook::adopt(VehicleId vehicle, const Stamp& stamp, Instant now) {
   entries_[vehicle] = {.highest = stamp, .committed = stamp, .seen = now};
 }
 
-bool StampBook::prepare_commit(Instant now) {
+bool StampBook::prepare_commit(Instant now, const std::function<bool(VehicleId)>& is_in_record) {
   // An entry that is dropped need not leave the saved book until that is saved for another reason.
   absl::erase_if(entries_, [now](const auto& item) {
     return now - item.second.seen > (item.second.highest.flags > 0 ? kKeepFlaggedFor : kKeepFor);
   });
   bool changed = false;
   for (auto& [vehicle, entry] : entries_) {
-    if (entry.saved && entry.committed == entry.highest) continue;
-    entry.proposed = entry.highest;
-    changed = entry.saved = true;
+    const bool is_new = entry.committed != entry.highest;
+    if (is_new) entry.proposed = entry.highest;
+    const bool was_saved = std::exchange(entry.saved, !is_in_record(vehicle));
+    changed |= entry.saved && (is_new || !was_saved);
   }
   return changed;
 }
@@ -64,7 +65,9 @@ bool StampBook::prepare_commit(Instant now) {
 Bytes StampBook::save() const {
   std::vector<VehicleId> vehicles;
   vehicles.reserve(entries_.size());
-  for (const auto& [vehicle, entry] : entries_) vehicles.push_back(vehicle);
+  for (const auto& [vehicle, entry] : entries_) {
+    if (entry.saved) vehicles.push_back(vehicle);
+  }
   std::ranges::sort(vehicles);
   pb::SavedStamps saved;
   for (const VehicleId vehicle : vehicles) {

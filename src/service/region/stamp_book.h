@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "base/bytes.h"
 #include "model/records.h"
 
@@ -25,7 +27,8 @@ class StampBook {
   void adopt(VehicleId vehicle, const Stamp& stamp, Instant now);
 
   // Sets the highest stamps aside for the next commit. True if they have changed, and must be saved with it.
-  bool prepare_commit(Instant now);
+  // Those in the record are not saved: a leader may be left with this round, and without the sync beside it.
+  bool prepare_commit(Instant now, const std::function<bool(VehicleId)>& is_in_record);
   Bytes save() const;
   // Returns the stamps that discredit the ones before them.
   std::vector<std::pair<VehicleId, Stamp>> committed();
