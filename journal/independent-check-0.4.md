@@ -94,10 +94,10 @@ or the end of the recording cut their lie short. The passes cost 13.8 core-hours
 | --- | --- |
 | After an outage, on one machine, a vehicle was flagged with no witnesses | Fixed |
 | After an outage, an object had 7 witnesses where 5 were possible | Fixed. Not seen after the first pass |
-| Under 10% loss, one belief was back at the prior after a takeover | Cause not found. Not seen after the first pass |
-| A node that is 0.35 s fast, and has just restarted or regained a quorum, dates fresh scenes up to 0.36 s ahead for about 0.3 s. Those seen were truncated, and not degraded. As a stand-in it misdates degraded scenes throughout | **Open** |
-| In the second pass, when 400 ms of delay suddenly hit every report, verified trucks were up to 4 m behind, and doubled, for about a second in unmarked scenes. The vehicles got those as stale | **Open** |
-| With no fault, over 0.1% of scenes can be truncated. Beyond the 21 of the cold start, most came with changes of leader | **Open** |
+| Under 10% loss, one belief was back at the prior after a takeover | [A likely cause](inheriting-beliefs.md#when-the-clocks-are-sure) is fixed |
+| A node that is 0.35 s fast, and has just restarted or regained a quorum, dates fresh scenes up to 0.36 s ahead for about 0.3 s. Those seen were truncated, and not degraded. As a stand-in it misdates degraded scenes throughout | [Fixed](time-of-day.md#a-clock-in-doubt) in the simulator |
+| In the second pass, when 400 ms of delay suddenly hit every report, verified trucks were up to 4 m behind, and doubled, for about a second in unmarked scenes. The vehicles got those as stale | Reproduced with a node 80 ms fast, and fixed with the last |
+| With no fault, over 0.1% of scenes can be truncated. Beyond the 21 of the cold start, most came with changes of leader | [Fewer now](when-a-scene-is-whole.md#marks-with-no-fault) |
 | In the crowd, one of 16 promised liars took over 3 s, and one honest vehicle of 270 was flagged before any fault | **Open** |
 
 The machines' own clocks were 50 to 100 ms from the vehicles', by the nodes' estimates. So `scenes_are_dated_rightly` also failed, by

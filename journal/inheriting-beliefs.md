@@ -54,3 +54,18 @@ track that was carried over 1.3 s is saved again. Doing so for every long-lost t
 `test_random_faults_lose_nothing_that_should_carry_over` lost a truck's belief in two seeds of six. Dating goes on for several views, and moves every track that
 is still restored. Once the cars had been found, the truck was the only one left. The hider's next view had no claim of it, so nothing supported the present
 date, and the hider's own body on the truck's path pulled it 1.4 s back. A claim that lies on a track which has been found again now dates nothing.
+
+## When the clocks are sure
+
+The rewritten tracker dated inherited tracks by the traffic alone, within 5 s either way. That lost beliefs under right clocks, since in a lane every vehicle
+is on the path of the rest. The live test of random faults failed in 3 of 4 seeds.
+
+| found by | cause | mend |
+| --- | --- | --- |
+| a region test, after two cars of a lane were lost under 10% loss | A newcomer took the track of a vehicle behind it. That live record was not kept, so the link is inferred | With a sure age, the search is 0.25 s, the report's own age, and what braking allows |
+| live, a queue 6 m apart | One newcomer made the whole queue fit better one place back. Narrowing the dating to 0.55 s was not enough | No dating by traffic when the age is sure |
+| live, after a restart | Nothing had confirmed the new leader's clock | It counts as sure until a report's date belies it. At 500 ms that let through errors of 480 ms, so it is 250 |
+| reading the code | Two good clocks could give a negative age, which counted as a wrong clock | It is taken as zero |
+| seed 5079133 at e6a0c2a | A track that was found 3.6 s along its path did not count as long lost, so its belief was shown unsaved | The distance counts as time unseen |
+| the rule on places, 1 seed in 200 | A car took a truck's track, in a gate of 24 m, and it was shown verified 15 m from the truck | The wide gate, and a long lost track, are for the same family only |
+| a crowd on real machines | Some sighting always landed on a long unseen track, and degraded every scene | No find counts in a save under 0.5 s old |

@@ -13,10 +13,13 @@ A seed's number holds only for the commit named beside it.
 | seed 4026708 at 2545c88 | a lost belief | A doubted echo fitted as well as the truck's track. Our first guess, the rule for merging, was wrong | Tracks count in dating as far as they are believed |
 | seed 4002535 at 2545c88 | none | The referee took an echo at a segment's edge for a lost belief | It forgets a truck that has left the area under any leader |
 | a live campaign | 8 witnesses of 7 possible | A neighbour's miss went to the track with its id, however far away | The id counts only within 5 m. The cause was inferred from the log |
+| seeds 5057896, 5069068 at e6a0c2a | a whole scene lacked a report | A successor answered while a leader that was cut off still attested | [It waits](when-a-scene-is-whole.md#a-successors-first-answer) |
+| seed 5079133 at e6a0c2a, and live runs | lost beliefs | [Several](inheriting-beliefs.md#when-the-clocks-are-sure) | |
+| seed 7058681 at fdd1628 | old weight 349 ms after a flag | The flag was synced with a handoff, so the old holder never used the new stamp, and a lossy sender's vote stood for 460 ms | A vote lapses within a lease of its dossier's leaving |
+| seed 14027976 at 3996d39 | a false alarm of a rollback | After two power cuts, a leader took its working state from a commit that never completed, with a stamp that no record had. Taking only an ancestor's would lose rounds to one cut | Stamps that the record has are left out of working state |
+| seed 14016656 at 3996d39 | a lost belief | A twin with as many misses as sightings had more evidence, and won the merge | A believed track outlives a disputed one |
 
-## Still open
+## The models' bounds
 
-- Seeds 5057896 and 5069068 at e6a0c2a: a leader that is cut off attests for 130 ms after its last commit, and a successor can answer sooner. A scene
-  then lacks a report a little past the 100 ms rule, unmarked. Closing it needs slower takeovers, or marks whenever a commit is about 70 ms late.
-- Seed 5079133 at e6a0c2a: a belief is lost between two takeovers 100 ms apart, after a 2 s outage with four nodes' clocks wrong. The cause is not known.
-- On separate machines with 10% loss, two cars of one lane began again at the prior after a takeover, once in 4,900 beliefs. The cause is not known.
+Some safeguards had counterexamples only at bounds where the whole model was never verified, such as three takeovers. `spec/check` now verifies each counterexample's
+bounds with the safeguard in place, and all hold.

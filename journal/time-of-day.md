@@ -60,3 +60,27 @@ missed 20 reports. They may now bear out the clock as it is, and can't move it. 
 they can't show that a clock is 350 ms fast. Regions' messages already carry round-trip bounds for leases, and now serve for this too.
 
 Views and strays carry ages, and are placed by those bounds, so two nodes' times of day need not agree.
+
+## A clock in doubt
+
+On separate machines a node that was 0.35 s fast dated fresh scenes by its own clock for 0.3 s after each restart, since a proof takes an echo and a window.
+Three scripted tests showed more of the kind. A node 100 ms fast passed for right for ever. A slow network widened the bounds until they allowed the node's
+own clock, which it then resumed. And with a node 80 ms fast, a sudden uplink delay put trucks 1.5 to 3.3 m out in unmarked scenes.
+
+| option | verdict |
+| --- | --- |
+| refuse reports until the clock is proved | Not built. A lone vehicle that disagrees would get nothing, and a slow uplink would lose its first reports |
+| degrade the scenes | Not built. Clients would go elsewhere, and a wrong clock is to cost freshness only |
+| **mark them stale while nothing has confirmed the clock and requests don't look prompt** | Chosen. A right clock on a quick network marks no answer |
+| **have the client say how long it has had the frame that it echoes** | Chosen, in four spare bits. The bounds narrow from about 100 ms to a round trip and 10 ms |
+| **while in doubt, age a report by its vehicle's own clock** | Chosen. With marks alone, tracks that began 350 ms ahead were 3.3 m out in the first fresh scenes, in 6 of 32 runs |
+
+The simulator now checks the time and the truck's place in every fresh scene, whatever the nodes' clocks. That found five more faults, each in about one seed of 5,000 to 30,000.
+
+- Requests from before a jump vouched for the clock after it.
+- A delayed bulletin confirmed the correction that it had just made.
+- Three vehicles, each wrong in its own way, moved a right clock to their median.
+- A link that was slow from a takeover on passed for a wrong clock, so its views were taken as 0.8 s younger.
+- A straggler that was a restarted node's first request was taken as prompt. The date of the inherited tracks now bounds that.
+
+One case can't be told: a node that is slow by just what the radio delays looks right until a round trip is quick. The rule allows for that in bad weather.

@@ -79,3 +79,34 @@ counts until it has acknowledged that it is a standby.
 
 A planned handover marks about 300 ms of scenes in its region and its neighbours, since the old leader's last reports are in no commit. On 4 km with a hot junction, seven moves for load marked 1.65% of a
 14 s run, against none without the junction. A last commit that carries the neighbours' batch numbers would close that gap. It was not built.
+
+## Marks with no fault
+
+We logged the cause of each mark in the pilot, on 8 nodes for 11 s. Of 379, 285 were in the first half second, when 4,000 vehicles start at once and reports are
+really shed. The other 94 came with the moves for load that follow. The machine was shared, and when it was starved, stalls marked 5%.
+
+| change | gain alone |
+| --- | --- |
+| A leader that stops sends its last views, and a successor that follows at once attests from its start | In the simulator, a handover marked 7 to 10 scenes, and now at most 4, all its own region's |
+| A member that was unheard at a takeover is looked at each turn, and not at the next commit | Up to 100 ms less of marks. Not measured alone |
+| A region that wakes waits up to 40 ms for its neighbours | Its first scenes are whole. Seen in a region test only |
+
+The region's own scenes still lack what only the old leader's last round heard, so they stay marked. Handing that over would need a log of every input since the last commit.
+
+| one run each, after the first two changes, on a shared machine | whole run | after the 3 s warm-up |
+| --- | --- | --- |
+| the pilot, 8 nodes, 28 s | 0.04% | 0 of 98,443 |
+| a crossing every 20 s, 8 nodes | 0.17% | 2 of 99,293 |
+| the same on 120 nodes, with 14% of reports sent late for want of cores | 1.06% | 0.12% |
+| the junction on 5 nodes, before the first change | 0 of 1,044 | |
+
+## A successor's first answer
+
+A leader that was cut off attested for 130 ms after its last commit, and a successor could answer after 50. Marking sooner alone can't close that, since a broken link
+needs no wait. So a successor that has not heard from its predecessor, and doesn't know it to have stopped, cuts no frame until the attestation is out. Promises say when
+each voter last had an Append. To keep that wait behind the usual takeover, the attestation is now 100 ms, and a pulse that left during a commit is followed sooner.
+
+## Long sensors
+
+Listening to all within 250 m would double most regions' neighbours, and passing doubt along through neighbours would spread calm marks. Neither was built. A region listens
+as far as the longest enrolled range, and as far as its own vehicles claim, up to 300 m. That leaves a long sensor that is neither enrolled as such nor like any nearby.

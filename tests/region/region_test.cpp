@@ -496,6 +496,25 @@ TEST(Outage, ACarNearWhereATruckMayBeIsNotShownAsThatTruck) {
   }
 }
 
+TEST(Takeover, AFirstReportFromASlowClockFindsTheInheritedTrack) {
+  Street street;
+  street.sites[0].time_is_sure = true;
+  float second = 0;
+  watch_truck(street, 60, second);
+  const SceneObject truck = *std::ranges::find(street.sites[0].answers.back().second.objects,
+                                               ObjectClass::kTruck, &SceneObject::kind);
+  pause_for(700ms, street, second);
+  street.fail_over(0);
+  Report report = street.report_at({-250, 25});
+  report.measured -= 490ms;
+  report.objects.push_back({.kind = ObjectClass::kTruck,
+                            .offset = truck.position + truck.velocity * 0.75F - Vec2{-250, 25},
+                            .velocity = truck.velocity});
+  street.send(0, "slow clock", report);
+  street.wait(15ms);
+  EXPECT_TRUE(believes(street.sites[0].answers.back().second));
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);

@@ -136,6 +136,8 @@ Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* send
 }
 
 void Tracker::spawn_unmatched(View& view, Instant now) {
+  // A report that seems old may be a fresh one from a slow clock.
+  const float misdated_s = age_is_sure_ ? kSurelyDatedS + in_seconds(now - view.measured) : kMostMisdatedS;
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     Claim& claim = view.claims[index];
     if (now < dating_until_ && claim.slot != kNoSlot &&
@@ -150,8 +152,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view.claims)) {
       if (now < dating_until_)
-        claim.slot = find_restored_track(claim, view.instant(), age_is_sure_ ? kSurelyDatedS : kMostMisdatedS,
-                                         associator_, tracks_);
+        claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
       if (claim.slot != kNoSlot) {
         note_found(claim.slot);
         tracks_[claim.slot].seen = view.instant();
