@@ -91,7 +91,6 @@ void Host::enqueue(PendingReport report, Instant now) {
 }
 
 void Host::serve_queue(const Pace& pace, Now now) {
-  queue_.group_by_region(pace.slice);
   for (int served = 0; served < pace.slice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {

@@ -33,13 +33,6 @@ bool ReportQueue::add(PendingReport report) {
   return true;
 }
 
-void ReportQueue::group_by_region(std::size_t count) {
-  const auto first = waiting_.begin();
-  const auto last = first + static_cast<std::ptrdiff_t>(std::min(count, waiting_.size()));
-  if (!std::ranges::is_sorted(first, last, {}, &PendingReport::region))
-    std::ranges::stable_sort(first, last, {}, &PendingReport::region);
-}
-
 ReportQueue::Turn ReportQueue::take(Instant now) {
   Turn turn{std::move(waiting_.front())};
   waiting_.pop_front();

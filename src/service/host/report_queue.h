@@ -18,9 +18,9 @@ inline constexpr Pace kUsualPace{32, 20ms, 5ms};
 // A small machine that stays busy is held up by its host, so the leader of a crowd there hurries sooner.
 inline constexpr Pace kCrowdedPace{8, 3ms, 15ms};
 
-// Every report of a lane waits here, however it came. They leave in slices, in the order that they reached
-// their first node. A lane that is behind, as after a takeover, serves each once however many copies its
-// vehicle sent, and drops what is late.
+// Every report of a lane waits here, however it came. They leave in the order that they reached their first
+// node. A lane that is behind, as after a takeover, serves each once however many copies its vehicle sent,
+// and drops what is late.
 class ReportQueue {
  public:
   struct Turn {
@@ -31,9 +31,6 @@ class ReportQueue {
   // False if there is no room.
   bool add(PendingReport report);
   bool empty() const { return waiting_.empty(); }
-  // Puts the first `count` in order of region, so that each region's tracks are fetched into the cache once.
-  // They must all be taken before the next is added.
-  void group_by_region(std::size_t count);
   // Removes the first. There must be one.
   Turn take(Instant now);
 
