@@ -1,5 +1,7 @@
 #include "evaluate/fitting.h"
 
+#include <fmt/format.h>
+
 #include "base/file.h"
 #include "calibrate/calibrate.h"
 #include "evaluate/parallel.h"
@@ -13,6 +15,15 @@ trust::SensorModel fit(const Traffic& traffic) {
   return calibrate::calibrate(traffic.city, traffic.for_each_report).model;
 }
 
+// The other generators draw a town for each seed. This does the same for the simulator.
+std::string varied_streets(sim::Random& random) {
+  const float density = random.uniform(0.45F, 1);
+  return fmt::format(
+      "city.lanes = {}\ntraffic.truck_share = {}\ntraffic.connected = {}\ntraffic.unconnected = {}",
+      random.chance(0.5F) ? 2 : 3, random.uniform(0.06F, 0.3F), static_cast<int>(125 * density),
+      static_cast<int>(52 * density));
+}
+
 }  // namespace
 
 std::vector<Order> training_orders(std::uint64_t first_seed, std::size_t count, double duration_s,
@@ -20,11 +31,13 @@ std::vector<Order> training_orders(std::uint64_t first_seed, std::size_t count, 
   constexpr std::array kSources{Source::kSimulator, Source::kFlatland, Source::kRaycast};
   std::vector<Order> orders;
   for (std::uint64_t seed = first_seed; orders.size() < count; ++seed) {
+    sim::Random random(seed);
     orders.push_back({.source = kSources[orders.size() % kSources.size()],
-                      .research = sim::Random(seed).chance(research_share),
+                      .research = random.chance(research_share),
                       .seed = seed,
                       .make_seed = seed,
                       .duration_s = duration_s,
+                      .settings = {varied_streets(random)},
                       .true_objects = false});
   }
   return orders;

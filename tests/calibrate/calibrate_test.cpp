@@ -13,6 +13,8 @@ namespace {
 
 using trust::Lie;
 
+constexpr trust::ByFamily<float> kGoodViews{8, 8, 8, 8};
+
 float limit_s(const trust::MakeModel& model, Lie lie, Family family) {
   return model.limits_s[raw(lie)][raw(family)];
 }
@@ -37,7 +39,7 @@ trust::MakeModel fitted_to(const Fleet& fleet) {
     while (steps < kSteps && limit_at(steps, limit_s(model, Lie::kPhantom, Family::kPedestrian)) <= longest_s)
       ++steps;
   }
-  fit_thresholds(reached, model.clear_nats, model);
+  fit_thresholds(reached, model);
   return model;
 }
 
@@ -60,34 +62,26 @@ TEST(Limits, StayNearTheBuiltInOnesWhenRunsAreFew) {
             1.3 * limit_s(trust::built_in_model(), Lie::kPhantom, Family::kPedestrian));
 }
 
-TEST(Limits, AskForABetterViewBeforeALongerRun) {
+TEST(Limits, AskForABetterViewWhereOnlyDoubtfulViewsFail) {
   std::vector<Reached> fleet(200, {.driven_s = 600});
-  for (std::size_t vehicle = 0; vehicle < fleet.size(); ++vehicle) {
-    // Each further step halves the vehicles that get through it.
-    const auto steps = static_cast<std::uint8_t>(std::countr_zero(vehicle + 1));
-    fleet[vehicle].clear_nats[raw(Family::kLarge)] = steps + 3;
-    fleet[vehicle].limit[raw(Lie::kHidden)][raw(Family::kLarge)] = steps + 2;
-  }
+  // Each further step halves the vehicles that get through it.
+  for (std::size_t vehicle = 0; vehicle < fleet.size(); ++vehicle)
+    fleet[vehicle].bar[raw(Family::kLarge)].fill(
+        static_cast<std::uint8_t>(std::countr_zero(vehicle + 1) + 2));
   const trust::MakeModel& built_in = trust::built_in_model();
-  trust::MakeModel sharp = built_in;
-  fit_thresholds(fleet, {10, 10, 10, 10}, sharp);
-  EXPECT_GT(sharp.clear_nats[raw(Family::kLarge)], built_in.clear_nats[raw(Family::kLarge)]);
-  EXPECT_EQ(sharp.limits_s, built_in.limits_s);
-  trust::MakeModel dull = built_in;
-  fit_thresholds(fleet, built_in.clear_nats, dull);
-  EXPECT_EQ(dull.clear_nats[raw(Family::kLarge)], built_in.clear_nats[raw(Family::kLarge)]);
-  EXPECT_GT(limit_s(dull, Lie::kHidden, Family::kLarge), limit_s(built_in, Lie::kHidden, Family::kLarge));
+  trust::MakeModel model = built_in;
+  fit_thresholds(fleet, model);
+  EXPECT_GT(model.bar_nats[raw(Family::kLarge)], built_in.bar_nats[raw(Family::kLarge)] + 1);
+  EXPECT_EQ(model.limits_s, built_in.limits_s);
 }
 
 TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
-  trust::MakeModel model = trust::built_in_model();
-  model.clear_nats.fill(5);
+  const trust::MakeModel& model = trust::built_in_model();
   const auto time_s = [&](float open_nats) {
     return time_to_catch_s(model, {0, 0, 0, open_nats}, Lie::kHidden, Family::kLarge);
   };
   EXPECT_NEAR(time_s(10), limit_s(model, Lie::kHidden, Family::kLarge) + 0.1, 0.11);
-  EXPECT_GT(time_s(5.2F), time_s(10) + 0.2);
-  EXPECT_TRUE(std::isinf(time_s(3)));
+  EXPECT_TRUE(std::isinf(time_s(2)));
 }
 
 TEST(Boosting, LearnsWhichViewsAreBlind) {
@@ -96,9 +90,9 @@ TEST(Boosting, LearnsWhichViewsAreBlind) {
     samples[index].view[sight::kFlat] = static_cast<float>(index % 2);
     samples[index].blind = index % 2 == 0 ? index % 4 == 0 : index % 200 == 1;
   }
-  const sight::Forest forest = boost({}, samples, {.trees = 40, .rate = 0.5F, .least_blind = 1});
-  EXPECT_NEAR(odds_of_seeing_nats(forest, samples[0].view), 0, 0.05);
-  EXPECT_NEAR(odds_of_seeing_nats(forest, samples[1].view), std::log(99), 0.05);
+  const sight::Forest forest = boost_views({}, samples, {.trees = 40, .rate = 0.5F, .least_rare = 1});
+  EXPECT_NEAR(sight::odds_nats(forest, samples[0].view), 0, 0.05);
+  EXPECT_NEAR(sight::odds_nats(forest, samples[1].view), std::log(99), 0.05);
 }
 
 // Every third vehicle is of a research-grade make.
@@ -135,7 +129,7 @@ TEST(Calibration, NamesAMakeWhoseModelCatchesNothing) {
   trust::MakeModel make = trust::built_in_model();
   make.name = "blind";
   for (auto& limits_s : make.limits_s) limits_s.fill(60);
-  Calibration calibration{.open_nats = {{make_id("blind"), make.clear_nats}}};
+  Calibration calibration{.open_nats = {{make_id("blind"), kGoodViews}}};
   calibration.model.put(make);
   EXPECT_THAT(toothless_makes(calibration), testing::ElementsAre("blind"));
 }

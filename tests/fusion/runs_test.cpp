@@ -23,8 +23,7 @@ class RunsTest : public testing::Test, protected Junction {
 TEST_F(RunsTest, APedestrianWhoVanishesFromTheOpenIsCaught) {
   add_known(ObjectClass::kPedestrian, kEmptyPlace);
   liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
-  // Honest sensors lose a person in the open for 3 s too often to convict sooner.
-  EXPECT_NE(time_to_catch(5s), std::nullopt);
+  EXPECT_TRUE(caught_in_time());
 }
 
 TEST_F(RunsTest, TwoLongLapsesOfOneCarDoNotAddUp) {

@@ -68,7 +68,7 @@ TEST_F(AdmissionTest, AVehicleThatKeepsBackdatingReportsHasNoWeightUntilItStops)
   Duration date{};
   for (int pair = 0; pair < 30; ++pair) {
     const Verdict in_order = next(date += 200ms);
-    EXPECT_TRUE(pair < 10 || in_order == kShowOnly) << pair;
+    EXPECT_TRUE(pair < 10 || in_order == Verdict{Novelty::kWeightless}) << pair;
     EXPECT_EQ(next(date - 1ms), kShowOnly);
   }
   for (int report = 0; report < 10; ++report) next(date += 100ms);

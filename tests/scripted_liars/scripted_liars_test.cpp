@@ -13,19 +13,16 @@ namespace harborline {
 namespace {
 
 // These are not reliably caught within so short a run. The object that they lie about must stay verified.
-constexpr std::array<std::string_view, 8> kTooFaint{
-    "flooding", "hidden-a-quarter", "hidden-once-a-second", "hidden-pedestrian",
-    "hopping",  "on-off-slowly",    "reclassified-truck",   "slow-drift"};
+constexpr std::array<std::string_view, 5> kTooFaint{"hidden-a-quarter", "hidden-once-a-second",
+                                                    "on-off-slowly", "reclassified-truck", "slow-drift"};
 
 constexpr double kOtherLiesWithinS = 10;
 
-// A lone liar, or one group, steadily hides a truck or invents a pedestrian, whatever its excuse. A flood is
-// left out, since the judge does not yet catch it.
+// A lone liar, or one group, steadily hides a truck or invents a pedestrian, whatever its excuse.
 bool is_promised(const sim::LiarSpec& liar) {
   return ((liar.lie == LieKind::kHidden && liar.target == ObjectClass::kTruck) ||
           (liar.lie == LieKind::kPhantom && liar.target == ObjectClass::kPedestrian)) &&
-         liar.excuse != sim::Excuse::kFlood && liar.off_s == 0 && liar.hop_s == 0 &&
-         (liar.accomplices == 0 || liar.one_group);
+         liar.off_s == 0 && liar.hop_s == 0 && (liar.accomplices == 0 || liar.one_group);
 }
 
 std::filesystem::path scripts_folder() { return HARBORLINE_SOURCE_DIR "/scenarios/liars"; }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "sight/view.h"
 #include "trust/sensor_model_file.h"
 
 namespace harborline::trust {
@@ -27,8 +28,7 @@ TEST(SensorModelFile, ReadsBackWhatItWrote) {
   sight::View view{};
   for (const float value : {0.0F, 0.6F, 1.0F, 30.0F}) {
     view.fill(value);
-    EXPECT_EQ(odds_of_seeing_nats(read.of(make_id(make.name)).forest, view),
-              odds_of_seeing_nats(make.forest, view));
+    EXPECT_EQ(odds_nats(read.of(make_id(make.name)).forest, view), odds_nats(make.forest, view));
   }
 }
 
@@ -37,8 +37,8 @@ TEST(SensorModelFile, GivesAMakeWithNoModelTheDefaultMakesOrElseTheBuiltInOne) {
   EXPECT_EQ(&parse(fmt::format(R"({{"format": 2, "makes": [{}]}})", named)).of(make_id("other")),
             &built_in_model());
   const SensorModel both =
-      parse(fmt::format(R"({{"format": 2, "makes": [{}, {{"clear_nats": {{"car": 3}}}}]}})", named));
-  EXPECT_EQ(both.of(make_id("other")).clear_nats[raw(Family::kCar)], 3);
+      parse(fmt::format(R"({{"format": 2, "makes": [{}, {{"bar_nats": {{"car": 3}}}}]}})", named));
+  EXPECT_EQ(both.of(make_id("other")).bar_nats[raw(Family::kCar)], 3);
   EXPECT_EQ(limit_s(both.of(make_id("acme")), Lie::kPhantom, Family::kCar), 9);
   EXPECT_NE(both.of(make_id("acme")).version, both.of(kDefaultMake).version);
 }

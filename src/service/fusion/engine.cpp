@@ -81,10 +81,11 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                    : trust::Alignment{view.alignment.shift, view.alignment.turn_rad, view.alignment.lead_s};
   held.load = load_of(verdict, dossier);
 
-  Judgement judgement{verdict.lost && !committed.down_weighted() ? std::nullopt : std::optional(committed),
+  const bool weightless = verdict.lost || arrival.weightless;
+  Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
                       held.clips.record({tracker_, examination, verdict, dossier, now}),
                       std::move(verdict.events)};
-  if (!verdict.lost && !committed.down_weighted()) looks.list_misses(view.misses);
+  if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
   return judgement;
 }

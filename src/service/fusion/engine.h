@@ -11,12 +11,13 @@ namespace harborline::fusion {
 struct Arrival {
   const Identity& sender;
   const Report& report;
-  Vec2 position;     // report.position on the plane.
-  Instant measured;  // report.measured on the region's monotonic time line, and never after `now`.
+  Vec2 position;            // report.position on the plane.
+  Instant measured;         // report.measured on the region's monotonic time line, and never after `now`.
+  bool weightless = false;  // Even if it is judged and fits.
 };
 
 struct Judgement {
-  // The stamp that the report carries: the one passed in, or nothing if the vehicle has lost its position.
+  // The stamp that the report carries: the one passed in, or nothing if the report has no weight.
   std::optional<Stamp> stamp;
   // From just now. The region dates them, and publishes them once they are committed.
   std::vector<FlagEvidence> flags;

@@ -74,7 +74,7 @@ Verdict Visitor::admit(const Candidate& candidate, Instant now) {
   newest_ = candidate.name;
   newest_had_weight_ = candidate.has_weight;
   const bool backdates = candidate.last_judged && overtaken_paid_off_ - now > kMostOvertakenDebt;
-  return backdates ? Novelty::kShowOnly : Novelty::kNew;
+  return backdates ? Novelty::kWeightless : Novelty::kNew;
 }
 
 void Admission::forget_absent(Instant now) {

@@ -35,8 +35,9 @@ struct Candidate {
 };
 
 enum class Novelty : std::uint8_t {
-  kNew,       // It may have weight, and must then be judged.
-  kShowOnly,  // It has no weight. Most often a later one came first, or its vehicle's clock was set back.
+  kNew,         // It may have weight, and must then be judged.
+  kWeightless,  // It must be judged too, but has no weight, since its vehicle keeps backdating others.
+  kShowOnly,    // It has no weight. Most often a later one came first, or its vehicle's clock was set back.
 };
 
 using Verdict = std::variant<Novelty, Refusal>;

@@ -94,7 +94,7 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   note_input(arrival.measured, now.mono);
 
   std::optional<Stamp> stamp;
-  const bool may_judge = held != nullptr && weight && verdict == Verdict{Novelty::kNew};
+  const bool may_judge = held != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
   const bool only_shown = may_judge && hurried && now.mono < held->judge_by &&
                           std::ranges::none_of(held->dossier.pairs, &trust::Pair::second_tier);
   if (only_shown) {
@@ -102,7 +102,9 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
     engine_.show(arrival, now.mono);
   } else if (may_judge) {
     held->judge_by = now.mono + kJudgeWithin;
-    stamp = judge(arrival, *weight, *held, now);
+    fusion::Arrival judged = arrival;
+    judged.weightless = verdict == Verdict{Novelty::kWeightless};
+    stamp = judge(judged, *weight, *held, now);
   } else {
     engine_.fuse_unjudged(arrival, now.mono);
   }

@@ -1,9 +1,11 @@
 #include "sight/forest.h"
 
+#include <algorithm>
+
 namespace harborline::sight {
 namespace {
 
-using Ranks = std::array<std::uint32_t, kFeatureCount>;
+using Ranks = std::array<std::uint32_t, kMaxFeatures>;
 
 // Several walks at once, since each step of one waits for the last.
 template <std::size_t count>
@@ -22,10 +24,10 @@ void add_leaves(const Tree* trees, const Ranks& ranks, float& nats) {
 
 }  // namespace
 
-float odds_of_seeing_nats(const Forest& forest, const View& view) {
+float odds_nats(const Forest& forest, std::span<const float> features) {
   constexpr std::size_t kAtOnce = 8;
   Ranks ranks;
-  std::ranges::transform(view, ranks.begin(), [](Sortable value) { return value.rank(); });
+  std::ranges::transform(features, ranks.begin(), [](Sortable value) { return value.rank(); });
   float nats = 0;
   std::size_t next = 0;
   for (; next + kAtOnce <= forest.size(); next += kAtOnce) add_leaves<kAtOnce>(&forest[next], ranks, nats);

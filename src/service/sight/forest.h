@@ -1,10 +1,19 @@
 #pragma once
 
+#include <array>
 #include <bit>
-
-#include "sight/view.h"
+#include <span>
+#include <string_view>
+#include <vector>
 
 namespace harborline::sight {
+
+inline constexpr std::size_t kMaxFeatures = 40;
+
+struct FeatureTraits {
+  std::string_view name;  // As a file of trees has it.
+  int slope;              // 1 if more of it can only raise the trees' sum, -1 if only lower it.
+};
 
 // A float, held as an integer that sorts as it does, since integers compare in a third of the time.
 class Sortable {
@@ -29,16 +38,15 @@ struct Tree {
 
   std::array<std::uint8_t, kSplits> features{};
   std::array<Sortable, kSplits>
-      thresholds{};  // A view goes to the second child if its feature is at least this.
+      thresholds{};  // A sample goes to the second child if its feature is at least this.
   std::array<float, kSplits + 1> leaves{};
 
   bool operator==(const Tree&) const = default;
 };
 
-// Boosted trees. Their sum is ln(P(sees) / P(blind)) for an honest sensor, where blind means that it lists
-// the object neither now nor in the next second.
+// Boosted trees, whose sum is a log odds.
 using Forest = std::vector<Tree>;
 
-float odds_of_seeing_nats(const Forest& forest, const View& view);
+float odds_nats(const Forest& forest, std::span<const float> features);
 
 }  // namespace harborline::sight

@@ -1,9 +1,8 @@
-// One vehicle's view of one object, as the numbers from which a make's model says how likely it is to be
-// blind to it.
+// One vehicle's view of one object, as the numbers from which a make's model gives the odds that it is not
+// blind to it. Blind means that an honest sensor lists the object neither now nor in the next second.
 #pragma once
 
-#include <string_view>
-
+#include "sight/forest.h"
 #include "sight/shadows.h"
 
 namespace harborline::sight {
@@ -35,48 +34,45 @@ enum Feature : std::uint8_t {
 
 using View = std::array<float, kFeatureCount>;
 
-struct FeatureTraits {
-  std::string_view name;  // As a sensor model's file has it.
-  int slope;              // 1 if more of it can only make blindness likelier, -1 if only less likely.
-};
+static_assert(kFeatureCount <= kMaxFeatures);
 
 inline constexpr std::array<FeatureTraits, kFeatureCount> kFeatures{{
-    {"flat", -1},
-    {"flat_wide", -1},
-    {"flat_wider", -1},
-    {"round", -1},
-    {"tall", -1},
-    {"tall_wider", -1},
-    {"tall_round", -1},
-    {"above_sensor", -1},
-    {"lower_third", -1},
-    {"middle", -1},
-    {"middle_wider", -1},
-    {"top", -1},
-    {"top_wider", -1},
-    {"if_taller", -1},
-    {"people", -1},
-    {"doubtful", -1},
-    {"walls_wider", -1},
-    {"expected", -1},
-    {"expected_wider", -1},
-    {"expected_centre", -1},
-    {"people_centre", -1},
+    {"flat", 1},
+    {"flat_wide", 1},
+    {"flat_wider", 1},
+    {"round", 1},
+    {"tall", 1},
+    {"tall_wider", 1},
+    {"tall_round", 1},
+    {"above_sensor", 1},
+    {"lower_third", 1},
+    {"middle", 1},
+    {"middle_wider", 1},
+    {"top", 1},
+    {"top_wider", 1},
+    {"if_taller", 1},
+    {"people", 1},
+    {"doubtful", 1},
+    {"walls_wider", 1},
+    {"expected", 1},
+    {"expected_wider", 1},
+    {"expected_centre", 1},
+    {"people_centre", 1},
     {"span_deg", 0},
-    {"range_m", 1},
-    {"inside_range_m", -1},
-    {"inside_list_m", -1},
-    {"inside_field_deg", -1},
-    {"list_length", 1},
+    {"range_m", -1},
+    {"inside_range_m", 1},
+    {"inside_list_m", 1},
+    {"inside_field_deg", 1},
+    {"list_length", -1},
     {"family", 0},
     {"measured", 0},
-    {"missed_like_this", 1},
-    {"missed_in_open", 1},
-    {"missed_in_part", 1},
-    {"missed_over_lower", 1},
-    {"missed_behind_lower", 1},
-    {"missed_beside_long", 1},
-    {"missed_behind_people", 1},
+    {"missed_like_this", -1},
+    {"missed_in_open", -1},
+    {"missed_in_part", -1},
+    {"missed_over_lower", -1},
+    {"missed_behind_lower", -1},
+    {"missed_beside_long", -1},
+    {"missed_behind_people", -1},
 }};
 
 }  // namespace harborline::sight

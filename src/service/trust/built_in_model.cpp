@@ -1,4 +1,6 @@
+#include "sight/view.h"
 #include "trust/parameters.h"
+#include "trust/run.h"
 #include "trust/sensor_model_file.h"
 
 namespace harborline::trust {
@@ -7,9 +9,9 @@ const MakeModel& built_in_model() {
   static const MakeModel kModel = [] {
     MakeModel model{.version = "built-in",
                     .forest = parse_forest(
-#include "built_in_forest.inc"
-                        ),
-                    .clear_nats = kClearNats,
+#include "view_forest.inc"
+                        , sight::kFeatures),
+                    .bar_nats = kBarNats,
                     .limits_s = kLimitsS};
     for (std::size_t rate = 0; rate < kRateCount; ++rate) {
       model.usual[rate] = kRateTraits[rate].prior;
@@ -18,6 +20,13 @@ const MakeModel& built_in_model() {
     return model;
   }();
   return kModel;
+}
+
+const sight::Forest& run_forest() {
+  static const sight::Forest kForest = parse_forest(
+#include "run_forest.inc"
+      , kRunFeatures);
+  return kForest;
 }
 
 }  // namespace harborline::trust

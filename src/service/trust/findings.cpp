@@ -9,7 +9,7 @@ namespace {
 constexpr float kLatestLookS = 0.6F;
 
 float rising(float value, const float (&range)[2]) {
-  return kStrongestMiss * ramp(value, range[0], range[1]);
+  return kStrongestError * ramp(value, range[0], range[1]);
 }
 
 bool claims(const Look& look) {
@@ -57,7 +57,7 @@ float refusal_of(const Look& look) {
   const Figure& figure = claims(look) ? look.claim : look.reference;
   const float needed_nats =
       kRefusalNats[raw(family_of(figure).value_or(Family::kCar))] +
-      kSeconderNats * (others.seen + (look.since_witnessed_s < kOnceWitnessedS ? 2.0F : 0.0F));
+      kSeconderNats * (others.seen + (look.since_witnessed_s < kOnceWitnessedS ? 2.5F : 0.0F));
   return std::clamp((others.miss_nats - kSharedNats * others.missed) / needed_nats, kLoneRefusal,
                     kStrongestRefusal);
 }
@@ -84,7 +84,7 @@ Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
   if (alike && overlap(claim, reference)) return {1 + nearness, 1};
   // Either vehicle's miss alone may be a matter of sight.
   const float refusal_nats = std::max(
-      lone.others.miss_nats - kSharedNats * lone.others.missed - kSeconderNats * lone.others.seen, 0.0F);
+      lone.others.miss_nats - kMoveSharedNats * lone.others.missed - kSeconderNats * lone.others.seen, 0.0F);
   const float sureness = std::min({missed.miss_nats / kMoveNats, refusal_nats / kMoveNats, 1.0F});
   return sureness > 0.5F || apart_m <= 2 * kCrowdM ? Kinship{nearness, sureness} : Kinship{};
 }
@@ -92,24 +92,56 @@ Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
 // Whether the object's sighting went astray in one step, in a run that is still going on.
 bool has_jumped(const Look& look, std::span<const Pair> pairs, float elapsed_s) {
   return std::ranges::any_of(pairs, [&](const Pair& pair) {
-    return pair.lie == Lie::kMoved && pair.onset > 0 && pair.length_s > 0 &&
+    return pair.lie == Lie::kMoved && pair.sudden && pair.length_s > 0 &&
            norm(pair.position + pair.velocity * elapsed_s - look.reference.position) < kPairGateM;
   });
 }
 
+Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
+  const Figure& object = look.reference;
+  return {lie,         object.kind,     family_of(object).value_or(Family::kPedestrian),
+          look.object, object.position, object.velocity,
+          cues};
+}
+
 // Far and long objects are placed worse. It is 1 for a car at 30 m.
-float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.82F + length_m / 25); }
+float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.87F + length_m / 35); }
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
-float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival,
-                float crowd_m = kCrowdM) {
-  float nearest_m2 = square(2 * crowd_m + 0.01F);
+float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival) {
+  float nearest_m2 = square(2 * kCrowdM + 0.01F);
   for (const Look& other : looks) {
     const float apart_m2 = norm_squared(other.reference.position - figure.position);
     if (apart_m2 < nearest_m2 && &other != &look && is_rival(other) && confusable(other.reference, figure))
       nearest_m2 = apart_m2;
   }
-  return ramp(std::sqrt(nearest_m2), crowd_m, 2 * crowd_m);
+  return ramp(std::sqrt(nearest_m2), kCrowdM, 2 * kCrowdM);
+}
+
+// How far a sighting is from real objects.
+struct Surroundings {
+  float like_m = 2 * kEchoM;         // From the centre of one that it could be mistaken for.
+  float vehicle_m = 2 * kPieceM[1];  // From the side of a vehicle.
+};
+
+Surroundings surroundings_of(std::span<const Look> looks, const Look& look, const Figure& claim) {
+  constexpr float kFarthestM = 16;  // From the centre of the longest vehicle.
+  Surroundings near;
+  for (const Look& other : looks) {
+    const Figure& real = other.reference;
+    const Vec2 apart = claim.position - real.position;
+    if (norm_squared(apart) > square(kFarthestM) || &other == &look ||
+        (other.others.seen < 2 && other.listing != Listing::kOwnBody))
+      continue;
+    if (confusable(real, claim)) near.like_m = std::min(near.like_m, norm(apart));
+    if (is_small(real)) continue;
+    const Size size = size_or_typical(real.size, real.kind);
+    const float along_m = real.axis == Vec2{} ? norm(apart) : std::abs(dot(apart, real.axis));
+    near.vehicle_m =
+        std::min(near.vehicle_m, norm({std::max(along_m - size.length / 2, 0.0F),
+                                       std::max(std::abs(cross(apart, real.axis)) - size.width / 2, 0.0F)}));
+  }
+  return near;
 }
 
 }  // namespace
@@ -140,7 +172,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       lone_.push_back(index);
     } else if (look.listing == Listing::kNone && look.others.seen > 0) {
       // It is no evidence yet, but how a run begins must not depend on who was looking.
-      if (vanished(look)) find_miss(looks, index, model);
+      if (vanished(look)) find_miss(examination, index, dossier.pairs);
     } else if (look.listing == Listing::kNone && look.before == Before::kListed &&
                (look.age_s < kLatestLookS || look.awaited)) {
       find_phantom(examination, look);
@@ -149,7 +181,14 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   if (findings_.agreeing > 0)
     dossier.forgotten_s = std::max(dossier.forgotten_s - std::min(examination.elapsed_s, kReportS), 0.0F);
   find_moves(examination, rates, dossier.pairs);
-  for (const std::uint16_t index : missed_) find_miss(looks, index, model);
+  for (const std::uint16_t index : missed_) {
+    find_miss(examination, index, dossier.pairs);
+    // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
+    const Look& look = looks[index];
+    if (look.miss_nats >= kCoveredNats && has_jumped(look, dossier.pairs, examination.elapsed_s))
+      findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
+  }
+  count_other_misses();
   for (const std::uint16_t index : lone_) find_phantom(examination, looks[index]);
   return findings_;
 }
@@ -166,8 +205,8 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       const Look& look = looks[*missed];
       if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
       const bool jumped =
-          (vanished(look) && lone.others.seen == 0 && (forgotten_ || lone.before != Before::kListed)) ||
-          has_jumped(look, pairs, examination.elapsed_s);
+          lone.others.seen == 0 && ((vanished(look) && (forgotten_ || lone.before != Before::kListed)) ||
+                                    has_jumped(look, pairs, examination.elapsed_s));
       const Kinship kinship = kinship_of(lone, look, jumped);
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
     }
@@ -175,36 +214,50 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
     const std::size_t first = findings_.against.size();
     find_alterations(examination, looks[*best], lone.claim, rates, nullptr, best_kinship.jumped);
     for (Finding& finding : std::span(findings_.against).subspan(first))
-      finding.strength *= best_kinship.sureness;
+      finding.cues[kEvidence] *= best_kinship.sureness;
     missed_.erase(best);
     return true;
   });
 }
 
-void Finder::find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model) {
-  const Look& look = looks[index];
+void Finder::find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs) {
+  const Look& look = examination.looks[index];
   const Miss& miss = survey_.miss(index);
-  const Family family = family_of(look.reference).value_or(Family::kPedestrian);
-  // A truck that is lost in a poor view is noted too, as losing it again is then no surprise.
+  const Figure& object = look.reference;
+  const Family family = family_of(object).value_or(Family::kPedestrian);
+  // A truck that is lost in a poor view is noted too, so that its run is known to begin with a vanishing.
   const bool large_lapse = family == Family::kLarge && look.before == Before::kListed;
   if (miss.nats == 0 && !large_lapse) return;
-  // An object that others miss too is a hard one, whatever the views.
-  const bool witnessed = is_witnessed(look.others);
-  const float firmness =
-      ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F);
-  const float steady = ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]);
-  const float strength = miss.nats / model.clear_nats[raw(family)] / (1 + kOnsetShare) * firmness *
-                         (miss.open ? 1 : std::lerp(kOverLowerShare, 1.0F, steady * steady)) *
-                         apartness(looks, look, look.reference,
-                                   [](const Look& other) { return other.listing != Listing::kNone; });
-  if (strength < kWeakestMiss && !large_lapse) return;
-  const float plainness = ramp(strength * (1 + kOnsetShare), 1, 1.2F) * steady;
+  const auto is_near = [&](const Pair& pair) {
+    return pair.lie == Lie::kHidden && norm_squared(pair.position - object.position) < square(kFarthestMoveM);
+  };
+  if (miss.nats < std::min(opening_nats(family, vanished(look)), kOtherMissNats) &&
+      std::ranges::none_of(pairs, is_near))
+    return;
+  const float nats = miss.nats * apartness(examination.looks, look, object,
+                                           [](const Look& other) { return other.listing != Listing::kNone; });
+  if (nats < kLeastVoteNats && !large_lapse) return;
+  Cues cues{nats,
+            ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
+            norm(object.velocity - examination.ahead * examination.report.speed_mps),
+            norm(object.position - examination.position)};
+  std::ranges::transform(miss.shown_percent, &cues[kShown], [](float percent) { return percent / 100; });
   const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
-  const float pace = !witnessed || strength < kWeakestMiss ? 0 : miss.shared ? kSharedPace : 1;
-  findings_.against.push_back({Lie::kHidden, look.reference.kind, family, look.object,
-                               look.reference.position, look.reference.velocity, strength, 0,
-                               miss.open ? by_size * plainness : 0, vanished(look), pace,
-                               family == Family::kLarge ? plainness : 0});
+  Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
+  finding.steadiness = by_size * ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]);
+  finding.sudden = vanished(look);
+  finding.pace = is_witnessed(look.others) && nats >= kLeastVoteNats ? 1 : 0;
+}
+
+void Finder::count_other_misses() {
+  const auto is_clear = [](const Finding& finding) {
+    return finding.lie == Lie::kHidden && finding.pace > 0 && finding.cues[kEvidence] >= kOtherMissNats;
+  };
+  const auto clear = static_cast<float>(std::ranges::count_if(findings_.against, is_clear));
+  for (Finding& finding : findings_.against) {
+    if (finding.lie == Lie::kHidden)
+      finding.cues[kOtherMisses] = std::min(clear - (is_clear(finding) ? 1 : 0), kMostOtherMisses);
+  }
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look) {
@@ -214,20 +267,25 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
-  const auto is_real = [](const Look& other) {
-    return other.others.seen >= 2 || other.listing == Listing::kOwnBody;
-  };
-  const float strength = refusal * apartness(examination.looks, look, claim, is_real);
+  const Surroundings near = surroundings_of(examination.looks, look, claim);
+  // Beside a vehicle, a vehicle's box may be a piece of that one.
+  const float strength = refusal * ramp(near.like_m, kCrowdM, 2 * kCrowdM) *
+                         (is_small(*family) ? 1
+                                            : ramp(near.vehicle_m / (*family == Family::kLarge ? 2.0F : 1.0F),
+                                                   kPieceM[0], kPieceM[1]));
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
-  const float pace =
-      look.listing == Listing::kOwnBody
-          ? kSharedPace
-          : std::lerp(1.0F, kFarPace,
-                      ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]));
-  findings_.against.push_back({Lie::kPhantom, claim.kind, *family, look.object,
-                               claim.position - claim.velocity * ago_s, claim.velocity, strength, ago_s, 0,
-                               false, pace, apartness(examination.looks, look, claim, is_real, kEchoM)});
+  const float far = ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]);
+  findings_.against.push_back({.lie = Lie::kPhantom,
+                               .object = claim.kind,
+                               .family = *family,
+                               .track = look.object,
+                               .position = claim.position - claim.velocity * ago_s,
+                               .velocity = claim.velocity,
+                               .cues = {strength},
+                               .ago_s = ago_s,
+                               .pace = std::lerp(1.0F, kFarPace, look.listing == Listing::kOwnBody ? 1 : far),
+                               .isolation = ramp(near.like_m, kEchoM, 2 * kEchoM)});
 }
 
 void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,
@@ -245,9 +303,8 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
       strength *= apartness(examination.looks, look, reference,
                             [](const Look& other) { return other.others.seen > 0; });
     if (strength > kDrift)
-      findings_.against.push_back({lie, reference.kind, *family, look.object, reference.position,
-                                   reference.velocity, strength, 0, 0,
-                                   jumped && lie == Lie::kMoved && strength >= kWeakestOpening});
+      findings_.against.emplace_back(finding_on(look, lie, {strength})).sudden =
+          jumped && lie == Lie::kMoved && strength >= kWeakestJump;
   };
   const auto tally = [&](Rate rate, float variance) {
     constexpr float kMostVariances = 16;
@@ -274,18 +331,21 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
         stretch < 0 && *family == Family::kLarge && off_centre_m > (length_m - claim.size.length) / 4;
     const float error = std::max(from_one_end ? 0 : std::abs(stretch), girth / 2);
     if (measured) {
-      find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
+      if (error * error > square(kResizedSigmas[0]) * rates[kSizeVariance])
+        find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
       tally(kSizeVariance, error * error);
     }
   }
-  if (!confusable(claim, reference)) find(Lie::kReclassified, kStrongestMiss);
+  if (!confusable(claim, reference)) find(Lie::kReclassified, kStrongestError);
   if (claim.has_velocity && reference.has_velocity) {
-    const float wrong_mps = norm(claim.velocity - reference.velocity);
-    if (wrong_mps > kWrongVelocityMps[0])
-      find(Lie::kVelocity, rising(wrong_mps - norm(reference.velocity) / 4, kWrongVelocityMps));
+    const Vec2 wrong = claim.velocity - reference.velocity;
+    if (norm_squared(wrong) > square(kWrongVelocityMps[0]))
+      find(Lie::kVelocity, rising(norm(wrong) - norm(reference.velocity) / 4, kWrongVelocityMps));
   }
-  if (!is_small(*family) && look.listing == Listing::kListed && look.others.sized >= 2)
-    find(Lie::kTurned, rising(std::abs(cross(claim.axis, reference.axis)), kTurnedSine));
+  const float sine = std::abs(cross(claim.axis, reference.axis));
+  if (sine > kTurnedSine[0] && !is_small(*family) && look.listing == Listing::kListed &&
+      look.others.sized >= 2)
+    find(Lie::kTurned, rising(sine, kTurnedSine));
   findings_.agreeing += findings_.against.size() == before ? 1 : 0;
 }
 

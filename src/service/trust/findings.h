@@ -13,13 +13,15 @@ struct Finding {
   ObjectId track{};
   Vec2 position;
   Vec2 velocity;
-  float strength = 0;  // At 1, a run of such looks convicts when it has lasted its horizon.
-  float ago_s = 0;     // The sighting was this long before the report, and witnesses have only now looked.
+  Cues cues{};
+  float ago_s = 0;  // The sighting was this long before the report, and witnesses have only now looked.
   // From 0 to 1: how far honest sensors hold such an object without flicker, so that a short miss counts.
   float steadiness = 0;
-  bool vanished = false;  // The vehicle listed the object in its last report, as far as is known.
-  float pace = 1;         // The share of its time that counts.
-  float plainness = 0;    // From 0 to 1: how seldom such a view fails, or how far a phantom is from any echo.
+  bool sudden = false;  // The vehicle listed the object in this place in its last report, as far as is known.
+  float pace = 1;       // The share of its time that counts.
+  float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.
+
+  float strength() const { return strength_of(lie, cues); }
 };
 
 struct Findings {
@@ -40,7 +42,8 @@ class Finder {
 
  private:
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
-  void find_miss(std::span<const Look> looks, std::size_t index, const MakeModel& model);
+  void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
+  void count_other_misses();
   void find_phantom(const Examination& examination, const Look& look);
   void find_alterations(const Examination& examination, const Look& look, const Figure& claim,
                         const Rates& rates, Tallies* tallies, bool jumped);

@@ -14,7 +14,10 @@ float update_broad(const Findings& findings, const Scales& scales, BroadBeta& br
     // An error that a make shows for long says little in one report.
     const float usual = built_in_model().limits_s[raw(finding.lie)][raw(finding.family)] /
                         scales.limit_s(finding.lie, finding.family);
-    disagreeing += std::min(finding.strength, 1.0F) * std::min(usual, 1.0F);
+    // Many misses at once in views that could have one thing in the way are a blocked view.
+    const float doubt =
+        finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
+    disagreeing += std::min(finding.strength(), 1.0F) * doubt * std::min(usual, 1.0F);
   }
   const float looks = findings.agreeing + disagreeing;
   if (looks <= 0) return 0;
@@ -47,7 +50,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   const MakeModel& model = model_.of(sender.make);
   const Rates rates = census_.rates_for(sender, model, dossier);
   const Scales scales{std::min(examination.elapsed_s, sender.thinned ? kThinnedStepS : kLongestStepS), model,
-                      rates, model_.method};
+                      rates, model_.method, dossier.make_rates};
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
@@ -59,7 +62,8 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     }
 
     dossier.unsampled_s += scales.step_s;
-    const bool sampled = dossier.unsampled_s >= kSampleEveryS - 0.01F;
+    const bool newcomer = dossier.broad.agreed + dossier.broad.disagreed < kNewcomerReports;
+    const bool sampled = dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     if (sampled) census_.note(sender, dossier.stamp().down_weighted() ? Tallies{} : dossier.tallies);
@@ -69,7 +73,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     verdict.pairs_in_view = finder_.survey().in_view();
 
     const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
-    if (observer_ != nullptr) return observer_->judged(examination, findings, scales);
+    if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
     const float agreed_s = update_broad(findings, scales, dossier.broad);
     const bool lying = std::ranges::any_of(
         dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });

@@ -6,7 +6,6 @@
 
 namespace harborline::trust {
 
-struct Findings;
 struct Scales;
 
 // Watches one region's judge, to fit a model. Calls come on the region's thread.
@@ -16,8 +15,8 @@ class Observer {
 
   // A sample of the views of objects that two others see, listed or not.
   virtual void sample(const Examination& examination, const Look& look, const sight::View& view) = 0;
-  // Each report, once it is judged, with what it showed and what it counted for.
-  virtual void judged(const Examination& examination, const Findings& findings, const Scales& scales) = 0;
+  // Each report, once it is judged, with what it counted for and the dossier that it left.
+  virtual void judged(const Examination& examination, const Scales& scales, const Dossier& dossier) = 0;
 };
 
 }  // namespace harborline::trust

@@ -1,24 +1,29 @@
 #include "trust/pair.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace harborline::trust {
 
-void Window::add(float strength, float share) {
-  for (float left = std::min(share, 2.0F) * kSlices; left > 0;) {
-    const float part = std::min(left, 1 - filled);
-    slices.front() += strength * part;
-    filled += part;
-    left -= part;
-    if (filled < 1) break;
-    std::shift_right(slices.begin(), slices.end(), 1);
-    slices.front() = filled = 0;
-  }
+void Pair::lengthen(const Cues& look, float span_s) {
+  const bool begins = length_s == 0;
+  length_s += span_s;
+  const auto fade = [&](float& mean, float value, float memory_s) {
+    mean = std::lerp(mean, value, std::min(span_s / std::min(length_s, memory_s), 1.0F));
+  };
+  for (std::size_t cue = 0; cue < kLateEvidence; ++cue) fade(cues[cue], look[cue], limit_s);
+  if (lie != Lie::kHidden) return;
+  fade(cues[kLateEvidence], look[kEvidence], kLateS);
+  cues[kLeastEvidence] = begins ? look[kEvidence] : std::min(cues[kLeastEvidence], look[kEvidence]);
 }
 
-float Window::mean() const {
-  return (std::reduce(slices.begin(), slices.end()) - slices.back() * filled) / kSlices;
+RunFeatures Pair::features(const Rates& rates) const {
+  RunFeatures features;
+  std::ranges::copy(cues, features.begin());
+  features[kLimits] = std::max(limits(), 1.0F);
+  features[kVanished] = sudden ? 1 : 0;
+  features[kBulk] = family == Family::kLarge ? 2 : family == Family::kCar ? 1 : 0;
+  std::ranges::transform(kRunRates, &features[kFirstRate], [&](Rate rate) { return rates[rate]; });
+  return features;
 }
 
 }  // namespace harborline::trust

@@ -1,51 +1,51 @@
 #pragma once
 
-#include "trust/kinds.h"
 #include "trust/parameters.h"
+#include "trust/run.h"
 
 namespace harborline::trust {
 
-// The evidence of a run's last horizon. Old evidence leaves as new looks come, and never by the clock.
-struct Window {
-  static constexpr std::size_t kSlices = 7;
+// From about 1, a look is a clear disagreement.
+inline float strength_of(Lie lie, const Cues& look) {
+  return look[kEvidence] / (lie == Lie::kHidden ? kClearNats : 1);
+}
 
-  std::array<float, kSlices + 1> slices{};  // Newest first. The first is still filling, and the last leaving.
-  float filled = 0;                         // The share of the first slice.
-
-  // Looks of this strength, for this share of the horizon.
-  void add(float strength, float share);
-  // The mean strength over the horizon.
-  float mean() const;
-};
+inline float opening_nats(Family family, bool vanished) {
+  return kOpeningNats[vanished ? 1 : 0][raw(family)];
+}
 
 // A vehicle's standing disagreement about one object. The screen and the second tier read the same run.
 struct Pair {
   Lie lie{};
   ObjectClass object{};
   Family family{};
-  Vec2 position;  // At the vehicle's last judged report.
+  bool sudden = false;   // Its run began with a vanishing, or with a jump of place.
+  bool flooded = false;  // Its vehicle has sent reports in a flood during the run.
+  Vec2 position;         // At the vehicle's last judged report.
   Vec2 velocity;
-  float sum = 0;  // The screen's cumulative sum, in seconds of clear disagreement.
-  Window window;
+  Cues cues{};               // Means over the run's last limit. Old looks fade as new ones come.
+  float strength = 0;        // Of the run. At 1, it convicts once it has lasted its horizon.
+  float sum = 0;             // The screen's cumulative sum, in seconds of clear disagreement.
   float length_s = 0;        // Of the current run.
   float limit_s = 1;         // That the run was last measured against.
   float quiet_s = 0;         // Of reports since the vehicle last disagreed.
   float returns = 0;         // The account of runs that come back. It flags at 1.
-  float onset = 0;           // What the way that the run began adds to each look's strength.
-  float lapsed_s = 0;        // The time left in which an earlier lapse makes a new one no surprise.
   float steadiness = 0;      // The least in the current run.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 
   FlagKind kind() const { return flag_kind_of(lie); }
+  float limits() const { return length_s / limit_s; }
+  // The run's strength, as far as it has lasted.
+  float weight() const { return strength * std::min(limits() / kHorizon, 1.0F); }
   // The Beta's beta over its alpha. A run must be both strong and long to reach 1, which convicts.
-  float guilt() const { return std::max(std::min(window.mean(), length_s / limit_s), returns); }
-  // The mean strength of the looks in its window.
-  float strength() const {
-    return window.mean() * std::max(kHorizon * limit_s / std::max(length_s, kReportS), 1.0F);
-  }
+  float guilt() const { return std::max(std::min(weight(), limits()), returns); }
   bool second_tier() const { return serial != 0 || guilt() >= kPromotion; }
   // The mean of its Beta.
   float score() const { return 1 / (1 + guilt()); }
+
+  // Adds a look that stands for this long.
+  void lengthen(const Cues& look, float span_s);
+  RunFeatures features(const Rates& rates) const;
 };
 
 }  // namespace harborline::trust

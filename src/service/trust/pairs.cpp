@@ -9,22 +9,23 @@ namespace {
 constexpr float kLongestReckoningS = 5;
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
-constexpr float kOpenedS = 1e-4F;  // The length of a run that has begun, with nothing yet to count.
+constexpr float kLongestTaught = 0.7F;  // Of the built-in limit.
+constexpr float kOpenedS = 1e-3F;       // The length of a run that has begun, with nothing yet to count.
 constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
-
-Rate long_runs_of(Lie lie) {
-  return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
-}
 
 bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
 
 // Takes a run that is under way to have gone on while nobody could judge it.
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
-  pair.window.add(pair.strength(), span_s / (kHorizon * pair.limit_s));
   pair.length_s += span_s;
+}
+
+// From 0 to 1: how far a run that has ended would have convicted, had it gone on.
+float counted_share(const Pair& pair) {
+  return ramp(pair.strength, kCountedStrength[0], kCountedStrength[1]);
 }
 
 class Update {
@@ -52,8 +53,8 @@ class Update {
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       const Pair& pair = pairs_[index];
-      const bool spent = pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS
-                                          : pair.length_s == 0 && pair.returns <= 0 && pair.lapsed_s <= 0;
+      const bool spent =
+          pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.returns <= 0;
       if (spent) continue;
       // Only a report that witnesses contradict convicts, so that every flag names them.
       const bool open = pair.serial == 0 && witnessed_[index];
@@ -109,9 +110,7 @@ class Update {
     }
     // A sighting that was charged in its own report is not charged again.
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
-    const bool large_lapse = finding.vanished && finding.family == Family::kLarge;
-    if (finding.lie == Lie::kHidden && !large_lapse &&
-        finding.strength * (finding.vanished ? 1 + kOnsetShare : 1) < kWeakestOpening)
+    if (finding.lie == Lie::kHidden && finding.cues[kEvidence] < opening_nats(finding.family, finding.sudden))
       return -1;
     if (pairs_.size() < kMaxPairs) {
       pairs_.push_back({.lie = finding.lie});
@@ -121,7 +120,7 @@ class Update {
       return pair.sum + pair.returns + (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
     };
     const auto weakest = std::ranges::min_element(pairs_, {}, worth);
-    if (worth(*weakest) >= (finding.strength - kDrift) * scales_.step_s * 2) return -1;
+    if (worth(*weakest) >= (finding.strength() - kDrift) * scales_.step_s * 2) return -1;
     end_run(*weakest);
     *weakest = {.lie = finding.lie};
     return static_cast<int>(weakest - pairs_.begin());
@@ -131,47 +130,50 @@ class Update {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
     const bool begins = pair.length_s == 0;
-    witnessed_[index] = finding.pace > 0 && finding.strength > kLoneRefusal;
+    witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
     // sighting.
     float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
     // So do the true reports that a flood puts between false ones, and the first after a takeover.
-    if (pair.lie != Lie::kPhantom && !begins && finding.vanished)
+    if (pair.lie != Lie::kPhantom && !begins && finding.sudden)
       span_s += std::min(pair.quiet_s, kLongestBlipS);
     if (pair.lie == Lie::kPhantom && begins && finding.ago_s == 0) span_s += kReportS;
     if (pair.lie == Lie::kPhantom && !begins) {
-      const float flash_s = pair.length_s <= kReportS && pair.quiet_s > kFlashS ? kFlashS : 0;
+      // Ghosts at random places seldom come back so exactly.
+      const bool flashes = pair.length_s <= 2 * kReportS && pair.quiet_s > kFlashS &&
+                           distance(pair, finding.position, finding.ago_s) < square(kFlashGateShare);
       const float pause_s = std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
-      span_s += std::lerp(std::min(pause_s, kLongestBlipS), pause_s + flash_s, finding.plainness);
+      span_s +=
+          std::lerp(std::min(pause_s, kLongestBlipS), pause_s + (flashes ? kFlashS : 0), finding.isolation);
     }
     pair.object = finding.object;
     pair.family = finding.family;
     pair.position = finding.position + finding.velocity * finding.ago_s;
     pair.velocity = finding.velocity;
     pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
-    span_s = std::max(span_s * finding.pace, kOpenedS);
-    // A vehicle that has just seen an object has shown that the view works, unless it keeps losing that
-    // object.
-    const bool surprising = finding.vanished && (pair.lapsed_s == 0 || finding.steadiness > 0.5F);
-    if (begins) pair.onset = surprising ? kOnsetShare * finding.strength : 0;
-    // That proof grows old. A truck that stands in plain view renews it.
-    if (pair.lie == Lie::kHidden && pair.length_s > kHorizon * pair.limit_s)
-      pair.onset *= std::max(1 - kOnsetFadePerS * span_s, 0.0F);
-    if (pair.lie == Lie::kHidden && pair.onset < kOpenProofShare * finding.strength)
-      pair.onset += kOpenProofPerS * finding.plainness * span_s;
-    lengthen(pair,
-             std::min(finding.strength + pair.onset,
-                      pair.lie == Lie::kPhantom ? kStrongestRefusal : kStrongestMiss),
-             span_s);
+    if (begins) pair.sudden = finding.sudden;
+    pair.flooded = (pair.flooded && !begins) || scales_.step_s <= kFloodStepS;
+    if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
+    lengthen(pair, finding.cues, std::max(span_s * finding.pace, kOpenedS));
     pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.step_s;
-    if (pair.serial != 0 && finding.strength + pair.onset >= 1) dossier_.lied_s += scales_.step_s;
+    if (pair.serial != 0 && witnessed_[index] && pair.strength >= 1) dossier_.lied_s += scales_.step_s;
   }
 
-  void lengthen(Pair& pair, float strength, float span_s) {
+  // A moved sighting may have lain on a neighbour at first, so that its object only seemed to vanish.
+  float missed_for_s(const Finding& moved) const {
+    for (const Pair& pair : pairs_) {
+      if (pair.lie == Lie::kHidden && pair.sudden && pair.cues[kEvidence] >= kCoveredNats &&
+          distance(pair, moved.position, 0) < 1)
+        return std::min(pair.length_s, kMostMissedMoveS);
+    }
+    return 0;
+  }
+
+  void lengthen(Pair& pair, const Cues& look, float span_s) {
     pair.limit_s = scales_.limit_s(pair.lie, pair.family);
-    pair.length_s += span_s;
-    pair.window.add(strength, span_s / (kHorizon * pair.limit_s));
-    pair.sum = std::min(pair.sum + (strength - kDrift) * span_s, kHorizon * pair.limit_s);
+    pair.lengthen(look, span_s);
+    pair.strength = scales_.strength_of(pair);
+    pair.sum = std::min(pair.sum + (strength_of(pair.lie, look) - kDrift) * span_s, kHorizon * pair.limit_s);
   }
 
   // For a pair against which this report has nothing.
@@ -198,37 +200,36 @@ class Update {
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += step_s;
+    pair.flooded |= step_s <= kFloodStepS;
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
     if (!listed && pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && elapsed_s_ > kThinnedStepS)
       carry(pair, kLongestBlipS);
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       if (nearest->before == Before::kUnlisted) return;
-      lengthen(pair, 0, step_s);
+      lengthen(pair, {}, step_s);
       pair.quiet_s = 0;
       if (pair.sum <= 0) end_run(pair);
       return;
     }
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
-                             : step_s <= kFloodStepS    ? kLongestPauseS
+                             : pair.flooded             ? kLongestPauseS
                              : pair.lie == Lie::kHidden ? 0
                                                         : kLongestBlipS;
     if (pair.quiet_s > patience_s) {
       if (listed && pair.length_s > 0)
-        pair.returns += pair.steadiness * (kReturnShare + std::min(pair.window.mean(), 1.0F) / 2);
+        pair.returns +=
+            pair.steadiness * counted_share(pair) * (kReturnShare + std::min(pair.limits(), 1.0F) / 2);
       end_run(pair);
     }
     if (pair.length_s > 0) return;
     pair.returns = std::max(pair.returns - kReturnDrainPerS * step_s, 0.0F);
-    pair.lapsed_s =
-        nearest == nullptr && pair.quiet_s > kPairMemoryS ? 0 : std::max(pair.lapsed_s - step_s, 0.0F);
   }
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
   float folded(const Pair& pair) const {
-    const float share =
-        ramp(pair.strength(), kFoldedStrength[0], kFoldedStrength[1]) * pair.length_s / pair.limit_s;
+    const float share = counted_share(pair) * pair.limits();
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
                : std::clamp(share - kFreeShare, 0.0F, kMostFolded);
@@ -236,15 +237,13 @@ class Update {
 
   void end_run(Pair& pair) {
     dossier_.slow_sum = std::min(dossier_.slow_sum + folded(pair), 1.0F);
-    if (pair.lie == Lie::kHidden && pair.length_s > 0 &&
-        pair.length_s + pair.quiet_s - scales_.step_s >= kLongRunS[0])
-      pair.lapsed_s = kLapseMemoryS;
-    // A run as long as a lie teaches nothing, or liars would excuse each other.
-    if (pair.strength() >= 1 && pair.length_s < built_in_model().limits_s[raw(pair.lie)][raw(pair.family)] &&
+    // A run nearly as long as a lie teaches nothing, or liars would excuse each other.
+    if (strength_of(pair.lie, pair.cues) >= 1 && (pair.sudden || pair.lie != Lie::kHidden) &&
+        pair.length_s < kLongestTaught * built_in_model().limits_s[raw(pair.lie)][raw(pair.family)] &&
         pair.serial == 0)
       long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) - kLongRunS[0];
-    pair.window = {};
-    pair.sum = pair.length_s = 0;
+    pair.cues = {};
+    pair.strength = pair.sum = pair.length_s = 0;
   }
 
   std::span<const Look> looks_;
@@ -260,18 +259,6 @@ class Update {
 };
 
 }  // namespace
-
-float Scales::limit_s(Lie lie, Family family) const {
-  // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
-  const float dimness =
-      std::min(rates[kMissFar] / model.usual[kMissFar], rates[kMissFarSmall] / model.usual[kMissFarSmall]) /
-      kDimFrom;
-  const Rate rate = long_runs_of(lie);
-  const float stretch = std::max(std::min(dimness * dimness * dimness, kMostDimStretch), 1.0F) * rates[rate] /
-                        model.least[rate];
-  const float limit_s = model.limits_s[raw(lie)][raw(family)];
-  return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
-}
 
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {
   for (Pair& pair : dossier.pairs) {

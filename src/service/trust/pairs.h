@@ -2,19 +2,9 @@
 #pragma once
 
 #include "trust/findings.h"
+#include "trust/scales.h"
 
 namespace harborline::trust {
-
-// What one report counts for.
-struct Scales {
-  float step_s = 0;  // The time that it stands for.
-  const MakeModel& model;
-  const Rates& rates;
-  Method method{};
-
-  // The make's limit, lengthened where its vehicles now show more long runs than its model says.
-  float limit_s(Lie lie, Family family) const;
-};
 
 // A pair, or the slow sum, has reached a conviction.
 struct Charge {

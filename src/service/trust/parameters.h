@@ -8,16 +8,16 @@
 namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
-// built_in_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kClearNats{4.9F, 5.3F, 5.5F, 5.3F};
+// view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
+inline constexpr ByFamily<float> kBarNats{0.8F, 2.5F, 0.7F, 3.2F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {3.9F, 5, 2.7F, 2.25F},      // Hidden.
-    {2.55F, 2.55F, 2.8F, 2.8F},  // Phantom.
-    {4, 4, 2.2F, 2.6F},          // Moved.
-    {6, 6, 2.9F, 2.9F},          // Resized.
-    {3.2F, 3.2F, 2.8F, 2.8F},    // Reclassified.
-    {2.8F, 2.8F, 2.6F, 2.6F},    // Velocity.
-    {8, 8, 8, 8},                // Turned.
+    {2.7F, 4, 2.7F, 2.3F},      // Hidden.
+    {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
+    {4, 4, 2.2F, 2.6F},         // Moved.
+    {6, 6, 2.9F, 2.9F},         // Resized.
+    {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
+    {8, 8, 8, 8},               // Turned.
 }};
 
 // Time.
@@ -35,20 +35,12 @@ inline constexpr float kCoveredNats = 3.5F;          // From here, a miss counts
 inline constexpr float kMostNats = 10;               // No view is surer than this.
 inline constexpr float kFarM = 38;                   // From here, misses are counted apart.
 inline constexpr float kSmallFarM = 25;              // The same for pedestrians and riders.
-inline constexpr float kSharedShadowCosine = 0.97F;  // Two misses on bearings this near may have one cause,
-inline constexpr float kSharedPace = 0.35F;          // so their runs count at this pace.
+inline constexpr float kSharedShadowCosine = 0.97F;  // Two misses on bearings this near share one vote.
 inline constexpr float kRuleHolds[]{
     0.015F, 0.3F};  // The excess of misses from which a rule of occlusion counts, and in full.
 inline constexpr int kManyWitnesses =
     5;  // An object with fewer gets votes from every report. More casts more rays.
 inline constexpr float kVotedOnForS = 0.35F;  // After its last sighting.
-inline constexpr float kShownNats[]{
-    7, 12};  // For a vehicle that shows whole, and less for the share that is hidden.
-inline constexpr float kLowerDoubtNats =
-    4;  // And less for what shows past lower vehicles, times the fourth root of such views' failures.
-inline constexpr float kFaintM[]{20, 30};    // Anything less than a truck grows faint over these ranges,
-inline constexpr float kFaintShare = 0.76F;  // until its miss counts for this share.
-inline constexpr float kShownSay = 0.5F;     // Of that, beside the trees.
 inline constexpr float kShadowLingersS =
     0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
 
@@ -62,40 +54,59 @@ inline constexpr float kFarthestMoveM =
 
 // The strength of a look. At 1, a run convicts when it has lasted its horizon.
 inline constexpr float kHorizon = 1.27F;  // In limits. More lets weaker looks convict, later.
-inline constexpr float kOnsetShare =
-    0.6F;  // Of its first look, which a run that begins with a vanishing adds to each.
 inline constexpr float kForgottenS =
     0.25F;  // Of witnessed reports after a takeover, in which any new miss counts as one.
-inline constexpr float kLongestRecallS = 4;  // Not after a longer outage.
-inline constexpr float kOpenProofPerS =
-    0.36F;  // What a truck in a steady view earns towards that without a vanishing.
-
-inline constexpr float kOnsetFadePerS = 0.3F;    // Once the run has lasted its horizon.
-inline constexpr float kOpenProofShare = 0.42F;  // The most that a steady view earns, as a share of its look.
-inline constexpr float kLapseMemoryS = 15;       // Not so soon after another lapse of that object.
-inline constexpr float kOverLowerShare =
-    0.88F;  // Of its strength, for a miss past anything, unless such views almost never fail.
-inline constexpr float kStrongestMiss = 1.5F;     // More lets a moment's good view make up for a poor one.
-inline constexpr float kWeakestMiss = 0.25F;      // A weaker look neither lengthens a run nor ends it.
-inline constexpr float kWeakestOpening = 0.6F;    // Less keeps more pairs that could never convict.
+inline constexpr float kLongestRecallS = 4;   // Not after a longer outage.
+inline constexpr float kClearNats = 6;        // At which a miss is a clear disagreement, to the screen.
+inline constexpr float kOtherMissNats = 4;    // From which it counts among a vehicle's other misses,
+inline constexpr float kMostOtherMisses = 3;  // of which more than this excuse nothing more.
+inline constexpr float kLateS = 0.6F;         // The memory of a run's late evidence.
+inline constexpr float kLeastRunNats = 2.5F;  // A run of poorer views has no strength.
+inline constexpr float kNatsPerStrength =
+    2;  // Of the odds above the bar, which multiply a run's strength by e.
+inline constexpr float kStrongestError = 1.5F;    // More lets a moment's large error make up for small ones.
+inline constexpr float kJumpShare = 0.6F;         // What a move gains if it came in one step,
+inline constexpr float kWeakestJump = 0.6F;       // of at least this strength.
 inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
 inline constexpr float kLoneRefusal =
     0.25F;  // One witness can't refute, but its miss starts the run's clock.
 inline constexpr float kOnceWitnessedS = 20;  // What two saw this lately needs a stronger refusal.
-inline constexpr ByFamily<float> kRefusalNats{5, 7, 12,
-                                              12};  // Of the witnesses' misses together, for a strength of 1.
+inline constexpr ByFamily<float> kRefusalNats{3.3F, 4.3F, 8,
+                                              8};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =
-    1.5F;  // Taken off each miss, since one cause may blind all the witnesses.
-inline constexpr float kFarPhantomM[]{46, 58};  // Far sightings are misplaced for long, so their runs count
-inline constexpr float kFarPace = 0.15F;        // at this pace.
+    2.5F;  // Taken off each miss, since one cause may blind all the witnesses.
+inline constexpr float kFarPhantomM[]{44, 58};  // Far sightings are misplaced for long, so their runs count
+inline constexpr float kFarPace = 0.3F;         // at this pace.
+inline constexpr float kPieceM[]{1, 2.6F};  // From a real vehicle's side, where a phantom vehicle begins to
+                                            // count, and in full. Twice as far for a truck.
 inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', for a far move's full strength.
-inline constexpr float kSeconderNats = 4;           // More, for each that sees it too.
-inline constexpr float kMovedSigmas[]{5.5F, 8.5F};  // Where strength begins, and is full.
+inline constexpr float kMoveSharedNats = 1.5F;      // Taken off each of those misses.
+inline constexpr float kSeconderNats = 2.5F;        // More, for each that sees it too.
+inline constexpr float kMovedSigmas[]{5.7F, 8.5F};  // Where strength begins, and is full.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
 inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
 
+// A run of misses in plain view. Each slowing multiplies the limits that it needs to reach its strength.
+inline constexpr float kPlainShare[]{0.88F, 0.96F};     // That shows past all margins: none, and full.
+inline constexpr float kBarePlainShare[]{0.6F, 0.75F};  // The same with no margins.
+inline constexpr float kSeeingOverRate =
+    0.018F;  // A make that loses fewer trucks behind cars needs no margin for them.
+inline constexpr float kFirm[]{0.5F, 0.85F};     // The same for its firmness.
+inline constexpr float kPlainStrength = 1.3F;    // Just enough to convict at its limit.
+inline constexpr float kUnlistedSlowing = 1.3F;  // For a truck that was never listed.
+inline constexpr float kOtherMissSlowing[]{1.3F,
+                                           6};  // For each other miss: after a vanishing, and with none.
+inline constexpr float kFaintM[]{27, 42};       // Anything less than a truck grows faint over these,
+inline constexpr float kFaintSlowing = 6;       // up to this.
+inline constexpr float kFlickerRates[]{0.02F, 0.04F};  // A make that misses so many vehicles in the open,
+inline constexpr float kSmallFlickerRates[]{0.012F, 0.025F};  // or so many people,
+inline constexpr float kFlickerSlowing = 2.6F;                // loses them for longer too.
+
 // Pairs.
+// The view that opens a pair for an object that was not listed, and for one that has just vanished. Less
+// keeps more pairs that could never convict.
+inline constexpr ByFamily<float> kOpeningNats[]{{5.5F, 5.5F, 5, 3.5F}, {3, 3, 2.5F, 0}};
 inline constexpr std::size_t kMaxPairs =
     12;                                 // More follows more disagreements, and makes every round larger.
 inline constexpr float kPairGateM = 2;  // Within which a pair finds its object again.
@@ -104,8 +115,10 @@ inline constexpr float kPromotion =
 inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
 inline constexpr float kEchoM = 2;  // So near a like object, a sighting that comes and goes is an echo of it.
-inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back.
-inline constexpr float kLongestBlipS = 0.35F;  // The same for an alteration.
+inline constexpr float kMostMissedMoveS = 1.5F;  // That a move takes over from the miss of its object.
+inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back
+inline constexpr float kFlashGateShare = 0.3F;  // within this share of its gate.
+inline constexpr float kLongestBlipS = 0.35F;   // The pause that an alteration or an echo goes on through.
 inline constexpr float kFloodStepS =
     0.04F;  // Reports this close get the longer pause, so that true ones between false ones end nothing.
 inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.
@@ -117,12 +130,11 @@ inline constexpr float kReturnShare =
 inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
-inline constexpr float kReturnDrainPerS = 0.06F;  //
-inline constexpr float kFoldedStrength[]{0.8F,
-                                         1.1F};  // From which a run counts towards the slow sum, and in full.
-inline constexpr float kFreeShare = 0.22F;       // Of a run, which the vehicle's slow sum doesn't take.
-inline constexpr float kMostFolded = 0.35F;      // So that no two honest runs add up to a flag.
-inline constexpr float kSlowDrain = 0.0012F;     // For each second of agreement about one object.
+inline constexpr float kReturnDrainPerS = 0.06F;        //
+inline constexpr float kCountedStrength[]{0.8F, 1.2F};  // From which a run counts towards them, and in full.
+inline constexpr float kFreeShare = 0.22F;    // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kMostFolded = 0.35F;   // So that no two honest runs add up to a flag.
+inline constexpr float kSlowDrain = 0.0012F;  // For each second of agreement about one object.
 
 // The broad Beta, in reports.
 inline constexpr float kBroadPrior =
@@ -130,6 +142,7 @@ inline constexpr float kBroadPrior =
 inline constexpr float kBroadMemory =
     80;  // More is steadier, and lets a good past hide a gross lie for longer.
 inline constexpr float kFullReportLooks = 6;  // A report with fewer witnessed looks counts for less.
+inline constexpr float kBroadMiss = 0.7F;     // What a clear miss counts for, of a look.
 inline constexpr float kGrossLooks = 4;       // A report that disagrees in this many looks,
 inline constexpr float kGrossShare = 0.4F;    // and this share of them, is wholly wrong.
 
@@ -158,10 +171,12 @@ inline constexpr float kHistoryS =
 inline constexpr float kHeldHistory = 1.4F;  // A flag that follows this many is held.
 
 // Live learning.
-inline constexpr float kSampleEveryS = 1;      // Less learns sooner, and casts more rays.
-inline constexpr float kFlickerS = 0.6F;       // A shorter miss says nothing of what hides what.
-inline constexpr float kTrimmedShare = 0.06F;  // Of the groups at each end, which teach nothing.
-inline constexpr float kTrimmedGroups = 2;     // And at least this many.
+inline constexpr float kSampleEveryS = 1;        // Less learns sooner, and casts more rays.
+inline constexpr float kNewcomerSampleS = 0.2F;  // So that a new fleet is learnt quickly,
+inline constexpr float kNewcomerReports = 30;    // until its broad Beta holds this many.
+inline constexpr float kFlickerS = 0.6F;         // A shorter miss says nothing of what hides what.
+inline constexpr float kTrimmedShare = 0.06F;    // Of the groups at each end, which teach nothing.
+inline constexpr float kTrimmedGroups = 2;       // And at least this many.
 
 inline constexpr float kPriorGroups =
     0.1F;  // The say of the model's own rate, so that a low rate takes many groups.

@@ -47,20 +47,25 @@ struct ReleasedDossier {
 // It keeps the share of a conviction that it had reached.
 Pair pair_of(const ReleasedPair& old, std::uint32_t serial) {
   const float share = std::clamp((old.against - old.credit) / kPairNats, 0.0F, 0.99F);
-  Pair pair{.lie = old.kind == FlagKind::kHidden    ? Lie::kHidden
-                   : old.kind == FlagKind::kPhantom ? Lie::kPhantom
-                                                    : Lie::kMoved,
-            .object = old.object,
-            .family = family_of(old.object, 0).value_or(Family::kPedestrian),
-            .position = old.position,
-            .velocity = Vec2{static_cast<float>(old.velocity[0]), static_cast<float>(old.velocity[1])} *
-                        (1 / kVelocitySteps),
-            .sum = share,
-            .length_s = std::max({old.run_s, share, kReportS}),
-            .quiet_s = std::max(old.quiet_s, 0.0F),
-            .serial = old.tier == kFlaggedTier ? serial : 0};
-  pair.window.add(1, share);
-  return pair;
+  const Lie lie = old.kind == FlagKind::kHidden    ? Lie::kHidden
+                  : old.kind == FlagKind::kPhantom ? Lie::kPhantom
+                                                   : Lie::kMoved;
+  const Family family = family_of(old.object, 0).value_or(Family::kPedestrian);
+  const float limit_s = kLimitsS[raw(lie)][raw(family)];
+  return {.lie = lie,
+          .object = old.object,
+          .family = family,
+          .sudden = lie == Lie::kHidden,
+          .position = old.position,
+          .velocity = Vec2{static_cast<float>(old.velocity[0]), static_cast<float>(old.velocity[1])} *
+                      (1 / kVelocitySteps),
+          .cues = lie == Lie::kHidden ? open_view(kClearNats) : Cues{kHorizon},
+          .strength = kHorizon,
+          .sum = share,
+          .length_s = std::max(share * limit_s, kReportS),
+          .limit_s = limit_s,
+          .quiet_s = std::max(old.quiet_s, 0.0F),
+          .serial = old.tier == kFlaggedTier ? serial : 0};
 }
 
 }  // namespace

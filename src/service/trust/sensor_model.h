@@ -15,8 +15,8 @@ struct MakeModel {
   std::string name;     // Empty for the default make.
   std::string version;  // A digest of the rest, or "built-in".
   sight::Forest forest;
-  // The odds of seeing, in nats, at which a missed look has a strength of 1.
-  ByFamily<float> clear_nats{};
+  // The odds of a lie at which a run of misses has a strength of 1. Higher asks for better views.
+  ByFamily<float> bar_nats{};
   // The length of run that honest sensors almost never reach, and so the shortest that convicts. Longer means
   // fewer false flags and slower catches.
   std::array<ByFamily<float>, kLieCount> limits_s{};

@@ -4,12 +4,14 @@
 
 #include "base/error.h"
 #include "base/wide_text.h"
+#include "sight/view.h"
 
 namespace harborline::trust {
 namespace {
 
 using Json = nlohmann::json;
 using sight::Tree;
+using Features = std::span<const sight::FeatureTraits>;
 
 constexpr int kFormat = 2;
 constexpr std::size_t kMaxFileBytes = 32 << 20;
@@ -22,7 +24,7 @@ struct Bounds {
 };
 constexpr Bounds kRate{1e-5F, 100};
 constexpr Bounds kSeconds{0.3F, 600};
-constexpr Bounds kNats{0.5F, 100};
+constexpr Bounds kNats{-50, 50};
 
 // One JSON object, every key of which must be used.
 class Fields {
@@ -75,7 +77,7 @@ class Fields {
 };
 
 // A tree is a leaf's value, or [feature, threshold, the tree below it, the tree from it up].
-void read_tree(const Json& json, std::size_t node, Tree& tree) {
+void read_tree(const Json& json, Features features, std::size_t node, Tree& tree) {
   constexpr Bounds kAny{-1e6F, 1e6F};
   if (node >= Tree::kSplits) {
     if (json.is_array()) throw Error("a tree is over {} levels deep", Tree::kDepth);
@@ -86,31 +88,31 @@ void read_tree(const Json& json, std::size_t node, Tree& tree) {
   if (splits) {
     if (json.size() != 4 || !json[0].is_string())
       throw Error("a split must be [feature, threshold, tree, tree]");
-    const auto* feature =
-        std::ranges::find(sight::kFeatures, json[0].get<std::string>(), &sight::FeatureTraits::name);
-    if (feature == sight::kFeatures.end()) throw Error("there is no feature {}", json[0].dump());
-    tree.features[node] = static_cast<std::uint8_t>(feature - sight::kFeatures.begin());
+    const auto feature = std::ranges::find(features, json[0].get<std::string>(), &sight::FeatureTraits::name);
+    if (feature == features.end()) throw Error("there is no feature {}", json[0].dump());
+    tree.features[node] = static_cast<std::uint8_t>(feature - features.begin());
     tree.thresholds[node] = Fields::number_of(json[1], "a threshold", kAny);
   }
-  read_tree(splits ? json[2] : json, 2 * node + 1, tree);
-  read_tree(splits ? json[3] : json, 2 * node + 2, tree);
+  read_tree(splits ? json[2] : json, features, 2 * node + 1, tree);
+  read_tree(splits ? json[3] : json, features, 2 * node + 2, tree);
 }
 
-sight::Forest read_forest(const Json& json) {
+sight::Forest read_forest(const Json& json, Features features) {
   if (!json.is_array() || json.size() > kMaxTrees)
     throw Error("\"trees\" must be a list of at most {}", kMaxTrees);
   sight::Forest forest(json.size());
-  for (std::size_t index = 0; index < forest.size(); ++index) read_tree(json[index], 0, forest[index]);
+  for (std::size_t index = 0; index < forest.size(); ++index)
+    read_tree(json[index], features, 0, forest[index]);
   return forest;
 }
 
-std::string subtree_text(const Tree& tree, std::size_t node) {
+std::string subtree_text(const Tree& tree, Features features, std::size_t node) {
   if (node >= Tree::kSplits) return fmt::format("{}", tree.leaves[node - Tree::kSplits]);
-  std::string below = subtree_text(tree, 2 * node + 1);
-  const std::string above = subtree_text(tree, 2 * node + 2);
+  std::string below = subtree_text(tree, features, 2 * node + 1);
+  const std::string above = subtree_text(tree, features, 2 * node + 2);
   if (below == above) return below;
-  return fmt::format(R"(["{}",{},{},{}])", sight::kFeatures[tree.features[node]].name,
-                     tree.thresholds[node].value(), below, above);
+  return fmt::format(R"(["{}",{},{},{}])", features[tree.features[node]].name, tree.thresholds[node].value(),
+                     below, above);
 }
 
 std::string text_of(const auto& names, const auto& values) {
@@ -125,10 +127,11 @@ std::string text_of(const MakeModel& model) {
   for (std::size_t lie = 0; lie < kLieCount; ++lie)
     limits.push_back(fmt::format(R"("{}": {})", kLieNames[lie], text_of(kFamilyNames, model.limits_s[lie])));
   return fmt::format(
-      "{{\n\"make\": {},\n\"limits_s\": {{\n  {}}},\n\"clear_nats\": {},\n\"usual\": {},\n\"least\": "
+      "{{\n\"make\": {},\n\"limits_s\": {{\n  {}}},\n\"bar_nats\": {},\n\"usual\": {},\n\"least\": "
       "{},\n\"trees\": {}}}",
-      Json(model.name).dump(), fmt::join(limits, ",\n  "), text_of(kFamilyNames, model.clear_nats),
-      text_of(kRateNames, model.usual), text_of(kRateNames, model.least), to_json(model.forest));
+      Json(model.name).dump(), fmt::join(limits, ",\n  "), text_of(kFamilyNames, model.bar_nats),
+      text_of(kRateNames, model.usual), text_of(kRateNames, model.least),
+      to_json(model.forest, sight::kFeatures));
 }
 
 MakeModel read_make(Fields fields) {
@@ -141,10 +144,10 @@ MakeModel read_make(Fields fields) {
     for (std::size_t lie = 0; lie < kLieCount; ++lie)
       limits.numbers(kLieNames[lie], kFamilyNames, kSeconds, model.limits_s[lie]);
   });
-  fields.numbers("clear_nats", kFamilyNames, kNats, model.clear_nats);
+  fields.numbers("bar_nats", kFamilyNames, kNats, model.bar_nats);
   fields.numbers("usual", kRateNames, kRate, model.usual);
   fields.numbers("least", kRateNames, kRate, model.least);
-  if (const Json* trees = fields.find("trees")) model.forest = read_forest(*trees);
+  if (const Json* trees = fields.find("trees")) model.forest = read_forest(*trees, sight::kFeatures);
   fields.finish();
   return model;
 }
@@ -247,12 +250,14 @@ std::string to_json(const SensorModel& model) {
   return fmt::format("{{\"format\": {}, \"makes\": [{}]}}\n", kFormat, fmt::join(makes, ",\n"));
 }
 
-sight::Forest parse_forest(std::string_view text) { return read_forest(Json::parse(text)); }
+sight::Forest parse_forest(std::string_view text, Features features) {
+  return read_forest(Json::parse(text), features);
+}
 
-std::string to_json(const sight::Forest& forest) {
+std::string to_json(const sight::Forest& forest, Features features) {
   std::vector<std::string> trees;
   trees.reserve(forest.size());
-  for (const Tree& tree : forest) trees.push_back(subtree_text(tree, 0));
+  for (const Tree& tree : forest) trees.push_back(subtree_text(tree, features, 0));
   return fmt::format("[\n{}\n]\n", fmt::join(trees, ",\n"));
 }
 

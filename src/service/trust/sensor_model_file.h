@@ -15,7 +15,7 @@ SensorModel parse_sensor_model(std::string_view text, std::string_view source);
 
 std::string to_json(const SensorModel& model);
 
-sight::Forest parse_forest(std::string_view text);
-std::string to_json(const sight::Forest& forest);
+sight::Forest parse_forest(std::string_view text, std::span<const sight::FeatureTraits> features);
+std::string to_json(const sight::Forest& forest, std::span<const sight::FeatureTraits> features);
 
 }  // namespace harborline::trust

@@ -5,15 +5,15 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "trust/run.h"
 
 namespace harborline::trust {
 
 // A vehicle's view of an object that it didn't list.
 struct Miss {
-  float nats = 0;       // The odds that an honest sensor would have seen it. Zero if they are poor.
-  bool shared = false;  // It misses another on that bearing, so something unknown may be in the way.
-  float flicker = 1;    // How often honest sensors miss an object in such a view, if only for a report.
-  bool open = false;    // Not even a lower object is in the way.
+  float nats = 0;     // The odds that an honest sensor would have seen it. Zero if they are poor.
+  float flicker = 1;  // How often honest sensors miss such an object, if it is in the open.
+  std::array<std::uint8_t, kShownCues> shown_percent{};
 };
 
 struct StandingView {

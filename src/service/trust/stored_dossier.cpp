@@ -29,19 +29,24 @@ float unpack(char byte) {
 constexpr float kStepsPerM = 32;
 constexpr float kStepsPerMps = 16;
 constexpr float kStepsPerUnit = 1000;  // Of a second or a share.
+constexpr float kCueSteps = 200;
 
 // Each is rounded the way that loses no evidence. The allowance keeps a stored number as it is.
 enum class Rounding : std::int8_t { kDown = -1, kNearest, kUp };
 constexpr double kRoundingReach = 0.48;
-constexpr std::array<std::pair<float Pair::*, Rounding>, 8> kPairNumbers{
+constexpr std::array<std::pair<float Pair::*, Rounding>, 7> kPairNumbers{
     {{&Pair::sum, Rounding::kUp},
      {&Pair::length_s, Rounding::kUp},
      {&Pair::limit_s, Rounding::kDown},
      {&Pair::quiet_s, Rounding::kNearest},
      {&Pair::returns, Rounding::kUp},
-     {&Pair::onset, Rounding::kUp},
-     {&Pair::lapsed_s, Rounding::kNearest},
+     {&Pair::strength, Rounding::kUp},
      {&Pair::steadiness, Rounding::kUp}}};
+
+// A run that has ended has none.
+std::size_t cues_of(const Pair& pair) {
+  return pair.length_s == 0 ? 0 : pair.lie == Lie::kHidden ? std::size_t{kCueCount} : 1;
+}
 
 using Column = google::protobuf::RepeatedField<std::int32_t>;
 
@@ -50,19 +55,16 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
     const double scaled = double{value} * steps + kRoundingReach * static_cast<int>(rounding);
     out.Add(static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5)));
   };
-  const auto& slices = pair.window.slices;
-  const auto used =
-      std::find_if(slices.rbegin(), slices.rend(), [](float slice) { return slice != 0; }).base();
-  out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 |
-          static_cast<int>(used - slices.begin()) << 9);
+  out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
+          (pair.flooded ? 1 : 0) << 10);
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
   put(pair.position.y - vehicle.y, kStepsPerM);
   put(pair.velocity.x, kStepsPerMps);
   put(pair.velocity.y, kStepsPerMps);
   for (const auto& [number, rounding] : kPairNumbers) put(pair.*number, kStepsPerUnit, rounding);
-  put(pair.window.filled, kStepsPerUnit);
-  std::for_each(slices.begin(), used, [&](float slice) { put(slice, kStepsPerUnit, Rounding::kUp); });
+  for (std::size_t cue = 0; cue < cues_of(pair); ++cue)
+    put(pair.cues[cue], kCueSteps, static_cast<Rounding>(kRunFeatures[cue].slope));
 }
 
 // Damaged state must not put a number that isn't one into the judge.
@@ -94,6 +96,8 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
   Pair pair{.lie = schema::enum_of<Lie>(kinds & 7),
             .object = schema::enum_of<ObjectClass>(kinds >> 3 & 7),
             .family = schema::enum_of<Family>(kinds >> 6 & 7),
+            .sudden = (kinds >> 9 & 1) != 0,
+            .flooded = (kinds >> 10 & 1) != 0,
             .serial = static_cast<std::uint32_t>(next())};
   pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
@@ -102,11 +106,7 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
     numbers.require(pair.*number >= 0 || number == &Pair::sum);
   }
   pair.limit_s = std::max(pair.limit_s, kReportS);
-  pair.window.filled = numbers.from_zero(get(kStepsPerUnit), 1);
-  const std::size_t slices = kinds >> 9;
-  numbers.require(slices <= pair.window.slices.size());
-  for (float& slice : std::span(pair.window.slices).first(numbers.sound() ? slices : 0))
-    slice = numbers.from_zero(get(kStepsPerUnit));
+  for (float& cue : std::span(pair.cues).first(cues_of(pair))) cue = numbers.from_zero(get(kCueSteps));
   return pair;
 }
 

@@ -44,9 +44,24 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
   return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.75F};
 }
 
+Miss miss_of(const sight::View& view, float nats, float flicker) {
+  using namespace sight;
+  const bool open = std::min(view[kExpectedWider], view[kFlatWide]) >= 0.95F && view[kInsideListM] >= 0;
+  const float plainly =
+      view[kInsideListM] < 0
+          ? 0
+          : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kDoubtful]});
+  const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
+  return {
+      nats,
+      open ? flicker : 1,
+      {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
+       percent(view[kPeopleCentre]), percent(view[kMiddleWider]), percent(view[kRound]), percent(plainly)}};
+}
+
 bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
   return look.before != Before::kUnlisted || std::ranges::any_of(pairs, [&](const Pair& pair) {
-           return pair.lie == Lie::kHidden && pair.onset > 0 && pair.length_s < kFlickerS &&
+           return pair.lie == Lie::kHidden && pair.sudden && pair.length_s < kFlickerS &&
                   norm_squared(pair.position - look.reference.position) < square(2 * kPairGateM);
          });
 }
@@ -88,21 +103,6 @@ bool matters(const Look& look) {
 
 }  // namespace
 
-// Trees know only the views that they were shown, so the share that should show has a say of its own.
-float evidence_nats(const sight::View& view, float forest_nats) {
-  using namespace sight;
-  const auto family = static_cast<Family>(view[kFamily]);
-  const float shown = std::min(view[kExpected], view[kExpectedCentre]);
-  const float doubt =
-      kLowerDoubtNats * std::sqrt(std::sqrt(view[kMissedBehindLower])) * (1 - view[kFlatWide]);
-  const float by_share = kShownNats[0] - kShownNats[1] * (1 - shown) - doubt;
-  const float nats = is_small(family) ? forest_nats : std::lerp(forest_nats, by_share, kShownSay);
-  const float faint = family == Family::kLarge ? 0
-                                               : std::max(ramp(view[kRangeM], kFaintM[0], kFaintM[1]),
-                                                          ramp(view[kExpectedWider], 1, 0.8F));
-  return std::max(nats * std::lerp(1.0F, kFaintShare, faint), 0.01F);
-}
-
 void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
   int shared = 0;
@@ -123,6 +123,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   const Size own = size_or_typical(examination.report.size, ObjectClass::kCar);
   shadows_.stand(own.height + kMastM);
   const Overlap overlap = add_occluders(examination, own.length, shadows_);
+  overlapped_ = overlap.witnessed;
   blinded_ = (overlap.witnessed && shared < kSightingsOfTheSighted) ||
              (overlap.other && shared < kSightingsOfTheBlind);
   for (std::size_t index = 0; levels_ && index < examination.looks.size(); ++index) {
@@ -256,7 +257,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
              holds(kMissBesideLong) > 0.3F, holds(kMissBehindPeople) > 0.1F};
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
-  if (blinded_) return;
+  if (blinded_ || overlapped_) return;
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   unkept_.views.clear();
   standing_.open(examination.standing != nullptr ? *examination.standing : unkept_,
@@ -291,20 +292,14 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     if (sampled && pure) dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
-    const float nats = std::min(sight::odds_of_seeing_nats(model.forest, view), kMostNats);
+    const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
     if (nats < kLeastVoteNats) {
       let_stand(look, family, {});
       continue;
     }
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    const bool whole = view[sight::kExpectedWider] >= 0.95F && view[sight::kInsideListM] >= 0;
-    const bool open = view[sight::kFlatWide] >= 0.95F;
-    const float flicker =
-        rate < kMissOverLower ? rates[rate] : rates[kMissOpen] + (open ? 0 : 4 * rates[rate]);
-    const StandingView seen{.vote_nats = !known   ? 0
-                                         : shared ? nats / 2
-                                                  : nats,
-                            .miss = {evidence_nats(view, nats), shared, whole ? flicker : 1, open}};
+    const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : 0,
+                            .miss = miss_of(view, nats, rates[rate < kMissOverLower ? rate : kMissOpen])};
     let_stand(look, family, seen);
     vote(look, index, seen);
   }

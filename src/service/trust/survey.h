@@ -23,9 +23,6 @@ inline bool is_refuted(const Ballot& others) {
          (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
 }
 
-// What a miss in this view counts against its vehicle, given the odds of seeing that the trees put on it.
-float evidence_nats(const sight::View& view, float seeing_nats);
-
 class Survey {
  public:
   Survey(const City& city, Observer* observer) : city_(city), observer_(observer) {}
@@ -68,6 +65,7 @@ class Survey {
   static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
   bool blinded_ = false;
+  bool overlapped_ = false;  // By a box that others see, so nobody can say what it ought to see.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   StandingIndex standing_;

@@ -34,40 +34,37 @@ void copy_tree(const nlohmann::json& fitted, int from, std::size_t node, Tree& t
   copy_tree(fitted, below >= 0 ? fitted["right_children"][from].get<int>() : from, 2 * node + 2, tree);
 }
 
-Handle matrix_of(std::span<const Sample> samples, const sight::Forest& start, const Boosting& boosting) {
-  std::vector<float> views;
-  std::vector<float> labels;
-  std::vector<float> weights;
-  std::vector<float> margins;
-  for (const Sample& sample : samples) {
-    views.insert(views.end(), sample.view.begin(), sample.view.begin() + boosting.features);
-    labels.push_back(sample.blind ? 0 : 1);
-    weights.push_back(sample.weight);
-    margins.push_back(sight::odds_of_seeing_nats(start, sample.view));
-  }
+Handle matrix_of(const Examples& examples, int threads) {
+  const std::size_t count = examples.labels.size();
   DMatrixHandle matrix = nullptr;
-  check(XGDMatrixCreateFromMat_omp(views.data(), samples.size(), boosting.features, std::nanf(""), &matrix,
-                                   boosting.threads));
+  check(XGDMatrixCreateFromMat_omp(examples.values.data(), count, examples.features.size(), std::nanf(""),
+                                   &matrix, threads));
   Handle handle(matrix, XGDMatrixFree);
-  check(XGDMatrixSetFloatInfo(matrix, "label", labels.data(), samples.size()));
-  check(XGDMatrixSetFloatInfo(matrix, "weight", weights.data(), samples.size()));
-  check(XGDMatrixSetFloatInfo(matrix, "base_margin", margins.data(), samples.size()));
+  check(XGDMatrixSetFloatInfo(matrix, "label", examples.labels.data(), count));
+  check(XGDMatrixSetFloatInfo(matrix, "weight", examples.weights.data(), count));
+  check(XGDMatrixSetFloatInfo(matrix, "base_margin", examples.known_nats.data(), count));
   return handle;
 }
 
 }  // namespace
 
-sight::Forest boost(sight::Forest start, std::span<const Sample> samples, const Boosting& boosting) {
-  if (samples.empty()) return start;
-  const Handle matrix = matrix_of(samples, start, boosting);
+void Examples::add(std::span<const float> row, bool label, float weight, float nats) {
+  values.insert(values.end(), row.begin(), row.begin() + std::ssize(features));
+  labels.push_back(label ? 1 : 0);
+  weights.push_back(weight);
+  known_nats.push_back(nats);
+}
+
+sight::Forest boost(const Examples& examples, const Boosting& boosting) {
+  if (examples.labels.empty()) return {};
+  const Handle matrix = matrix_of(examples, boosting.threads);
   DMatrixHandle data = matrix.get();
   BoosterHandle booster = nullptr;
   check(XGBoosterCreate(&data, 1, &booster));
   const Handle owner(booster, XGBoosterFree);
 
   std::vector<int> slopes;
-  for (const sight::FeatureTraits& feature : std::span(sight::kFeatures).first(boosting.features))
-    slopes.push_back(-feature.slope);
+  for (const sight::FeatureTraits& feature : examples.features) slopes.push_back(feature.slope);
   const auto set = [&](const char* name, const auto& value) {
     check(XGBoosterSetParam(booster, name, fmt::format("{}", value).c_str()));
   };
@@ -77,8 +74,8 @@ sight::Forest boost(sight::Forest start, std::span<const Sample> samples, const 
   set("max_depth", Tree::kDepth);
   set("max_delta_step", 3);
   set("eta", boosting.rate);
-  set("lambda", boosting.least_blind);
-  set("min_child_weight", boosting.least_blind / 4);
+  set("lambda", boosting.least_rare);
+  set("min_child_weight", boosting.least_rare / 4);
   set("monotone_constraints", fmt::format("({})", fmt::join(slopes, ",")));
   set("nthread", boosting.threads);
   set("verbosity", 0);
@@ -88,8 +85,18 @@ sight::Forest boost(sight::Forest start, std::span<const Sample> samples, const 
   const char* text = nullptr;
   check(XGBoosterSaveModelToBuffer(booster, R"({"format": "json"})", &size, &text));
   const auto saved = nlohmann::json::parse(text, text + size);
+  sight::Forest forest;
   for (const auto& fitted : saved["learner"]["gradient_booster"]["model"]["trees"])
-    copy_tree(fitted, 0, 0, start.emplace_back());
+    copy_tree(fitted, 0, 0, forest.emplace_back());
+  return forest;
+}
+
+sight::Forest boost_views(sight::Forest start, std::span<const Sample> samples, const Boosting& boosting,
+                          std::size_t features) {
+  Examples examples{std::span(sight::kFeatures).first(features)};
+  for (const Sample& sample : samples)
+    examples.add(sample.view, !sample.blind, sample.weight, sight::odds_nats(start, sample.view));
+  std::ranges::copy(boost(examples, boosting), std::back_inserter(start));
   return start;
 }
 

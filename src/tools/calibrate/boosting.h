@@ -8,13 +8,27 @@ namespace harborline::calibrate {
 
 struct Boosting {
   int trees = 0;
-  float rate = 0;         // The share of each tree's correction that is kept.
-  float least_blind = 0;  // About how many blind samples a leaf needs to be believed. More is smoother.
-  int features = sight::kFeatureCount;  // The trees may split on the first so many.
+  float rate = 0;        // The share of each tree's correction that is kept.
+  float least_rare = 0;  // About how many of the rarer outcome a leaf needs to be believed. More is smoother.
   int threads = 1;
 };
 
-// Returns `start` with more trees, fitted by XGBoost to what it gets wrong. Throws Error.
-sight::Forest boost(sight::Forest start, std::span<const Sample> samples, const Boosting& boosting);
+// What trees are fitted to.
+struct Examples {
+  std::span<const sight::FeatureTraits> features;
+  std::vector<float> values;
+  std::vector<float> labels;
+  std::vector<float> weights;
+  std::vector<float> known_nats;  // The log odds that the new trees add to.
+
+  void add(std::span<const float> row, bool label, float weight, float nats);
+};
+
+// Fits trees with XGBoost. Throws Error.
+sight::Forest boost(const Examples& examples, const Boosting& boosting);
+
+// Returns `start` with more trees, fitted to what it gets wrong. They split on the first so many features.
+sight::Forest boost_views(sight::Forest start, std::span<const Sample> samples, const Boosting& boosting,
+                          std::size_t features = sight::kFeatureCount);
 
 }  // namespace harborline::calibrate

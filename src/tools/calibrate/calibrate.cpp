@@ -17,8 +17,7 @@ using trust::MakeModel;
 
 constexpr std::size_t kMostSamples = 1'000'000;
 // Within one make the live rates only say where and when a sample was taken, so its own trees don't use them.
-constexpr Boosting kBoosting{
-    .trees = 24, .rate = 0.3F, .least_blind = 12, .features = sight::kMissedLikeThis};
+constexpr Boosting kBoosting{.trees = 24, .rate = 0.3F, .least_rare = 12};
 // A vehicle's blindness in good views counts for at most this many times that of the vehicle at this
 // quantile,
 constexpr double kMostTimesBlinder = 2;
@@ -35,7 +34,7 @@ void bound_influence(std::vector<Sample>& samples, Family family, const sight::F
   std::map<VehicleId, Looks> vehicles;
   for (Sample& sample : samples) {
     if (sample.view[sight::kFamily] != raw(family) ||
-        sight::odds_of_seeing_nats(forest, sample.view) < trust::kCoveredNats)
+        sight::odds_nats(forest, sample.view) < trust::kCoveredNats)
       continue;
     Looks& looks = vehicles[sample.vehicle];
     looks.all += sample.weight;
@@ -70,7 +69,7 @@ MakeModel fit_views(MakeRecord& record, int threads) {
   thin_out(record.samples, kMostSamples);
   Boosting boosting = kBoosting;
   boosting.threads = threads;
-  model.forest = boost(std::move(model.forest), record.samples, boosting);
+  model.forest = boost_views(std::move(model.forest), record.samples, boosting, sight::kMissedLikeThis);
   return model;
 }
 
@@ -98,16 +97,15 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
     if (record.driven_s < kLeastDrivenS) continue;
     MakeModel model = fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1);
     open_nats[make] = open_view_nats(record.samples, model.forest);
-    suit_to_open_views(open_nats[make], model);
     calibration.model.put(std::move(model));
   }
   if (calibration.model.makes.empty())
     throw Error("no make has over {:.0f} s of driving on this city's roads, and a fit needs {:.0f} s",
                 longest_s, kLeastDrivenS);
-  Sweep sweep(calibration.model);
+  Sweep sweep;
   sweep_thresholds(city, calibration.model, source, pool, sweep);
   for (auto& [make, model] : calibration.model.makes) {
-    fit_thresholds(sweep.reached_by(make), open_nats.at(make), model);
+    fit_thresholds(sweep.reached_by(make), model);
   }
   return calibration;
 }

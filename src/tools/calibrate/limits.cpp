@@ -1,6 +1,7 @@
 #include "calibrate/limits.h"
 
 #include "calibrate/tail.h"
+#include "trust/scales.h"
 
 namespace harborline::calibrate {
 namespace {
@@ -8,15 +9,8 @@ namespace {
 using trust::Lie;
 
 constexpr float kDriveS = 600;
-// The share of open views that must be good enough to convict. Hidden trucks have most of the budget.
-constexpr trust::ByFamily<double> kOpenViewsClear{0.5, 0.5, 0.5, 0.9};
-constexpr float kLeastClearNats = 3;
-constexpr float kMostNatsGained = 0.5F;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
 constexpr float kLongRunsLeeway = 1.5F;
-// A make that needs more than this many times the limit lapses in good views too, so a better view is no
-// remedy.
-constexpr float kMostTradedForView = 2;
 constexpr float kVeryDimStretch = 2.9F;
 constexpr float kLongestLimitS = 60;
 // A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
@@ -72,15 +66,14 @@ float limit_within_budget(std::span<const Reached> fleet, Lie lie, Family family
 
 // Only the length of its run tells a hider from a sensor that lapses in the open, so those whose runs were
 // too long to be honest are left out.
-float clear_nats_within_budget(std::span<const Reached> fleet, Family family, float swept_nats) {
-  const double budget = budget_of(Lie::kHidden, family);
-  const double honest_step = std::max(limit_step(fleet, Lie::kHidden, family, budget), kModelsStep) + 1;
+float bar_within_budget(std::span<const Reached> fleet, Family family, double limit_step, float swept_nats) {
   const auto steps_of = [&](const Reached& vehicle) {
-    return vehicle.limit[raw(Lie::kHidden)][raw(family)] > honest_step ? 0 : vehicle.clear_nats[raw(family)];
+    const bool hider = vehicle.limit[raw(Lie::kHidden)][raw(family)] > limit_step + 1;
+    return hider ? 0 : vehicle.bar[raw(family)][std::min<std::size_t>(limit_step, kSteps - 1)];
   };
-  const double step = step_within(budget, worst_runs(fleet, steps_of),
-                                  {step_of_clear_nats(swept_nats), kNatsSigma, kNatsSlope, 2, kFewLiars});
-  return to_hundredths(clear_nats_at(step + (is_promised(Lie::kHidden, family) ? 0 : kMarginSteps)));
+  const double step = step_within(budget_of(Lie::kHidden, family), worst_runs(fleet, steps_of),
+                                  {kModelsStep, kNatsSigma, kNatsSlope, 2, kFewLiars});
+  return to_hundredths(bar_at(step + (is_promised(Lie::kHidden, family) ? 0 : kMarginSteps), swept_nats));
 }
 
 }  // namespace
@@ -95,16 +88,17 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
     if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kExpectedCentre] < 0.9F ||
         view[sight::kExpected] < 0.9F || view[sight::kRangeM] > near_m || view[sight::kInsideListM] < 2)
       continue;
-    const float seeing_nats = std::min(sight::odds_of_seeing_nats(forest, view), trust::kMostNats);
-    open[family].emplace_back(trust::evidence_nats(view, seeing_nats), sample.weight);
+    const float seeing_nats = std::min(sight::odds_nats(forest, view), trust::kMostNats);
+    open[family].emplace_back(seeing_nats, sample.weight);
     weights[family] += sample.weight;
   }
-  trust::ByFamily<float> reached = trust::built_in_model().clear_nats;
+  trust::ByFamily<float> reached;
+  reached.fill(trust::kClearNats);
   for (std::size_t family = 0; family < kFamilyCount; ++family) {
     std::ranges::sort(open[family]);
     double below = 0;
     for (const auto& [nats, weight] : open[family]) {
-      if ((below += weight) < (1 - kOpenViewsClear[family]) * weights[family]) continue;
+      if ((below += weight) < weights[family] / 2) continue;
       reached[family] = std::floor(nats * 10) / 10;
       break;
     }
@@ -148,37 +142,16 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
   }
 }
 
-void suit_to_open_views(const trust::ByFamily<float>& open_nats, trust::MakeModel& model) {
-  for (std::size_t family = 0; family < kFamilyCount; ++family) {
-    const float nats = std::max(open_nats[family], kLeastClearNats);
-    const float shortfall = model.clear_nats[family] / nats;
-    if (shortfall <= 1) continue;
-    model.clear_nats[family] = nats;
-    float& limit_s = model.limits_s[raw(Lie::kHidden)][family];
-    if (!is_promised(Lie::kHidden, static_cast<Family>(family)))
-      limit_s = std::min(to_hundredths(limit_s * square(shortfall)), kLongestLimitS);
-  }
-}
-
-void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>& open_nats,
-                    trust::MakeModel& model) {
+void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model) {
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
-    for (std::size_t family = 0; family < kFamilyCount; ++family) {
-      float& limit_s = model.limits_s[lie][family];
-      const float longer_s =
-          limit_within_budget(fleet, static_cast<Lie>(lie), static_cast<Family>(family), limit_s);
-      if (lie == raw(Lie::kHidden) && longer_s <= kMostTradedForView * limit_s) {
-        // Asking for a better view delays no catch in the open, so it comes before asking for a longer run.
-        float& clear_nats = model.clear_nats[family];
-        const bool promised = is_promised(Lie::kHidden, static_cast<Family>(family));
-        const float nats = clear_nats_within_budget(fleet, static_cast<Family>(family), clear_nats);
-        if (nats <= open_nats[family]) {
-          clear_nats = std::max({nats, clear_nats - (promised ? kMostNatsGained : 0), kLeastClearNats});
-          continue;
-        }
-        if (!promised) clear_nats = std::max(clear_nats, open_nats[family] - kMostNatsGained);
-      }
-      limit_s = longer_s;
+    for (std::size_t index = 0; index < kFamilyCount; ++index) {
+      const auto family = static_cast<Family>(index);
+      float& limit_s = model.limits_s[lie][index];
+      const float swept_s =
+          std::exchange(limit_s, limit_within_budget(fleet, static_cast<Lie>(lie), family, limit_s));
+      if (lie == raw(Lie::kHidden))
+        model.bar_nats[index] =
+            bar_within_budget(fleet, family, step_of_limit(limit_s, swept_s), model.bar_nats[index]);
     }
   }
 }

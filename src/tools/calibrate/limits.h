@@ -18,20 +18,15 @@ inline constexpr PromisedLie kPromisedLies[]{
     {trust::Lie::kPhantom, Family::kPedestrian, "a phantom pedestrian"},
     {trust::Lie::kMoved, Family::kCar, "a moved car"}};
 
-// The odds of seeing that nearly all of a make's open views reach. A higher `clear_nats` would let a hider
-// off in plain sight.
+// The median odds of seeing in a make's open views.
 trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sight::Forest& forest);
 
 // Takes the recording's rates as the make's own. Lies that aren't promised keep the limits that the built-in
 // model would have given them at those rates.
 void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model);
 
-// Lowers `clear_nats` to what the make's open views reach, where they fall short of it.
-void suit_to_open_views(const trust::ByFamily<float>& open_nats, trust::MakeModel& model);
-
 // Sets each threshold so that honest vehicles pass it no more often than its share of the budget allows. The
 // fleet was swept with `model`. No limit is shortened.
-void fit_thresholds(std::span<const Reached> fleet, const trust::ByFamily<float>& open_nats,
-                    trust::MakeModel& model);
+void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model);
 
 }  // namespace harborline::calibrate

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "replay/replay.h"
+#include "trust/scales.h"
 
 namespace harborline::calibrate {
 namespace {
@@ -35,8 +36,8 @@ class Recorder : public trust::Observer {
     }
   }
 
-  void judged(const trust::Examination& examination, const trust::Findings& /*findings*/,
-              const trust::Scales& scales) override {
+  void judged(const trust::Examination& examination, const trust::Scales& scales,
+              const trust::Dossier& /*dossier*/) override {
     const Identity& sender = examination.sender;
     std::erase_if(waiting_[sender.vehicle], [&](Waiting& waiting) { return settle(examination, waiting); });
     MakeRecord& make = makes_[sender.make];
@@ -70,7 +71,7 @@ class Recorder : public trust::Observer {
   }
 
   void keep(MakeId make, Sample sample) {
-    const float nats = sight::odds_of_seeing_nats(model_.of(make).forest, sample.view);
+    const float nats = sight::odds_nats(model_.of(make).forest, sample.view);
     if (sample.blind ? nats < 0 : nats > kUnsurprisingNats) {
       if (++unsurprising_ % kThinning != 0) return;
       sample.weight = kThinning;
@@ -92,9 +93,9 @@ class Sweeper : public trust::Observer {
 
   void sample(const trust::Examination& /*examination*/, const Look& /*look*/,
               const sight::View& /*view*/) override {}
-  void judged(const trust::Examination& examination, const trust::Findings& findings,
-              const trust::Scales& scales) override {
-    sweep_.judge(examination, findings, scales);
+  void judged(const trust::Examination& examination, const trust::Scales& scales,
+              const trust::Dossier& dossier) override {
+    sweep_.note(examination.sender, scales, dossier);
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "calibrate/limits.h"
+#include "trust/pairs.h"
 
 namespace harborline::calibrate {
 namespace {
@@ -56,10 +57,9 @@ std::string warning_of(const Calibration& calibration, const std::string& make) 
 float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, Lie lie,
                       Family family) {
   if ((lie == Lie::kResized || lie == Lie::kTurned) && is_small(family)) return kNever;
-  const float strength =
-      lie == Lie::kHidden ? open_nats[raw(family)] / model.clear_nats[raw(family)] / (1 + trust::kOnsetShare)
-                          : trust::kStrongestMiss;
-  const trust::Findings findings{{{.lie = lie, .family = family, .strength = strength, .vanished = true}}};
+  const trust::Cues cues =
+      lie == Lie::kHidden ? trust::open_view(open_nats[raw(family)]) : trust::Cues{trust::kStrongestError};
+  const trust::Findings findings{{{.lie = lie, .family = family, .cues = cues, .sudden = true}}};
   const Identity sender;
   const Report report;
   trust::Dossier dossier;

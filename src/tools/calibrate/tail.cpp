@@ -88,7 +88,7 @@ struct Hypothesis {
 
 }  // namespace
 
-// The mean of the posterior, over a grid of tails and of shares of liars.
+// The median of the posterior, over a grid of tails and of shares of liars.
 double step_within(double budget, std::span<const WorstRun> fleet, const TailPrior& prior) {
   const int start = tail_start(fleet);
   const std::vector<Cohort> cohorts = cohorts_of(fleet, start);
@@ -110,13 +110,11 @@ double step_within(double budget, std::span<const WorstRun> fleet, const TailPri
     }
   }
   const double best = std::ranges::max(posterior).first;
-  double total = 0;
-  double sum = 0;
-  for (const auto& [log_chance, step] : posterior) {
-    total += std::exp(log_chance - best);
-    sum += std::exp(log_chance - best) * step;
-  }
-  return sum / total;
+  double left = 0;
+  for (const auto& [log_chance, step] : posterior) left += std::exp(log_chance - best) / 2;
+  return std::ranges::find_if(posterior,
+                              [&](const auto& point) { return (left -= std::exp(point.first - best)) <= 0; })
+      ->second;
 }
 
 }  // namespace harborline::calibrate

@@ -1,0 +1,21 @@
+// Runs of misses in generated traffic, each known to be honest or a lie.
+#pragma once
+
+#include "calibrate/boosting.h"
+#include "evaluate/recording.h"
+#include "trust/run.h"
+
+namespace harborline::evaluate {
+
+// A run at one report, once it is as long as its limit.
+struct RunSample {
+  trust::RunFeatures features{};
+  float known_nats = 0;  // What the judge adds to the trees' odds for its length.
+  float weight = 0;
+  bool lie = false;
+};
+
+// Plays the recording with some of its vehicles made hiders, and nobody blamed.
+std::vector<RunSample> sample_runs(Order order);
+
+}  // namespace harborline::evaluate

@@ -1,0 +1,68 @@
+#include "trust/scales.h"
+
+#include "base/ramp.h"
+
+namespace harborline::trust {
+namespace {
+
+// From 0 to 1: how surely nothing was in the way. The margins are those that the make is known to need.
+float plainness_of(const Pair& pair, const Rates& learnt) {
+  const Cues& cues = pair.cues;
+  if (learnt[kMissInPart] == 0)
+    return ramp(std::min({cues[kShown], cues[kShownAtCentre], 2 * cues[kShownPlainly]}), kBarePlainShare[0],
+                kBarePlainShare[1]);
+  const bool sees_over = pair.family == Family::kLarge && learnt[kMissOverLower] > 0 &&
+                         learnt[kMissOverLower] + learnt[kMissBehindLower] < kSeeingOverRate;
+  // With no vanishing to show that the view worked, a long vehicle nearby is doubt enough.
+  const float shown = !pair.sudden ? std::min(cues[kShownPlainly], cues[kShownPastDiscs])
+                      : sees_over  ? cues[kShownWider]
+                                   : cues[kShownPlainly];
+  return ramp(shown, kPlainShare[0], kPlainShare[1]);
+}
+
+// The limits for which a run in plain view must last to reach its full strength.
+float slowing_of(const Pair& pair, const Rates& learnt) {
+  const float others = pair.cues[kOtherMisses];
+  const float by_others = pair.sudden ? 1 + kOtherMissSlowing[0] * others
+                                      : kUnlistedSlowing * (1 + kOtherMissSlowing[1] * others);
+  const float faint = pair.family == Family::kLarge ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
+  const float flicker = is_small(pair.family)
+                            ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
+                            : ramp(learnt[kMissOpen], kFlickerRates[0], kFlickerRates[1]);
+  return by_others * std::lerp(1.0F, kFaintSlowing, faint) * std::lerp(1.0F, kFlickerSlowing, flicker);
+}
+
+}  // namespace
+
+float Scales::limit_s(Lie lie, Family family) const {
+  // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
+  const auto times_usual = [&](Rate rate) { return rates[rate] / model.usual[rate]; };
+  const float dimness =
+      std::min(times_usual(kMissFar), std::max(times_usual(kMissFarSmall), times_usual(kMissOpenSmall))) /
+      kDimFrom;
+  const Rate rate = long_runs_of(lie);
+  const float stretch = std::max(std::min(dimness * dimness * dimness, kMostDimStretch), 1.0F) * rates[rate] /
+                        model.least[rate];
+  const float limit_s = model.limits_s[raw(lie)][raw(family)];
+  return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
+}
+
+float Scales::strength_of(const Pair& pair) const {
+  if (pair.lie == Lie::kHidden) return std::max(fitted_strength(pair), plain_strength(pair));
+  const float evidence = pair.cues[kEvidence];
+  return pair.sudden ? std::min((1 + kJumpShare) * evidence, kStrongestError) : evidence;
+}
+
+float Scales::fitted_strength(const Pair& pair) const {
+  if (pair.cues[kEvidence] < kLeastRunNats) return 0;
+  const float odds_nats = sight::odds_nats(run_forest(), pair.features(rates));
+  return std::exp((odds_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
+}
+
+float Scales::plain_strength(const Pair& pair) const {
+  if (pair.cues[kEvidence] < kCoveredNats || !(pair.sudden || pair.family == Family::kLarge)) return 0;
+  return kPlainStrength * plainness_of(pair, learnt) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]) *
+         std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, learnt), 1.0F);
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,30 @@
+// How long a run must last, and how strong it is, by its make's model and live rates.
+#pragma once
+
+#include "trust/pair.h"
+#include "trust/sensor_model.h"
+
+namespace harborline::trust {
+
+constexpr Rate long_runs_of(Lie lie) {
+  return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
+}
+
+// What one report counts for.
+struct Scales {
+  float step_s = 0;  // The time that it stands for.
+  const MakeModel& model;
+  const Rates& rates;
+  Method method{};
+  Rates learnt{};  // Those of `rates` that a region has counted. The rest are zero.
+
+  // The make's limit, lengthened where its vehicles now show more long runs than its model says.
+  float limit_s(Lie lie, Family family) const;
+  float strength_of(const Pair& pair) const;
+  // A run of misses has the greater of these. The trees know only what generated liars did, and a liar picks
+  // its moment, so one in plain view convicts whatever they say.
+  float fitted_strength(const Pair& pair) const;
+  float plain_strength(const Pair& pair) const;
+};
+
+}  // namespace harborline::trust
