@@ -24,8 +24,8 @@ void carry(Pair& pair, float span_s) {
 }
 
 // From 0 to 1: how far a run that has ended would have convicted, had it gone on.
-float counted_share(const Pair& pair) {
-  return ramp(pair.strength, kCountedStrength[0], kCountedStrength[1]);
+float counted_share(const Pair& pair, float needed = 1) {
+  return ramp(pair.strength / needed, kCountedStrength[0], kCountedStrength[1]);
 }
 
 class Update {
@@ -229,7 +229,7 @@ class Update {
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
   float folded(const Pair& pair) const {
-    const float share = counted_share(pair) * pair.limits();
+    const float share = counted_share(pair, pair.lie == Lie::kHidden ? kHoppedShare : 1) * pair.limits();
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
                : std::clamp(share - kFreeShare, 0.0F, kMostFolded);

@@ -9,7 +9,7 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kBarNats{0.8F, 2.5F, 0.7F, 3.2F};
+inline constexpr ByFamily<float> kBarNats{0.8F, 2.5F, 0.7F, 3};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 4, 2.7F, 2.3F},      // Hidden.
     {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
@@ -90,11 +90,9 @@ inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
 // A run of misses in plain view. Each slowing multiplies the limits that it needs to reach its strength.
 inline constexpr float kPlainShare[]{0.88F, 0.96F};     // That shows past all margins: none, and full.
 inline constexpr float kBarePlainShare[]{0.6F, 0.75F};  // The same with no margins.
-inline constexpr float kSeeingOverRate =
-    0.018F;  // A make that loses fewer trucks behind cars needs no margin for them.
-inline constexpr float kFirm[]{0.5F, 0.85F};     // The same for its firmness.
-inline constexpr float kPlainStrength = 1.3F;    // Just enough to convict at its limit.
-inline constexpr float kUnlistedSlowing = 1.3F;  // For a truck that was never listed.
+inline constexpr float kFirm[]{0.5F, 0.85F};            // The same for its firmness.
+inline constexpr float kPlainStrength = 1.3F;           // Just enough to convict at its limit.
+inline constexpr float kUnlistedSlowing = 1.3F;         // For a truck that was never listed.
 inline constexpr float kOtherMissSlowing[]{1.3F,
                                            6};  // For each other miss: after a vanishing, and with none.
 inline constexpr float kFaintM[]{27, 42};       // Anything less than a truck grows faint over these,
@@ -132,6 +130,7 @@ inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kReturnDrainPerS = 0.06F;        //
 inline constexpr float kCountedStrength[]{0.8F, 1.2F};  // From which a run counts towards them, and in full.
+inline constexpr float kHoppedShare = 0.5F;   // Of that strength, which a miss needs for the slow sum.
 inline constexpr float kFreeShare = 0.22F;    // Of a run, which the vehicle's slow sum doesn't take.
 inline constexpr float kMostFolded = 0.35F;   // So that no two honest runs add up to a flag.
 inline constexpr float kSlowDrain = 0.0012F;  // For each second of agreement about one object.

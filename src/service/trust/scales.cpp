@@ -5,24 +5,22 @@
 namespace harborline::trust {
 namespace {
 
-// From 0 to 1: how surely nothing was in the way. The margins are those that the make is known to need.
+// From 0 to 1: how surely nothing was in the way. Margins count once the make is known to lose what is partly
+// hidden.
 float plainness_of(const Pair& pair, const Rates& learnt) {
   const Cues& cues = pair.cues;
   if (learnt[kMissInPart] == 0)
     return ramp(std::min({cues[kShown], cues[kShownAtCentre], 2 * cues[kShownPlainly]}), kBarePlainShare[0],
                 kBarePlainShare[1]);
-  const bool sees_over = pair.family == Family::kLarge && learnt[kMissOverLower] > 0 &&
-                         learnt[kMissOverLower] + learnt[kMissBehindLower] < kSeeingOverRate;
   // With no vanishing to show that the view worked, a long vehicle nearby is doubt enough.
-  const float shown = !pair.sudden ? std::min(cues[kShownPlainly], cues[kShownPastDiscs])
-                      : sees_over  ? cues[kShownWider]
-                                   : cues[kShownPlainly];
+  const float shown = std::min(cues[kShownPlainly], pair.sudden ? 1 : cues[kShownPastDiscs]);
   return ramp(shown, kPlainShare[0], kPlainShare[1]);
 }
 
 // The limits for which a run in plain view must last to reach its full strength.
 float slowing_of(const Pair& pair, const Rates& learnt) {
-  const float others = pair.cues[kOtherMisses];
+  const bool free_miss = pair.sudden && pair.family == Family::kLarge;  // One is usual in dense traffic.
+  const float others = std::max(pair.cues[kOtherMisses] - (free_miss ? 1.0F : 0.0F), 0.0F);
   const float by_others = pair.sudden ? 1 + kOtherMissSlowing[0] * others
                                       : kUnlistedSlowing * (1 + kOtherMissSlowing[1] * others);
   const float faint = pair.family == Family::kLarge ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
