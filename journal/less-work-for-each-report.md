@@ -5,7 +5,7 @@
 Fusion and trust were half of a node's time, and dearer than in 0.3.0. The target was no more than 0.3.0, and the aim half of that.
 **The aim is missed.** On an idle machine with AVX2, the pilot on 8 nodes spent 54.5 us a report in them (51.8 to 59.0 in five runs, at ef37553), against 0.3.0's 55.5 (54.7 to 57.6).
 That is level, and no more. Whole nodes took 105 us against 108. At 9c443b6, on another such machine, the figures were 48.3 against 47.5. They are `perf`'s samples in the
-tracker, fusion, sight and trust, and predate the judge that fits whole runs.
+tracker, fusion, sight and trust, and predate the judge that fits whole runs (bd8c768). That adds 1% to the instructions, and 18% in a vehicle's first four seconds, when it is sampled more often.
 
 ## Method
 
