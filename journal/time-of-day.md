@@ -75,12 +75,13 @@ own clock, which it then resumed. And with a node 80 ms fast, a sudden uplink de
 | **have the client say how long it has had the frame that it echoes** | Chosen, in four spare bits. The bounds narrow from about 100 ms to a round trip and 10 ms |
 | **while in doubt, age a report by its vehicle's own clock** | Chosen. With marks alone, tracks that began 350 ms ahead were 3.3 m out in the first fresh scenes, in 6 of 32 runs |
 
-The simulator now checks the time and the truck's place in every fresh scene, whatever the nodes' clocks. That found five more faults, each in about one seed of 5,000 to 30,000.
+The simulator now checks the time and the truck's place in every fresh scene, whatever the nodes' clocks. That found six more faults, each in about one seed of 5,000 to 30,000.
 
 - Requests from before a jump vouched for the clock after it.
 - A delayed bulletin confirmed the correction that it had just made.
 - Three vehicles, each wrong in its own way, moved a right clock to their median.
 - A link that was slow from a takeover on passed for a wrong clock, so its views were taken as 0.8 s younger.
 - A straggler that was a restarted node's first request was taken as prompt. The date of the inherited tracks now bounds that.
+- Two reordered reports, each aged by itself, turned a truck's velocity round. An overtaken report is now only shown, whatever its age seems.
 
 One case can't be told: a node that is slow by just what the radio delays looks right until a round trip is quick. The rule allows for that in bad weather.

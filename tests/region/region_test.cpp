@@ -515,6 +515,22 @@ TEST(Takeover, AFirstReportFromASlowClockFindsTheInheritedTrack) {
   EXPECT_TRUE(believes(street.sites[0].answers.back().second));
 }
 
+// A clock that is in doubt ages each report by itself, so the earlier may seem the younger.
+TEST(Reordering, AnOvertakenReportDoesNotTurnItsObjectsRound) {
+  Street street;
+  for (const Duration age : {0ms, 100ms}) {
+    Report report = street.report_at({-250, 25});
+    report.measured -= age * 2;
+    report.objects.push_back(
+        {.kind = ObjectClass::kTruck, .offset = {age > 0ms ? -0.3F : 0, -25}, .velocity = Vec2{14, 0}});
+    street.sites[0].clock_error = -age * 2;
+    street.send(0, "a", report);
+    street.wait(100ms);
+  }
+  for (const SceneObject& object : street.sites[0].answers.back().second.objects)
+    EXPECT_TRUE(object.kind != ObjectClass::kTruck || object.velocity.x > 10) << object.velocity.x;
+}
+
 TEST(Takeover, ABeliefIsNotGivenToAnObjectOffItsPath) {
   Street street;
   street.gather(-250, 2s);

@@ -48,6 +48,7 @@ class Visitor {
   // The one place that decides whether a report is new. A copy with weight replaces one without.
   Verdict admit(const Candidate& candidate, Instant now);
   Instant last_admitted() const { return admitted_; }
+  bool has_later_than(const ReportName& name) const { return name.measured < newest_.measured; }
 
   // The last report that the vehicle sent to this region itself.
   struct Presence {

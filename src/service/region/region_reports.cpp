@@ -105,6 +105,8 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
     fusion::Arrival judged = arrival;
     judged.weightless = verdict == Verdict{Novelty::kWeightless};
     stamp = judge(judged, *weight, *held, now);
+  } else if (admission_.visitor(vehicle).has_later_than(candidate.name)) {
+    engine_.show(arrival, now.mono);
   } else {
     engine_.fuse_unjudged(arrival, now.mono);
   }
