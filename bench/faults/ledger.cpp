@@ -11,6 +11,7 @@ namespace harborline::faults {
 namespace {
 
 constexpr std::size_t kStampsKept = 600;
+constexpr Duration kViewWaits = 40ms;
 
 template <class T>
 T readable(std::optional<T> value) {
@@ -160,6 +161,7 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
           "flags stay: v{} lost one with no clearance on record", name);
 
   if (copy.place != record.place) {
+    record.left[record.place] = world_.now();
     // A dossier that is woken is judged before it is next committed.
     record.version_on_arrival = record.place == kNoRegion ? before.version : after.version;
     world_.tally.count(copy.place == kNoRegion ? Event::kParking : Event::kHandoff);
@@ -206,7 +208,9 @@ void Ledger::check_message(ByteView message) const {
     require(record != nullptr && view.stamp().version() <= record->dossier.version,
             "sync, then use: r{} stamps v{} with version {}, which is not synced", raw(from), view.vehicle(),
             view.stamp().version());
-    require(record->place != from || view.stamp().version() >= record->version_on_arrival,
+    // A dossier can leave and return while a view from before waits for its batch.
+    const bool just_left = record->left.contains(from) && world_.now() - record->left.at(from) <= kViewWaits;
+    require(record->place != from || just_left || view.stamp().version() >= record->version_on_arrival,
             "versions rise: r{} stamps v{} with version {}, though its dossier came with {}", raw(from),
             view.vehicle(), view.stamp().version(), record->version_on_arrival);
   }

@@ -25,6 +25,7 @@ class Ledger {
     RegionId place{};                       // Where it is held or parked, or is going.
     std::map<std::uint64_t, Stamp> stamps;  // Recent committed ones, by version.
     std::uint64_t version_on_arrival = 0;   // At that place.
+    std::map<RegionId, Duration> left;      // When it last left each region.
   };
 
   Ledger(World& world, std::size_t regions);
