@@ -23,3 +23,8 @@ A seed's number holds only for the commit named beside it.
 
 Some safeguards had counterexamples only at bounds where the whole model was never verified, such as three takeovers. `spec/check` now verifies each counterexample's
 bounds with the safeguard in place, and all hold.
+
+## Still open
+
+- Seed 20012694 at 3590960 breaks the rule on lost beliefs. The believed track is intact, and seems to have just left the segment's area. A report that was
+  aged 0.2 s too young, after a takeover with wrong clocks, put a twin at the prior 2.8 m behind it, and the referee takes that for the truck.
