@@ -20,16 +20,20 @@ void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
   if (is_leap(travelled_m, elapsed_s)) count_lost(kLossS, dossier);
 }
 
-void update_bearings(const Examination& examination, float step_s, Dossier& dossier) {
+void update_bearings(const Examination& examination, const Scales& scales, Dossier& dossier) {
+  const float step_s = scales.step_s;
   Bearings& bearings = dossier.bearings;
   if (bearings.position)
     note_travel(norm(examination.position - *bearings.position), examination.elapsed_s, dossier);
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
-  if (fit.astray >= kLeastAstray && fit.astray > fit.close) {
+  // A make with many ghosts has sightings astray in reports that fit.
+  const float astray = static_cast<float>(fit.astray) *
+                       std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
+  if (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) {
     count_lost(bearings.lost() ? step_s : kLossS, dossier);
     bearings.recovery_s = kRecoveryS;
-  } else if (fit.astray <= fit.close) {
+  } else if (astray <= static_cast<float>(fit.close)) {
     bearings.recovery_s = std::max(bearings.recovery_s - step_s, 0.0F);
     if (fit.close >= kLeastAstray) bearings.lost_s = std::max(bearings.lost_s - kLostDrain * step_s, 0.0F);
   }

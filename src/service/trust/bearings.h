@@ -3,6 +3,7 @@
 
 #include "trust/dossier.h"
 #include "trust/look.h"
+#include "trust/scales.h"
 
 namespace harborline::trust {
 
@@ -12,6 +13,6 @@ bool is_leap(float travelled_m, float elapsed_s);
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier);
 
 // A vehicle whose whole report misfits is lost. Being so again and again, or for long, lowers its broad Beta.
-void update_bearings(const Examination& examination, float step_s, Dossier& dossier);
+void update_bearings(const Examination& examination, const Scales& scales, Dossier& dossier);
 
 }  // namespace harborline::trust

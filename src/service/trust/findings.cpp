@@ -244,7 +244,8 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   std::ranges::transform(miss.shown_percent, &cues[kShown], [](float percent) { return percent / 100; });
   const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
-  finding.steadiness = by_size * ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]);
+  finding.steadiness = by_size * ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]) *
+                       ramp(nats * cues[kFirmness], kSteadyNats[0], kSteadyNats[1]);
   finding.sudden = vanished(look);
   finding.pace = is_witnessed(look.others) && nats >= kLeastVoteNats ? 1 : 0;
 }
@@ -268,14 +269,14 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
   const Surroundings near = surroundings_of(examination.looks, look, claim);
-  // Beside a vehicle, a vehicle's box may be a piece of that one.
-  const float strength = refusal * ramp(near.like_m, kCrowdM, 2 * kCrowdM) *
-                         (is_small(*family) ? 1
-                                            : ramp(near.vehicle_m / (*family == Family::kLarge ? 2.0F : 1.0F),
-                                                   kPieceM[0], kPieceM[1]));
+  const float strength = refusal * ramp(near.like_m, kCrowdM, 2 * kCrowdM);
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
   const float far = ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]);
+  // Beside a vehicle, a vehicle's box may be a piece of that one.
+  const float reach = *family == Family::kLarge ? 2 : 1;
+  const float piece = is_small(*family) ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
+  const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max(far, piece);
   findings_.against.push_back({.lie = Lie::kPhantom,
                                .object = claim.kind,
                                .family = *family,
@@ -284,7 +285,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
                                .velocity = claim.velocity,
                                .cues = {strength},
                                .ago_s = ago_s,
-                               .pace = std::lerp(1.0F, kFarPace, look.listing == Listing::kOwnBody ? 1 : far),
+                               .pace = std::lerp(1.0F, kDoubtfulPace, doubt),
                                .isolation = ramp(near.like_m, kEchoM, 2 * kEchoM)});
 }
 

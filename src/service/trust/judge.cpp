@@ -11,13 +11,10 @@ namespace {
 float update_broad(const Findings& findings, const Scales& scales, BroadBeta& broad) {
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
-    // An error that a make shows for long says little in one report.
-    const float usual = built_in_model().limits_s[raw(finding.lie)][raw(finding.family)] /
-                        scales.limit_s(finding.lie, finding.family);
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
-    disagreeing += std::min(finding.strength(), 1.0F) * doubt * std::min(usual, 1.0F);
+    disagreeing += std::min(finding.strength(), 1.0F) * doubt * scales.rarity(finding.lie, finding.family);
   }
   const float looks = findings.agreeing + disagreeing;
   if (looks <= 0) return 0;
@@ -54,7 +51,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
-    update_bearings(examination, scales.step_s, dossier);
+    update_bearings(examination, scales, dossier);
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) {
       carry_pairs(examination, scales, dossier);

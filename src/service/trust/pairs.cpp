@@ -23,11 +23,6 @@ void carry(Pair& pair, float span_s) {
   pair.length_s += span_s;
 }
 
-// From 0 to 1: how far a run that has ended would have convicted, had it gone on.
-float counted_share(const Pair& pair, float needed = 1) {
-  return ramp(pair.strength / needed, kCountedStrength[0], kCountedStrength[1]);
-}
-
 class Update {
  public:
   Update(const Examination& examination, const Scales& scales, Dossier& dossier)
@@ -219,8 +214,7 @@ class Update {
                                                         : kLongestBlipS;
     if (pair.quiet_s > patience_s) {
       if (listed && pair.length_s > 0)
-        pair.returns +=
-            pair.steadiness * counted_share(pair) * (kReturnShare + std::min(pair.limits(), 1.0F) / 2);
+        pair.returns += pair.steadiness * (kReturnShare + std::min(pair.limits(), 1.0F) / 2);
       end_run(pair);
     }
     if (pair.length_s > 0) return;
@@ -229,7 +223,8 @@ class Update {
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
   float folded(const Pair& pair) const {
-    const float share = counted_share(pair, pair.lie == Lie::kHidden ? kHoppedShare : 1) * pair.limits();
+    const float* counted = kCountedStrength[pair.lie == Lie::kHidden ? 0 : 1];
+    const float share = ramp(pair.strength, counted[0], counted[1]) * pair.limits();
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
                : std::clamp(share - kFreeShare, 0.0F, kMostFolded);

@@ -9,7 +9,7 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kBarNats{0.8F, 2.5F, 0.7F, 3};
+inline constexpr ByFamily<float> kBarNats{0.9F, 2.5F, 0.9F, 3.1F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 4, 2.7F, 2.3F},      // Hidden.
     {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
@@ -75,10 +75,9 @@ inline constexpr ByFamily<float> kRefusalNats{3.3F, 4.3F, 8,
                                               8};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =
     2.5F;  // Taken off each miss, since one cause may blind all the witnesses.
-inline constexpr float kFarPhantomM[]{44, 58};  // Far sightings are misplaced for long, so their runs count
-inline constexpr float kFarPace = 0.3F;         // at this pace.
-inline constexpr float kPieceM[]{1, 2.6F};  // From a real vehicle's side, where a phantom vehicle begins to
-                                            // count, and in full. Twice as far for a truck.
+inline constexpr float kFarPhantomM[]{44, 58};  // Over which a sighting comes to be misplaced for long.
+inline constexpr float kPieceM[]{1, 2.6F};  // From a vehicle's side, within which a car may be a piece of it.
+inline constexpr float kDoubtfulPace = 0.3F;  // At which such runs count.
 inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', for a far move's full strength.
 inline constexpr float kMoveSharedNats = 1.5F;      // Taken off each of those misses.
 inline constexpr float kSeconderNats = 2.5F;        // More, for each that sees it too.
@@ -97,7 +96,8 @@ inline constexpr float kOtherMissSlowing[]{1.3F,
                                            6};  // For each other miss: after a vanishing, and with none.
 inline constexpr float kFaintM[]{27, 42};       // Anything less than a truck grows faint over these,
 inline constexpr float kFaintSlowing = 6;       // up to this.
-inline constexpr float kFlickerRates[]{0.02F, 0.04F};  // A make that misses so many vehicles in the open,
+inline constexpr float kFlickerTimes[]{
+    1.1F, 2};  // A make that misses so many times its usual vehicles in the open,
 inline constexpr float kSmallFlickerRates[]{0.012F, 0.025F};  // or so many people,
 inline constexpr float kFlickerSlowing = 2.6F;                // loses them for longer too.
 
@@ -128,10 +128,11 @@ inline constexpr float kReturnShare =
 inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
-inline constexpr float kReturnDrainPerS = 0.06F;        //
-inline constexpr float kCountedStrength[]{0.8F, 1.2F};  // From which a run counts towards them, and in full.
-inline constexpr float kHoppedShare = 0.5F;   // Of that strength, which a miss needs for the slow sum.
-inline constexpr float kFreeShare = 0.22F;    // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kSteadyNats[]{4.2F, 5.2F};  // The same for the odds of seeing.
+inline constexpr float kReturnDrainPerS = 0.06F;   //
+// From which a run of misses counts towards the slow sum, and in full. Then the same for any other run.
+inline constexpr float kCountedStrength[2][2]{{0.25F, 0.5F}, {0.8F, 1.2F}};
+inline constexpr float kFreeShare = 0.2F;     // Of a run, which the vehicle's slow sum doesn't take.
 inline constexpr float kMostFolded = 0.35F;   // So that no two honest runs add up to a flag.
 inline constexpr float kSlowDrain = 0.0012F;  // For each second of agreement about one object.
 
@@ -147,6 +148,7 @@ inline constexpr float kGrossShare = 0.4F;    // and this share of them, is whol
 
 // A lost position.
 inline constexpr int kLeastAstray = 4;  // A report misfits with this many objects astray, if fewer fit.
+inline constexpr float kLeastAstrayShare = 0.5F;  // That each counts for, however many ghosts its make has.
 inline constexpr float kRecoveryS =
     0.35F;  // Of reports that fit. More flickers less, and gives no weight for longer.
 inline constexpr float kLossS = 3;         // What each loss or leap adds to the seconds spent lost.

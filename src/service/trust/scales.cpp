@@ -18,7 +18,7 @@ float plainness_of(const Pair& pair, const Rates& learnt) {
 }
 
 // The limits for which a run in plain view must last to reach its full strength.
-float slowing_of(const Pair& pair, const Rates& learnt) {
+float slowing_of(const Pair& pair, const Rates& learnt, const Rates& usual) {
   const bool free_miss = pair.sudden && pair.family == Family::kLarge;  // One is usual in dense traffic.
   const float others = std::max(pair.cues[kOtherMisses] - (free_miss ? 1.0F : 0.0F), 0.0F);
   const float by_others = pair.sudden ? 1 + kOtherMissSlowing[0] * others
@@ -26,23 +26,30 @@ float slowing_of(const Pair& pair, const Rates& learnt) {
   const float faint = pair.family == Family::kLarge ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
   const float flicker = is_small(pair.family)
                             ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
-                            : ramp(learnt[kMissOpen], kFlickerRates[0], kFlickerRates[1]);
+                            : ramp(learnt[kMissOpen] / usual[kMissOpen], kFlickerTimes[0], kFlickerTimes[1]);
   return by_others * std::lerp(1.0F, kFaintSlowing, faint) * std::lerp(1.0F, kFlickerSlowing, flicker);
 }
 
 }  // namespace
 
-float Scales::limit_s(Lie lie, Family family) const {
-  // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
+// Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
+float Scales::dim_stretch() const {
   const auto times_usual = [&](Rate rate) { return rates[rate] / model.usual[rate]; };
   const float dimness =
       std::min(times_usual(kMissFar), std::max(times_usual(kMissFarSmall), times_usual(kMissOpenSmall))) /
       kDimFrom;
+  return std::clamp(dimness * dimness * dimness, 1.0F, kMostDimStretch);
+}
+
+float Scales::limit_s(Lie lie, Family family) const {
   const Rate rate = long_runs_of(lie);
-  const float stretch = std::max(std::min(dimness * dimness * dimness, kMostDimStretch), 1.0F) * rates[rate] /
-                        model.least[rate];
+  const float stretch = dim_stretch() * rates[rate] / model.least[rate];
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
+}
+
+float Scales::rarity(Lie lie, Family family) const {
+  return std::min(kLimitsS[raw(lie)][raw(family)] / limit_s(lie, family), 1.0F);
 }
 
 float Scales::strength_of(const Pair& pair) const {
@@ -53,14 +60,16 @@ float Scales::strength_of(const Pair& pair) const {
 
 float Scales::fitted_strength(const Pair& pair) const {
   if (pair.cues[kEvidence] < kLeastRunNats) return 0;
-  const float odds_nats = sight::odds_nats(run_forest(), pair.features(rates));
+  // A long honest blind spell gives the trees many chances to err.
+  const float odds_nats = sight::odds_nats(run_forest(), pair.features(rates)) -
+                          std::log(std::max(pair.limits() / kHorizon, 1.0F));
   return std::exp((odds_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
 }
 
 float Scales::plain_strength(const Pair& pair) const {
   if (pair.cues[kEvidence] < kCoveredNats || !(pair.sudden || pair.family == Family::kLarge)) return 0;
   return kPlainStrength * plainness_of(pair, learnt) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]) *
-         std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, learnt), 1.0F);
+         std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, learnt, model.usual), 1.0F);
 }
 
 }  // namespace harborline::trust

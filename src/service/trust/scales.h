@@ -20,6 +20,9 @@ struct Scales {
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says.
   float limit_s(Lie lie, Family family) const;
+  // From 0 to 1. An error that a make shows for long says little in one report.
+  float rarity(Lie lie, Family family) const;
+  float dim_stretch() const;
   float strength_of(const Pair& pair) const;
   // A run of misses has the greater of these. The trees know only what generated liars did, and a liar picks
   // its moment, so one in plain view convicts whatever they say.

@@ -11,7 +11,8 @@ using trust::Lie;
 constexpr float kDriveS = 600;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
 constexpr float kLongRunsLeeway = 1.5F;
-constexpr float kVeryDimStretch = 2.9F;
+// The dimmest makes have longer errors on other streets than any recording shows.
+constexpr float kVeryDimStretch = 2.2F;
 constexpr float kLongestLimitS = 60;
 // A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
 // s.
@@ -21,9 +22,10 @@ constexpr double kLimitSlope = 1.1;
 constexpr double kLimitSigma = 3;
 // Other streets bring longer errors than a recording has. Lies with no promised time leave this much room for
 // them.
-constexpr double kMarginSteps = 1.5;
+constexpr double kMarginSteps = 2.2;
 constexpr double kNatsSlope = 0.6;
 constexpr double kNatsSigma = 2.5;
+constexpr double kBarStepsForLimitStep = 0.6;  // Longer runs are rarer, so they may convict in poorer views.
 constexpr double kFewLiars = 0.02;
 
 bool is_promised(Lie lie, Family family) {
@@ -31,7 +33,7 @@ bool is_promised(Lie lie, Family family) {
       kPromisedLies, [&](const PromisedLie& each) { return each.lie == lie && each.family == family; });
 }
 
-// The false flags allowed in a ten-minute drive.
+// The false flags allowed in a ten-minute drive. A miss has this twice: in plain view, and by the trees.
 double budget_of(Lie lie, Family family) {
   if (!is_promised(lie, family)) return 0.0005;
   return lie == Lie::kMoved ? 0.003 : 0.005;
@@ -72,7 +74,8 @@ float bar_within_budget(std::span<const Reached> fleet, Family family, double li
     return hider ? 0 : vehicle.bar[raw(family)][std::min<std::size_t>(limit_step, kSteps - 1)];
   };
   const double step = step_within(budget_of(Lie::kHidden, family), worst_runs(fleet, steps_of),
-                                  {kModelsStep, kNatsSigma, kNatsSlope, 2, kFewLiars});
+                                  {kModelsStep - kBarStepsForLimitStep * (limit_step - kModelsStep),
+                                   kNatsSigma, kNatsSlope, 3, kFewLiars});
   return to_hundredths(bar_at(step + (is_promised(Lie::kHidden, family) ? 0 : kMarginSteps), swept_nats));
 }
 
@@ -108,27 +111,14 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
 
 void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
   const trust::Scales before{0, trust::built_in_model(), rates};
+  const float promised_stretch = before.dim_stretch() >= trust::kMostDimStretch ? kVeryDimStretch : 1;
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
-      if (!is_promised(static_cast<Lie>(lie), static_cast<Family>(family)))
-        model.limits_s[lie][family] =
-            to_hundredths(before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
+      float& limit_s = model.limits_s[lie][family];
+      limit_s = to_hundredths(is_promised(static_cast<Lie>(lie), static_cast<Family>(family))
+                                  ? limit_s * promised_stretch
+                                  : before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
-  }
-  // A very dim make is flagged for lapses more often than a sweep of single runs shows.
-  float& truck_s = model.limits_s[raw(Lie::kHidden)][raw(Family::kLarge)];
-  if (const float dim_s = before.limit_s(Lie::kHidden, Family::kLarge); dim_s > kVeryDimStretch * truck_s)
-    truck_s = to_hundredths(dim_s);
-  // A make whose ghosts often last has longer ones on other streets, and one beside a missed object looks
-  // like a move. So those promised lies take a share of the ghosts' stretch.
-  const auto& built_in_s = before.model.limits_s;
-  const float stretch =
-      before.limit_s(Lie::kPhantom, Family::kCar) / built_in_s[raw(Lie::kPhantom)][raw(Family::kCar)];
-  for (const auto& [lie, family, share] :
-       {std::tuple(Lie::kMoved, Family::kCar, 0.5F), std::tuple(Lie::kMoved, Family::kLarge, 0.5F),
-        std::tuple(Lie::kPhantom, Family::kPedestrian, 0.25F)}) {
-    float& limit_s = model.limits_s[raw(lie)][raw(family)];
-    limit_s = std::max(limit_s, to_hundredths(built_in_s[raw(lie)][raw(family)] * stretch * share));
   }
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
     const bool of_runs =
@@ -136,8 +126,8 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
     // Lapses come in bursts, and any family's would slow the catch of a hidden truck.
     const float leeway = rate == trust::kLongLapses ? square(kLongRunsLeeway) : kLongRunsLeeway;
     if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? leeway : 1);
-    // Far misses above the usual mean fog, and a good make's mere noise must not pass for it.
-    const bool tells_fog = rate == trust::kMissFar || rate == trust::kMissFarSmall;
+    // Misses above the usual mean fog, and a good make's mere noise must not pass for it.
+    const bool tells_fog = rate < trust::kMissOverLower;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
   }
 }
