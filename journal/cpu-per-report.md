@@ -97,7 +97,7 @@ Commit 18d5beb ran in turn with itself less the six commits below, six times, on
 | its p99, ms | 14.1-14.4 | 13.7-14.1 | 1.00 |
 | a replay of 10 s on 8 cores, s | 3.07-3.27 | 2.75-3.07 | 0.91 |
 
-Against `baseline`, the cost is now [0.51](../docs/figures.md#the-pilot-on-one-machine). The worst run with the changes was no better than the runs without. No single step can be seen in such noise, so each was read from
+Against `baseline`, the cost was then 0.51. The worst run with the changes was no better than the runs without. No single step can be seen in such noise, so each was read from
 profiles, on a busy Zen 5, against functions that it didn't touch. These savings are rough.
 
 | step | commit | us a report saved |

@@ -17,7 +17,7 @@ For one report on a node that leads one region of 33 vehicles, so 330 reports a 
 
 That is 93 us, close to the 85 that we had been given. With 15 regions a node the fixed part shrinks to about 22. So 0.65 of 0.3.0 on 120 nodes (119 us) is within reach, and 0.35 (64 us)
 needs fusion and trust under 27 us. **Neither target was met:** 166 us on 120 nodes (0.92), and 103 on 8 (1.22). The runtime's savings went to the new tracker and judge.
-[A later pass](mispredictions-and-copies.md) over those began at 0.95 and 1.26.
+[A later pass](mispredictions-and-copies.md) over those began at 0.95 and 1.26. With [the work outside fusion](the-cost-outside-fusion.md), the release is at 0.78 and 0.97.
 
 ## Each change alone
 
