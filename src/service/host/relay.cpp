@@ -1,7 +1,5 @@
 #include "host/relay.h"
 
-#include <ranges>
-
 #include "base/contains.h"
 #include "replica/timing.h"
 
@@ -75,14 +73,15 @@ Instant Relay::work(Instant now) {
 // Each exchange wakes the leader's machine, which costs as much as fusing several reports. So a batch follows
 // the answers to the last, and a slow leader gets fewer and larger ones.
 Instant Relay::forward(RegionId region, Front& front, Instant now) {
-  auto batch = kept_ | std::views::filter(
-                           [region](const Kept& kept) { return kept.report.region == region && !kept.sent; });
-  if (batch.empty()) return Instant::max();
+  const auto is_unsent = [region](const Kept& kept) { return kept.report.region == region && !kept.sent; };
+  const std::ptrdiff_t unsent = std::ranges::count_if(kept_, is_unsent);
+  if (unsent == 0) return Instant::max();
   const Instant due = front.forwarded + (front.answers_awaited > 0 ? kOverdue : kLeastBatchGap);
   if (now < due) return due;
   front.forwarded = now;
-  front.answers_awaited = (std::ranges::distance(batch) + 1) / 2;
-  for (Kept& kept : batch) {
+  front.answers_awaited = (unsent + 1) / 2;
+  for (Kept& kept : kept_) {
+    if (!is_unsent(kept)) continue;
     const auto& acknowledged = kept.report.request.acknowledged;
     const auto held = acknowledged ? door_.latest_frame(acknowledged->segment) : std::nullopt;
     router_.send(region, report_message(kept.report, kept.report.caller.hops == 0, held, now),
