@@ -100,3 +100,16 @@ a fault, over eight faults. At a slowdown of 3.0 the leader is overloaded before
 | an heir's second frame is a delta | 199, 3 | 366, 1,856 | 366, 341 | kept, on the [earlier](one-queue-one-relay.md) small gain |
 
 The [ways to doubt a leader](failure-detection.md#which-ways-to-doubt-earn-their-place) were not measured again. `host` did not end smaller: batching and pacing added more than was deleted.
+
+## Where it ended, and what limits each row
+
+docs/figures.md has the table. Its seven sets of machines were three at 63e988c, with their clocks as they came, and four a little later with the clocks set. The second lot was the slower: with 35% taken, 4 of its 28 gaps were
+under 300 ms, against 9 of the first's 21. With nothing taken it had 24 of 28, against 15 of 21, whose restarted heirs doubted their clocks. Before this work, 35% taken gave 53 to 79% fresh and 1 gap of 9, and nothing taken 5 of 15.
+Fusion got cheaper in the same hours, and those figures include that.
+
+- **Fresh, with no fault.** Four runs of seven were 99.9% fresh. On the slower machines even half of the judging doesn't fit in 47% of a core.
+- **The p99** was 40 ms in two runs. A batch and a frame take 20 ms, each of three machines may be in the other program's burst, and one stop by the host adds 13 to 26.
+- **The gaps.** An outage of 100 to 150 ms leaves 300 to 450 reports to work off, and an heir with a tenth of a core to spare takes most of a second.
+- **The radio.** A round trip of 50 ms and a service of 22 leave no time for a second try, so about 1% miss with no fault, and their copies are load.
+
+Not built: handing a crowd to a faster member when its leader stays behind, and sharing a junction's judging between two nodes. Only the second would change the gaps.

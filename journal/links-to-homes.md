@@ -17,7 +17,7 @@ the network holds up when they have been quiet for 30 s.
 ## What the runs showed
 
 The first two, with [fronts](fronts.md), ran on 120 machines against 8c65213, twice each. As 4,000 vehicles appeared, the old code missed 336 reports in one
-run and none in the other, and the new none in either. [On 720 machines](../docs/figures.md#40000-vehicles-on-720-machines) the jam lasted 5 s, most of it in
+run and none in the other, and the new none in either. [On 720 machines](ten-times-the-pilot.md#the-runs-of-030-and-040) the jam lasted 5 s, most of it in
 the first two, and the city did not stop as idle links closed. These changes came together, so no run says what each gave.
 
 **The gap was not cured there, and cold paths were a poor guess.** 64 nodes each sent one datagram to a generator chosen without regard to their traffic. The echo took

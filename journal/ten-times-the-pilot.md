@@ -56,10 +56,35 @@ the first to find the jam's 400,000 links idle. Goodbyes to cold peers would jam
 The timing is the only evidence. Links now take turns, a sixtieth each second (8a9a8e1). On 20 local nodes they
 closed over about 40 s. Later runs, on 384 and [720 machines](links-to-homes.md), passed the sweeps with no stop.
 
+## The runs of 0.3.0 and 0.4.0
+
+Each was made once. docs/figures.md has the second's method. The machines were not the same, so small differences mean nothing.
+
+| | 0.3.0, on 720 machines | 0.4.0 (910d161), on 1,000 |
+| --- | --- | --- |
+| median of the calm seconds' p99: city, hot | 18, 81 ms | 29, 40 ms |
+| hot leaders' failovers over 300 ms, and the longest | 16 of 20, 1.5 s | 12 of 20, 476 ms |
+| from a cold start to 99.9% fresh | 5 s | 5 s, and 99.6% after 3 s |
+| fresh while a tenth of the nodes are down | 97.8% | 99.0% |
+| steady liars caught in 3 s | 327 of 336 | 317 of 330 |
+| CPU a report | 169 us | 210 us |
+
+What limits each row, as far as the run shows:
+
+- **The hot p99** is a front's batch and the leader's frame, 20 ms at the median, and then stalls of the machines. [A crowd on one core](a-crowd-on-one-core.md) chose that over a full core.
+- **The city's p99 got worse**, here and in the pilot (33 ms against 22). The beat of 10 ms puts the median 3 ms later. In the pilot, the generators that sent fewest reports late saw 18 to 23 ms, and the
+  one that sent 7.5% late saw 45. Its nodes were also deposed as silent about ten times a minute with no fault. I did not run 0.3.0 on the same machines, so I can't divide the blame.
+- **The gaps** were 201 to 476 ms, where 16 machines gave 184 to 341. A district's gap is the longest of any of its vehicles in three seconds, and calm seconds had gaps of up to 818 ms, with 20 to 30
+  takeovers in each ten of them. The heirs were not profiled.
+- **The cold start** lost 17% of its first second and 9% of its second. This network holds up the first packets between two machines, and 225 leaders were deposed as silent in those ten seconds.
+  Nothing was changed for it.
+- **With a tenth of the nodes down**, about ten regions in 1,200 should lose three of five members by chance. The longest gap was the whole outage.
+- **Most late liars hid a truck:** 151 of 162 hiders were caught in 3 s, and 176 of 178 inventors. Some hiders were never caught. The pilot, on the judge before, missed 4 of 36. I did not replay them.
+
+The machines' clocks came 40 to 100 ms apart, which nobody had noticed, since the nodes correct for it. A restarted heir then marked its first 100 ms of scenes stale. The clocks were set before these runs. One time
+server for a thousand machines was jammed by their first packets, and made them worse, so they were set in two tiers.
+
 ## What is left
 
-- Another run on a full thousand machines.
-- Liars in the large scenario start within 15 s, so that run says little of detection. The next should let the fleet appear gradually.
 - Followers and homes are drawn from the whole city, whatever the distance. That suits one city's network, and no wider one.
 - Every node holds the whole map, and looks up every node's host name when it starts.
-- Placement knows nothing of traffic. With fewer nodes than regions, a hot junction's leader may lead a second region.
