@@ -436,6 +436,28 @@ TEST(Takeover, ALeaderWhoseVehiclesShowThatItsClockWasWrongLooksFurther) {
   }
 }
 
+// Its clock is right by the time that it saves them, but it carried them on by a wrong one.
+TEST(Takeover, TracksThatNoVehicleHasDatedAreNoSurerForBeingSavedAgain) {
+  for (const Duration error : {-1s, 2s, 420s}) {
+    SCOPED_TRACE(error / 1s);
+    Street street;
+    Street::Site& site = street.sites[0];
+    site.time_is_sure = true;
+    float second = 0;
+    watch_lane(street, 60, second);
+    pause_for(error == 2s ? 100ms : 1500ms, street, second);
+    site.time_is_sure = false;
+    site.clock_error = error;
+    street.fail_over(0);
+    site.clock_error = {};
+    site.time_is_sure = true;
+    street.wait(200ms);
+    second += 0.2F;
+    street.fail_over(0);
+    expect_lane_is_believed(street, second);
+  }
+}
+
 // The next leader would have to look as far, and might not find it.
 TEST(Outage, ABeliefThatIsFoundFarAlongItsPathIsSavedBeforeItIsUsed) {
   Street street;

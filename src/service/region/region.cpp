@@ -249,6 +249,8 @@ void Region::save_round(Changes& changes, Now now) {
     const Held* held = holdings_.find(vehicle);
     return held != nullptr && held->recorded;
   });
+  // The clock may have been corrected before any vehicle was heard.
+  check_restored_age(now.wall, now.mono);
   Bytes packed;
   engine_.prepare_commit(now.mono, setup_.durable ? &packed : nullptr);
   if (!setup_.durable) return;

@@ -1,5 +1,7 @@
 #include "tracker/saved_tracks.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/codec.h"
 #include "schema/message.h"
 #include "tracker/saved_tracks.pb.h"
@@ -39,7 +41,7 @@ struct Row {
   }
 };
 
-void restore(const Row& row, Vec2 position, Duration age, Instant now, Tracks& tracks) {
+void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant now, Tracks& tracks) {
   const auto trait = [&](int bit) { return (row.traits >> bit & 1) != 0; };
   const bool plausible = age.count() >= 0 && age <= kOutageLifetime;
   const Instant saved = plausible ? now - age : now;
@@ -59,6 +61,7 @@ void restore(const Row& row, Vec2 position, Duration age, Instant now, Tracks& t
   // What may be long out of date is not shown until it is seen again.
   track.seen = saved - row.age * kAgeStep - (plausible ? 0s : kBelievedLinger);
   track.restored = track.shared = true;
+  track.misdated = misdated || !plausible;
   track.rounds = kRoundsToBeHeard;
   track.rounds_apart = trait(7) ? kRoundsApart : 0;
   if (trait(6)) {
@@ -90,7 +93,8 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, float misd
   const bool alike = claim.kind == ObjectClass::kUnknown || family_of(claim.kind) == tracks[slot].family;
   // It may have braked or sped up, and one that has braked to a stop has gone half as far.
   const float lost_s = std::max(in_seconds(instant - tracks[slot].seen), 0.0F);
-  const float leeway_s = misdated_s + lost_s / 2 * std::min(kManoeuvreMps2 * lost_s / norm(velocity), 1.0F);
+  const float leeway_s = (tracks[slot].misdated ? kMostMisdatedS : misdated_s) +
+                         lost_s / 2 * std::min(kManoeuvreMps2 * lost_s / norm(velocity), 1.0F);
   if (std::abs(more_s) > std::min(leeway_s, kMostMisdatedS) || !alike) return {};
   const float unseen_s =
       std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
@@ -123,6 +127,7 @@ float support_for(float more_s, std::span<const Estimate> estimates) {
 }  // namespace
 
 void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
+  pb::SavedTracks saved;
   Bytes rows;
   Writer writer(rows);
   Row last;
@@ -145,9 +150,9 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
                                          (track.rounds_apart > 0) << 7),
                existence,
                static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - track.seen) / kAgeStep, 0, 255))});
+    if (track.needs_dating()) saved.add_misdated(row.id);
     last = row;
   }
-  pb::SavedTracks saved;
   saved.set_last_id(raw(tracks.ids().last()));
   saved.set_tracks(rows.data(), rows.size());
   const Bytes bytes = schema::serialize(saved);
@@ -159,6 +164,7 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
   if (!message) return false;
   tracks.ids().resume_after(ObjectId{message->last_id()});
   tracks.prune_none_before(now + kOutageLifetime);
+  const absl::flat_hash_set<std::uint32_t> misdated(message->misdated().begin(), message->misdated().end());
   Reader reader(schema::bytes_in(message->tracks()));
   constexpr auto kFarthest = static_cast<std::int64_t>(kMaxCoordinateM * kStepsPerM);
   const auto is_near = [](const Row& row) {
@@ -172,8 +178,8 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
     row.x += last.x;
     row.y += last.y;
     if (!is_near(row)) return false;
-    restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM), age, now,
-            tracks);
+    restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM),
+            misdated.contains(row.id), age, now, tracks);
     last = row;
   }
   return true;
@@ -182,11 +188,13 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
 float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   const Instant instant = view.instant();
   std::vector<Slot> moving;
-  std::ranges::copy_if(tracks.in_id_order(), std::back_inserter(moving),
-                       [&](Slot slot) { return is_restored_and_moving(slot, tracks); });
+  std::ranges::copy_if(tracks.in_id_order(), std::back_inserter(moving), [&](Slot slot) {
+    return tracks[slot].misdated && is_restored_and_moving(slot, tracks);
+  });
+  if (moving.empty()) return 0;
   std::vector<Vec2> found_again;
   for (const Slot slot : tracks.in_id_order()) {
-    if (!tracks[slot].restored && tracks[slot].belief.committed > kVerifiedAbove)
+    if (!tracks[slot].needs_dating() && tracks[slot].belief.committed > kVerifiedAbove)
       found_again.push_back(tracks.position(slot, instant));
   }
   std::vector<Estimate> estimates;

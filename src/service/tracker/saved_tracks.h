@@ -10,13 +10,14 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out);
 // Fills an empty table, and carries the tracks on by `age`, which is a guess. False if malformed.
 bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks);
 
-// No clock says for sure how long ago the tracks were saved, but the traffic does: it has all moved on by the
-// same time. This finds the time that brings the most restored tracks to the view's claims, and moves them
+// Where no clock says for sure how long ago tracks were saved, the traffic does: it has all moved on by the
+// same time. This finds the time that brings the most such tracks to the view's claims, and moves them
 // all by it. It returns about how many claims bear that time out.
 float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
 
 // For a claim in no gate: the unclaimed restored track on whose path it lies best, moved there, or kNoSlot.
-// The tracks may be misdated yet, or the claim, since no witnesses are there to align it.
+// The claim may be misdated by `misdated_s`, since no witnesses are there to align it, and a track that needs
+// dating by more.
 Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, const Associator& matches,
                          Tracks& tracks);
 

@@ -69,6 +69,7 @@ struct alignas(kCacheLineBytes) Track {
   bool shared : 1 = false;  // Two vehicles have listed it at once.
   bool surplus : 1 = false;      // It is beyond its one sender's share.
   bool group : 1 = false;        // Its box holds several people.
+  bool misdated : 1 = false;     // If it is restored: some leader carried it on by a clock that may be wrong.
   Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
 
   std::uint8_t rounds = 0;  // Since birth. It saturates, as the next does.
@@ -88,6 +89,7 @@ struct alignas(kCacheLineBytes) Track {
   void hint_sums() const { hint(this, offsetof(Track, tally.on_trial)); }
   const FamilyParameters& parameters() const { return kByFamily[raw(family)]; }
   Vec2 axis() const { return kDirections[heading]; }
+  bool needs_dating() const { return restored && misdated; }
   bool is_long() const { return size.length >= kLongestCarM; }
   bool is_occupied_by_another(VehicleId vehicle, Instant now) const {
     return now < occupied_until && occupant != vehicle;

@@ -39,7 +39,7 @@ Tracker::Tracker(RegionId region, std::size_t regions)
 void Tracker::begin(const View& view, Instant now) {
   voters_.expire(now);
   voter_ = &voters_.enter(view.sender, now);
-  if (views_to_date_ > 0 && !age_is_sure_ && now < dating_until_)
+  if (views_to_date_ > 0 && some_are_misdated_ && now < dating_until_)
     views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
 }
 
@@ -137,7 +137,7 @@ Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* send
 
 void Tracker::spawn_unmatched(View& view, Instant now) {
   // A report that seems old may be a fresh one from a slow clock.
-  const float misdated_s = age_is_sure_ ? kSurelyDatedS + in_seconds(now - view.measured) : kMostMisdatedS;
+  const float misdated_s = kSurelyDatedS + in_seconds(now - view.measured);
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     Claim& claim = view.claims[index];
     if (now < dating_until_ && claim.slot != kNoSlot &&
@@ -165,7 +165,8 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
 }
 
 void Tracker::note_found(Slot slot) {
-  hard_finds_ += !save_is_fresh_ && was_hard_to_find(slot, tracks_, dating_until_ - kOutageLifetime) ? 1 : 0;
+  const bool next_would_find = save_is_fresh_ && !tracks_[slot].misdated;
+  hard_finds_ += !next_would_find && was_hard_to_find(slot, tracks_, dating_until_ - kOutageLifetime) ? 1 : 0;
 }
 
 // Distance can't tell two objects from two tracks of one, but a report that lists both can.
@@ -323,7 +324,10 @@ void Tracker::end_round(Instant now) {
   tracks_.end_round(now);
 }
 
-void Tracker::doubt_restored_age() { age_is_sure_ = save_is_fresh_ = false; }
+void Tracker::doubt_restored_age() {
+  for (const Slot slot : tracks_.in_id_order()) tracks_[slot].misdated = true;
+  some_are_misdated_ = true;
+}
 
 bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   // Two good clocks may differ by more than a handover takes.
@@ -336,8 +340,10 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   tracks_ = std::move(tracks);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;
-  age_is_sure_ = is_sure && age >= 0s && age <= kOutageLifetime;
-  save_is_fresh_ = age_is_sure_ && age <= kTimeToReturn;
+  save_is_fresh_ = age <= kTimeToReturn;
+  some_are_misdated_ =
+      std::ranges::any_of(tracks_.in_id_order(), [&](Slot slot) { return tracks_[slot].misdated; });
+  if (!is_sure) doubt_restored_age();
   return true;
 }
 

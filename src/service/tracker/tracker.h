@@ -79,8 +79,8 @@ class Tracker {
   std::vector<Watched> watched_;
   Instant overflow_until_ = kLongAgo;
   Instant dating_until_ = kLongAgo;
-  bool age_is_sure_ = false;    // Of the restored tracks.
-  bool save_is_fresh_ = false;  // So the next leader would find in it whatever this one does.
+  bool some_are_misdated_ = false;  // Of the restored tracks.
+  bool save_is_fresh_ = false;      // So the next leader would find in it whatever this one does.
   int views_to_date_ = 0;
   std::uint32_t hard_finds_ = 0;
 
