@@ -17,6 +17,8 @@ constexpr Duration kInheritWithin = 350ms;
 constexpr Duration kInheritShownWithin = 250ms;
 // A track may leave a segment's area this far ahead of its truck.
 constexpr float kTrackErrorM = 0.5F;
+// A track that starts afresh from a sighting of the truck is nearer to it than this.
+constexpr float kEchoBeyondM = 1;
 
 // An object that has gone unseen for longer says by its age that it may be anywhere.
 constexpr float kShownForS = 0.7F;
@@ -114,20 +116,30 @@ void Referee::measure_errors(const SceneRecord& record) {
 
 void Referee::check_objects(const Scene& scene, Stream& stream) {
   Truck truck{scene.frame};
+  float off_m = 0;
   for (const SceneObject& object : scene.objects) {
     require(object.status == Status::kUnverified || (!scene.degraded && object.witnesses >= kFewestWitnesses),
             "unverified: segment {} shows an object as {} with {} witnesses", raw(scene.segment),
             name_of(object.status), object.witnesses);
     require(object.kind != Convoy::kPhantomClass || object.status != Status::kVerified,
             "unverified: segment {} shows the phantom as verified", raw(scene.segment));
-    if (object.kind == ObjectClass::kTruck && object.existence > truck.existence)
+    if (object.kind == ObjectClass::kTruck && object.existence > truck.existence) {
       truck = {scene.frame, world_.now() - from_seconds(object.age_s), object.existence, world_.now()};
+      off_m = norm(object.position - convoy_.truck_place(0));
+    }
   }
   if (scene.degraded) return;
-  // It has driven out of the segment's area, where only an echo of it may be left. Other segments check it.
-  if (truck.existence == 0 && !city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM)))
+  const bool inside = city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM));
+  // It has driven out of the segment's area, where only an echo of it may be left.
+  const bool only_echo = truck.existence <= kNearPrior && off_m > kEchoBeyondM;
+  if (!inside && (truck.existence == 0 || only_echo)) {
     stream.truck.reset();
-  if (truck.existence > 0) check_belief(scene.segment, truck, stream.truck);
+  } else if (truck.existence > 0) {
+    check_belief(scene.segment, truck, stream.truck);
+  }
+  // So the belief is also followed from segment to segment of its region.
+  if (inside && truck.existence > 0)
+    check_belief(scene.segment, truck, region_trucks_[city_.segment(scene.segment).region]);
 }
 
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {

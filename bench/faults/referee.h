@@ -77,6 +77,7 @@ class Referee {
   const Convoy& convoy_;
   VehicleId liar_;
   std::map<SegmentId, Stream> streams_;
+  std::map<RegionId, std::optional<Truck>> region_trucks_;
   std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
