@@ -436,6 +436,21 @@ TEST(Takeover, ALeaderWhoseVehiclesShowThatItsClockWasWrongLooksFurther) {
   }
 }
 
+// The first reports that it accepts are from vehicles whose clocks are wrong by as much as its own.
+TEST(Takeover, ReportsThatSeemLateShowALeaderThatItsClockMayBeWrong) {
+  Street street;
+  Street::Site& site = street.sites[0];
+  site.time_is_sure = true;
+  float second = 0;
+  watch_lane(street, 60, second);
+  site.time_is_sure = false;
+  site.clock_error = 1500ms;
+  street.fail_over(0);
+  watch_lane(street, 3, second);
+  street.now.wall += std::exchange(site.clock_error, {});
+  expect_lane_is_believed(street, second);
+}
+
 // Its clock is right by the time that it saves them, but it carried them on by a wrong one.
 TEST(Takeover, TracksThatNoVehicleHasDatedAreNoSurerForBeingSavedAgain) {
   for (const Duration error : {-1s, 2s, 420s}) {

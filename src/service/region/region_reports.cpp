@@ -87,10 +87,10 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   const auto weight = judging ? stamps_.usable(vehicle) : std::nullopt;
   const Candidate candidate{name_of(arrival.report), now.mono - arrival.measured, weight.has_value(),
                             held != nullptr ? std::optional(held->dossier.judged) : std::nullopt};
+  check_restored_age(arrival.report.measured, now.mono);
   const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return {*refusal};
   if (held != nullptr) held->last_report = now.mono;
-  check_restored_age(arrival.report.measured, now.mono);
   note_input(arrival.measured, now.mono);
 
   std::optional<Stamp> stamp;
