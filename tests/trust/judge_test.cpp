@@ -86,6 +86,18 @@ TEST(Judge, ForgivesALapseOrAGhostOfASecondEveryMinute) {
   EXPECT_GE(bench.dossier.stamp().trust, 0.9F);
 }
 
+// Nobody knows how long it would have lasted, and a lie must not lengthen its own limit.
+TEST(Judge, LearnsNothingFromARunThatASilenceCutShort) {
+  for (const float silence_s : {0.1F, 10.0F}) {
+    Bench bench;
+    bench.play(1.3, {phantom()});
+    bench.judge_one({}, silence_s);
+    bench.dossier = read_dossier(stored(bench.dossier)).value();
+    bench.play(3);
+    EXPECT_EQ(bench.dossier.tallies[kLongGhosts].sum > 0, silence_s < 1) << silence_s;
+  }
+}
+
 TEST(Judge, CatchesLiesThatAreToldInPieces) {
   for (const int period : {1, 5, 10}) {
     const auto on_off = [&](int report) {

@@ -19,9 +19,10 @@ struct Pair {
   Lie lie{};
   ObjectClass object{};
   Family family{};
-  bool sudden = false;   // Its run began with a vanishing, or with a jump of place.
-  bool flooded = false;  // Its vehicle has sent reports in a flood during the run.
-  Vec2 position;         // At the vehicle's last judged report.
+  bool sudden = false;       // Its run began with a vanishing, or with a jump of place.
+  bool flooded = false;      // Its vehicle has sent reports in a flood during the run.
+  bool interrupted = false;  // By a silence, so that the run's length says nothing of the vehicle's make.
+  Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
   Cues cues{};               // Means over the run's last limit. Old looks fade as new ones come.
   float strength = 0;        // Of the run. At 1, it convicts once it has lasted its horizon.

@@ -33,6 +33,7 @@ class Update {
         elapsed_s_(std::min(examination.elapsed_s, kLongestReckoningS)) {}
 
   std::vector<Charge> run(const Findings& findings) {
+    for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
     for (const Finding& finding : findings.against) {
       const int index = pair_for(finding);
       if (index >= 0) disagree(index, finding);
@@ -235,9 +236,10 @@ class Update {
     // A run nearly as long as a lie teaches nothing, or liars would excuse each other.
     if (strength_of(pair.lie, pair.cues) >= 1 && (pair.sudden || pair.lie != Lie::kHidden) &&
         pair.length_s < kLongestTaught * built_in_model().limits_s[raw(pair.lie)][raw(pair.family)] &&
-        pair.serial == 0)
+        pair.serial == 0 && !pair.interrupted)
       long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) - kLongRunS[0];
     pair.cues = {};
+    pair.interrupted = false;
     pair.strength = pair.sum = pair.length_s = 0;
   }
 

@@ -56,7 +56,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
     out.Add(static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5)));
   };
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
-          (pair.flooded ? 1 : 0) << 10);
+          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11);
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
   put(pair.position.y - vehicle.y, kStepsPerM);
@@ -98,6 +98,7 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
             .family = schema::enum_of<Family>(kinds >> 6 & 7),
             .sudden = (kinds >> 9 & 1) != 0,
             .flooded = (kinds >> 10 & 1) != 0,
+            .interrupted = (kinds >> 11 & 1) != 0,
             .serial = static_cast<std::uint32_t>(next())};
   pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
