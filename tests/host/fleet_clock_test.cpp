@@ -155,6 +155,15 @@ TEST_F(FleetClockTest, ABulletinDoesNotConfirmTheCorrectionThatItMade) {
   EXPECT_TRUE(clock.in_doubt(mono));
 }
 
+TEST_F(FleetClockTest, ABulletinThatIsAsLateAsTheNodeIsSlowEndsNoConfirmedCorrection) {
+  run(1s, honest);
+  node_error = -96ms;
+  run(1s, {});
+  clock.hear_leader(truth() - 90ms, std::nullopt, read().mono);
+  run(400ms, {});
+  EXPECT_EQ(read().wall, truth());
+}
+
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {
   EXPECT_GT(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, read().mono), 300ms);
   clock.note_past(truth() - 30ms, mono);

@@ -168,7 +168,9 @@ void FleetClock::follow_leaders(Bounds bounds, Instant now) {
     ahead_of_leaders_since_ = now;
   }
   const bool long_ahead = ahead_of_leaders_since_ && now - *ahead_of_leaders_since_ > kLongestStall;
-  if (std::chrono::abs(bounds.least) <= kResumeWithin) {
+  // A delayed message makes a slow clock look right, which is no reason to drop a confirmed correction.
+  const bool only_late = confirmed(now) && offset_ > kPromptWithin && bounds.allow(offset_, {});
+  if (std::chrono::abs(bounds.least) <= kResumeWithin && !only_late) {
     move_to({});
   } else if (long_ahead || !bounds.allow(offset_, kLeaveBeyond)) {
     move_to(bounds.least);
