@@ -164,6 +164,13 @@ TEST_F(FleetClockTest, ABulletinThatIsAsLateAsTheNodeIsSlowEndsNoConfirmedCorrec
   EXPECT_EQ(read().wall, truth());
 }
 
+TEST_F(FleetClockTest, DelayedRequestsDoNotOutweighThoseThatShowAClockToBeSlow) {
+  node_error = -80ms;
+  for (const Duration late : {20ms, 20ms, 20ms, 65ms, 65ms})
+    clock.observe(GroupId{}, truth() - late, std::nullopt, read().mono);
+  EXPECT_TRUE(clock.in_doubt(mono));
+}
+
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {
   EXPECT_GT(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, read().mono), 300ms);
   clock.note_past(truth() - 30ms, mono);

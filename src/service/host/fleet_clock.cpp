@@ -70,9 +70,11 @@ Duration FleetClock::offset_if(WallTime date, Instant instant) const {
 Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
                              Instant arrived) {
   const Bounds bounds{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
-  if (std::exchange(requests_until_, next_decision_) != next_decision_) requests_ = prompt_requests_ = 0;
+  if (std::exchange(requests_until_, next_decision_) != next_decision_)
+    requests_ = prompt_requests_ = early_requests_ = 0;
   ++requests_;
   prompt_requests_ += bounds.look_prompt({}) ? 1 : 0;
+  early_requests_ += bounds.least > kLeaveBeyond ? 1 : 0;
   if (after && arrived - *after < kOldestEcho) {
     if (group && votes_.size() < kMostVotes) votes_[*group] = bounds;
     if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
@@ -97,7 +99,8 @@ std::optional<WallTime> FleetClock::attested(Now now) const {
 bool FleetClock::confirmed(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
 
 bool FleetClock::in_doubt(Instant now) const {
-  return !confirmed(now) && (offset_ != 0s || 4 * prompt_requests_ <= requests_);
+  return !confirmed(now) &&
+         (offset_ != 0s || 4 * prompt_requests_ <= requests_ || 4 * early_requests_ > requests_);
 }
 
 std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {

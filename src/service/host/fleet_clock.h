@@ -16,7 +16,7 @@ namespace harborline::host {
 // A report's date alone proves nothing, since a slow network or a replay makes it look just as a fast clock
 // does. But a report that echoes something which this node sent was made after that, and before it arrived.
 // That bounds the difference between the two clocks on both sides, whatever has delayed it.
-// Until the bounds have been narrow, the time is in doubt unless most requests look prompt.
+// Until the bounds have been narrow, the time is in doubt unless enough requests look prompt, and few early.
 class FleetClock {
  public:
   // The node's reading, with the fleet's time of day.
@@ -79,6 +79,7 @@ class FleetClock {
   Instant last_confirmed_{-1h};  // By those, or by another leader.
   int requests_ = 0;             // Of the latest window that had any.
   int prompt_requests_ = 0;
+  int early_requests_ = 0;  // Dated after they arrived, which no delay explains.
   Instant requests_until_;
   std::array<std::pair<std::uint32_t, Instant>, 8> challenges_{};  // The newest first.
 };
