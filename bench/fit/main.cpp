@@ -71,7 +71,7 @@ int run(int argc, char** argv) {
   CLI::App app("Fits the built-in model's trees on generated traffic.", "fit-built-in");
   app.option_defaults()->always_capture_default();
   app.require_subcommand(1);
-  Arguments views{1, 540, 50, {.trees = 56, .rate = 0.3F, .least_rare = 16}};
+  Arguments views{1, 660, 50, {.trees = 56, .rate = 0.3F, .least_rare = 16}};
   Arguments runs{200'000, 2400, 45, {.trees = 72, .rate = 0.25F, .least_rare = 3}};
   add_command(app, "views", "Fit view_forest.json, which gives the odds of seeing", views, fit_views);
   add_command(app, "runs", "Fit run_forest.json, which rests on the built-in views", runs, fit_runs);

@@ -86,6 +86,28 @@ TEST_F(RegionTest, AFlagIsPublishedOnlyOnceCommitted) {
   EXPECT_TRUE(west.committed.contains(Archive::flag_key(vehicle_id("liar"), 1)));
 }
 
+TEST_F(RegionTest, AVehicleThatKeepsBackdatingHasNoWeightAndIsStillJudged) {
+  const Vec2 place{-262, -8};
+  const auto play = [&](int rounds, bool inventing) {
+    for (int round = 0; round < rounds; ++round) {
+      Report report = report_at(place);
+      if (inventing) report.objects = {{.kind = ObjectClass::kPedestrian, .offset = Vec2{-255, 8} - place}};
+      send(0, "x", report);
+      report.measured -= 1ms;
+      send(0, "x", report);
+      gather(-250, 100ms);
+    }
+  };
+  play(25, false);
+  const auto& vehicles = west.scenes.back().vehicles;
+  const auto shown = std::ranges::find(vehicles, vehicle_id("x"), &Contributor::vehicle);
+  ASSERT_NE(shown, vehicles.end());
+  EXPECT_FALSE(shown->stamp.has_value());
+  play(40, true);
+  ASSERT_FALSE(west.flags.empty());
+  EXPECT_EQ(west.flags[0].vehicle, vehicle_id("x"));
+}
+
 TEST_F(RegionTest, FramesAndVersionsRiseThroughAFailoverAndTheFlagStays) {
   catch_liar(-250);
   const Stamp before = west.stamp_of("liar").value();

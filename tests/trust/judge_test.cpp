@@ -114,6 +114,64 @@ TEST(Judge, CatchesLiesThatAreToldInPieces) {
   EXPECT_LT(Bench().seconds_to_catch(hopping), 12);
 }
 
+TEST(Judge, ForgivesThreeGhostsThatFallNearEachOther) {
+  Bench bench;
+  for (const float east_m : {0.0F, 1.1F, 0.0F}) {
+    bench.play(0.1, {phantom({east_m, 15})});
+    bench.play(0.9);
+  }
+  EXPECT_EQ(bench.dossier.flags_raised, 0);
+}
+
+TEST(Judge, CatchesATruckHiddenAmongOtherMisses) {
+  std::vector looks{hidden()};
+  for (const float heading_deg : {300.0F, 330.0F, 40.0F})
+    looks.push_back(hidden(agreed(ObjectClass::kCar, direction_of(heading_deg) * 20, looks.size() + 100)));
+  Bench bench;
+  bench.cars = 0;
+  for (std::uint32_t car = 0; car < 16; ++car)
+    looks.push_back(agreed(ObjectClass::kCar, direction_of(90 + 11 * static_cast<float>(car)) * 45, car + 1));
+  EXPECT_LT(bench.seconds_to_catch([&](int /*report*/) { return looks; }), 10);
+}
+
+TEST(Judge, BlamesNoMissOnASensorInsideAnothersBox) {
+  Bench bench;
+  bench.cars = 0;
+  std::vector looks{hidden(), agreed(ObjectClass::kTruck, {3, 0.5F}, 102)};
+  for (std::uint32_t car = 0; car < 14; ++car)
+    looks.push_back(agreed(ObjectClass::kCar, direction_of(90 + 12 * static_cast<float>(car)) * 45, car + 1));
+  EXPECT_EQ(bench.seconds_to_catch([&](int /*report*/) { return looks; }), INFINITY);
+}
+
+TEST(Judge, CatchesAMoveWhoseSightingComesToLieOnANeighbour) {
+  Look lone = agreed(ObjectClass::kCar, {3.5F, 34}, 101);
+  lone.before = Before::kUnlisted;
+  lone.others = phantom().others;
+  lone.since_witnessed_s = 100;
+  const auto lie = [&](int report) {
+    Look car = hidden(agreed(ObjectClass::kCar, {0, 34}, 100));
+    if (report > 0) car.before = Before::kUnlisted;
+    return report < 8 ? std::vector{car, lone} : std::vector{car};
+  };
+  Bench bench;
+  EXPECT_LE(bench.seconds_to_catch(lie), 3);
+  ASSERT_EQ(bench.dossier.open_flags.size(), 1);
+  EXPECT_EQ(bench.dossier.open_flags[0].kind, FlagKind::kAltered);
+}
+
+TEST(Judge, DoesNotTakeTheGhostsOfAMakeThatHasManyForALostPosition) {
+  Bench bench;
+  MakeModel make = built_in_model();
+  make.limits_s[raw(Lie::kPhantom)].fill(15);
+  bench.model.put(make);
+  bench.fit = {4, 6};
+  bench.play(30);
+  EXPECT_GE(bench.dossier.stamp().trust, 0.9F);
+  bench.fit = {1, 12};
+  bench.play(1);
+  EXPECT_TRUE(bench.dossier.bearings.lost());
+}
+
 TEST(Judge, CountsLiesBetweenTrueReportsOfAFlood) {
   Bench bench;
   bench.step_s = 0.025F;

@@ -185,7 +185,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_miss(examination, index, dossier.pairs);
     // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
     const Look& look = looks[index];
-    if (look.miss_nats >= kCoveredNats && has_jumped(look, dossier.pairs, examination.elapsed_s))
+    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.elapsed_s))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();

@@ -158,7 +158,7 @@ class Update {
   // A moved sighting may have lain on a neighbour at first, so that its object only seemed to vanish.
   float missed_for_s(const Finding& moved) const {
     for (const Pair& pair : pairs_) {
-      if (pair.lie == Lie::kHidden && pair.sudden && pair.cues[kEvidence] >= kCoveredNats &&
+      if (pair.lie == Lie::kHidden && pair.sudden && pair.cues[kEvidence] >= kMovedMissNats &&
           distance(pair, moved.position, 0) < 1)
         return std::min(pair.length_s, kMostMissedMoveS);
     }
@@ -224,8 +224,13 @@ class Update {
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
   float folded(const Pair& pair) const {
-    const float* counted = kCountedStrength[pair.lie == Lie::kHidden ? 0 : 1];
-    const float share = ramp(pair.strength, counted[0], counted[1]) * pair.limits();
+    const float* counted = kCountedStrength[pair.lie == Lie::kHidden && !is_small(pair.family) ? 0 : 1];
+    // Real detectors invent vehicles for a second at a time, so more of those is free until the make is
+    // known.
+    const bool usual =
+        pair.lie == Lie::kPhantom && !is_small(pair.family) && scales_.learnt[kLongGhosts] == 0;
+    const float share =
+        ramp(pair.strength, counted[0], counted[1]) * pair.limits() - (usual ? kUnknownFreeShare : 0);
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
                : std::clamp(share - kFreeShare, 0.0F, kMostFolded);

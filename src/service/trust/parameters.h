@@ -9,15 +9,15 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kBarNats{0.9F, 2.5F, 0.9F, 3.1F};
+inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 3.7F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {2.7F, 4, 2.7F, 2.3F},      // Hidden.
-    {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
-    {4, 4, 2.2F, 2.6F},         // Moved.
-    {6, 6, 2.9F, 2.9F},         // Resized.
-    {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
-    {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
-    {8, 8, 8, 8},               // Turned.
+    {2.7F, 4, 2.7F, 2.3F},     // Hidden.
+    {2.6F, 2.8F, 2.8F, 3.5F},  // Phantom.
+    {4, 4, 2.4F, 2.6F},        // Moved.
+    {6, 6, 2.9F, 2.9F},        // Resized.
+    {3.2F, 3.2F, 2.8F, 2.8F},  // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},  // Velocity.
+    {8, 8, 8, 8},              // Turned.
 }};
 
 // Time.
@@ -52,7 +52,7 @@ inline constexpr float kCrowdM =
 inline constexpr float kFarthestMoveM =
     6.5F;  // A sighting farther from a missed object is a phantom, and no move.
 
-// The strength of a look. At 1, a run convicts when it has lasted its horizon.
+// The strength of a run. At 1, it convicts when it has lasted its horizon.
 inline constexpr float kHorizon = 1.27F;  // In limits. More lets weaker looks convict, later.
 inline constexpr float kForgottenS =
     0.25F;  // Of witnessed reports after a takeover, in which any new miss counts as one.
@@ -64,10 +64,11 @@ inline constexpr float kLateS = 0.6F;         // The memory of a run's late evid
 inline constexpr float kLeastRunNats = 2.5F;  // A run of poorer views has no strength.
 inline constexpr float kNatsPerStrength =
     2;  // Of the odds above the bar, which multiply a run's strength by e.
-inline constexpr float kStrongestError = 1.5F;    // More lets a moment's large error make up for small ones.
-inline constexpr float kJumpShare = 0.6F;         // What a move gains if it came in one step,
-inline constexpr float kWeakestJump = 0.6F;       // of at least this strength.
-inline constexpr float kStrongestRefusal = 2.5F;  // The same for a phantom.
+inline constexpr float kStrongestError = 1.5F;  // More lets a moment's large error make up for small ones.
+inline constexpr float kJumpShare = 0.6F;       // What a move gains if it came in one step,
+inline constexpr float kWeakestJump = 0.6F;     // of at least this strength.
+inline constexpr float kStrongestRefusal =
+    2.5F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
     0.25F;  // One witness can't refute, but its miss starts the run's clock.
 inline constexpr float kOnceWitnessedS = 20;  // What two saw this lately needs a stronger refusal.
@@ -76,11 +77,12 @@ inline constexpr ByFamily<float> kRefusalNats{3.3F, 4.3F, 8,
 inline constexpr float kSharedNats =
     2.5F;  // Taken off each miss, since one cause may blind all the witnesses.
 inline constexpr float kFarPhantomM[]{44, 58};  // Over which a sighting comes to be misplaced for long.
-inline constexpr float kPieceM[]{1, 2.6F};  // From a vehicle's side, within which a car may be a piece of it.
+inline constexpr float kPieceM[]{
+    1, 2.6F};  // From a vehicle's side, within which a car may be a piece of it. A truck, within twice that.
 inline constexpr float kDoubtfulPace = 0.3F;  // At which such runs count.
 inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', for a far move's full strength.
 inline constexpr float kMoveSharedNats = 1.5F;      // Taken off each of those misses.
-inline constexpr float kSeconderNats = 2.5F;        // More, for each that sees it too.
+inline constexpr float kSeconderNats = 2.5F;        // That a refusal needs more, for each that sees it too.
 inline constexpr float kMovedSigmas[]{5.7F, 8.5F};  // Where strength begins, and is full.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
@@ -113,6 +115,7 @@ inline constexpr float kPromotion =
 inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
 inline constexpr float kEchoM = 2;  // So near a like object, a sighting that comes and goes is an echo of it.
+inline constexpr float kMovedMissNats = 4.5F;    // From which the miss of a moved object counts as the move.
 inline constexpr float kMostMissedMoveS = 1.5F;  // That a move takes over from the miss of its object.
 inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back
 inline constexpr float kFlashGateShare = 0.3F;  // within this share of its gate.
@@ -130,9 +133,11 @@ inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
 inline constexpr float kSteadyNats[]{4.2F, 5.2F};  // The same for the odds of seeing.
 inline constexpr float kReturnDrainPerS = 0.06F;   //
-// From which a run of misses counts towards the slow sum, and in full. Then the same for any other run.
+// From which the miss of a vehicle counts towards the slow sum, and in full. Then the same for any other run.
 inline constexpr float kCountedStrength[2][2]{{0.25F, 0.5F}, {0.8F, 1.2F}};
-inline constexpr float kFreeShare = 0.2F;     // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kFreeShare = 0.2F;  // Of a run, which the vehicle's slow sum doesn't take.
+inline constexpr float kUnknownFreeShare =
+    0.3F;                                     // More, of a phantom vehicle from a make that is not yet known.
 inline constexpr float kMostFolded = 0.35F;   // So that no two honest runs add up to a flag.
 inline constexpr float kSlowDrain = 0.0012F;  // For each second of agreement about one object.
 

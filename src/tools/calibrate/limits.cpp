@@ -13,6 +13,7 @@ constexpr float kDriveS = 600;
 constexpr float kLongRunsLeeway = 1.5F;
 // The dimmest makes have longer errors on other streets than any recording shows.
 constexpr float kVeryDimStretch = 2.2F;
+constexpr float kGhostShare = 0.23F;  // Of a phantom car's limit, below which a pedestrian's does not go.
 constexpr float kLongestLimitS = 60;
 // A promised lie may overdraw its budget this many times to keep within this limit, which flags it within 3
 // s.
@@ -120,6 +121,10 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
                                   : before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
+  // A make whose ghosts often last has longer ones on other streets than its recording shows.
+  float& ghost_s = model.limits_s[raw(Lie::kPhantom)][raw(Family::kPedestrian)];
+  ghost_s =
+      std::max(ghost_s, to_hundredths(kGhostShare * model.limits_s[raw(Lie::kPhantom)][raw(Family::kCar)]));
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
     const bool of_runs =
         rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;
