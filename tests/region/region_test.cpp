@@ -574,6 +574,27 @@ TEST(Takeover, AFirstReportFromASlowClockFindsTheInheritedTrack) {
   EXPECT_TRUE(believes(street.sites[0].answers.back().second));
 }
 
+// No votes are there yet to show that its clock is slow, but the inherited tracks are.
+TEST(Takeover, AFirstReportFromASlowClockDragsNoBelievedTrackAhead) {
+  Street street;
+  Street::Site& site = street.sites[0];
+  site.time_is_sure = true;
+  float second = 0;
+  watch_lane(street, 60, second);
+  street.fail_over(0);
+  street.now.wall -= 300ms;
+  site.clock_error = 300ms;
+  watch_lane(street, 1, second);
+  street.now.wall += std::exchange(site.clock_error, {});
+  int believed = 0;
+  for (const SceneObject& object : site.answers.back().second.objects) {
+    if (object.kind != ObjectClass::kTruck || object.existence < 0.9F) continue;
+    EXPECT_NEAR(std::remainder(object.position.x + 300 - 14 * second, 14), 0, 1);
+    ++believed;
+  }
+  EXPECT_EQ(believed, kTrucksInLane);
+}
+
 // A clock that is in doubt ages each report by itself, so the earlier may seem the younger.
 TEST(Reordering, AnOvertakenReportDoesNotTurnItsObjectsRound) {
   Street street;

@@ -164,7 +164,10 @@ Aligner::Support Aligner::support_with(const Alignment& alignment, View& view) {
     if (claim.slot == kNoSlot || claim.by_extent ||
         !is_close(claim, tracks_.position(claim.slot, view.instant())))
       continue;
-    const int seen = witnesses_for(view, tracks_[claim.slot]);
+    // A new leader has no votes yet, but what witnesses gave its predecessor tells a slow clock as well.
+    const Track& track = tracks_[claim.slot];
+    const bool inherited = track.restored && !track.misdated && track.rounds_corroborated > 0;
+    const int seen = inherited ? 1 : witnesses_for(view, track);
     support = {support.total + seen, std::max(support.greatest, seen)};
   }
   return support;
