@@ -15,7 +15,7 @@ constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
 constexpr Duration kInheritWithin = 350ms;
 constexpr Duration kInheritShownWithin = 250ms;
-// A track may leave a segment's area this far ahead of its truck.
+// A track may cross the edge of a segment's area this far from its truck.
 constexpr float kTrackErrorM = 0.5F;
 // A track that starts afresh from a sighting of the truck is nearer to it than this.
 constexpr float kEchoBeyondM = 1;
@@ -129,7 +129,8 @@ void Referee::check_objects(const Scene& scene, Stream& stream) {
     }
   }
   if (scene.degraded) return;
-  const bool inside = city_.scene_area(scene.segment).contains(convoy_.truck_place(kTrackErrorM));
+  const Area& area = city_.scene_area(scene.segment);
+  const bool inside = area.contains(convoy_.truck_place(kTrackErrorM));
   // It has driven out of the segment's area, where only an echo of it may be left.
   const bool only_echo = truck.existence <= kNearPrior && off_m > kEchoBeyondM;
   if (!inside && (truck.existence == 0 || only_echo)) {
@@ -137,8 +138,9 @@ void Referee::check_objects(const Scene& scene, Stream& stream) {
   } else if (truck.existence > 0) {
     check_belief(scene.segment, truck, stream.truck);
   }
-  // So the belief is also followed from segment to segment of its region.
-  if (inside && truck.existence > 0)
+  // So the belief is also followed through its region, in each segment whose area must hold the truck's
+  // track.
+  if (inside && area.contains(convoy_.truck_place(-kTrackErrorM)) && truck.existence > 0)
     check_belief(scene.segment, truck, region_trucks_[city_.segment(scene.segment).region]);
 }
 
