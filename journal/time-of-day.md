@@ -85,3 +85,23 @@ The simulator now checks the time and the truck's place in every fresh scene, wh
 - Two reordered reports, each aged by itself, turned a truck's velocity round. An overtaken report is now only shown, whatever its age seems.
 
 One case can't be told: a node that is slow by just what the radio delays looks right until a round trip is quick. The rule allows for that in bad weather.
+
+## Tracks outlive the time that they were made by
+
+On separate machines a node that was 0.35 s fast restarted during a 400 ms uplink delay. Its bounds ruled out its own clock, so it moved to the end of them that makes
+requests look prompt, 0.38 s slow, and rightly marked its scenes. When the delay ended it was corrected and confirmed within one window. The marks ended, and the
+tracks did not: fresh scenes had trucks 3 m behind, and doubled, for 0.6 s. A scripted test failed in 14 of 32 runs, by up to 5.1 m, and showed a second fault.
+*During* the delay, neighbours with right clocks fused that node's views at the ages that it gave them, and marked nothing.
+
+| option | verdict |
+| --- | --- |
+| stay in doubt for a while after any step of the clock | Not built. It misses the neighbours, and marks a node whose reports were aged rightly by their vehicles' clocks |
+| shift the tracks by the step | Not built. They mix reports of both times, and the vehicles' alignments have taken up part of the error |
+| date a doubtful neighbour's views anew | Not built. Its alignment may have made up for the error already |
+| **remember how each report and view was aged, and mark scenes while any of the last 1.4 s is 60 ms off the present time** | Chosen, in `region/time_line.h`. 0 of 32 fail |
+
+Views from a confirmed clock are not counted, since two of those may differ by over 60 ms for good. Tracks saved meanwhile say that their time is unconfirmed.
+
+Of 600 runs with random errors, delays and lengths, 25 still had a truck 1 m out or more in a fresh scene. In 23 the node was slow and the radio
+delayed by as much or more, which fits the case above that can't be told. Its error of 1.5 to 3.4 m lasts through the delay, and on until the vote after it, when it reached 5.9 m. Doubting a confirmed clock
+at the first early request would end that sooner, and would let one vehicle mark a lane's scenes. In the other two, every node had a wrong clock, the delay was 100 ms, and the error was 1.1 m at most.

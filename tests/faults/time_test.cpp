@@ -131,6 +131,41 @@ TEST_P(TimeOnTheMove, ASuddenDelayOfEveryReportMisplacesNothingInAFreshScene) {
   EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
 }
 
+// Such a node takes the delay for an error of its clock, and so takes every report to be younger than it is.
+TEST_P(TimeOnTheMove, ARestartDuringADelayMisplacesNothingOnceTheDelayEnds) {
+  constexpr std::array<Duration, 4> kErrors{350ms, 1h, 100ms, -2s};
+  const auto is_struck = [](const Machine& machine) {
+    return machine.number() == GetParam() / 4 % kMachines || GetParam() >= 24;
+  };
+  world.run_for(2s);
+  testbed.network.weather.uplink_delay = 400ms - GetParam() % 3 * 100ms;
+  world.run_for(1s);
+  for (Machine& machine : testbed.machines) {
+    if (!is_struck(machine)) continue;
+    machine.crash(Machine::Crash::kKill, 300ms);
+    machine.set_clock_error(kErrors.at(GetParam() % kErrors.size()));
+  }
+  world.run_for(15s + GetParam() * 130ms);
+  EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1) << "during the delay";
+  testbed.network.weather = {};
+  world.run_for(3s);
+  EXPECT_GE(fresh_answers_in(2s), 19 * Convoy::kCars);
+  EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
+}
+
+TEST_P(TimeOnTheMove, ARestartDuringAnUplinkDelayMisplacesNothingOnceItEnds) {
+  for (Machine& machine : testbed.machines) machine.set_clock_error(GetParam() % 2 == 0 ? 350ms : 0ms);
+  world.run_for(3s + GetParam() * 7ms);
+  testbed.network.weather.uplink_delay = 400ms;
+  world.run_for(1s);
+  for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kKill, 300ms);
+  world.run_for(3s);
+  testbed.network.weather = {};
+  world.run_for(2s);
+  EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
+  EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, testing::Range(0, 32));
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOnTheMove, testing::Range(0, 32));
 

@@ -50,7 +50,8 @@ Departure Post::read(RegionId from, const pb::Postmark& postmark, Now now) {
   const WallTime time_of_day = schema::time_of(postmark.time_of_day_us());
   Departure departure{.epoch = lead.epoch,
                       .likeliest = std::min(now.mono - (now.wall - time_of_day), latest),
-                      .time_of_day = time_of_day};
+                      .time_of_day = time_of_day,
+                      .time_confirmed = postmark.time_confirmed()};
   if (const pb::LeaderTime& ours = postmark.earliest_on_receivers_clock(); Epoch{ours.epoch()} == epoch_) {
     departure.earliest = std::min(instant_of(ours), latest);
     departure.likeliest = std::max(departure.likeliest, *departure.earliest);

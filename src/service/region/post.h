@@ -13,6 +13,7 @@ struct Departure {
   Instant likeliest;                // For placing what it says in time.
   std::optional<Instant> earliest;  // For leases. It is certain, and known only after a round trip.
   WallTime time_of_day;             // By the sender's.
+  bool time_confirmed = false;      // The sender's.
 };
 
 // Postmarks a region's messages, and reads those of others. Each leader keeps a bound on the others'

@@ -155,7 +155,7 @@ Instant Region::work(Now now) {
     const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
                            .truncated = !complete,
                            .stale = now.mono - newest_measured_ > kRound + kDeadline,
-                           .misdated = outlet_.time_in_doubt(now.mono)};
+                           .misdated = outlet_.time_in_doubt(now.mono) || !time_line_.agrees_with(now)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(own, now));
@@ -257,7 +257,7 @@ void Region::save_round(Changes& changes, Now now) {
   if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
   pb::SavedTracks tracks;
   tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
-  tracks.set_time_confirmed(outlet_.time_confirmed(now.mono));
+  tracks.set_time_confirmed(outlet_.time_confirmed(now.mono) && time_line_.agrees_with(now));
   tracks.set_tracks(packed.data(), packed.size());
   changes.push_back({kTracksKey, schema::serialize(tracks)});
 }

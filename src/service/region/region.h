@@ -7,6 +7,7 @@
 #include "region/neighbours.h"
 #include "region/rhythm.h"
 #include "region/stamp_book.h"
+#include "region/time_line.h"
 
 namespace harborline::region {
 
@@ -188,6 +189,7 @@ class Region {
   std::optional<Now> restored_by_;  // The clock that aged the inherited tracks, if nothing had confirmed it.
   std::optional<WallTime> saved_at_;
   Instant last_input_;
+  TimeLine time_line_;
   Instant newest_measured_;
   Completeness own_reports_;
   Instant inherited_gap_until_ = Instant::min();

@@ -3,6 +3,13 @@
 #include "schema/records.h"
 
 namespace harborline::region {
+namespace {
+
+WallTime date_of(const pb::View& view) {
+  return schema::time_of(static_cast<std::int64_t>(view.measured_us()));
+}
+
+}  // namespace
 
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {
@@ -37,6 +44,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     // A resend adds nothing, but its vehicle still wants the scene.
     if (outcome.refusal != Refusal::kRepeated) return *outcome.refusal;
   } else {
+    time_line_.note(report.measured, arrival.measured, age < 0s, now.mono);
     ++counters_.reports;
     ++second_.reports;
     counters_.null_trust_reports += outcome.weighed ? 0 : 1;
@@ -145,7 +153,10 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
                          : Instant::min();
   for (const pb::View& view : batch.views()) {
     const Duration age = std::clamp<Duration>(schema::duration_of(view.age_us()), {}, kIdleAfter);
-    fuse_view(from, view, departure.likeliest - age, weight_until, now);
+    const Instant measured = departure.likeliest - age;
+    // Two confirmed clocks may differ a little for good, and neither is far wrong.
+    if (!departure.time_confirmed) time_line_.note(date_of(view), measured, false, now.mono);
+    fuse_view(from, view, measured, weight_until, now);
   }
 }
 
@@ -160,7 +171,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
     visitor.holder = from;
   }
   const ByteView sightings = schema::bytes_in(view.sightings());
-  const ReportName name{schema::time_of(static_cast<std::int64_t>(view.measured_us())), view.fingerprint()};
+  const ReportName name{date_of(view), view.fingerprint()};
   check_restored_age(name.measured, now.mono);
   const Verdict verdict = visitor.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
   // The neighbour accepted the report, so its objects must show.

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.h"
+
+namespace harborline::region {
+
+// Whether the reports behind the tracks were aged by the time of day as it is now known. One that was
+// taken to be younger or older than it was has put its objects in the wrong place, and they stay there for a
+// while after the clock is set right. See journal/time-of-day.md.
+class TimeLine {
+ public:
+  // A report with this date was taken to be measured at that instant. If `may_be_postdated`, that may only be
+  // because none is taken to be measured after it arrived.
+  void note(WallTime date, Instant measured, bool may_be_postdated, Instant now) {
+    const Duration origin = origin_of({measured, date});
+    if (now >= spans_.front().began + kSpan) {
+      std::shift_right(spans_.begin(), spans_.end(), 1);
+      spans_.front() = {now};
+    }
+    Span& span = spans_.front();
+    span.earliest = std::min(span.earliest, origin);
+    if (!may_be_postdated) span.latest = std::max(span.latest, origin);
+  }
+
+  bool agrees_with(Now now) const {
+    const Duration origin = origin_of(now);
+    return std::ranges::all_of(spans_, [&](const Span& span) {
+      return now.mono >= span.began + kSpans * kSpan ||
+             (span.earliest >= origin - kTolerance && span.latest <= origin + kTolerance);
+    });
+  }
+
+ private:
+  // A report counts for all but one of the spans at least, which is longer than a track outlives it.
+  static constexpr int kSpans = 8;
+  static constexpr Duration kSpan = 200ms;
+  // More lets a larger error pass unmarked. Less marks scenes for the uncertainty of a good correction.
+  static constexpr Duration kTolerance = 60ms;
+
+  // Of the origins by which reports were aged.
+  struct Span {
+    Instant began{-1h};
+    Duration earliest = Duration::max();
+    Duration latest = Duration::min();
+  };
+
+  // The time of day less the monotonic time.
+  static Duration origin_of(Now now) { return now.wall.time_since_epoch() - now.mono.time_since_epoch(); }
+
+  std::array<Span, kSpans> spans_{};  // The newest first.
+};
+
+}  // namespace harborline::region
