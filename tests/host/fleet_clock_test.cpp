@@ -171,6 +171,18 @@ TEST_F(FleetClockTest, DelayedRequestsDoNotOutweighThoseThatShowAClockToBeSlow) 
   EXPECT_TRUE(clock.in_doubt(mono));
 }
 
+// Vehicles that are refused go on echoing the same challenge, so each request bounds less than the last.
+TEST_F(FleetClockTest, ALooseEchoDoesNotReplaceOneThatRulesTheClockOut) {
+  node_error = 130ms;
+  read();
+  for (const Duration echoed : {90ms, 140ms}) {
+    for (std::size_t group = 0; group < 3; ++group)
+      clock.observe(GroupId{group}, truth() - 5ms, mono - echoed, mono);
+  }
+  run(200ms, {});
+  EXPECT_TRUE(std::chrono::abs(read().wall - truth()) <= 30ms || clock.in_doubt(mono));
+}
+
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {
   EXPECT_GT(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, read().mono), 300ms);
   clock.note_past(truth() - 30ms, mono);

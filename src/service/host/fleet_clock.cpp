@@ -76,7 +76,11 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
   prompt_requests_ += bounds.look_prompt({}) ? 1 : 0;
   early_requests_ += bounds.least > kLeaveBeyond ? 1 : 0;
   if (after && arrived - *after < kOldestEcho) {
-    if (group && votes_.size() < kMostVotes) votes_[*group] = bounds;
+    if (group && votes_.size() < kMostVotes) {
+      // The narrowest of a window counts, since a loose one would allow a clock that it rules out.
+      Bounds& vote = votes_.try_emplace(*group, bounds).first->second;
+      if (bounds.most - bounds.least < vote.most - vote.least) vote = bounds;
+    }
     if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
     if (!group && bounds.confirm(offset_)) last_confirmed_ = last_borne_out_ = arrived;
   }
