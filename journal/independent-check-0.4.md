@@ -104,3 +104,46 @@ The machines' own clocks were 50 to 100 ms from the vehicles', by the nodes' est
 at most 90 ms, for the first frames after each start, and after a slow network. Tracers that seemed to be missing in the clocks' cluster were, in
 the case that was traced, in misdated scenes outside the check's window. Each restart of `drive` begins a new log, which may follow a lower stand-in
 than the last did. No vehicle was given such a frame.
+
+## A check after the last fixes
+
+A third model, which wrote none of the product, repeated the check. It used the checks above, `harborline check`, and a new checker that
+shares no code with them. That one also compares every car and truck in every scene with its true place at the scene's time. It found nine kinds of breach
+in a log that had been damaged on purpose, and none in the original.
+
+Each run had nine one-core machines and a four-core one for `drive`, at an MTU of 1,500. Clocks were set to within 4 ms, and then made wrong where stated.
+Twenty platoons drove at 15 m/s for 120 s, with 127 vehicles and 40 liars. The crowd is the 300-vehicle intersection for 75 s. The seven runs sent 1,139,378 reports and
+cost 5.7 core-hours. That includes two more that were discarded: disks were wiped while some nodes still ran, so the last run's flags came back, and `status` raised its alarm.
+
+| run | commit | faults | objects over 1 m out in unmarked scenes |
+| --- | --- | --- | --- |
+| power | a939c2b | single nodes, one silently; a kill, and each other node restarted from 10 s later; an old disk; a blank one; all nodes three times with one left off, twice with an old or blank disk too | 0 of 1,438,260 |
+| network | a939c2b | one node cut off, both ways and each way; splits in two and three; pauses of one and of all; 10% loss, with a power cut in it; 400 ms of uplink delay | 0 of 1,025,292 |
+| crowd | ed4b578 | one node's power; a split; a pause of all; all nodes' power, with one left off | not measured |
+| fast clocks | 4347db1 | two nodes 0.35 s fast and one 80 ms; restarts; 400 ms of uplink delay four times, once with a restart in it | **794** of 1,307,271 |
+| restarts in a delay | ed4b578 | the same clocks; five delays with a restart in each, three of them of a fast node | **4,475** of 1,041,787 |
+| the same, after the fix | 7814aa9 | the same | 0 of 1,014,304 |
+| slow clocks | 012537d | two nodes 0.35 s slow; a delay; a restart; two delays with a restart in each; a split, a pause, loss, and all nodes' power | **2,201** of 1,124,562 |
+
+In every run no frame fell, no flag was lost, no dossier forked, nothing thinly covered was verified, and no scene over 150 ms late was fresh.
+A power cut of 2 s to all nodes cost at most 3.2 s of weight, and 4.6 s of fresh scenes where clocks were wrong. No honest vehicle of a platoon was blamed.
+
+| finding | state |
+| --- | --- |
+| A fast node that restarts, and a sudden delay, each alone | Fixed: unmarked scenes were dated within 4 ms, with nothing 1 m out. Truncated scenes still had unverified copies 6.5 m out after a power cut, until 7814aa9 |
+| A fast node that restarts during the delay takes the delay for its clock's error. When the delay ended, unmarked scenes had verified trucks 3 m behind, and doubled ones, for 0.6 s | Fixed in 7814aa9. The worst error is now 0.53 m, and scenes stay stale 1.5 s longer |
+| A **slow** node that restarts during the delay looks right. Unmarked scenes had verified objects up to 5.7 m out, and ten answers reached vehicles as fresh though dated up to 0.35 s early | **Open** at 012537d. Four refuted copies from that time also failed `every_belief_is_inherited`, which was not traced |
+| Four liars had weight for 3.1 witnessed seconds, all during a delay of 400 ms. A phantom takes 2.7 s with no fault | **Open**: there is little slack. Four more were never caught, since an outage cut their lie short |
+| In the crowd, all 14 promised liars were caught in 3 s. One honest vehicle of 270 was flagged and held | The same happens in `replay`, with no fault |
+| `harborline check` calls promise 3 broken, for 3 to 5 objects, when a fast node starts cold. The tracers' check does likewise | In the cases traced, the scenes were stale and dated 0.35 s ahead. Both checks trust a stale scene's date |
+| `test_rules_trust.py` fails four cases. An even split flags one whole side, and five witnesses don't refute two liars' phantom | **Open** at 7814aa9. They pass before bd8c768 |
+
+| test | verdict |
+| --- | --- |
+| the ledger's 40 ms for a view whose dossier left and returned | Accepted. It is the product's own wait, 13,500 seeds never used it, and the planted old stamp is still found, at seed 14 |
+| 200 ms more for a scene's time in bad weather | A new rule, so nothing is looser than before. It is wider than its reason, since it covers the whole seed and early dates as well as late. The worst of 2,552 such seeds was 55 ms |
+| objects at the prior in truncated scenes may be anywhere | A new rule too, and 10,380 seeds never needed the excuse. **Its 7 m is too wide** to see the faults above, and random faults never delay the uplink alone |
+| the referee's belief through a region (2b06188, 4a632b5) | As strict: a leader that forgets its tracks fails 213 of 300 seeds with it and without it |
+| `admission_test`'s `kWeightless` | The assertion is as exact, but **nothing tests that the verdict takes the weight away**. With that line removed, the tests of regions and fusion pass, and a backdater has a trust of 0.9. The product is right |
+| `scripted_liars`, 90% of 150 trucks | **Looser.** On the same 152 lies, fdd1628 catches 145 and d2f0db6 catches 141, so the larger sample is not the cause. The new judge fails the old test, at 35 of 40. Three more scripts must be caught, which is stricter |
+| `tests/calibrate` | **Looser.** It passes if a hider's limit is never lengthened, since that half of a test was deleted. So was the check that a poorer view takes longer |
