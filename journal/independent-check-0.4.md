@@ -133,7 +133,7 @@ A power cut of 2 s to all nodes cost at most 3.2 s of weight, and 4.6 s of fresh
 | A fast node that restarts, and a sudden delay, each alone | Fixed: unmarked scenes were dated within 4 ms, with nothing 1 m out. Truncated scenes still had unverified copies 6.5 m out after a power cut, until 7814aa9 |
 | A fast node that restarts during the delay takes the delay for its clock's error. When the delay ended, unmarked scenes had verified trucks 3 m behind, and doubled ones, for 0.6 s | Fixed in 7814aa9. The worst error is now 0.53 m, and scenes stay stale 1.5 s longer |
 | A **slow** node that restarts during the delay looks right. Unmarked scenes had verified objects up to 5.7 m out, and ten answers reached vehicles as fresh though dated up to 0.35 s early | **Open** at 012537d. Four refuted copies from that time also failed `every_belief_is_inherited`, which was not traced |
-| Four liars had weight for 3.1 witnessed seconds, all during a delay of 400 ms. A phantom takes 2.7 s with no fault | **Open**: there is little slack. Four more were never caught, since an outage cut their lie short |
+| In five of 240 lies, the liar had weight for 3.1 witnessed seconds, all during a delay of 400 ms. A phantom takes 2.7 s with no fault | **Open**: there is little slack. Four more were never caught, since an outage cut their lie short |
 | In the crowd, all 14 promised liars were caught in 3 s. One honest vehicle of 270 was flagged and held | The same happens in `replay`, with no fault |
 | `harborline check` calls promise 3 broken, for 3 to 5 objects, when a fast node starts cold. The tracers' check does likewise | In the cases traced, the scenes were stale and dated 0.35 s ahead. Both checks trust a stale scene's date |
 | `test_rules_trust.py` fails four cases. An even split flags one whole side, and five witnesses don't refute two liars' phantom | **Open** at 7814aa9. They pass before bd8c768 |
