@@ -6,11 +6,13 @@ Release 0.3.0 judged by ladders of views and over 400 constants. With a real det
 takeover could let a hider off for good, and one vehicle's ghosts slowed the catch of another. This entry replaces the designs in
 [Ladders of views](ladders-of-views.md) and [Length and sureness](length-and-sureness.md), which are last in 1c44c98.
 
+[Trees over runs](trees-over-runs.md) has since replaced the rules for a miss that this entry describes. They are last in fdd1628.
+
 ## The outcome, first
 
 The new judge fixes those faults, and accuses under 1% with real errors. **On production-grade generators with the built-in model it is
 worse than the rules that it replaced**: on the same recordings it accuses 1.2 to 2.6 times as many honest vehicles, and catches about as many
-liars. [Detection](../docs/detection.md) has the table. The task was to keep whichever default won on the validation set. The rules won on false
+liars. The task was to keep whichever default won on the validation set. The rules won on false
 flags (2.9% against 3.5%) and lost on trucks (59% against 63%). We never ported the rules onto the new tracker, so we could not keep them.
 
 The table of parameters has grown to 104 entries, many of them arrays, and other constants remain in the code. That is more than we meant.

@@ -316,7 +316,13 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   const float length_m = size_or_typical(reference.size, reference.kind).length;
   const float growth = error_growth(range_m, length_m);
   const float error_m2 = norm_squared(error_of(claim, look));
-  const float variance_m2 = rates[kPlaceVariance] * growth * growth + look.sigma_m * look.sigma_m / 2;
+  // A box that is fitted to a sliver of a car lies well off it. The view is known only if the two didn't
+  // match.
+  const float sliver =
+      look.listing == Listing::kNone ? ramp(look.miss_nats, kCoveredNats, kLeastVoteNats) : 0;
+  const float variance_m2 =
+      rates[kPlaceVariance] * std::lerp(1.0F, kSliverVariance, sliver) * growth * growth +
+      look.sigma_m * look.sigma_m / 2;
   if (error_m2 > kMovedSigmas[0] * kMovedSigmas[0] * variance_m2)
     find(Lie::kMoved, rising(std::sqrt(error_m2 / variance_m2), kMovedSigmas));
   if (look.listing != Listing::kOwnBody) tally(kPlaceVariance, error_m2 / (2 * growth * growth));

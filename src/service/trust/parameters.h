@@ -11,13 +11,13 @@ namespace harborline::trust {
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
 inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 3.7F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {2.7F, 4, 2.7F, 2.3F},     // Hidden.
-    {2.6F, 2.8F, 2.8F, 3.5F},  // Phantom.
-    {4, 4, 2.4F, 2.6F},        // Moved.
-    {6, 6, 2.9F, 2.9F},        // Resized.
-    {3.2F, 3.2F, 2.8F, 2.8F},  // Reclassified.
-    {2.8F, 2.8F, 2.6F, 2.6F},  // Velocity.
-    {8, 8, 8, 8},              // Turned.
+    {2.7F, 4, 2.7F, 2.3F},      // Hidden.
+    {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
+    {4, 4, 2.25F, 2.6F},        // Moved.
+    {6, 6, 2.9F, 2.9F},         // Resized.
+    {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
+    {8, 8, 8, 8},               // Turned.
 }};
 
 // Time.
@@ -64,9 +64,11 @@ inline constexpr float kLateS = 0.6F;         // The memory of a run's late evid
 inline constexpr float kLeastRunNats = 2.5F;  // A run of poorer views has no strength.
 inline constexpr float kNatsPerStrength =
     2;  // Of the odds above the bar, which multiply a run's strength by e.
-inline constexpr float kStrongestError = 1.5F;  // More lets a moment's large error make up for small ones.
-inline constexpr float kJumpShare = 0.6F;       // What a move gains if it came in one step,
-inline constexpr float kWeakestJump = 0.6F;     // of at least this strength.
+inline constexpr float kSeeingOverRate = 0.025F;  // A make that loses fewer trucks behind cars
+inline constexpr float kSeeingOverNats = 1.2F;    // has a bar for them that is lower by this.
+inline constexpr float kStrongestError = 1.5F;    // More lets a moment's large error make up for small ones.
+inline constexpr float kJumpShare = 0.6F;         // What a move gains if it came in one step,
+inline constexpr float kWeakestJump = 0.6F;       // of at least this strength.
 inline constexpr float kStrongestRefusal =
     2.5F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
@@ -84,6 +86,7 @@ inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', f
 inline constexpr float kMoveSharedNats = 1.5F;      // Taken off each of those misses.
 inline constexpr float kSeconderNats = 2.5F;        // That a refusal needs more, for each that sees it too.
 inline constexpr float kMovedSigmas[]{5.7F, 8.5F};  // Where strength begins, and is full.
+inline constexpr float kSliverVariance = 1.3F;      // Times the usual, for an object that is mostly hidden.
 inline constexpr float kResizedSigmas[]{4, 6};      //
 inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
 inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
@@ -115,7 +118,7 @@ inline constexpr float kPromotion =
 inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
 inline constexpr float kEchoM = 2;  // So near a like object, a sighting that comes and goes is an echo of it.
-inline constexpr float kMovedMissNats = 4.5F;    // From which the miss of a moved object counts as the move.
+inline constexpr float kMovedMissNats = 4;       // From which the miss of a moved object counts as the move.
 inline constexpr float kMostMissedMoveS = 1.5F;  // That a move takes over from the miss of its object.
 inline constexpr float kFlashS = 0.5F;  // What one flash of a phantom counts for, once it has come back
 inline constexpr float kFlashGateShare = 0.3F;  // within this share of its gate.
@@ -127,7 +130,7 @@ inline constexpr float kFlaggedMemoryS = 30;  //
 
 // The accounts for lies told in pieces, in convictions. Each flags at 1.
 inline constexpr float kReturnShare =
-    0.1F;  // That a large object adds to its pair by vanishing from the open again.
+    0.07F;  // That a large object adds to its pair by vanishing from the open again.
 inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
 inline constexpr float kSteadyMissRates[]{
     0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.

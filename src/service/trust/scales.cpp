@@ -63,7 +63,11 @@ float Scales::fitted_strength(const Pair& pair) const {
   // A long honest blind spell gives the trees many chances to err.
   const float odds_nats = sight::odds_nats(run_forest(), pair.features(rates)) -
                           std::log(std::max(pair.limits() / kHorizon, 1.0F));
-  return std::exp((odds_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
+  // The bar is set for the makes whose views the trees misjudge most.
+  const bool sees_over = pair.family == Family::kLarge && learnt[kMissOverLower] > 0 &&
+                         learnt[kMissOverLower] + learnt[kMissBehindLower] < kSeeingOverRate;
+  const float bar_nats = model.bar_nats[raw(pair.family)] - (sees_over ? kSeeingOverNats : 0);
+  return std::exp((odds_nats - bar_nats) / kNatsPerStrength);
 }
 
 float Scales::plain_strength(const Pair& pair) const {
