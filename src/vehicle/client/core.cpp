@@ -59,7 +59,8 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   clocks_ = clocks;
   const Instant now = clocks.mono;
   if (pending_.size() == kMaxPending) settle_oldest(1);
-  Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++, .due = due, .base = base_, .base_arrived = base_arrived_});
+  Pending& pending = pending_.emplace_back(
+      Pending{.sequence = next_sequence_++, .due = due, .base = base_, .base_arrived = base_arrived_});
   pending.record = {sealer_.vehicle(), report.measured};
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   wire::write_report(report, pending.report);
@@ -149,7 +150,7 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
                      .wants_held = options_.wants_held,
                      .wants_uncertainty = options_.wants_uncertainty,
                      .wants_city = options_.memory != nullptr && !city_,
- .echo_delay = pending.base ? now - pending.base_arrived : Duration{}};
+                     .echo_delay = pending.base ? now - pending.base_arrived : Duration{}};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
