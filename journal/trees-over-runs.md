@@ -8,13 +8,16 @@ their odds into a run's strength. The make drives the variance, so twenty drives
 
 ## The outcome, first
 
-@OUTCOME@
+On new seeds it accuses 2.1, 2.1, 2.3 and 3.6%, where 0.3.0 accuses 1.6, 1.2, 4.0 and 2.9%. It catches 92, 57, 64 and 53% of hidden trucks in 3 s, where
+0.3.0 catches 96, 54, 81 and 58%. **So with the built-in model it is still no better than the hand-written rules, and worse on flatland's trucks.** What it
+has over them is a real detector's errors (3.3% accused, and 3.6% on Bologna, against 64%), and a `calibrate` that keeps its teeth.
+[Detection](../docs/detection.md) has the tables. Three designs now lie on about one curve of catches against false flags.
 
 ## Method
 
 We wrote every look of every run that lasted 1.5 s to a file, for 1,500 makes of three generators and 2,400 hours, with liars among them. Then any
 rule or model could be scored offline in seconds, with two-fold cross-validation by make. Those scripts are not committed. `fit-built-in runs` is what
-is left of them. Triples below are simulator / flatland / raycast, and false flags are percent of ten-minute drives.
+is left of them. The shipped view trees were fitted before the simulator's streets were varied in that tool, so a refit will differ a little. Triples below are simulator / flatland / raycast, and false flags are percent of ten-minute drives.
 
 ## What a run of misses should keep
 
@@ -50,6 +53,22 @@ only 1.6 nats. A liar picks its moment, so we kept one rule beside the trees: a 
 | the share by the make's own optics, with no margins | 0.10 / 0.67 / 6.1 | only until the make is seen to lose what is partly hidden |
 | no margins for makes that see over cars (`bd8c768`) | 0.05 / 0.44 / 0.87, for 0 / 5 / 3 points of trucks | no: lowering the bar buys as much for less |
 
+## Where to put the bar
+
+No bar meets both the validation set's 2% and the simulator's 95%. Each row had its own seeds and some other limits, so read only the trend.
+
+| a truck's bar, nats | accused: simulator, validation, flatland, raycast | trucks in 3 s |
+| --- | --- | --- |
+| 3.1 | 2.1, 3.2, 3.1, 5.1% | 95, 63, 64, 55% |
+| 3.7 | 2.2, 1.6, 3.3, 3.2% | 90, 55, 63, 54% |
+| 3.6, and 2.2 for makes that see over cars | 2.4, 2.9, not run, 4.2% | 95, 61, 69, 56% |
+| 3.7, and 2.5 for those (kept) | 2.1, 2.1, 2.3, 3.6% | 92, 57, 64, 53% |
+
+The kept row narrowly misses both. We chose it because a sensor whose views the trees judge well should not pay for those that they don't.
+
+The second tier still earns its place. With the second row's bar, on ten drives of the simulator, two tiers accused 1.9% and caught 83, 100 and 95% of trucks, phantoms and
+moves. The screen's sum alone accused 56%, or 27% with limits 1.4 times as long, when it caught 57, 100 and 85%. The broad Beta alone caught nothing.
+
 ## Trees for the other lies
 
 They only tied with rules, so we kept the rules and set them on the same data.
@@ -64,13 +83,17 @@ What is left on raycast is mostly real ghosts of 26 to 30 frames. Most of its ph
 ignored. The adversary then invented a bus there for 30 s, so they now count at 30% of their time.
 
 Half of the moved cars that we missed had landed on a neighbour's track, and so looked like a hidden car for part of the run. Letting the miss carry
-the move on raised raycast's catch from 88 to 92%, and cost about half a point of false flags there.
+the move on raised raycast's catch from 88 to 92%, and cost about half a point of false flags there. The simulator's false moves are boxes fitted to a sliver of a
+car. Taking their variance as 1.6 times the usual removed 6 of 7, and cost the validation set 6 points of catches, so we kept 1.3.
+
+Single frames of flicker gave 5 of the simulator's 9 false trucks through the account of returns. Cutting a return's share from 0.1 to 0.07 was our last change, and
+probably why hiding for three quarters of the time is now caught in 5.3 s, where 0.3.0 takes 1.8. A share that grows faster with the run's length should mend that.
 
 ## Wrong guesses
 
 - We thought that a flooder escaped because few false reports were admitted. Jitter reordered its reports, so it counted as backdating, had no weight, and
   was never judged. It is now judged all the same.
-- We expected the trees to carry over to the validation set. At a bar of 2.1 nats they gave 0.2 / 0.9 / 1.7% there for trucks, and 2.9% on the validation
+- We expected the trees to carry over to the validation set. At a bar of 2.1 nats they gave 0.2 / 0.8 / 1.7% of false trucks, and 2.9% on the validation
   set, spread over many makes. We did not look at its cases. We did choose the bar by its total, so that figure is no longer independent.
 - We removed calibration's floor for a ghostly make's phantom pedestrians, as the recording seemed to show enough. On Bologna's live run, 7 of 561
   honest vehicles were then flagged in 90 s, all for those. KITTI's test sequences have longer ghosts than its fitting ones. The floor is back.
