@@ -181,7 +181,7 @@ void Machine::on_link_lost(int peer) {
 }
 
 void Machine::on_peer_stopped(int peer) {
-  give_all([peer](host::Host& host, Now /*now*/) { host.on_peer_stopped(static_cast<NodeId>(peer)); });
+  give_all([peer](host::Host& host, Now now) { host.on_peer_stopped(static_cast<NodeId>(peer), now); });
 }
 
 void Machine::while_running(Duration wait, std::function<void()> action) {

@@ -25,7 +25,7 @@ class Host : private replica::Environment {
   // Every lane hears of a link that broke or was refused.
   void on_link_lost(NodeId peer, Now now);
   // And of a dial that the peer's machine turned away, which shows that its process has stopped.
-  void on_peer_stopped(NodeId peer) { router_.note_stopped(peer); }
+  void on_peer_stopped(NodeId peer, Now now) { router_.note_stopped(peer, now.mono); }
   void on_synced(replica::WriteId through, Now now);
   void on_disk_failed(std::string_view cause, Now now);
   // Every lane gets every request, and knows which are its own.

@@ -49,8 +49,9 @@ void Leadership::settle(region::Finding finding) {
 bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) const {
   const bool silent = !follower.version || follower.only_heard ||
                       (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
+  // One that stopped under an earlier leader may have come back to it, with no word to this node.
   return silent && follower.may_be_active && follower.fitness != replica::Fitness::kFailedDisk &&
-         !services_.router.has_stopped(follower.node);
+         !services_.router.has_stopped(follower.node, started_ - replica::kLate);
 }
 
 // One that has not heard of this epoch still tells its neighbours that they have all of the region's reports.

@@ -31,9 +31,12 @@ class Router {
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
   void heard_node(NodeId node) { stopped_.erase(node); }
-  void note_stopped(NodeId node) { stopped_.insert(node); }
-  // Whether the node's process is known to have ended since it last said anything.
-  bool has_stopped(NodeId node) const { return stopped_.contains(node); }
+  void note_stopped(NodeId node, Instant now) { stopped_[node] = now; }
+  // Whether the node's process is known to have ended since it last said anything, by news from `since` on.
+  bool has_stopped(NodeId node, Instant since = Instant::min()) const {
+    const auto found = stopped_.find(node);
+    return found != stopped_.end() && found->second >= since;
+  }
   void learn(NodeId from, const Route& route);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
@@ -61,7 +64,7 @@ class Router {
   const replica::Registers& registers_;
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
-  absl::btree_set<NodeId> stopped_;
+  absl::btree_map<NodeId, Instant> stopped_;
   DialWindow dials_;
   Instant next_look_;
 };

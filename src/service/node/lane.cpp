@@ -251,7 +251,7 @@ void Lane::on_link_lost(NodeId peer, const std::string& cause, bool news) {
 
 void Lane::on_peer_stopped(NodeId peer) {
   for (const auto& lane : shared_.lanes)
-    lane->with_host([peer](host::Host& host, Now /*now*/) { host.on_peer_stopped(peer); });
+    lane->with_host([peer](host::Host& host, Now now) { host.on_peer_stopped(peer, now); });
 }
 
 void Lane::on_link_restored(NodeId peer) {
