@@ -18,13 +18,36 @@ A seed's number holds only for the commit named beside it.
 | seed 7058681 at fdd1628 | old weight 349 ms after a flag | The flag was synced with a handoff, so the old holder never used the new stamp, and a lossy sender's vote stood for 460 ms | A vote lapses within a lease of its dossier's leaving |
 | seed 14027976 at 3996d39 | a false alarm of a rollback | After two power cuts, a leader took its working state from a commit that never completed, with a stamp that no record had. Taking only an ancestor's would lose rounds to one cut | Stamps that the record has are left out of working state |
 | seed 14016656 at 3996d39 | a lost belief | A twin with as many misses as sightings had more evidence, and won the merge | A believed track outlives a disputed one |
+| seed 20012694 at 3fe2746 | none | The truck had left a segment, and the referee took an echo 2.8 m behind it for the truck. The region's other segments showed the belief | Such a segment is excused, and the belief is also followed through its whole region |
+| seed 41026481 at ed4b578 | none | That new check made the same mistake where the truck enters a segment | It needs the truck 0.5 m inside. Forgetting all tracks fails the same 213 of 300 seeds as before both changes |
+| seed 30016435 at 3fe2746 | a lost belief | A leader carried tracks on by a wrong clock, and saved them once it was right. Its successor took their places for sure | Each saved track says whether it still needs dating |
+| seed 31005821 at 3fe2746 | a lost belief | A leader's clock was 0.9 s fast, so it refused the right dates as late, and believed one vehicle that was as wrong | Refused reports cast doubt too |
+| seed 31034581 at 3fe2746 | a liar was not caught | Its run ended in a silence. With two honest flukes among five cars, that stretched its own limit to 20 s | An interrupted run teaches nothing. A vehicle still has a voice in its own make's rates |
+| seed 32009693 at 3fe2746 | a fresh scene dated 96 ms wrong | A bulletin was as late as the clock was slow, and ended a right correction | It ends no confirmed one |
+| seed 40025960 at 34578f1 | the same, 79 ms | Two delayed requests outweighed three that were dated after they arrived | A quarter of such requests keep the clock in doubt |
+| seed 40072557 at 34578f1 | a lost belief | A new leader had no votes to show that its first vehicle's clock was slow, and dragged the truck 3 m ahead | Inherited tracks count as witnesses of a clock |
+| seed 41062491 at ed4b578 | a fresh scene dated 131 ms wrong | Each group's last and loosest echo replaced one that ruled the clock out | The narrowest counts |
+| seed 42031912 at 012537d | a whole scene lacked a report | The new leader had once found a member stopped, and never heard of its restart. That member answered alone | Only news from 55 ms before a takeover on counts. Only the seed shows it |
 
 ## The models' bounds
 
 Some safeguards had counterexamples only at bounds where the whole model was never verified, such as three takeovers. `spec/check` now verifies each counterexample's
 bounds with the safeguard in place, and all hold.
 
+## The campaigns
+
+Each ran to its end. The second is the one that was to count, and the later ones checked what was mended after it.
+
+| commit | first seed | seeds | failed |
+| --- | --- | --- | --- |
+| 3fe2746 | 30000000 and 31000000 | 25,000 and 75,000 | 30016435, 31005821, 31034581 |
+| 34578f1 | 40000000 | 100,000 | 40025960, 40072557 |
+| ed4b578 | 41000000 | 100,000 | 41026481, 41062491 |
+| 012537d | 42000000 | 100,000 | 42031912, 42082685 |
+
+Seed 32009693 came from a trial of 12,000. No campaign of 100,000 has passed whole, and the rate did not fall as causes were mended, so more remain.
+
 ## Still open
 
-- Seed 20012694 at 3590960 breaks the rule on lost beliefs. The believed track is intact, and seems to have just left the segment's area. A report that was
-  aged 0.2 s too young, after a takeover with wrong clocks, put a twin at the prior 2.8 m behind it, and the referee takes that for the truck.
+- Seed 42082685 at 23c2e9d flags an honest car. Its one-off ghosts, about a second apart, are joined into a run of 3.4 s by the credit for pauses.
+  That credit is what catches a phantom that flashes once a second, so it was left.
