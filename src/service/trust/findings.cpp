@@ -53,7 +53,8 @@ bool overlap(const Figure& claim, const Figure& reference) {
 float refusal_of(const Look& look) {
   const Ballot& others = look.others;
   if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
-  if (!is_refuted(others)) return kLoneRefusal;
+  // With the vehicle itself, as many may see it as miss it.
+  if (!is_refuted(others) || others.missed == others.seen + 1) return kLoneRefusal;
   const Figure& figure = claims(look) ? look.claim : look.reference;
   const float needed_nats =
       kRefusalNats[raw(family_of(figure).value_or(Family::kCar))] +
@@ -247,7 +248,8 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   finding.steadiness = by_size * ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]) *
                        ramp(nats * cues[kFirmness], kSteadyNats[0], kSteadyNats[1]);
   finding.sudden = vanished(look);
-  finding.pace = is_witnessed(look.others) && nats >= kLeastVoteNats ? 1 : 0;
+  const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.
+  finding.pace = is_witnessed(look.others) && outvoted && nats >= kLeastVoteNats ? 1 : 0;
 }
 
 void Finder::count_other_misses() {

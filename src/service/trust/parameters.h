@@ -94,7 +94,7 @@ inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
 // A run of misses in plain view. Each slowing multiplies the limits that it needs to reach its strength.
 inline constexpr float kPlainShare[]{0.88F, 0.96F};     // That shows past all margins: none, and full.
 inline constexpr float kBarePlainShare[]{0.6F, 0.75F};  // The same with no margins.
-inline constexpr float kFirm[]{0.5F, 0.85F};            // The same for its firmness.
+inline constexpr float kFirm[]{0.7F, 0.9F};             // The same for its firmness.
 inline constexpr float kPlainStrength = 1.3F;           // Just enough to convict at its limit.
 inline constexpr float kUnlistedSlowing = 1.3F;         // For a truck that was never listed.
 inline constexpr float kOtherMissSlowing[]{1.3F,

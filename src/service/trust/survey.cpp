@@ -289,7 +289,9 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     view[sight::kMissedBesideLong] = rates[kMissBesideLong];
     view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
     const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, dossier.pairs));
-    if (sampled && pure) dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
+    // What two liars invent must not teach that honest sensors miss such things.
+    if (sampled && pure && !is_refuted(look.others))
+      dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
     const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
