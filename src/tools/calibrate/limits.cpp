@@ -130,7 +130,8 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
         rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;
     // Lapses come in bursts, and any family's would slow the catch of a hidden truck.
     const float leeway = rate == trust::kLongLapses ? square(kLongRunsLeeway) : kLongRunsLeeway;
-    if (rates[rate] > model.least[rate]) model.least[rate] = rates[rate] * (of_runs ? leeway : 1);
+    if (rates[rate] > model.least[rate] || rate == trust::kLongLapses)
+      model.least[rate] = rates[rate] * (of_runs ? leeway : 1);
     // Misses above the usual mean fog, and a good make's mere noise must not pass for it.
     const bool tells_fog = rate < trust::kMissOverLower;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
