@@ -43,7 +43,10 @@ float Scales::dim_stretch() const {
 
 float Scales::limit_s(Lie lie, Family family) const {
   const Rate rate = long_runs_of(lie);
-  const float stretch = dim_stretch() * rates[rate] / model.least[rate];
+  const float times_least = rates[rate] / model.least[rate];
+  // Most lapses are of smaller objects, and say less about trucks.
+  const bool truck = lie == Lie::kHidden && family == Family::kLarge;
+  const float stretch = dim_stretch() * (truck ? std::sqrt(times_least) : times_least);
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
 }
