@@ -10,7 +10,7 @@ their odds into a run's strength. The make drives the variance, so twenty drives
 
 On new seeds it accuses 2.2, 2.1, 2.4 and 3.5%, where 0.3.0 accuses 1.6, 1.2, 4.0 and 2.9%. It catches 92, 57, 67 and 50% of hidden trucks in 3 s, where
 0.3.0 catches 96, 54, 81 and 58%. **So with the built-in model it is still no better than the hand-written rules, and worse on flatland's trucks.** What it
-has over them is a real detector's errors (3.3% accused, and 3.6% on Bologna, against 64%), and a `calibrate` that keeps its teeth.
+has over them is a real detector's errors (3.3% accused; on Bologna a slightly earlier form accused 3.6%, and 0.3.0 64% on other seeds), and a `calibrate` that keeps its teeth.
 [Detection](../docs/detection.md) has the tables. Three designs now lie on about one curve of catches against false flags.
 
 ## Method
@@ -36,14 +36,14 @@ All rows have the same total of false flags, 1.0%, on the first 837 makes.
 How fast the view changes was the surprise: nothing hides a truck for long by chance while the two pass each other. Counting the vehicle's other
 misses cut flatland's false flags by a third, since its vehicles drive through each other. Means beat the last look's values by 6 and 5 points.
 
-With those in, and trees for trucks alone, we added 27 more groups of features one at a time. None gained over 2 points, and all together gained 3 and 4.
-Among them were live rates of blindness by the trees' own odds, each witness's flicker, and the run's gaps. 48 trees did as well as 160.
+With those in, and trees for trucks alone, we added 26 more groups of features one at a time. None gained over 2 points, and all together gained 3 and 4.
+Among them were live rates of blindness by the trees' own odds, the vehicle's earlier lapses, and the run's gaps. We did not try the witnesses' flicker, which 0.3.0 counted. 48 trees did as well as 160.
 **So the limit is what the reports hold, not the model.** About 13% of flatland's and raycast's hidden trucks never give a run as long as the limit. A near box
 that is a little misplaced hides them, by our geometry, though the liar sees them.
 
 ## Trees alone fail on a still street
 
-The first fit broke 48 tests. Generated liars mostly drive, so a truck that vanished 20 m from a standing vehicle, with nothing near it, had odds of
+The first fit broke over 40 tests. Generated liars mostly drive, so a truck that vanished 20 m from a standing vehicle, with nothing near it, had odds of
 only 1.6 nats. A liar picks its moment, so we kept one rule beside the trees: a run in plain view convicts.
 
 | plain view is | added false flags, trucks | kept |
@@ -82,7 +82,7 @@ They only tied with rules, so we kept the rules and set them on the same data.
 What is left on raycast is mostly real ghosts of 26 to 30 frames. Most of its phantom trucks lay beside a real vehicle: 0.68% fell to 0.15% when those were
 ignored. The adversary then invented a bus there for 30 s, so they now count at 30% of their time.
 
-Half of the moved cars that we missed had landed on a neighbour's track, and so looked like a hidden car for part of the run. Letting the miss carry
+Over half of the moved cars that we missed showed as a move for only part of the run, or not at all, and mostly as a hidden car instead. We take it that they had landed on a neighbour's track. Letting the miss carry
 the move on raised raycast's catch from 88 to 92%, and cost about half a point of false flags there. The simulator's false moves are boxes fitted to a sliver of a
 car. Taking their variance as 1.6 times the usual removed 6 of 7, and cost the validation set 6 points of catches, so we kept 1.3.
 
@@ -101,6 +101,19 @@ probably why hiding for three quarters of the time is now caught in 5.3 s, where
   make's limits past 3 s, and phantoms caught in time fell to 73%. We put it back.
 - A heavier tail of position errors for makes with many long ones cut research-grade raycast from 15 to 10% accused, together with a longer limit. That is still twice the
   target, so we left it out.
+
+## Calibration, and learning sooner
+
+The sweep kept 28 dossiers for each vehicle, one for each threshold. A run's means hardly depend on its limit, so it now reads each vehicle's worst run off the one
+dossier. We built no second design for that, and did not time it. Dropping the floor for a ghostly make's moves raised real errors' moved cars from 0 to 94% in 3 s.
+Counting a ghostly make's stray sightings for half took research-grade flatland from 16% accused, all as lost positions, to none.
+
+A burst of lost cars stretched a truck's limit to 3.9 s. Every calibrated make now has room for 2.25 times the floor of long lapses, and a truck's limit grows with
+the root of the rest. Only the scripted case that showed this measured those two changes.
+
+A newcomer's views are sampled every 0.2 s, since half of the research-grade false flags came in a run's first ten seconds. With another change to dimness, that took
+raycast from 10.6 to 6.2% and left flatland at 7.2%. **It has a flaw.** A newcomer is known by its broad Beta, which is not updated while an observer watches. So
+`calibrate` and `fit-built-in runs` sample every vehicle that often throughout, and the run trees were fitted on rates that are learnt sooner than in service.
 
 ## What the independent check found
 
