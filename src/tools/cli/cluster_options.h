@@ -26,6 +26,13 @@ inline CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration
       ->check(CLI::Range(0.0, 86400.0));
 }
 
+// --NAME and its opposite. CLI11 would take an optional for a counter, and set it to 0 when neither is given.
+inline CLI::Option* add_switch(CLI::App& app, const std::string& names, std::optional<bool>& setting,
+                               const std::string& help) {
+  return app.add_flag_function(
+      names, [&setting](std::int64_t count) { setting = count > 0; }, help);
+}
+
 inline void add_threads(CLI::App& app, std::size_t& threads) {
   app.add_option("--threads", threads,
                  "Threads that serve regions, in a node (default: by its regions and cores)")

@@ -42,8 +42,8 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
          [&one = options->one](const std::string& word) { one.station = admin::station_in(word); },
          "vehicle, or roadside for a fixed sensor")
       ->excludes(csv);
-  app.add_flag("--thinned,!--not-thinned", options->one.thinned,
-               "It lists objects only as ETSI's CPM rules demand")
+  add_switch(app, "--thinned,!--not-thinned", options->one.thinned,
+             "It lists objects only as ETSI's CPM rules demand")
       ->excludes(csv);
   for (std::size_t index = 0; index < admin::kProfileFields.size(); ++index) {
     const admin::ProfileField& field = admin::kProfileFields[index];

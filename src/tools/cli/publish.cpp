@@ -40,8 +40,8 @@ Action declare(CLI::App& app) {
   add_directory(app, options->directory);
   app.add_option("--city", options->city, "A new map. Segments keep their regions, by name");
   app.add_option("--sensor-model", options->sensor_model, "A model that `calibrate` fitted");
-  app.add_flag("--hold-all-flags,!--no-hold-all-flags", options->hold_all_flags,
-               "Whether every flag waits for an operator, so that none is worked off");
+  add_switch(app, "--hold-all-flags,!--no-hold-all-flags", options->hold_all_flags,
+             "Whether every flag waits for an operator, so that none is worked off");
   options->outcome.add_to(app);
   return [options] { return run(*options); };
 }
