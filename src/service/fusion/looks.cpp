@@ -70,6 +70,7 @@ void take_shape(const tracker::Tally& others, Look& look) {
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
   look.age_s = since_s > 0 ? since_s : 0;
   look.awaited = track.denied;
+  look.reported = track.tally.reporters > 0;
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =
       choose(mask_if(track.tally.ballot.seen < 2),

@@ -159,7 +159,6 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
   findings_.against.clear();
   findings_.agreeing = 0;
-  if (survey_.blinded()) return findings_;
   missed_.clear();
   lone_.clear();
   const std::span<const Look> looks = examination.looks;
@@ -186,7 +185,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_miss(examination, index, dossier.pairs);
     // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
     const Look& look = looks[index];
-    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.elapsed_s))
+    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.moved_s))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();
@@ -207,7 +206,7 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
       const bool jumped =
           lone.others.seen == 0 && ((vanished(look) && (forgotten_ || lone.before != Before::kListed)) ||
-                                    has_jumped(look, pairs, examination.elapsed_s));
+                                    has_jumped(look, pairs, examination.moved_s));
       const Kinship kinship = kinship_of(lone, look, jumped);
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
     }

@@ -55,6 +55,7 @@ struct Look {
   float age_s = 0;    // Since any vehicle listed it.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
+  bool reported = false;  // Another vehicle's current report lists it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
   Figure claim;          // With kListed and kOwnBody, and where a thinned list listed it earlier.
@@ -80,11 +81,13 @@ struct Examination {
   const Report& report;
   Vec2 position;        // Of the vehicle.
   Vec2 ahead;           // A unit vector: its stated heading.
-  float elapsed_s = 0;  // Since its last judged report, here or elsewhere.
+  float elapsed_s = 0;  // By the node's clock, since its last judged report, here or elsewhere.
   Fit fit;
   std::span<Look> looks;
   StandingViews* standing = nullptr;  // From its last reports, if any are kept.
   StandingWalls* walls = nullptr;     // The same.
+  // From the instant that its last judged report described to this one's. It may be negative.
+  float moved_s = elapsed_s;
 };
 
 }  // namespace harborline::trust

@@ -97,8 +97,8 @@ bool matters(const Look& look) {
   const Figure& figure = look.reference;
   const bool large = harborline::family_of(apparent_class(figure.kind, figure.size.length)) == Family::kLarge;
   const bool open = (look.others.seen < kManyWitnesses) | (look.before != Before::kUnlisted) | large;
-  return choose(mask_if(look.others.seen == 0), int{(look.age_s < kVotedOnForS) | look.awaited}, int{open}) !=
-         0;
+  const bool claimed = (look.age_s < kVotedOnForS) | look.awaited | look.reported;
+  return choose(mask_if(look.others.seen == 0), int{claimed}, int{open}) != 0;
 }
 
 }  // namespace
