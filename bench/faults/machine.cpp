@@ -180,10 +180,6 @@ void Machine::on_link_lost(int peer) {
   give_all([peer](host::Host& host, Now now) { host.on_link_lost(static_cast<NodeId>(peer), now); });
 }
 
-void Machine::on_peer_stopped(int peer) {
-  give_all([peer](host::Host& host, Now now) { host.on_peer_stopped(static_cast<NodeId>(peer), now); });
-}
-
 void Machine::while_running(Duration wait, std::function<void()> action) {
   ties_.world.after(wait, [this, life = life_, action = std::move(action)] {
     if (life == life_ && running_) action();

@@ -61,7 +61,6 @@ class Machine final : public Station {
   void on_datagram(int from, Bytes datagram) override;
   void on_message(int from, RegionId region, Bytes&& message) override;
   void on_link_lost(int peer) override;
-  void on_peer_stopped(int peer) override;
 
   Lane& lane_of(RegionId region) const { return *lanes_[raw(region) % lanes_.size()]; }
   // Runs the action after `wait`, unless the process has ended by then.

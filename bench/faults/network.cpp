@@ -96,13 +96,10 @@ void Network::pump(int from, int to) {
   while (!pumped.in_flight.empty()) {
     const bool blocked = blocks_[from][to] > 0;
     const bool open = !blocked && power_[to] == Power::kOn;
-    const Duration patience = open                                         ? 0us
-                              : !blocked && power_[to] == Power::kRefusing ? kRedial
-                                                                           : link_timeout_;
+    const bool refused = blocked ? cuts_refuse : power_[to] == Power::kRefusing;
+    const Duration patience = open ? 0us : refused ? kRedial : link_timeout_;
     const Duration wait = pumped.in_flight.front().arrives + patience - world_.now();
     if (wait > 0us) return pump_after(from, to, wait);
-    if (!blocked && blocks_[to][from] == 0 && power_[to] == Power::kRefusing)
-      stations_[from]->on_peer_stopped(to);
     if (!open) return break_link(from, to);
     Message message = std::move(pumped.in_flight.front());
     pumped.in_flight.pop_front();

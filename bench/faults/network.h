@@ -15,7 +15,6 @@ class Station {
   virtual void on_datagram(int from, Bytes datagram) = 0;
   virtual void on_message(int /*from*/, RegionId /*region*/, Bytes&& /*message*/) {}
   virtual void on_link_lost(int /*peer*/) {}
-  virtual void on_peer_stopped(int /*peer*/) {}
 };
 
 Endpoint endpoint_of(int station);
@@ -54,6 +53,7 @@ class Network {
   std::uint64_t fingerprint() const { return fingerprint_; }
 
   Weather weather;
+  bool cuts_refuse = false;  // As a firewall that rejects does, so that a cut looks like a stopped process.
 
  private:
   struct Message {

@@ -104,8 +104,8 @@ TEST(LargeCity, SeedsDoNotDrawCarsAwayFromALoneFollower) {
   for (const std::size_t place : {0, 1, 3, 4}) road.preferred_node(kRegion, place).alive = false;
   road.world.run_for(2s);
   for (LongRoad::Car& car : road.cars) car.degraded = 0;
-  road.world.run_for(10s);
-  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.degraded, 99);
+  road.world.run_for(4500ms);  // Its lease outlasts this.
+  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.degraded, 44);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "bench/faults/testbed.h"
 #include "region/rhythm.h"
+#include "replica/timing.h"
 
 namespace harborline::faults {
 namespace {
@@ -110,15 +111,18 @@ TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
   EXPECT_EQ(outcomes_of(3s).missed, 0);
 }
 
-TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilTheOthersReturn) {
+TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilItsLeaseEnds) {
   settle();
   const std::vector<Machine*> before = members();
   for (Machine* machine : {before[0], before[1], before[3], before[4]})
     machine->crash(Machine::Crash::kPowerLoss, 20s);
   world_.run_for(2s);
-  const Vehicle::Outcomes alone = liars_outcomes_of(17s);
+  const Vehicle::Outcomes alone = liars_outcomes_of(4500ms);
   EXPECT_EQ(alone.fresh + alone.missed, 0);
-  EXPECT_GT(alone.degraded, 160);
+  EXPECT_GT(alone.degraded, 42);
+  world_.run_for(2s);
+  const Vehicle::Outcomes lapsed = liars_outcomes_of(10500ms);
+  EXPECT_EQ(lapsed.fresh + lapsed.degraded, 0);
   world_.run_for(2s);
   const Vehicle::Outcomes whole = outcomes_of(2s);
   EXPECT_EQ(whole.degraded + whole.missed, 0);
@@ -181,7 +185,7 @@ TEST_P(Scripted, NoSceneIsMarkedTruncatedWithoutAFault) {
   EXPECT_EQ(outcomes_of(10s).truncated, 0);
 }
 
-// The leader has long forgotten the car, and can't know that it is back.
+// The leader has long forgotten the car, and can't know that it is back. The cut outlasts the member's seat.
 TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut) {
   // Each two stand close, and one boundary can part only one of them.
   constexpr std::array<std::pair<int, int>, 2> kPairs{{{0, 2}, {1, 3}}};
@@ -192,17 +196,27 @@ TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut
   const Machine& lone = *members(newcomer)[GetParam() % 2];
   cars[newcomer].fall_silent(13s);
   world_.run_for(12s);
+  testbed_.network.cuts_refuse = GetParam() / 2 % 2 == 1;
   cut_off_from_machines(lone);
   for (int machine = 0; machine < kMachines; ++machine) {
     if (machine != lone.number()) testbed_.network.block(kMachines + newcomer, machine);
   }
   world_.run_for(2s);
   outcomes();
-  world_.run_for(20s);
-  EXPECT_GT(cars[newcomer].take_outcomes().degraded, 50);
-  const Vehicle::Outcomes with_leader = cars[resident].take_outcomes();
-  EXPECT_GT(with_leader.fresh, 150);
-  EXPECT_EQ(with_leader.whole, 0);
+  int answered_alone = 0;
+  Vehicle::Outcomes with_leader;
+  for (int tenth = 0; tenth < 400; ++tenth) {
+    world_.run_for(100ms);
+    const int answered = cars[newcomer].take_outcomes().degraded;
+    const Vehicle::Outcomes residents = cars[resident].take_outcomes();
+    ASSERT_TRUE(answered == 0 || residents.whole == 0) << "in tenth " << tenth;
+    answered_alone += answered;
+    with_leader.fresh += residents.fresh;
+    with_leader.whole += residents.whole;
+  }
+  EXPECT_GT(answered_alone, 30);
+  EXPECT_GT(with_leader.fresh, 380);
+  EXPECT_GT(with_leader.whole, 300);
 }
 
 // Followers that lose their links need no time to give up on it, and it may go on calling scenes whole.
@@ -236,14 +250,39 @@ TEST_P(Scripted, AHandoverMarksOnlyItsOwnRegionsScenesAndBriefly) {
 
 TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {
   settle();
-  members()[GetParam() % 3]->crash(Machine::Crash::kKill, std::nullopt);
-  world_.run_for(1s);
+  Machine& member = *members()[GetParam() % 3];
+  member.retire();
+  world_.run_for(300ms);
+  member.crash(Machine::Crash::kKill, std::nullopt);
+  world_.run_for(700ms);
   EXPECT_EQ(outcomes_of(10s).truncated, 0);
+}
+
+// Its machine refuses connections, but so may a firewall in front of a member that is answering alone.
+TEST_P(Scripted, AMemberThatDiesWithoutAWordMarksScenesForItsLeaseAndNoLonger) {
+  settle();
+  members()[GetParam() % 3]->crash(GetParam() < 4 ? Machine::Crash::kKill : Machine::Crash::kPowerLoss,
+                                   std::nullopt);
+  world_.run_for(1s);
+  EXPECT_EQ(liars_outcomes_of(replica::kAloneFor - 1500ms).whole, 0);
+  world_.run_for(2s);
+  EXPECT_EQ(outcomes_of(30s).truncated, 0);
+}
+
+TEST_P(Scripted, ScenesAreWholeAgainAsSoonAsAKilledMemberIsBack) {
+  settle();
+  members()[1 + GetParam() % 2]->crash(Machine::Crash::kKill, 500ms);
+  world_.run_for(4s);
+  EXPECT_EQ(outcomes_of(3s).truncated, 0);
 }
 
 TEST_P(Scripted, AMemberThatOnceStoppedMarksScenesWhenItIsCutOffLater) {
   settle();
   Machine& follower = *members()[1];
+  if (GetParam() % 2 == 1) {
+    follower.retire();
+    world_.run_for(300ms);
+  }
   follower.crash(Machine::Crash::kKill, 500ms);
   world_.run_for(5s);
   cut_off_from_machines(follower);

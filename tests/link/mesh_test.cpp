@@ -37,7 +37,6 @@ struct End : Mesh::Events {
     heard.emplace_back(message.begin(), message.end());
   }
   void on_link_lost(NodeId, const std::string& cause, bool) override { losses.push_back(cause); }
-  void on_peer_stopped(NodeId) override { ++refusals; }
   void on_link_restored(NodeId) override {}
   void on_cluster_file(Bytes file) override { files.push_back(std::move(file)); }
 
@@ -48,7 +47,6 @@ struct End : Mesh::Events {
   std::vector<Bytes> heard;
   std::vector<std::string> losses;
   std::vector<Bytes> files;
-  int refusals = 0;
 };
 
 class MeshTest : public testing::Test {
@@ -109,14 +107,14 @@ TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {
   link_up();
 }
 
-TEST_F(MeshTest, TellsAStoppedPeerFromAPausedOne) {
+TEST_F(MeshTest, ReportsAPausedPeerAndThenAStoppedOneAsLost) {
   b_is_paused = true;
   a->send(1, {0});
   ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
-  EXPECT_EQ(a->refusals, 0);
+  a->losses.clear();
   b.reset();
   a->send(1, {0});
-  EXPECT_TRUE(run_until([&] { return a->refusals > 0; }));
+  EXPECT_TRUE(run_until([&] { return !a->losses.empty(); }));
 }
 
 TEST_F(MeshTest, ClosesAnIdleLinkWithNothingLost) {

@@ -93,7 +93,14 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
 
 void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived) {
   const Bounds heard{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
-  if (!leaders_ || heard.least > leaders_->least) leaders_ = heard;
+  const Bounds before = leaders_.value_or(heard);
+  leaders_ = heard.least > before.least ? heard : before;
+  // Unless two leaders disagree, each bound holds.
+  if (const Duration most = std::min(heard.most, before.most); most >= leaders_->least) leaders_->most = most;
+}
+
+bool FleetClock::needs_round_trip(WallTime sent, Instant arrived) const {
+  return !confirmed(arrived) || !Bounds{offset_if(sent, arrived), Duration::max()}.look_prompt(offset_);
 }
 
 std::optional<WallTime> FleetClock::attested(Now now) const {

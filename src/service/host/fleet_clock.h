@@ -29,6 +29,8 @@ class FleetClock {
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
   void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
+  // Whether a leader's word that echoes nothing leaves a doubt, which a round trip would settle.
+  bool needs_round_trip(WallTime sent, Instant arrived) const;
   // A confirmed clock has read this before now, so no report is taken to be younger than that allows.
   void note_past(WallTime date, Instant now) { least_offset_ = offset_if(date, now); }
   // The corrected time, if this lane's own vehicles have lately borne it out.

@@ -81,8 +81,12 @@ void Host::on_disk_failed(std::string_view cause, Now now) {
 }
 
 void Host::retire(Now now) {
+  stand_ins_.retire();
   registers_.retire(now.mono);
   follow_registers(clock_.correct(now));
+  for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
+    if (!leaderships_.contains(status.route.region)) stand_ins_.bid_farewell(status.route);
+  }
 }
 
 void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) {
@@ -175,7 +179,9 @@ void Host::follow_register(RegionId region, Now now) {
     leaderships_[region]->send_bulletin(clock_.attested(now));
     release_kept(region, context_.self, now.mono);
   } else if (const auto route = registers_.route(region); route && route->leader) {
+    stand_ins_.bid_farewell(*route);
     stand_ins_.borrow(*route->leader, region, {route->epoch});
+    if (registers_.follows(region, *route->leader)) stand_ins_.check_in(*route->leader, region, now.mono);
   }
 }
 

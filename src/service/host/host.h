@@ -24,8 +24,6 @@ class Host : private replica::Environment {
   void on_message(NodeId from, RegionId region, ByteView bytes, Now now);
   // Every lane hears of a link that broke or was refused.
   void on_link_lost(NodeId peer, Now now);
-  // And of a dial that the peer's machine turned away, which shows that its process has stopped.
-  void on_peer_stopped(NodeId peer, Now now) { router_.note_stopped(peer, now.mono); }
   void on_synced(replica::WriteId through, Now now);
   void on_disk_failed(std::string_view cause, Now now);
   // Every lane gets every request, and knows which are its own.

@@ -18,6 +18,14 @@ RegionId region_hint(ByteView datagram) {
   return region;
 }
 
+// Nothing if the vehicle is off the map.
+std::optional<RegionId> region_at(const City& city, const Report& report, RegionId last) {
+  const Vec2 place = city.plane().to_plane(report.position);
+  const auto segment =
+      raw(last) < city.region_count() ? city.serving_segment(place, last) : city.segment_at(place);
+  return segment ? std::optional(city.segment(*segment).region) : std::nullopt;
+}
+
 }  // namespace
 
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
@@ -64,16 +72,13 @@ bool Host::has_replica(RegionId region) const {
 // every other node, which slows the network more. The spares are named too, as the region may have moved.
 void Host::direct(PendingReport report, Instant now) {
   const wire::Request& request = report.request;
-  const City& city = *context_.cluster->city;
-  const Vec2 place = city.plane().to_plane(request.report.position);
-  const auto segment = context_.has_region(request.region) ? city.serving_segment(place, request.region)
-                                                           : city.segment_at(place);
-  if (!segment) {
+  const auto region = region_at(*context_.cluster->city, request.report, request.region);
+  if (!region) {
     refuse(region_to_charge(kNoRegion), Refusal::kOffMap);
     return door_.answer(request.sender.vehicle, report.caller.path,
                         {.sequence = request.sequence, .refusal = Refusal::kOffMap});
   }
-  report.region = city.segment(*segment).region;
+  report.region = *region;
   const Route placed{.region = report.region, .members = context_.cluster->preferred_nodes(report.region)};
   if (contains(placed.members, context_.self) || has_replica(report.region))
     return enqueue(std::move(report), now);
@@ -107,10 +112,17 @@ void Host::serve_or_relay(PendingReport report, Now now) {
   auto& [request, region, caller, queued] = report;
   while (caller.hops <= kMostRelays) {
     Leadership* leadership = leadership_of(region);
-    if (leadership == nullptr && !stand_ins_.stands_in(region, now.mono))
-      return relay_.pass_on(std::move(report), now.mono);
-    const auto elsewhere = leadership != nullptr ? leadership->serve(request, caller, now)
-                                                 : stand_ins_.serve(region, request, caller, now);
+    std::optional<RegionId> elsewhere;
+    if (leadership != nullptr && leadership->may_answer(now.mono)) {
+      elsewhere = leadership->serve(request, caller, now);
+    } else if (stand_ins_.stands_in(region, now.mono)) {
+      elsewhere = stand_ins_.serve(region, request, caller, now);
+    } else {
+      // A vehicle may drive out of a region that nobody answers for.
+      if (leadership != nullptr || registers_.is_stranded(region, now.mono))
+        elsewhere = region_at(*context_.cluster->city, request.report, region);
+      if (elsewhere.value_or(region) == region) return relay_.pass_on(std::move(report), now.mono);
+    }
     if (!elsewhere) return queue_.note_served(request, now.mono);
     region = *elsewhere;
     caller = {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)};
@@ -144,7 +156,6 @@ RegionId Host::region_to_charge(RegionId named) const {
 
 void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
   now = clock_.correct(now);
-  router_.heard_node(from);
   vitals_.heard_from(from, now.mono);
   auto message = schema::parse<peer::Message>(bytes);
   if (!message) {
@@ -187,6 +198,13 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
       return;
     case peer::Message::kLoan:
       return stand_ins_.on_loan(region, message.loan());
+    case peer::Message::kCheckIn:
+      if (leadership != nullptr) leadership->on_check_in(from, message.check_in(), now);
+      return;
+    case peer::Message::kLease:
+      return stand_ins_.on_lease(region, message.lease(), now.mono);
+    case peer::Message::kFarewell:
+      return router_.note_farewell(from, region, Epoch{message.farewell().epoch()});
     case peer::Message::kRecruit:
       return on_recruit(from, region, message.recruit(), now.mono);
     case peer::Message::kEnlisted:
@@ -241,8 +259,13 @@ void Host::on_serving(NodeId leader, RegionId region, Epoch epoch, Instant now) 
 }
 
 void Host::on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bulletin, Now now) {
-  if (bulletin.has_fleet_time())
-    clock_.hear_leader(schema::time_of(bulletin.fleet_time()), std::nullopt, now.mono);
+  bool checks_in = registers_.follows(region, leader);
+  if (bulletin.has_fleet_time()) {
+    const WallTime fleet_time = schema::time_of(bulletin.fleet_time());
+    clock_.hear_leader(fleet_time, std::nullopt, now.mono);
+    checks_in |= clock_.needs_round_trip(fleet_time, now.mono);
+  }
+  if (checks_in) stand_ins_.check_in(leader, region, now.mono);
   bulletins_[region] = bulletin;
   stand_ins_.borrow(leader, region, {Epoch{bulletin.epoch()}, static_cast<std::uint8_t>(bulletin.block())});
 }

@@ -9,6 +9,11 @@ namespace {
 // A follower is asked within a round of hearing its leader, and its silence is noticed within another.
 constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
 
+// A member that is cut off looks just like one that has stopped.
+bool is_silent(const replica::Peer& member, Instant now) {
+  return !member.version || member.only_heard || (member.asked_at && now - *member.asked_at >= kOutOfTouch);
+}
+
 }  // namespace
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
@@ -45,21 +50,26 @@ void Leadership::settle(region::Finding finding) {
                                    : ReplyBody{Failed{std::move(finding.refusal)}});
 }
 
-// A member that is cut off looks just like one that has lost its power.
-bool Leadership::may_answer_alone(const replica::Peer& follower, Instant now) const {
-  const bool silent = !follower.version || follower.only_heard ||
-                      (follower.asked_at && now - *follower.asked_at >= kOutOfTouch);
-  // One that stopped under an earlier leader may have come back to it, with no word to this node.
-  return silent && follower.may_be_active && follower.fitness != replica::Fitness::kFailedDisk &&
-         !services_.router.has_stopped(follower.node, started_ - replica::kLate);
+// One that the others can do without may have been replaced, and they stop marking their scenes for it.
+bool Leadership::may_answer(Instant now) const {
+  return now - services_.registers.last_commit_started(id_) < replica::kAloneFor ||
+         services_.registers.is_in_every_quorum(id_);
+}
+
+bool Leadership::has_left(NodeId member) const { return services_.router.has_left(member, id_, epoch()); }
+
+// No lease runs from later than the member's last answer, nor one of an earlier epoch from after this began.
+Instant Leadership::lease_end(const replica::Peer& member) const {
+  if (!member.may_be_active || member.fitness == replica::Fitness::kFailedDisk || has_left(member.node))
+    return Instant::min();
+  return std::max(member.last_well, started_) + replica::kSurelySilentAfter;
 }
 
 // One that has not heard of this epoch still tells its neighbours that they have all of the region's reports.
 void Leadership::wait_for_predecessors(Instant now) {
   Instant until = Instant::min();
   for (const replica::Peer& peer : services_.registers.all_peers(id_)) {
-    if (!peer.version && !services_.router.has_stopped(peer.node))
-      until = std::max(until, peer.led_until + region::kAttestFor);
+    if (!peer.version && !has_left(peer.node)) until = std::max(until, peer.led_until + region::kAttestFor);
   }
   region_.hold_frames_until(until);
   waits_for_predecessors_ = now < until;
@@ -70,11 +80,17 @@ Instant Leadership::watch_members(Instant now) {
   bool absent = false;
   members_in_touch_ = true;
   Instant next = Instant::max();
-  for (const replica::Peer& peer : services_.registers.all_peers(id_)) {
-    members_in_touch_ &= !peer.is_late(now) || !peer.may_be_active || services_.router.has_stopped(peer.node);
-    absent |= may_answer_alone(peer, now);
+  const auto peers = services_.registers.all_peers(id_);
+  for (const replica::Peer& peer : peers) {
+    lease_ends_[peer.node] = lease_end(peer);
     if (peer.asked_at && now - *peer.asked_at < kOutOfTouch)
       next = std::min(next, *peer.asked_at + kOutOfTouch);
+  }
+  for (const auto& [node, end] : lease_ends_) {
+    if (now >= end) continue;
+    const auto peer = std::ranges::find(peers, node, &replica::Peer::node);
+    members_in_touch_ &= peer != peers.end() && !peer->is_late(now);
+    absent |= peer == peers.end() || is_silent(*peer, now);
   }
   if (!std::exchange(member_was_absent_, absent) && !absent) return next;
   if (now - started_ < replica::kLate) {
@@ -155,6 +171,21 @@ void Leadership::on_borrow(NodeId from, const peer::Borrow& borrow, Instant now)
     services_.context.send(from, id_, message, Delivery::kFleeting);
   }
   follow_lender();
+}
+
+void Leadership::on_check_in(NodeId from, const peer::CheckIn& check_in, Now now) {
+  peer::Message message;
+  peer::Lease& lease = *message.mutable_lease();
+  lease.set_nonce(check_in.nonce());
+  if (const auto time = services_.clock.attested(now)) lease.set_fleet_time(time->time_since_epoch().count());
+  const auto followers = services_.registers.peers(id_);
+  if (const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
+      follower != followers.end()) {
+    services_.router.note_return(from, id_);
+    const Instant since = std::min(follower->last_well, services_.registers.last_commit_started(id_));
+    lease.set_lasts((since + replica::kAloneFor - now.mono).count());
+  }
+  services_.context.send(from, id_, message, Delivery::kFleeting);
 }
 
 void Leadership::follow_lender() {

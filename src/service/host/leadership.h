@@ -12,6 +12,8 @@ class Leadership : private region::Outlet {
   // Throws Error if the region's state can't be read.
   Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now);
 
+  // False once it has been without a quorum for too long.
+  bool may_answer(Instant now) const;
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
     return answerer_.serve(region_, request, caller, now);
@@ -28,6 +30,7 @@ class Leadership : private region::Outlet {
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
   void on_borrow(NodeId from, const peer::Borrow& borrow, Instant now);
+  void on_check_in(NodeId from, const peer::CheckIn& check_in, Now now);
 
   Epoch epoch() const { return block_.epoch; }
   region::Region& region() { return region_; }
@@ -43,7 +46,8 @@ class Leadership : private region::Outlet {
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 
-  bool may_answer_alone(const replica::Peer& follower, Instant now) const;
+  bool has_left(NodeId member) const;
+  Instant lease_end(const replica::Peer& member) const;
   void wait_for_predecessors(Instant now);
   Instant watch_members(Instant now);
   void follow_lender();
@@ -60,6 +64,8 @@ class Leadership : private region::Outlet {
   bool commit_pending_ = false;
   bool waits_for_predecessors_ = true;
   Instant started_;
+  // Until when each member, or former member, may answer vehicles if it is cut off.
+  std::map<NodeId, Instant> lease_ends_;
   bool members_in_touch_ = false;
   bool had_crowd_ = false;
   // At the last look, so it may have answered vehicles since. At first that is the last leader.

@@ -30,12 +30,13 @@ class Router {
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
-  void heard_node(NodeId node) { stopped_.erase(node); }
-  void note_stopped(NodeId node, Instant now) { stopped_[node] = now; }
-  // Whether the node's process is known to have ended since it last said anything, by news from `since` on.
-  bool has_stopped(NodeId node, Instant since = Instant::min()) const {
-    const auto found = stopped_.find(node);
-    return found != stopped_.end() && found->second >= since;
+  void note_farewell(NodeId node, RegionId region, Epoch epoch) { farewells_[{node, region}] = epoch; }
+  void note_return(NodeId node, RegionId region) { farewells_.erase({node, region}); }
+  // Only the node's own word shows that. A firewall refuses a connection just as a stopped node's machine
+  // does.
+  bool has_left(NodeId node, RegionId region, Epoch epoch) const {
+    const auto found = farewells_.find({node, region});
+    return found != farewells_.end() && found->second == epoch;
   }
   void learn(NodeId from, const Route& route);
   void link_lost(NodeId peer);
@@ -64,7 +65,7 @@ class Router {
   const replica::Registers& registers_;
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
-  absl::btree_map<NodeId, Instant> stopped_;
+  absl::btree_map<std::pair<NodeId, RegionId>, Epoch> farewells_;
   DialWindow dials_;
   Instant next_look_;
 };

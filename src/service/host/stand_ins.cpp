@@ -1,6 +1,7 @@
 #include "host/stand_ins.h"
 
 #include "region/rhythm.h"
+#include "schema/message.h"
 
 namespace harborline::host {
 
@@ -77,10 +78,43 @@ void StandIns::give_up_loan(RegionId region) {
   serving_.erase(region);
 }
 
+void StandIns::check_in(NodeId leader, RegionId region, Instant now) {
+  if (retired_) return;
+  Tenure& tenure = tenures_[region];
+  tenure.nonce = services_.context.driver.random();
+  tenure.checked_in = now;
+  peer::Message message;
+  message.mutable_check_in()->set_nonce(*tenure.nonce);
+  services_.context.send(leader, region, message, Delivery::kFleeting);
+}
+
+void StandIns::on_lease(RegionId region, const peer::Lease& lease, Instant now) {
+  Tenure& tenure = tenures_[region];
+  if (tenure.nonce != lease.nonce()) return;
+  tenure.nonce.reset();
+  tenure.until = std::max(tenure.until, tenure.checked_in + schema::duration_of(lease.lasts()));
+  if (lease.has_fleet_time())
+    services_.clock.hear_leader(schema::time_of(lease.fleet_time()), tenure.checked_in, now);
+}
+
+void StandIns::bid_farewell(const Route& route) {
+  if (!retired_) return;
+  peer::Message message;
+  message.mutable_farewell()->set_epoch(raw(route.epoch));
+  for (const NodeId member : route.members) {
+    if (member != services_.context.self)
+      services_.context.send(member, route.region, message, Delivery::kOrdered);
+  }
+}
+
 bool StandIns::stands_in(RegionId region, Instant now) const {
   const auto borrowing = borrowings_.find(region);
-  return borrowing != borrowings_.end() && borrowing->second.loan &&
-         services_.registers.is_stranded(region, now);
+  if (retired_ || borrowing == borrowings_.end() || !borrowing->second.loan ||
+      !services_.registers.is_stranded(region, now))
+    return false;
+  const auto tenure = tenures_.find(region);
+  return (tenure != tenures_.end() && now < tenure->second.until) ||
+         services_.registers.is_in_every_quorum(region);
 }
 
 std::optional<RegionId> StandIns::serve(RegionId region, const wire::Request& request, const Caller& caller,

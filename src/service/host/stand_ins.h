@@ -7,6 +7,7 @@ namespace harborline::host {
 // A follower that is left with no leader and no majority answers the vehicles itself, with degraded scenes.
 // It starts from nothing and stores nothing, and numbers its frames from a block that its last leader lent
 // it. A loan is kept in memory alone, so no disk, however old, can bring a used one back.
+// It stands in only while it has a lease, since the others mark their scenes for no longer.
 class StandIns {
  public:
   explicit StandIns(Services services);
@@ -17,6 +18,14 @@ class StandIns {
   void on_loan(RegionId region, const peer::Loan& loan);
   // The region is led here.
   void give_up_loan(RegionId region);
+  // Asks the leader for a new lease, and for its time.
+  void check_in(NodeId leader, RegionId region, Instant now);
+  void on_lease(RegionId region, const peer::Lease& lease, Instant now);
+
+  // The process is about to stop, and stands in no more.
+  void retire() { retired_ = true; }
+  // If it has retired, tells the members of a region that is not led here.
+  void bid_farewell(const Route& route);
 
   bool stands_in(RegionId region, Instant now) const;
   // While standing in. Returns the region that the request is for, if it is not this one.
@@ -33,7 +42,15 @@ class StandIns {
     bool first_since_start = true;
   };
 
+  struct Tenure {
+    std::optional<std::uint64_t> nonce;  // Of the check-in that is unanswered.
+    Instant checked_in;
+    Instant until = Instant::min();
+  };
+
   Services services_;
+  bool retired_ = false;
+  std::map<RegionId, Tenure> tenures_;
   std::map<RegionId, Borrowing> borrowings_;
   // Each lasts as long as its loan, so that the block's numbers are used once.
   std::map<RegionId, std::unique_ptr<StandIn>> serving_;

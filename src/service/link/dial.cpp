@@ -40,7 +40,6 @@ void Dial::connect_again() {
   attempt.async_connect({address_of(node_->endpoint), node_->endpoint.port},
                         [this, self = shared_from_this(), &attempt](asio::error_code error) {
                           if (finished_ || socket_.is_open()) return;
-                          if (error == asio::error::connection_refused) handlers_.on_refused();
                           if (error) return fail(error.message());
                           socket_ = std::move(attempt);
                           attempts_.clear();

@@ -23,7 +23,6 @@ class Dial : public std::enable_shared_from_this<Dial> {
   struct Handlers {
     std::function<void(Socket, const Agreement&)> on_linked;
     std::function<void(const std::string& cause)> on_failed;
-    std::function<void()> on_refused;  // Before on_failed, if nothing listens at the node's address.
   };
 
   // `node` is empty for one that the cluster file doesn't admit, and then the dial fails.

@@ -66,8 +66,7 @@ void Mesh::dial(NodeId id, Peer& peer) {
     report_lost(id, cause);
   };
   const auto callee = may_link(id) ? std::optional(file_.cluster->find(id)->contact()) : std::nullopt;
-  peer.dial = std::make_shared<Dial>(
-      io_, self_, callee, Dial::Handlers{on_linked, on_failed, [this, id] { events_.on_peer_stopped(id); }});
+  peer.dial = std::make_shared<Dial>(io_, self_, callee, Dial::Handlers{on_linked, on_failed});
   peer.dial->start(peer.failed_at ? *peer.failed_at + kRedialInterval - read_clocks().mono : 0us);
 }
 

@@ -20,8 +20,6 @@ class Mesh {
     virtual void on_message(NodeId from, RegionId region, ByteView message) = 0;
     // A link broke or could not be made, so messages may be lost. `news` is false for a repeated failure.
     virtual void on_link_lost(NodeId peer, const std::string& cause, bool news) = 0;
-    // The peer's machine is up, and nothing listens at its address.
-    virtual void on_peer_stopped(NodeId /*peer*/) {}
     // The first link since a failure.
     virtual void on_link_restored(NodeId peer) = 0;
     // Not yet verified.

@@ -249,11 +249,6 @@ void Lane::on_link_lost(NodeId peer, const std::string& cause, bool news) {
     lane->with_host([peer](host::Host& host, Now now) { host.on_link_lost(peer, now); });
 }
 
-void Lane::on_peer_stopped(NodeId peer) {
-  for (const auto& lane : shared_.lanes)
-    lane->with_host([peer](host::Host& host, Now now) { host.on_peer_stopped(peer, now); });
-}
-
 void Lane::on_link_restored(NodeId peer) {
   spdlog::info("linked to {}", mesh_.cluster_file().cluster->name_of(peer));
 }

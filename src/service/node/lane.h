@@ -84,7 +84,6 @@ class Lane final : private host::Driver, private link::Mesh::Events {
 
   void on_message(NodeId from, RegionId region, ByteView message) override;
   void on_link_lost(NodeId peer, const std::string& cause, bool news) override;
-  void on_peer_stopped(NodeId peer) override;
   void on_link_restored(NodeId peer) override;
   void on_cluster_file(Bytes file) override;
 

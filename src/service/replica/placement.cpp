@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/timing.h"
+
 namespace harborline::replica {
 
 std::uint32_t rank_of(NodeId node, const std::vector<NodeId>& preferred) {
@@ -42,6 +44,9 @@ std::optional<Move> choose_move(NodeId leader, const std::vector<Peer>& peers,
   const bool rest_steady =
       std::ranges::all_of(peers, [&](const Peer& peer) { return &peer == &worst || peer.is_steady(now); });
   if (rank(worst) < wanted || !rest_steady) return std::nullopt;
+  // It may be answering vehicles alone, which a later leader would not know once it was off the roster.
+  if (worst.may_be_active && !worst.is_answering(now) && now - worst.last_well < kSurelySilentAfter)
+    return std::nullopt;
   // A spare gives way to a preferred node alone, but a node that is being drained gives way to any.
   if (rank(worst) < preferred.size()) {
     std::erase_if(outsiders, [&](NodeId node) { return rank_of(node, preferred) >= wanted; });

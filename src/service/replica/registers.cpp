@@ -173,6 +173,11 @@ bool Registers::is_stranded(RegionId region, Instant now) const {
   return replica && replica->is_stranded(now);
 }
 
+bool Registers::is_in_every_quorum(RegionId region) const {
+  const Replica* replica = find(region);
+  return replica && replica->is_in_every_quorum();
+}
+
 std::optional<Route> Registers::route(RegionId region) const {
   const Replica* replica = find(region);
   return replica ? replica->route() : std::nullopt;

@@ -80,6 +80,8 @@ class Registers {
   bool follows(RegionId region, NodeId leader) const;
   // Whether it was one, has lost its leader, and has had long enough to elect another.
   bool is_stranded(RegionId region, Instant now) const;
+  // The region has so few members that none can commit without this one.
+  bool is_in_every_quorum(RegionId region) const;
 
   // Nothing if this node has no replica of the region.
   std::optional<Route> route(RegionId region) const;

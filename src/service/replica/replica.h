@@ -52,6 +52,7 @@ class Replica {
   std::span<const Peer> all_peers() const;
   bool follows(NodeId leader) const { return is_active_follower() && leader_ == leader; }
   bool is_stranded(Instant now) const;
+  bool is_in_every_quorum() const { return membership().voters().size() <= 2; }
 
   std::optional<Route> route() const;
   std::optional<ReplicaStatus> status(Instant now) const;

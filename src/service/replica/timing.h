@@ -1,4 +1,4 @@
-// Every time-out of the register. They decide when it acts, and never whether an act is safe.
+// Every time-out of the register. They decide when it acts, and never whether a commit is safe.
 #pragma once
 
 #include "base/time.h"
@@ -48,6 +48,12 @@ inline constexpr Duration kCalm = 15s;
 // A follower that has heard no leader for this long, and can elect none, counts as stranded. It must exceed a
 // takeover, and the time in which a leader that is alive notices the follower's silence.
 inline constexpr Duration kStranded = 400ms;
+// A member with no quorum answers vehicles for at most this long after the last commit that it had a part in.
+// Nothing tells a dead member from one that is cut off, so the rest mark their scenes for as long. Longer
+// serves a region through more of an outage, and marks more scenes for each crash.
+inline constexpr Duration kAloneFor = 8s;
+// The rest wait this much longer, for the drift of clocks and for the frames that were still to be cut.
+inline constexpr Duration kSurelySilentAfter = kAloneFor + 100ms;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
 // The wait between the questions of a node that knows no roster, and the longest after a failed candidacy.
