@@ -27,6 +27,13 @@ class SurveyTest : public testing::Test {
     }
   }
 
+  void add_member(int node) {
+    for (auto& [id, status] : statuses) {
+      for (replica::ReplicaStatus& replica : status.replicas)
+        replica.route.members.push_back(static_cast<NodeId>(node));
+    }
+  }
+
   Survey survey() const { return survey_of(std::make_shared<cluster::Cluster>(listing), statuses); }
 
   cluster::Cluster listing = cluster::sample_cluster(3);
@@ -45,6 +52,44 @@ TEST_F(SurveyTest, IsNotSettledWhileADrainedNodeHasAReplica) {
   listing.nodes[2].standing = cluster::Standing::kDrained;
   listing.place_regions();
   EXPECT_FALSE(survey().is_settled());
+}
+
+TEST_F(SurveyTest, IsNotSettledUntilADrainedNodeHasLeftThoughAllThatAreWantedWork) {
+  listing = cluster::sample_cluster(4);
+  listing.nodes[3].standing = cluster::Standing::kDrained;
+  listing.place_regions();
+  ASSERT_TRUE(survey().is_settled());
+  says(3, Role::kFollower, 1);
+  EXPECT_FALSE(survey().is_settled());
+  add_member(3);
+  EXPECT_FALSE(survey().is_settled());
+}
+
+TEST_F(SurveyTest, AReplicaDoesNotWorkIfEitherItOrItsLeaderMissesTheOther) {
+  for (const auto& [misser, missed] : {std::pair{NodeId{0}, NodeId{2}}, std::pair{NodeId{2}, NodeId{0}}}) {
+    std::vector<NodeId>& waiting_on = statuses[misser].replicas[1].waiting_on;
+    waiting_on = {missed};
+    EXPECT_THAT(survey().regions[1].working, testing::ElementsAre(NodeId{0}, NodeId{1}));
+    EXPECT_FALSE(survey().is_settled());
+    waiting_on.clear();
+  }
+}
+
+TEST_F(SurveyTest, ARegionCanSpareANodeOnlyIfAMajorityOfItsMembersIsLeft) {
+  const auto can_spare = [this](int node) {
+    return survey().regions[0].has_quorum_without(static_cast<NodeId>(node));
+  };
+  EXPECT_TRUE(can_spare(0));
+  listing = cluster::sample_cluster(5);
+  statuses[NodeId{0}].replicas[0].waiting_on = {NodeId{3}};
+  EXPECT_FALSE(can_spare(0)) << "a fourth is joining";
+
+  for (const int node : {3, 4}) says(node, Role::kFollower, 1);
+  for (const int node : {3, 4}) add_member(node);
+  EXPECT_TRUE(can_spare(0));
+  listing.nodes[4].standing = cluster::Standing::kRevoked;
+  EXPECT_FALSE(can_spare(0)) << "one is out of touch, and one is revoked though it answers";
+  EXPECT_TRUE(can_spare(3));
 }
 
 TEST_F(SurveyTest, BelievesTheLeaderOfTheHigherEpoch) {

@@ -11,21 +11,40 @@
 namespace harborline::admin {
 namespace {
 
+// A region that is between leaders or members is given this long before a change is refused.
+constexpr Duration kHiccup = 3s;
+
 cluster::Node& node_named(Publication& next, const std::string& name) {
   return next.draft().nodes.at(raw(next.draft().named(name).id));
 }
 
-// A member that is revoked can't be asked again, so the others must be able to commit its replacement.
-void require_dispensable(const Survey& survey, const cluster::Node& node) {
+// The first region that would lose its quorum.
+std::optional<RegionId> region_that_needs(NodeId node, const Survey& survey) {
   for (std::size_t index = 0; index < survey.regions.size(); ++index) {
     const RegionView& region = survey.regions[index];
-    if (!contains(region.replicas, node.id)) continue;
-    if (region.working.size() - std::ranges::count(region.working, node.id) >= 2) continue;
-    throw Error(
-        "without {}, region r{} would have fewer than two working replicas, and would stop until you "
-        "vouch for what is left. Mend its other replicas or drain {} first, or give --force",
-        node.name, index, node.name);
+    const bool votes = contains(region.replicas, node) || contains(region.joining, node);
+    if (votes && !region.has_quorum_without(node)) return static_cast<RegionId>(index);
   }
+  return std::nullopt;
+}
+
+// A member that is revoked can't be asked again, so the others must be able to commit its replacement.
+void require_dispensable(const Publication& next, const cluster::Node& node) {
+  if (!region_that_needs(node.id, next.before())) return;
+  link::OperatorClient client(next.directory());
+  const Survey survey = survey_until(
+      client, kHiccup, [&](const Survey& latest) { return !region_that_needs(node.id, latest); });
+  const auto region = region_that_needs(node.id, survey);
+  if (!region) return;
+  const RegionView& view = survey.regions[raw(*region)];
+  throw Error(
+      "without {0}, only {1} of the {2} replicas of region {3} would work, which is no majority, so it would "
+      "stop "
+      "until you vouch for what is left. Start or mend the others and wait for `harborline status --wait`, "
+      "or "
+      "drain {0} first, or give --force",
+      node.name, view.working.size() - std::ranges::count(view.working, node.id),
+      view.replicas.size() + view.joining.size(), region_name(*region));
 }
 
 // Its data is kept for the record, out of the way of a node that takes its name.
@@ -83,7 +102,7 @@ void restore_node(Publication& next, const std::string& name) {
 
 void revoke_node(Publication& next, const std::string& name, Risk risk) {
   cluster::Node& node = node_named(next, name);
-  if (risk == Risk::kRefuse) require_dispensable(next.before(), node);
+  if (risk == Risk::kRefuse) require_dispensable(next, node);
   node.standing = cluster::Standing::kRevoked;
   next.note("node_revoked", name);
   next.draft().place_regions();
@@ -93,7 +112,7 @@ void revoke_node(Publication& next, const std::string& name, Risk risk) {
 void replace_node(Publication& next, const std::string& name, const std::string& address, Risk risk) {
   cluster::Cluster& draft = next.draft();
   const cluster::Node old = draft.named(name);
-  if (risk == Risk::kRefuse) require_dispensable(next.before(), old);
+  if (risk == Risk::kRefuse) require_dispensable(next, old);
   cluster::Node heir = address.empty() ? old : node_at(name, address);
   heir.standing = cluster::Standing::kActive;
   node_named(next, name).standing = cluster::Standing::kRevoked;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/contains.h"
+#include "replica/membership.h"
 
 namespace harborline::admin {
 namespace {
@@ -20,8 +21,15 @@ struct Testimony {
   bool serving;
 };
 
+// By its own account. An operator may reach a node that its peers don't.
+bool is_in_touch(const replica::ReplicaStatus& status) {
+  return status.role == replica::Role::kLeader ||
+         (status.role == replica::Role::kFollower && status.waiting_on.empty());
+}
+
 RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::vector<Testimony>& heard) {
   RegionView view;
+  std::vector<NodeId> out_of_touch;
   if (!heard.empty()) {
     const Testimony best = std::ranges::max(heard, {}, [](const Testimony& each) {
       return std::tuple{each.serving, each.status->route.epoch, each.status->sequence};
@@ -29,15 +37,19 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
     view.epoch = best.status->route.epoch;
     view.replicas = best.status->route.members;
     if (best.serving) view.leader = best.node;
+    if (best.status->role == replica::Role::kLeader) out_of_touch = best.status->waiting_on;
   }
   if (view.replicas.empty()) view.replicas = cluster.members_of(region);
   std::stable_partition(view.replicas.begin(), view.replicas.end(),
                         [&](NodeId node) { return node == view.leader; });
   for (const auto& [node, status, serving] : heard) {
-    const bool counts = status->role != replica::Role::kRecovering && status->role != replica::Role::kOut;
-    if (counts && contains(view.replicas, node)) view.working.push_back(node);
+    const cluster::Node* listed = cluster.find(node);
+    const bool is_member = contains(view.replicas, node) && listed != nullptr && !listed->is_revoked();
+    if (is_member && is_in_touch(*status) && !contains(out_of_touch, node)) view.working.push_back(node);
     if (!status->trouble.empty()) view.troubles.push_back(cluster.name_of(node) + ": " + status->trouble);
   }
+  std::ranges::copy_if(out_of_touch, std::back_inserter(view.joining),
+                       [&](NodeId node) { return !contains(view.replicas, node); });
   if (!view.leader && view.troubles.empty()) {
     view.troubles.emplace_back(heard.empty() ? "none of its replicas answers: start them"
                                              : "its replicas are choosing a leader");
@@ -46,6 +58,16 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
 }
 
 }  // namespace
+
+bool RegionView::has_quorum_without(NodeId node) const {
+  std::vector<replica::Vote> votes;
+  for (const NodeId member : working) {
+    if (member != node) votes.push_back({member, replica::Recovery::kRecovered});
+  }
+  replica::Roster voters{.nodes = replicas};
+  voters.nodes.insert(voters.nodes.end(), joining.begin(), joining.end());
+  return voters.is_quorum(votes);
+}
 
 std::string_view NodeView::state() const {
   if (!status) return "silent";
@@ -65,10 +87,10 @@ bool Survey::is_settled() const {
   for (std::size_t region = 0; region < regions.size(); ++region) {
     const RegionView& view = regions[region];
     const auto wanted = cluster->members_of(static_cast<RegionId>(region));
-    const auto works = [&](NodeId node) { return contains(view.working, node); };
-    if (!view.is_whole() || !std::ranges::all_of(wanted, works)) return false;
+    if (!view.is_whole() || !view.joining.empty() || !std::ranges::is_permutation(wanted, view.replicas))
+      return false;
   }
-  return true;
+  return std::ranges::none_of(nodes, [](const NodeView& view) { return view.state() == "draining"; });
 }
 
 Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,

@@ -17,10 +17,12 @@ struct RegionView {
   std::optional<NodeId> leader;  // Only one that serves with trust.
   Epoch epoch{};
   std::vector<NodeId> replicas;  // The leader first.
-  std::vector<NodeId> working;   // Those of the replicas that answered, and count towards a majority.
+  std::vector<NodeId> working;   // Those of the replicas that answered, and are in touch with the leader.
+  std::vector<NodeId> joining;   // The leader is making these members, and needs a quorum with them too.
   std::vector<std::string> troubles;
 
   bool is_whole() const { return leader && working.size() == replicas.size(); }
+  bool has_quorum_without(NodeId node) const;
 };
 
 struct Survey {
@@ -32,7 +34,7 @@ struct Survey {
 
   std::size_t regions_served() const;
   bool all_served() const { return regions_served() == regions.size(); }
-  // Every region is whole, and on the nodes that the cluster file gives it, so any one node may stop.
+  // Every region is whole, and on just the nodes that the cluster file gives it, so any one node may stop.
   bool is_settled() const;
 };
 
