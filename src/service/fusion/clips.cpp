@@ -133,7 +133,7 @@ std::vector<FlagEvidence> Clips::record(const Moment& moment) {
     const bool convicted = std::ranges::count(convictions, pair.serial, &trust::Conviction::serial) > 0;
     if (!pair.second_tier() || (pair.serial != 0 && !convicted)) continue;
     Clip& clip = open.emplace_back(Clip{pair.position, pair.kind()});
-    const auto last = find(pair.position - pair.velocity * moment.examination.elapsed_s, pair.kind());
+    const auto last = find(pair.position - pair.velocity * moment.examination.moved_s, pair.kind());
     if (last != clips_.end()) {
       clip.samples = std::move(last->samples);
       clips_.erase(last);

@@ -9,8 +9,6 @@ namespace {
 
 using tracker::in_seconds;
 
-// A pair's object is not carried on for longer than this, whatever a vehicle's clock says.
-constexpr float kLongestAbsenceS = 5;
 // After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
 
@@ -50,11 +48,9 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
 
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
                         Instant now) {
-  const auto [entry, fresh] = held_.try_emplace(arrival.sender.vehicle);
-  Held& held = entry->second;
-  const Duration elapsed =
-      fresh ? arrival.report.measured - dossier.judged : arrival.measured - held.measured;
-  const float elapsed_s = std::clamp(in_seconds(elapsed), 0.0F, kLongestAbsenceS);
+  const VehicleId vehicle = arrival.sender.vehicle;
+  Held& held = held_[vehicle];
+  const float elapsed_s = clock_.count(arrival, dossier, now);
   held.measured = arrival.measured;
   hint_items(held.standing.views);
   held.walls.expect();
@@ -73,9 +69,9 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                        {fit.close, fit.astray},
                                        looks.fill(tracker_, view, area_, now),
                                        &held.standing,
-                                       &held.walls};
+                                       &held.walls,
+                                       clock_.travel(vehicle, view.instant())};
   trust::Verdict verdict = judge_.judge(examination, dossier);
-  dossier.judged = arrival.report.measured;
   dossier.bearings.alignment =
       verdict.lost ? trust::Alignment{}
                    : trust::Alignment{view.alignment.shift, view.alignment.turn_rad, view.alignment.lead_s};
@@ -133,6 +129,11 @@ void Engine::expire_by(VehicleId vehicle, Instant latest) {
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().expire_by(*voter, latest);
 }
 
+void Engine::close(VehicleId vehicle) {
+  held_.erase(vehicle);
+  clock_.forget(vehicle);
+}
+
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   tracker_.voters().expire(now);
   return cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects) &&
@@ -146,6 +147,7 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 Load Engine::end_round(Instant now) {
   tracker_.end_round(now);
   judge_.end_round();
+  clock_.forget_absent(now);
   Load load;
   absl::erase_if(held_, [&](const auto& entry) {
     const Held& held = entry.second;

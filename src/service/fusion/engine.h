@@ -2,19 +2,11 @@
 
 #include "city/city.h"
 #include "fusion/clips.h"
+#include "fusion/judge_clock.h"
 #include "fusion/looks.h"
 #include "trust/standing_walls.h"
 
 namespace harborline::fusion {
-
-// A report that its region has accepted: well formed, and on the map.
-struct Arrival {
-  const Identity& sender;
-  const Report& report;
-  Vec2 position;            // report.position on the plane.
-  Instant measured;         // report.measured on the region's monotonic time line, and never after `now`.
-  bool weightless = false;  // Even if it is judged and fits.
-};
 
 struct Judgement {
   // The stamp that the report carries: the one passed in, or nothing if the report has no weight.
@@ -64,7 +56,7 @@ class Engine {
   // The vehicle's current report stops counting at this instant, if it hasn't before.
   void expire_by(VehicleId vehicle, Instant latest);
   // The dossier is leaving, or starting afresh. Drops what is kept beside it.
-  void close(VehicleId vehicle) { held_.erase(vehicle); }
+  void close(VehicleId vehicle);
 
   // The segment's objects at `now`, in rising order of id, with their committed existence. With `degraded`,
   // all are unverified. False if overload left any out.
@@ -105,6 +97,7 @@ class Engine {
   const Area& area_;
   tracker::Tracker tracker_;
   trust::Judge judge_;
+  JudgeClock clock_;
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
   std::uint32_t finds_proposed_ = 0;

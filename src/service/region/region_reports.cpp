@@ -111,6 +111,8 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   } else if (may_judge) {
     held->judge_by = now.mono + kJudgeWithin;
     fusion::Arrival judged = arrival;
+    judged.time_of_day = now.wall;
+    judged.time_confirmed = outlet_.time_confirmed(now.mono);
     judged.weightless = verdict == Verdict{Novelty::kWeightless};
     stamp = judge(judged, *weight, *held, now);
   } else if (admission_.visitor(vehicle).has_later_than(candidate.name)) {

@@ -24,7 +24,8 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   const float step_s = scales.step_s;
   Bearings& bearings = dossier.bearings;
   if (bearings.position)
-    note_travel(norm(examination.position - *bearings.position), examination.elapsed_s, dossier);
+    note_travel(norm(examination.position - *bearings.position),
+                std::max(examination.elapsed_s, std::abs(examination.moved_s)), dossier);
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
   // A make with many ghosts has sightings astray in reports that fit.
@@ -36,6 +37,9 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   } else if (astray <= static_cast<float>(fit.close)) {
     bearings.recovery_s = std::max(bearings.recovery_s - step_s, 0.0F);
     if (fit.close >= kLeastAstray) bearings.lost_s = std::max(bearings.lost_s - kLostDrain * step_s, 0.0F);
+  } else if (bearings.lost()) {
+    // Too little is astray to lose a position by, and too little fits to find one.
+    count_lost(step_s, dossier);
   }
 }
 

@@ -36,12 +36,23 @@ struct Bearings {
   bool lost() const { return recovery_s > 0; }
 };
 
+// Whether an operator has found that a flag's lie was real. A held flag that 0.4.0 stored may have been
+// confirmed by an event in any region's archive.
+enum class Confirmed : std::uint8_t { kNo, kPerhaps, kYes };
+
+// Operators' decisions about a vehicle's flags. trust/decisions.h says what they are kept for.
+struct Decisions {
+  std::uint32_t count = 0;            // Ever.
+  std::vector<std::uint64_t> latest;  // Their digests, oldest first.
+};
+
 // A flag that is neither cleared nor worked off.
 struct OpenFlag {
   std::uint32_t serial = 0;
   FlagKind kind{};
   HoldCause hold = HoldCause::kNone;
   float agreed_s = 0;  // Of witnessed agreement since. At kWorkOffS it is worked off, unless held.
+  Confirmed confirmed = Confirmed::kNo;
 
   bool held() const { return hold != HoldCause::kNone; }
 };
@@ -52,9 +63,10 @@ struct Dossier {
   std::uint64_t version = 0;         // Rises whenever stamp() would change.
   std::uint32_t flags_raised = 0;    // Ever, so also the serial of the latest.
   std::vector<OpenFlag> open_flags;  // Oldest first.
-  float lied_s = 0;                  // Witnessed, in the episodes of the open flags.
-  float history = 0;                 // The count of past flags, which witnessed agreement fades.
-  float trust = kNewcomerTrust;      // Stored, and not derived, so that dropping a pair can't raise it.
+  Decisions decisions;
+  float lied_s = 0;              // Witnessed, in the episodes of the open flags.
+  float history = 0;             // The count of past flags, which witnessed agreement fades.
+  float trust = kNewcomerTrust;  // Stored, and not derived, so that dropping a pair can't raise it.
   bool behind = false;  // A home or a neighbour knew of a later state, so it has no weight until cleared.
   BroadBeta broad;
   float slow_sum = 0;  // Gathers what is left of runs that never convicted. It flags at 1.
@@ -64,6 +76,10 @@ struct Dossier {
   float forgotten_s =
       0;            // Left of the time after a takeover in which any miss may be new. It needs no storing.
   WallTime judged;  // The last judged report's own time.
+  Duration
+      counted_beyond{};  // From that to the node's time of day up to which its reports have been counted.
+  std::optional<Duration>
+      postdated;  // How far that report was dated ahead, if the node's clock was confirmed.
 
   Tallies tallies{};      // Its own errors, which teach a region about its make.
   Rates make_rates{};     // Its make's errors, as last learnt. Zero where they never were.
@@ -80,7 +96,9 @@ struct Dossier {
   // An operator's act: holds the open flags with these serials. False if there is none.
   bool hold_flags(std::uint32_t first_serial, std::uint32_t last_serial);
   // An operator's act: drops the flags, their cap and the evidence behind them.
-  void clear_flags() { *this = {.version = version + 1, .flags_raised = flags_raised}; }
+  void clear_flags() {
+    *this = {.version = version + 1, .flags_raised = flags_raised, .decisions = decisions};
+  }
   // Takes on the open flags of a rival copy, apart from those that this one has closed.
   void merge_flags(const Dossier& rival);
 };

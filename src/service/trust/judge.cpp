@@ -64,14 +64,15 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     if (sampled) census_.note(sender, dossier.stamp().down_weighted() ? Tallies{} : dossier.tallies);
-    // A vehicle that answers for nothing has no say.
+    // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
     verdict.lost = finder_.survey().blinded();
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 
     const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
-    const float agreed_s = update_broad(findings, scales, dossier.broad);
+    const float witnessed_s = update_broad(findings, scales, dossier.broad);
+    const float agreed_s = verdict.lost ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(
         dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });
     work_off(sender.vehicle, lying ? 0 : agreed_s, dossier, verdict.events);

@@ -5,8 +5,6 @@
 namespace harborline::trust {
 namespace {
 
-// A pair's object is carried on for no longer than this, whatever a vehicle's clock says.
-constexpr float kLongestReckoningS = 5;
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
 constexpr float kLongestTaught = 0.7F;  // Of the built-in limit.
@@ -30,7 +28,8 @@ class Update {
         scales_(scales),
         dossier_(dossier),
         pairs_(dossier.pairs),
-        elapsed_s_(std::min(examination.elapsed_s, kLongestReckoningS)) {}
+        elapsed_s_(examination.elapsed_s),
+        moved_s_(examination.moved_s) {}
 
   std::vector<Charge> run(const Findings& findings) {
     for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
@@ -74,14 +73,14 @@ class Update {
 
   // How far the place is from the pair's, as a share of its gate. A phantom need not move as it claims to.
   float distance(const Pair& pair, Vec2 place, float ago_s) const {
-    const float since_s = elapsed_s_ - ago_s;
+    const float since_s = moved_s_ - ago_s;
     float apart_m2 = norm_squared(pair.position + pair.velocity * since_s - place);
     float gate_m = kPairGateM * kGateShares[raw(pair.family)];
     if (pair.lie == Lie::kPhantom) {
       apart_m2 = std::min(apart_m2, norm_squared(pair.position - pair.velocity * pair.quiet_s - place));
       gate_m = kPairGateM * kGateShares[1];
     }
-    gate_m += std::min(elapsed_s_, 2.0F) * (1 + kSwerveShare * norm(pair.velocity));
+    gate_m += std::min(std::abs(moved_s_), 2.0F) * (1 + kSwerveShare * norm(pair.velocity));
     return apart_m2 / (gate_m * gate_m);
   }
 
@@ -185,7 +184,7 @@ class Update {
       if (rank < least) std::tie(nearest, least) = std::pair(&look, rank);
     }
     const float step_s = scales_.step_s;
-    pair.position += pair.velocity * elapsed_s_;
+    pair.position += pair.velocity * moved_s_;
     if (nearest != nullptr) {
       // A track that only this vehicle lists has coasted since its last report.
       const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
@@ -253,6 +252,7 @@ class Update {
   Dossier& dossier_;
   std::vector<Pair>& pairs_;
   float elapsed_s_;
+  float moved_s_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};
@@ -264,7 +264,7 @@ class Update {
 
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {
   for (Pair& pair : dossier.pairs) {
-    pair.position += pair.velocity * std::min(examination.elapsed_s, kLongestReckoningS);
+    pair.position += pair.velocity * examination.moved_s;
     carry(pair, scales.step_s);
   }
 }

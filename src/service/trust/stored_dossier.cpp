@@ -111,11 +111,17 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
   return pair;
 }
 
+Confirmed confirmation_of(const pb::Dossier::Flag& flag) {
+  if (flag.has_confirmed()) return flag.confirmed() ? Confirmed::kYes : Confirmed::kNo;
+  return flag.hold() == raw(HoldCause::kNone) ? Confirmed::kNo : Confirmed::kPerhaps;
+}
+
 std::optional<Dossier> read(const pb::Dossier& in) {
   if (in.open_flags_size() > int{kMaxOpenFlags}) return std::nullopt;
   Numbers numbers;
   Dossier dossier{.version = in.version(),
                   .flags_raised = in.flags_raised(),
+                  .decisions = {in.decisions(), {in.latest_decisions().begin(), in.latest_decisions().end()}},
                   .lied_s = numbers.from_zero(in.lied_s()),
                   .history = numbers.from_zero(in.history()),
                   .trust = numbers.from_zero(in.trust(), 1),
@@ -126,11 +132,13 @@ std::optional<Dossier> read(const pb::Dossier& in) {
                                .lost_s = numbers.from_zero(in.lost_s())},
                   .precedent = {numbers.from_zero(in.confirmed_m()), numbers.from_zero(in.listed())},
                   .judged = schema::time_of(in.judged_us()),
+                  .counted_beyond = schema::duration_of(in.counted_beyond_us()),
                   .unsampled_s = numbers.from_zero(in.unsampled_s())};
+  if (in.has_postdated_us()) dossier.postdated = schema::duration_of(in.postdated_us());
   for (const pb::Dossier::Flag& flag : in.open_flags()) {
     dossier.open_flags.push_back({flag.serial(), schema::enum_of<FlagKind>(flag.kind()),
                                   schema::enum_of(flag.hold(), HoldCause::kUpgrade),
-                                  numbers.from_zero(flag.agreed_s())});
+                                  numbers.from_zero(flag.agreed_s()), confirmation_of(flag)});
   }
   if (const auto& values = in.alignment(); values.size() == 4)
     dossier.bearings.alignment = {
@@ -160,6 +168,8 @@ Bytes stored(const Dossier& dossier) {
   out.set_agreed(dossier.broad.agreed);
   out.set_disagreed(dossier.broad.disagreed);
   out.set_judged_us(schema::microseconds_of(dossier.judged));
+  out.set_counted_beyond_us(dossier.counted_beyond.count());
+  if (dossier.postdated) out.set_postdated_us(dossier.postdated->count());
   const Bearings& bearings = dossier.bearings;
   const std::array alignment{bearings.alignment.shift.x, bearings.alignment.shift.y,
                              bearings.alignment.turn_rad, bearings.alignment.lead_s};
@@ -188,7 +198,10 @@ Bytes stored(const Dossier& dossier) {
     written.set_kind(raw(flag.kind));
     written.set_hold(raw(flag.hold));
     written.set_agreed_s(flag.agreed_s);
+    if (flag.confirmed != Confirmed::kPerhaps) written.set_confirmed(flag.confirmed == Confirmed::kYes);
   }
+  out.set_decisions(dossier.decisions.count);
+  out.mutable_latest_decisions()->Add(dossier.decisions.latest.begin(), dossier.decisions.latest.end());
   out.set_lied_s(dossier.lied_s);
   out.set_history(dossier.history);
   out.set_behind(dossier.behind);

@@ -47,6 +47,7 @@ class RegionRunner : private region::Outlet {
     outbox.push_back({to, std::move(message)});
   }
   bool watched() const override { return true; }
+  bool time_confirmed(Instant /*now*/) const override { return true; }  // All regions share one clock.
   void publish(const Record& record) override { records.push_back(record); }
   void settle(region::Finding /*finding*/) override {}
 

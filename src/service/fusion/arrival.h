@@ -1,0 +1,19 @@
+#pragma once
+
+#include "model/report.h"
+
+namespace harborline::fusion {
+
+// A report that its region has accepted: well formed, and on the map.
+struct Arrival {
+  const Identity& sender;
+  const Report& report;
+  Vec2 position;     // report.position on the plane.
+  Instant measured;  // report.measured on the region's monotonic time line, and never after `now`.
+  // The rest matters only to a report that is judged.
+  WallTime time_of_day = report.measured;  // The node's, at `now`.
+  bool time_confirmed = false;             // Others have borne that out.
+  bool weightless = false;                 // Even if it fits.
+};
+
+}  // namespace harborline::fusion
