@@ -1,0 +1,20 @@
+# TO5: once the flags take 1.5 s to fetch, the audit can't be exported
+
+Found by a tester of 0.4.0.
+
+**Promise.** `audit` exports every flag and every operator's act. A region keeps 8,192 flags and as many events, and `--timeout` says
+how long to wait.
+
+**How it showed.** There is no fault. A region has 3 MB of events, and the nodes' links have 10 Mbit/s. `audit --timeout 12` exits with 1, says
+that the region "did not answer", and exports no flag, in 2 runs of 2. So it did with 2.2 MB and `--timeout 20`, while `status` showed the region served.
+The test uses 1,500 long reasons to stand for a long history.
+
+**Control.** At 100 Mbit/s it exits with 0.
+
+**Cause.** `Desk::ask_for_flags` (src/tools/console/desk.cpp) gives each round `kAttempt`, 1.5 s, and drops an answer that comes later.
+The next round asks for everything again, behind the answer that is still on its way. `--timeout` only adds rounds. `flags list`,
+`flags show`, every decision and the console read the ledger in the same way.
+
+**Fix.** None yet.
+
+**Test.** `test_the_audit_is_exported_over_a_slow_link` in `tests/live/test_open_operator_slow_links.py`.
