@@ -1,5 +1,6 @@
 // What a link carries besides hosts' messages: its raw stream, a cluster file, and operators' messages.
 #include "base/error.h"
+#include "cluster/cluster_file.h"
 #include "host/operator_messages.h"
 #include "link/framing.h"
 #include "tests/fuzz/target.h"

@@ -39,6 +39,7 @@ struct End : Mesh::Events {
   void on_link_lost(NodeId, const std::string& cause, bool) override { losses.push_back(cause); }
   void on_link_restored(NodeId) override {}
   void on_cluster_file(Bytes file) override { files.push_back(std::move(file)); }
+  void on_dismissal(const wire::Signature& dismissal) override { dismissals.push_back(dismissal); }
 
   asio::io_context io;
   wire::SecretKey key;
@@ -47,6 +48,7 @@ struct End : Mesh::Events {
   std::vector<Bytes> heard;
   std::vector<std::string> losses;
   std::vector<Bytes> files;
+  std::vector<wire::Signature> dismissals;
 };
 
 class MeshTest : public testing::Test {
@@ -198,6 +200,68 @@ TEST_F(MeshTest, AsksOnePeerAtATimeForANewerClusterFile) {
   const Instant taken = read_clocks().mono;
   ASSERT_TRUE(run_until([&] { return read_clocks().mono - taken > 400ms; }));
   EXPECT_EQ(a->files.size(), copies);
+}
+
+TEST_F(MeshTest, GivesARevokedNodeItsDismissalAndNotTheFile) {
+  link_up();
+  ++listing.version;
+  listing.nodes[0].standing = cluster::Standing::kRevoked;
+  b->mesh->set_cluster(file_of(listing));
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  ASSERT_EQ(a->dismissals.size(), 1);
+  EXPECT_TRUE(cluster::is_dismissal(a->dismissals.front(), a->key.public_key(), listing.authority));
+  EXPECT_FALSE(cluster::is_dismissal(a->dismissals.front(), b->key.public_key(), listing.authority));
+  EXPECT_TRUE(a->files.empty());
+}
+
+TEST_F(MeshTest, CutsOffANodeWhoseIdARivalFileGivesToAnother) {
+  link_up();
+  listing.nodes[0].key = cluster::sample_key(9).public_key();
+  b->mesh->set_cluster(file_of(listing));
+  a->send(1, {1});
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_TRUE(b->heard.empty());
+}
+
+TEST_F(MeshTest, PassesRivalFilesOfOneVersionBothWays) {
+  listing.hold_all_flags = true;
+  b->mesh->set_cluster(file_of(listing));
+  link_up();
+  EXPECT_TRUE(run_until([&] { return !a->files.empty() && !b->files.empty(); }));
+}
+
+TEST_F(MeshTest, ANodeWithNothingToSendStillHearsOfANewerFile) {
+  ++listing.version;
+  b->mesh->set_cluster(file_of(listing));
+  a->mesh->stay_in_touch(NodeId{0});
+  EXPECT_TRUE(run_until([&] { return !a->files.empty(); }));
+}
+
+TEST_F(MeshTest, OtherMessagesOvertakeALargeClusterFile) {
+  link_up();
+  ++listing.version;
+  listing.history.push_back({.detail = std::string(40 << 20, 'x')});
+  b->mesh->set_cluster(file_of(listing));
+  ASSERT_TRUE(run_until([&] { return a->mesh->is_behind(); }));
+  ASSERT_TRUE(run_until([&, turns = 0]() mutable { return ++turns > 2; }));
+  b->send(0, {1});
+  ASSERT_TRUE(run_until([&] { return !a->heard.empty(); }));
+  EXPECT_TRUE(a->files.empty());
+
+  ASSERT_TRUE(run_until([&] { return !a->files.empty(); }));
+  EXPECT_TRUE(a->files.front() == *b->mesh->cluster_file().bytes);
+  EXPECT_TRUE(a->losses.empty() && b->losses.empty());
+  a->mesh->set_cluster(b->mesh->cluster_file());
+  EXPECT_FALSE(a->mesh->is_behind());
+}
+
+TEST_F(MeshTest, LargeMessagesBreakNeitherADialNorALink) {
+  const Bytes copy(24 << 20);
+  for (const std::size_t expected : {3, 6}) {
+    for (const Bytes& message : {copy, copy, Bytes{1}}) EXPECT_TRUE(a->send(1, message));
+    ASSERT_TRUE(run_until([&] { return b->heard.size() == expected || !a->losses.empty(); }));
+    EXPECT_TRUE(a->losses.empty());
+  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@ HARBORLINE_RELEASED has the paths of their programs, between colons. `scripts/fa
 
 import json
 import os
+import shutil
 import subprocess
 import time
 
@@ -135,3 +136,19 @@ def test_a_release_leaves_migrated_data_alone(cluster, released):
     refusal = cluster.run("node", "--name", "n0", check=False, timeout=10)
     assert "format" in refusal.stderr
     upgrade(cluster)
+
+
+def test_the_copies_that_an_upgrade_asks_for_let_it_be_undone(cluster, traffic, released, tmp_path):
+    cluster.drive(traffic.reports, tmp_path / "old.jsonl").finish()
+    flagged = flagged_vehicles(cluster)
+    assert flagged >= FIRST_LIARS
+    cluster.run("down")
+    copy = shutil.copytree(cluster.dir, tmp_path / "copy")
+    upgrade(cluster)
+    cluster.run("publish")
+    cluster.run("down")
+    shutil.rmtree(cluster.dir)
+    shutil.copytree(copy, cluster.dir)
+    cluster.program = released
+    cluster.run("up")
+    assert flagged_vehicles(cluster) == flagged

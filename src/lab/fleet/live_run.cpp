@@ -76,6 +76,8 @@ class Run {
     }
     if (log_) log_->flush();
     registry_.sync();
+    // Shards may each have a copy of the directory, and would publish rival files.
+    if (options_.world.shard.count == 1) garage_.publish();
     effort_.vehicles = garage_.size();
     effort_.counters = clients_.counters();
     effort_.peak_resident_bytes = static_cast<std::uint64_t>(own_usage().ru_maxrss) * 1024;

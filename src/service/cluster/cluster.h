@@ -52,7 +52,7 @@ struct Act {
   std::string subject;  // The name of the vehicle, node, operator, make or group.
   std::string detail;
 
-  bool operator==(const Act&) const = default;
+  auto operator<=>(const Act&) const = default;
 };
 
 // To build one in memory, set `city` and `nodes`, and call place_regions.
@@ -73,7 +73,10 @@ struct Cluster {
   // the good key shuts out every other, including those of which no record is left.
   std::map<VehicleId, std::optional<wire::PublicKey>> sole_keys;
   std::set<std::pair<VehicleId, wire::PublicKey>> revoked_keys;  // Format 1 named the bad keys instead.
-  bool hold_all_flags = false;                                   // No flag is worked off by evidence.
+  // For each revoked key of a node or operator, the authority's word to its holder, who is told nothing else.
+  // In a draft the signature is blank.
+  std::map<wire::PublicKey, wire::Signature> dismissals;
+  bool hold_all_flags = false;  // No flag is worked off by evidence.
   std::map<MakeId, std::string> trial_makes;
   std::map<GroupId, std::string> trial_groups;
   std::vector<Act> history;  // Oldest first.

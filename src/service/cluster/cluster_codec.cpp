@@ -104,6 +104,11 @@ Bytes encode_content(const Cluster& cluster) {
   for (const wire::Fingerprint& each : cluster.certificates) message.add_certificates(field_of(each));
   for (const auto& [vehicle, key] : cluster.sole_keys) write(vehicle, key, *message.add_sole_keys());
   for (const auto& [vehicle, key] : cluster.revoked_keys) write(vehicle, key, *message.add_revoked_keys());
+  for (const auto& [key, signature] : cluster.dismissals) {
+    pb::Dismissal& entry = *message.add_dismissals();
+    entry.set_key(field_of(key));
+    entry.set_signature(field_of(signature));
+  }
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
@@ -133,11 +138,24 @@ std::optional<Content> decode_content(ByteView bytes) {
   }
   for (const pb::VehicleKey& entry : message.revoked_keys())
     cluster.revoked_keys.emplace(VehicleId{entry.vehicle()}, key_in(entry.key()));
+  for (const pb::Dismissal& entry : message.dismissals())
+    cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;
   for (const pb::Act& entry : message.history()) cluster.history.push_back(read(entry));
   return Content{std::move(cluster), from_message(message.plan()), message.sensor_model_json()};
+}
+
+Bytes encode_acts(std::span<const Act> acts) {
+  pb::Cluster message;
+  for (const Act& act : acts) write(act, *message.add_history());
+  return schema::serialize(message);
+}
+
+std::optional<std::vector<Act>> decode_acts(ByteView bytes) {
+  auto content = decode_content(bytes);
+  return content ? std::optional(std::move(content->cluster.history)) : std::nullopt;
 }
 
 }  // namespace harborline::cluster

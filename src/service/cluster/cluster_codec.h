@@ -17,4 +17,8 @@ std::optional<Content> decode_content(ByteView bytes);
 // Format 1, which releases up to 0.3.0 wrote.
 std::optional<Content> decode_released_content(ByteView bytes);
 
+// A part of the history, by itself.
+Bytes encode_acts(std::span<const Act> acts);
+std::optional<std::vector<Act>> decode_acts(ByteView bytes);
+
 }  // namespace harborline::cluster

@@ -1,6 +1,7 @@
 #include "cluster/cluster_file.h"
 
 #include <netdb.h>
+#include <sodium.h>
 
 #include <future>
 
@@ -8,6 +9,7 @@
 #include "base/error.h"
 #include "base/socket_address.h"
 #include "cluster/cluster_codec.h"
+#include "cluster/revocations.h"
 #include "trust/sensor_model_file.h"
 
 namespace harborline::cluster {
@@ -18,6 +20,8 @@ using Address = decltype(Endpoint::address);
 constexpr std::array<char, 8> kMagic{'H', 'B', 'C', 'L', 'U', 'S', 'T', 'R'};
 constexpr std::uint32_t kFormat = 2;
 constexpr std::uint32_t kReleasedFormat = 1;
+constexpr std::uint32_t kJoinedFormat = 3;
+constexpr std::string_view kDismissalPurpose = "dismissal";
 // While DNS is down each batch waits out one time-out. More at once take more threads.
 constexpr std::size_t kLookupsAtOnce = 128;
 
@@ -32,6 +36,69 @@ struct Envelope {
   std::string_view purpose() const { return format == kReleasedFormat ? "cluster file" : "cluster file 2"; }
   void fields(auto& io) { io(magic, format, signature, content); }
 };
+
+// No node can sign, so rival files travel together, each under its own signature. The first rules.
+struct Joined {
+  std::array<char, 8> magic = kMagic;
+  std::uint32_t format = kJoinedFormat;
+  std::vector<Envelope> parts;
+
+  void fields(auto& io) { io(magic, format, parts); }
+};
+
+// Never empty.
+std::vector<Envelope> parts_of(ByteView bytes) {
+  Joined file;
+  Reader start(bytes);
+  start(file.magic, file.format);
+  if (start.ok() && file.magic == kMagic) {
+    if (file.format < kReleasedFormat || file.format > kJoinedFormat)
+      throw Error("a cluster file of format {}, and this program reads up to {}", file.format, kJoinedFormat);
+    if (file.format == kJoinedFormat) {
+      file = decode<Joined>(bytes).value_or(Joined{});
+    } else if (auto envelope = decode<Envelope>(bytes)) {
+      file.parts.push_back(std::move(*envelope));
+    }
+  }
+  const auto is_known = [](const Envelope& part) {
+    return part.magic == kMagic && (part.format == kFormat || part.format == kReleasedFormat);
+  };
+  if (file.parts.empty() || !std::ranges::all_of(file.parts, is_known))
+    throw Error("not a cluster file, or cut short");
+  return std::move(file.parts);
+}
+
+Content content_of(const Envelope& envelope, const wire::PublicKey& authority) {
+  if (!wire::verify(authority, envelope.purpose(), envelope.content, envelope.signature))
+    throw Error("damaged, or signed by another cluster's authority");
+  auto content =
+      (envelope.format == kReleasedFormat ? decode_released_content : decode_content)(envelope.content);
+  if (!content) throw Error("signed, but written by another version of harborline");
+  return std::move(*content);
+}
+
+// The one that rules, and then each that revokes more than those before it.
+Bytes joined(const ClusterFile& own, const ClusterFile& other) {
+  std::map<std::pair<std::uint64_t, wire::Signature>, std::pair<Envelope, Content>, std::greater<>> by_rank;
+  for (const ClusterFile* file : {&own, &other}) {
+    for (Envelope& part : parts_of(*file->bytes)) {
+      Content content = content_of(part, own.cluster->authority);
+      const std::pair rank{content.cluster.version, part.signature};
+      by_rank.try_emplace(rank, std::move(part), std::move(content));
+    }
+  }
+  Joined file;
+  Cluster& ruling = by_rank.begin()->second.second.cluster;
+  ruling.city = own.cluster->city;  // Any has the number of regions.
+  for (auto& [rank, part] : by_rank) {
+    if (!file.parts.empty()) {
+      if (has_revocations_of(ruling, part.second.cluster)) continue;
+      take_revocations(ruling, part.second.cluster);
+    }
+    file.parts.push_back(std::move(part.first));
+  }
+  return file.parts.size() == 1 ? encode(file.parts.front()) : encode(file);
+}
 
 std::optional<Address> look_up(const std::string& host, int flags) {
   // IPv4 comes first, since a name often has an IPv6 address that nothing routes.
@@ -59,30 +126,46 @@ void give_known_addresses(Cluster& cluster, const Cluster* previous) {
 
 }  // namespace
 
-Bytes sign_cluster(const Cluster& cluster, const wire::SigningKey& authority) {
+Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
+  for (const Node& node : cluster.nodes) {
+    if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
+  }
+  for (auto& [key, signature] : cluster.dismissals) signature = authority.sign(kDismissalPurpose, key);
   Envelope envelope{.content = encode_content(cluster)};
   envelope.signature = authority.sign(envelope.purpose(), envelope.content);
   return encode(envelope);
 }
 
-ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous) {
-  const auto envelope = decode<Envelope>(bytes);
-  if (!envelope || envelope->magic != kMagic) throw Error("not a cluster file, or cut short");
-  if (envelope->format != kFormat && envelope->format != kReleasedFormat)
-    throw Error("a cluster file of format {}, and this program reads up to {}", envelope->format, kFormat);
-  if (!wire::verify(authority, envelope->purpose(), envelope->content, envelope->signature))
-    throw Error("damaged, or signed by another cluster's authority");
-  auto content = (envelope->format == kFormat ? decode_content : decode_released_content)(envelope->content);
-  if (!content) throw Error("signed, but written by another version of harborline");
+bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
+                  const wire::PublicKey& authority) {
+  return wire::verify(authority, kDismissalPurpose, key, dismissal);
+}
 
-  auto cluster = std::make_shared<Cluster>(std::move(content->cluster));
+ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous) {
+  const std::vector<Envelope> parts = parts_of(bytes);
+  Content content = content_of(parts.front(), authority);
+  auto cluster = std::make_shared<Cluster>(std::move(content.cluster));
   cluster->authority = authority;
-  cluster->sensor_model = trust::parse_sensor_model(content->sensor_model_json, "its sensor model");
+  cluster->sensor_model = trust::parse_sensor_model(content.sensor_model_json, "its sensor model");
   cluster->sensor_model.hold_all_flags = cluster->hold_all_flags;
-  const bool same_map = previous != nullptr && previous->city->plan() == content->plan;
-  cluster->city = same_map ? previous->city : std::make_shared<const City>(std::move(content->plan));
+  const bool same_map = previous != nullptr && previous->city->plan() == content.plan;
+  cluster->city = same_map ? previous->city : std::make_shared<const City>(std::move(content.plan));
+  for (const Envelope& rival : std::span(parts).subspan(1))
+    take_revocations(*cluster, content_of(rival, authority).cluster);
   give_known_addresses(*cluster, previous);
-  return {std::make_shared<const Bytes>(std::move(bytes)), std::move(cluster)};
+  Edition edition{cluster->version};
+  crypto_generichash(edition.digest.data(), edition.digest.size(), bytes.data(), bytes.size(), nullptr, 0);
+  return {std::make_shared<const Bytes>(std::move(bytes)), std::move(cluster), edition};
+}
+
+ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
+  if (own.edition == other.edition) return own;
+  const auto& [earlier, later] = std::minmax(
+      own, other,
+      [](const ClusterFile& left, const ClusterFile& right) { return left.edition < right.edition; });
+  if (earlier.edition.version < later.edition.version && has_revocations_of(*later.cluster, *earlier.cluster))
+    return later;
+  return open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
 }
 
 ClusterFile resolve_hosts(const ClusterFile& file) {
@@ -96,7 +179,7 @@ ClusterFile resolve_hosts(const ClusterFile& file) {
     }));
   }
   lookups.clear();
-  return {file.bytes, std::move(cluster)};
+  return {file.bytes, std::move(cluster), file.edition};
 }
 
 }  // namespace harborline::cluster

@@ -5,20 +5,44 @@
 
 namespace harborline::cluster {
 
-// Nearly all of it is the map. The pilot takes under 1 MiB.
+// Of what the authority signs at once. Nearly all of it is the map. The pilot takes under 1 MiB.
 inline constexpr std::size_t kMaxClusterFileBytes = 64 << 20;
+// Until the next publication, a file also carries any rival that revoked more than it did.
+inline constexpr std::size_t kMaxJoinedFileBytes = 8 * kMaxClusterFileBytes;
+
+// Tells any two files apart, even if they have one version.
+struct Edition {
+  std::uint64_t version = 0;
+  std::array<std::uint8_t, 16> digest{};
+
+  // Whether the holder of `own` has something to learn from it. The holder of a lower version learns first,
+  // and then has an edition of this version that carries its own revocations.
+  bool is_news_to(const Edition& own) const { return version >= own.version && *this != own; }
+  auto operator<=>(const Edition&) const = default;
+  void fields(auto& io) { io(version, digest); }
+};
 
 struct ClusterFile {
   std::shared_ptr<const Bytes> bytes;
   std::shared_ptr<const Cluster> cluster;
+  Edition edition;
 };
 
-Bytes sign_cluster(const Cluster& cluster, const wire::SigningKey& authority);
+// Signs each dismissal too, and adds one for each revoked node.
+Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority);
+
+// Whether this is the authority's word that the key is revoked.
+bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
+                  const wire::PublicKey& authority);
 
 // Verifies and decodes, and never waits for DNS: a node has the address that its host spells out, or that
 // `previous` has for that host, or else zeros. While the map is unchanged, the result shares `previous`'s
 // city. Throws Error.
 ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous = nullptr);
+
+// The later of two files, with the revocations of both. Either order gives the same bytes, so all who pass
+// files to each other end with one.
+ClusterFile join(const ClusterFile& own, const ClusterFile& other);
 
 // Looks up every host name, which may block for many seconds. One that doesn't resolve keeps its address.
 ClusterFile resolve_hosts(const ClusterFile& file);

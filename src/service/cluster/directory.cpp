@@ -1,6 +1,11 @@
 #include "cluster/directory.h"
 
-#include "base/file.h"
+#include <sys/file.h>
+
+#include <cstring>
+
+#include "base/replace_file.h"
+#include "cluster/cluster_codec.h"
 #include "wire/key_file.h"
 
 namespace harborline::cluster {
@@ -8,7 +13,7 @@ namespace {
 
 ClusterFile read_cluster(const std::filesystem::path& path, const wire::PublicKey& authority,
                          const Cluster* previous = nullptr) {
-  const std::string content = InputFile(path).read_all(kMaxClusterFileBytes);
+  const std::string content = InputFile(path).read_all(kMaxJoinedFileBytes);
   try {
     return open_cluster(Bytes(content.begin(), content.end()), authority, previous);
   } catch (const Error& error) {
@@ -17,6 +22,13 @@ ClusterFile read_cluster(const std::filesystem::path& path, const wire::PublicKe
 }
 
 }  // namespace
+
+FileHandle lock(const std::filesystem::path& path) {
+  FileHandle file(std::fopen(path.c_str(), "re"), [](std::FILE* opened) { return std::fclose(opened); });
+  if (!file || flock(fileno(file.get()), LOCK_EX) != 0)
+    throw Error("{}: {}", path.string(), std::strerror(errno));
+  return file;
+}
 
 MemberKey NodeFolder::key() const { return wire::read_key_file<MemberKey>(key_path(), "node"); }
 
@@ -55,24 +67,60 @@ void Directory::write_authority(const wire::SigningKey& authority) const {
 
 MemberKey Directory::operator_key() const {
   require_cluster();
-  return wire::read_key_file<MemberKey>(root_ / "operator.key", "operator");
+  return wire::read_key_file<MemberKey>(operator_key_path(), "operator");
 }
 
 void Directory::write_operator_key(const MemberKey& key) const {
-  wire::write_key_file(root_ / "operator.key", "operator", key);
+  wire::write_key_file(operator_key_path(), "operator", key);
+}
+
+std::vector<Act> Directory::postponed_acts() const {
+  if (!std::filesystem::exists(postponed_acts_path())) return {};
+  const std::string content = InputFile(postponed_acts_path()).read_all(kMaxClusterFileBytes);
+  auto acts = decode_acts(Bytes(content.begin(), content.end()));
+  if (!acts)
+    throw Error("{}: damaged. Remove it, and the audit will lack its enrolments",
+                postponed_acts_path().string());
+  return std::move(*acts);
+}
+
+void Directory::write_postponed_acts(std::span<const Act> acts) const {
+  replace_file(postponed_acts_path(), encode_acts(acts), Readers::kOwner);
 }
 
 ClusterFile Directory::cluster_file() const {
   return resolve_hosts(read_cluster(cluster_path(), operator_key().authority));
 }
 
-ClusterFile Directory::cluster_file(const NodeFolder& node) const {
+ClusterFile Directory::cluster_file(const NodeFolder& node,
+                                    const std::function<void(const Error&)>& on_damage) const {
   require_cluster();
   const wire::PublicKey authority = node.key().authority;
-  ClusterFile given = read_cluster(cluster_path(), authority);
-  if (!std::filesystem::exists(node.cluster_path())) return resolve_hosts(given);
-  ClusterFile passed_on = read_cluster(node.cluster_path(), authority, given.cluster.get());
-  return resolve_hosts(passed_on.cluster->version > given.cluster->version ? passed_on : given);
+  if (!std::filesystem::exists(node.cluster_path()))
+    return resolve_hosts(read_cluster(cluster_path(), authority));
+  std::optional<ClusterFile> sound;
+  std::optional<Error> damage;
+  for (const auto& path : {cluster_path(), node.cluster_path()}) {
+    try {
+      const ClusterFile file = read_cluster(path, authority, sound ? sound->cluster.get() : nullptr);
+      sound = sound ? join(*sound, file) : file;
+    } catch (const Error& error) {
+      damage = error;
+    }
+  }
+  // The damaged one may have had revocations, and a lone node would never hear of them again.
+  if (damage && (!sound || sound->cluster->active_nodes().size() < 2))
+    throw Error("{}. Copy an operator's `cluster` over it", damage->what());
+  if (damage) on_damage(*damage);
+  return resolve_hosts(*sound);
+}
+
+void Directory::keep(const ClusterFile& file) const {
+  // The folder's own lock is for a whole publication, and the cluster file is about to be replaced.
+  const FileHandle turn = lock(operator_key_path());
+  const ClusterFile stored = read_cluster(cluster_path(), file.cluster->authority, file.cluster.get());
+  const ClusterFile newest = join(stored, file);
+  if (newest.edition != stored.edition) replace_file(cluster_path(), *newest.bytes, Readers::kAll);
 }
 
 }  // namespace harborline::cluster

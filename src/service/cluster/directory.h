@@ -1,19 +1,24 @@
 // A cluster's directory. A node's machine needs only `cluster` and its own folder under `nodes`.
 //
-//   cluster             the signed cluster file, as last published from here
+//   cluster             the newest signed cluster file that a command here has seen
 //   authority.key       signs the cluster file and vehicles' certificates
 //   operator.key        opens the operator's links to the nodes
 //   vehicles.jsonl      the registry of enrolled vehicles
+//   vehicles.acts       who enrolled them, and when, until that is published
 //   vehicles.frames     the frames that `drive` was given, which its next run must pass
 //   nodes/NAME/key      the node's secret
 //   nodes/NAME/cluster  a newer cluster file, once the node has been passed one
+//   nodes/NAME/revoked  there once the node has been told that it is revoked
 //   nodes/NAME/data/    its replicas
 //   nodes/NAME/pid      its process id
 //   nodes/NAME/log      its log, when `up` started it
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
+#include "base/error.h"
+#include "base/file.h"
 #include "cluster/cluster_file.h"
 
 namespace harborline::cluster {
@@ -33,6 +38,7 @@ class NodeFolder {
   const std::filesystem::path& root() const { return root_; }
   std::string name() const { return root_.filename(); }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
+  std::filesystem::path revoked_path() const { return root_ / "revoked"; }
   std::filesystem::path data_path() const { return root_ / "data"; }
   std::filesystem::path pid_path() const { return root_ / "pid"; }
   std::filesystem::path log_path() const { return root_ / "log"; }
@@ -45,6 +51,9 @@ class NodeFolder {
   std::filesystem::path root_;
 };
 
+// Waits until no other process holds this file or folder, and holds it until the handle is closed.
+FileHandle lock(const std::filesystem::path& path);
+
 // Every reader throws Error, naming the file.
 class Directory {
  public:
@@ -52,7 +61,9 @@ class Directory {
 
   const std::filesystem::path& root() const { return root_; }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
+  std::filesystem::path operator_key_path() const { return root_ / "operator.key"; }
   std::filesystem::path registry_path() const { return root_ / "vehicles.jsonl"; }
+  std::filesystem::path postponed_acts_path() const { return root_ / "vehicles.acts"; }
   std::filesystem::path frames_path() const { return root_ / "vehicles.frames"; }
   std::filesystem::path nodes_path() const { return root_ / "nodes"; }
   NodeFolder node(std::string_view name) const { return NodeFolder(nodes_path() / name); }
@@ -64,10 +75,16 @@ class Directory {
   MemberKey operator_key() const;
   void write_operator_key(const MemberKey& key) const;
 
+  std::vector<Act> postponed_acts() const;
+  void write_postponed_acts(std::span<const Act> acts) const;
+
   // Both resolve the nodes' host names. As the operator sees it.
   ClusterFile cluster_file() const;
-  // As a node sees it: the newer of the directory's and the node's own.
-  ClusterFile cluster_file(const NodeFolder& node) const;
+  // As a node sees it: the directory's joined with the node's own. If one can't be read, and the other names
+  // peers from which to catch up, `on_damage` is given the cause and the other is returned.
+  ClusterFile cluster_file(const NodeFolder& node, const std::function<void(const Error&)>& on_damage) const;
+  // Stores it, joined with whatever other commands have stored meanwhile.
+  void keep(const ClusterFile& file) const;
 
  private:
   void require_cluster() const;

@@ -42,6 +42,8 @@ class Driver {
   virtual void log(std::string_view event) = 0;
   // Whether a message to the node would leave without a dial.
   virtual bool has_link(NodeId /*node*/) const { return true; }
+  // Whether a peer has a newer cluster file, which is on its way.
+  virtual bool awaits_cluster_file() const { return false; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.
   virtual std::size_t crowd_limit() const { return SIZE_MAX; }
 };

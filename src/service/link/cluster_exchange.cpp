@@ -5,43 +5,137 @@
 namespace harborline::link {
 namespace {
 
-// How long one peer has to send its file. Longer spares a slow network copies, and waits longer for a dead
-// peer.
+// Bigger pieces cross a long link sooner, and hold up its other messages for longer.
+constexpr std::size_t kPieceBytes = 128 << 10;
+// How long one peer has to send its first piece. Longer spares a slow network copies, and waits longer for a
+// dead peer.
 constexpr Duration kAskNextAfter = 250ms;
+// And each later piece, since another peer would start again from the first.
+constexpr Duration kStalledAfter = 2s;
+// Long enough to check the largest file. A peer that falls silent holds up operators' orders for this long.
+constexpr Duration kBehindFor = 5s;
+
+struct Wanted {
+  cluster::Edition edition;
+  std::uint64_t offset = 0;
+
+  void fields(auto& io) { io(edition, offset); }
+};
+
+struct Piece {
+  cluster::Edition edition;
+  Bytes bytes;
+  bool last = false;
+
+  void fields(auto& io) { io(edition, bytes, last); }
+};
+
+void send_now(Connection& connection, MessageKind kind, const auto& body) {
+  connection.send({.kind = kind, .body = encode(body)});
+  connection.flush();
+}
 
 }  // namespace
 
-void announce_cluster(const cluster::ClusterFile& own, Connection& connection) {
-  connection.send({.kind = MessageKind::kHaveCluster, .body = encode(own.cluster->version)});
-  connection.flush();
+void dismiss(Connection& connection, const wire::PublicKey& key, const cluster::Cluster& cluster) {
+  const auto dismissal = cluster.dismissals.find(key);
+  if (dismissal == cluster.dismissals.end()) return connection.abort("it is not in the cluster file");
+  connection.part({.kind = MessageKind::kDismissal, .body = dismissal->second}, "it is revoked");
 }
 
-std::optional<Bytes> exchange_cluster(const cluster::ClusterFile& own, Connection& connection,
-                                      const Message& message) {
-  if (message.kind == MessageKind::kCluster) return Bytes(message.body.begin(), message.body.end());
-  if (message.kind == MessageKind::kWantCluster) {
-    connection.send({.kind = MessageKind::kCluster, .body = *own.bytes});
-  } else if (decode<std::uint64_t>(message.body) > own.cluster->version) {
-    connection.send({MessageKind::kWantCluster});
+void ClusterExchange::announce(Connection& connection, bool stored) const {
+  send_now(connection, MessageKind::kHaveCluster, Announcement{own_.edition, stored});
+}
+
+void ClusterExchange::hear(Connection& connection, const Message& message) {
+  if (message.kind == MessageKind::kWantCluster) return send_piece(connection, message.body);
+  if (message.kind == MessageKind::kCluster) return take_piece(connection, message.body);
+  if (message.kind == MessageKind::kDismissal) {
+    handlers_.on_dismissal(decode<wire::Signature>(message.body).value_or(wire::Signature{}));
+    return connection.abort("it says that this key is revoked");
   }
-  connection.flush();
-  return std::nullopt;
+  if (const auto announced = decode<Announcement>(message.body))
+    take_announcement(connection, announced->edition);
 }
 
-void ClusterOffers::add(Connection& connection, const Message& announcement) {
-  offers_.push_back({connection.weak_from_this(), decode<std::uint64_t>(announcement.body).value_or(0)});
-  if (!asking_) ask_next();
+void ClusterExchange::take_announcement(Connection& connection, const cluster::Edition& edition) {
+  if (!edition.is_news_to(own_.edition)) return;
+  news_heard_[edition] = read_clocks().mono;
+  // A peer sends only the file that it has now.
+  const auto is_withdrawn = [&](const Offer& offer) {
+    return offer.connection.lock().get() == &connection && offer.edition != edition;
+  };
+  const bool any_withdrawn = std::erase_if(offers_, is_withdrawn) > 0;
+  offers_.push_back({connection.weak_from_this(), edition});
+  if (!asking_ || any_withdrawn) ask_next();
 }
 
-void ClusterOffers::ask_next() {
-  for (asking_ = false; !asking_ && !offers_.empty(); offers_.pop_front()) {
-    const auto connection = offers_.front().connection.lock();
-    asking_ = offers_.front().version > own_.cluster->version && connection &&
-              connection->send({MessageKind::kWantCluster});
-    if (asking_) connection->flush();
+void ClusterExchange::send_piece(Connection& connection, ByteView request) const {
+  const auto wanted = decode<Wanted>(request);
+  if (!wanted || wanted->edition != own_.edition || wanted->offset >= own_.bytes->size()) return;
+  const ByteView rest = ByteView(*own_.bytes).subspan(wanted->offset);
+  const ByteView piece = rest.first(std::min(rest.size(), kPieceBytes));
+  send_now(connection, MessageKind::kCluster,
+           Piece{own_.edition, {piece.begin(), piece.end()}, piece.size() == rest.size()});
+}
+
+void ClusterExchange::take_piece(Connection& connection, ByteView body) {
+  const auto piece = decode<Piece>(body);
+  const auto offer = std::ranges::find_if(offers_, [&](const Offer& each) {
+    return piece && each.asked && each.edition == piece->edition &&
+           each.connection.lock().get() == &connection;
+  });
+  if (!piece || offer == offers_.end()) return;
+  if (offer->received.size() > cluster::kMaxJoinedFileBytes)
+    return connection.abort("its cluster file has no end");
+  news_heard_[offer->edition] = read_clocks().mono;
+  offer->asked = false;
+  offer->received.insert(offer->received.end(), piece->bytes.begin(), piece->bytes.end());
+  if (piece->last) {
+    Bytes file = std::move(offer->received);
+    offers_.erase(offer);
+    source_ = nullptr;
+    ask_next_after(kAskNextAfter);
+    handlers_.on_file(std::move(file));
+  } else if (source_ == nullptr || source_ == &*offer) {
+    source_ = &*offer;
+    ask(*offer);
+    ask_next_after(kStalledAfter);
   }
+}
+
+void ClusterExchange::own_changed() {
+  std::erase_if(news_heard_, [&](const auto& heard) { return !heard.first.is_news_to(own_.edition); });
+  ask_next();
+}
+
+bool ClusterExchange::is_behind() const {
+  return std::ranges::any_of(
+      news_heard_, [](const auto& heard) { return read_clocks().mono - heard.second < kBehindFor; });
+}
+
+void ClusterExchange::ask(Offer& offer) {
+  offer.asked = true;
+  if (const auto connection = offer.connection.lock())
+    send_now(*connection, MessageKind::kWantCluster, Wanted{offer.edition, offer.received.size()});
+}
+
+void ClusterExchange::ask_next() {
+  source_ = nullptr;
+  std::erase_if(offers_, [&](const Offer& offer) {
+    const auto connection = offer.connection.lock();
+    return !offer.edition.is_news_to(own_.edition) || !connection || !connection->can_send();
+  });
+  const auto idle = std::ranges::find(offers_, false, &Offer::asked);
+  asking_ = idle != offers_.end();
   if (!asking_) return;
-  timer_.expires_after(kAskNextAfter);
+  ask(*idle);
+  ask_next_after(kAskNextAfter);
+}
+
+void ClusterExchange::ask_next_after(Duration delay) {
+  asking_ = true;
+  timer_.expires_after(delay);
   timer_.async_wait([this](asio::error_code moved) {
     if (!moved) ask_next();
   });

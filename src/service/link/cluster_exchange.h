@@ -1,41 +1,68 @@
-// How cluster files spread. Each end of a link announces its version when the link opens and whenever the
-// version rises, and the end with the older file asks for the newer.
+// How cluster files spread. Each end of a link announces its edition when the link opens and whenever that
+// changes. An end to which it is news asks for the file a piece at a time, so that the link's other messages
+// never wait for more than one piece. The holder of a revoked key is sent its dismissal, and nothing else.
 #pragma once
 
 #include <asio/steady_timer.hpp>
-#include <deque>
+#include <list>
 
 #include "cluster/cluster_file.h"
 #include "link/connection.h"
 
 namespace harborline::link {
 
-void announce_cluster(const cluster::ClusterFile& own, Connection& connection);
+struct Announcement {
+  cluster::Edition edition;
+  bool stored = false;  // It would survive a power cut. Only operators are told.
 
-// Handles any message but a payload. Returns the file that it carried, if any, which is not yet verified.
-std::optional<Bytes> exchange_cluster(const cluster::ClusterFile& own, Connection& connection,
-                                      const Message& message);
+  void fields(auto& io) { io(edition, stored); }
+};
 
-// Takes up many peers' announcements one at a time, or each would send the whole file before the first had
-// come.
-class ClusterOffers {
+// Tells the holder of `key` that the file revokes it, if it does, and ends the connection.
+void dismiss(Connection& connection, const wire::PublicKey& key, const cluster::Cluster& cluster);
+
+// One thread's part in it. It fetches from one peer at a time, or each would send the whole file.
+class ClusterExchange {
  public:
-  ClusterOffers(asio::io_context& io, const cluster::ClusterFile& own) : own_(own), timer_(io) {}
+  // Neither is given anything that has been verified.
+  struct Handlers {
+    std::function<void(Bytes)> on_file;
+    std::function<void(const wire::Signature&)> on_dismissal;
+  };
 
-  void add(Connection& connection, const Message& announcement);
-  // Asks the next peer that has a newer file. Call it when this end's version has risen.
-  void ask_next();
+  // It follows `own` as that changes.
+  ClusterExchange(asio::io_context& io, const cluster::ClusterFile& own, Handlers handlers)
+      : own_(own), handlers_(std::move(handlers)), timer_(io) {}
+
+  void announce(Connection& connection, bool stored = false) const;
+  // Takes any message but a payload.
+  void hear(Connection& connection, const Message& message);
+  void own_changed();
+  // Whether a peer has lately announced, or sent a piece of, a file that is still news here.
+  bool is_behind() const;
 
  private:
   struct Offer {
     std::weak_ptr<Connection> connection;
-    std::uint64_t version = 0;
+    cluster::Edition edition;
+    Bytes received;
+    bool asked = false;  // And not yet answered.
   };
 
+  void take_announcement(Connection& connection, const cluster::Edition& edition);
+  void send_piece(Connection& connection, ByteView request) const;
+  void take_piece(Connection& connection, ByteView body);
+  void ask(Offer& offer);
+  void ask_next();
+  void ask_next_after(Duration delay);
+
   const cluster::ClusterFile& own_;
+  Handlers handlers_;
   asio::steady_timer timer_;
-  std::deque<Offer> offers_;
+  std::list<Offer> offers_;
+  const Offer* source_ = nullptr;  // The one whose pieces are coming.
   bool asking_ = false;
+  std::map<cluster::Edition, Instant> news_heard_;
 };
 
 }  // namespace harborline::link

@@ -3,6 +3,12 @@
 #include <asio/post.hpp>
 
 namespace harborline::link {
+namespace {
+
+// A reset would discard what is still on its way.
+constexpr Duration kPartingGrace = 1s;
+
+}  // namespace
 
 Connection::Connection(Socket socket, const Agreement& agreement, const Tolerance& tolerance,
                        Handlers handlers)
@@ -30,7 +36,7 @@ void Connection::read() {
 }
 
 void Connection::deliver(const Message& message) {
-  if (!socket_.is_open()) return;
+  if (!socket_.is_open() || parting_) return;
   used_ = true;
   if (message.kind != MessageKind::kGoodbye) return handlers_.on_message(*this, message);
   heard_goodbye_ = true;
@@ -42,7 +48,8 @@ bool Connection::send(const Message& message, host::Delivery delivery) {
   const std::size_t backlog_bytes = socket_full_ ? sealer_.backlog_bytes() : 0;
   if (delivery == host::Delivery::kFleeting && backlog_bytes > tolerance_.fleeting_backlog_bytes)
     return false;
-  if (backlog_bytes > kMaxBacklogBytes || message.body.size() > kMaxMessageBytes) {
+  if (!backlog_limit_.allows(message.body.size(), sealer_.backlog_bytes()) ||
+      message.body.size() > kMaxMessageBytes) {
     abort("too much was waiting to be sent");
     return false;
   }
@@ -83,6 +90,16 @@ void Connection::abort(std::string cause) {
   if (!socket_.is_open()) return;
   reset(socket_);
   report_closed(std::move(cause));
+}
+
+void Connection::part(const Message& last, std::string cause) {
+  if (parting_) return;
+  send(last);
+  said_goodbye_ = true;
+  flush();
+  parting_.emplace(socket_.get_executor(), kPartingGrace)
+      .async_wait(
+          [this, self = shared_from_this(), cause = std::move(cause)](asio::error_code) { abort(cause); });
 }
 
 void Connection::report_closed(std::string cause) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <asio/steady_timer.hpp>
+
 #include "host/driver.h"
+#include "link/backlog.h"
 #include "link/framing.h"
 #include "link/sockets.h"
 
@@ -17,8 +20,6 @@ struct Tolerance {
 inline constexpr Tolerance kBetweenNodes{600ms, false, 128 << 10};
 // A reader that writes a log may stall for a while, and wants every scene.
 inline constexpr Tolerance kWithOperators{5s, true, 8 << 20};
-// Past this a connection breaks. It holds the state of all of a node's regions, as a recovering peer needs.
-inline constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 
 // An authenticated TCP connection. It belongs to the thread that runs its socket's io_context, and calls its
 // handlers only from there, never from inside one of its own methods.
@@ -39,6 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Sends no more, and closes once the peer has done the same.
   void say_goodbye();
   void abort(std::string cause);
+  // Hears no more, and aborts once the peer has had time to read this last message.
+  void part(const Message& last, std::string cause);
 
   bool can_send() const { return socket_.is_open() && !said_goodbye_; }
   // Whether any message has gone either way since the last call.
@@ -54,6 +57,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Sealer sealer_;
   Opener opener_;
   Tolerance tolerance_;
+  BacklogLimit backlog_limit_;
+  std::optional<asio::steady_timer> parting_;
   Handlers handlers_;
   bool socket_full_ = false;
   bool said_goodbye_ = false;

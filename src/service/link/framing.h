@@ -7,18 +7,20 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/cluster_file.h"
+#include "base/ids.h"
 #include "link/cipher.h"
 
 namespace harborline::link {
 
-inline constexpr std::size_t kMaxMessageBytes = cluster::kMaxClusterFileBytes;
+// The largest are a region's whole copy, and all the flags of a lane's regions.
+inline constexpr std::size_t kMaxMessageBytes = 1 << 30;
 
 enum class MessageKind : std::uint8_t {
   kPayload,      // For a Host or an operator.
-  kHaveCluster,  // The version of the sender's cluster file.
+  kHaveCluster,  // These four are cluster_exchange.h's.
   kWantCluster,
   kCluster,
+  kDismissal,
   kGoodbye,  // The sender's last message.
   kLast = kGoodbye,
 };

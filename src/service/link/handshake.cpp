@@ -24,7 +24,7 @@ std::optional<Agreement> derive(const std::array<Exchange, 3>& exchanges, const 
   SessionKey root{};
   crypto_generichash(root.data(), root.size(), transcript.data(), transcript.size(), nullptr, 0);
 
-  Agreement agreement;
+  Agreement agreement{.peer = node};
   std::uint64_t purpose = 0;
   for (auto* part :
        {&agreement.send_key, &agreement.receive_key, &agreement.own_proof, &agreement.peer_proof}) {
@@ -52,7 +52,8 @@ std::optional<Agreement> agree_as_node(const wire::SecretKey& own, const wire::S
       derive({{{ephemeral, hello.ephemeral}, {own, hello.ephemeral}, {ephemeral, hello.caller}}}, hello,
              own.public_key(), ephemeral.public_key());
   if (!callers) return std::nullopt;
-  return Agreement{callers->receive_key, callers->send_key, callers->peer_proof, callers->own_proof};
+  return Agreement{callers->receive_key, callers->send_key, callers->peer_proof, callers->own_proof,
+                   hello.caller};
 }
 
 }  // namespace harborline::link

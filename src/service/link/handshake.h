@@ -45,6 +45,7 @@ struct Agreement {
   SessionKey receive_key{};
   Proof own_proof{};
   Proof peer_proof{};
+  wire::PublicKey peer{};
 
   bool is_proved_by(const Proof& proof) const;
 };

@@ -2,6 +2,8 @@
 
 #include <asio/post.hpp>
 
+#include "base/codec.h"
+
 namespace harborline::link {
 namespace {
 
@@ -18,7 +20,14 @@ Connection* Mesh::Peer::sender() const {
 
 Mesh::Mesh(asio::io_context& io, const Caller& self, const Tolerance& tolerance, cluster::ClusterFile file,
            Events& events)
-    : io_(io), self_(self), tolerance_(tolerance), file_(std::move(file)), events_(events) {}
+    : io_(io),
+      self_(self),
+      tolerance_(tolerance),
+      file_(std::move(file)),
+      events_(events),
+      exchange_(io, file_,
+                {[this](Bytes bytes) { events_.on_cluster_file(std::move(bytes)); },
+                 [this](const wire::Signature& dismissal) { events_.on_dismissal(dismissal); }}) {}
 
 bool Mesh::send(NodeId to, RegionId region, ByteView message, host::Delivery delivery) {
   Peer& peer = peers_[to];
@@ -31,7 +40,7 @@ bool Mesh::send(NodeId to, RegionId region, ByteView message, host::Delivery del
       (peer.failed_at || peer.waiting_bytes > tolerance_.fleeting_backlog_bytes)) {
     return false;
   }
-  if (peer.waiting_bytes > kMaxBacklogBytes) {
+  if (!peer.waiting_limit.allows(message.size(), peer.waiting_bytes)) {
     peer.waiting.clear();
     peer.waiting_bytes = 0;
     asio::post(io_, [this, to] { report_lost(to, "too much was waiting for the link"); });
@@ -40,6 +49,25 @@ bool Mesh::send(NodeId to, RegionId region, ByteView message, host::Delivery del
   peer.waiting.emplace_back(region, Bytes(message.begin(), message.end()));
   peer.waiting_bytes += message.size() + sizeof peer.waiting.back();
   return true;
+}
+
+void Mesh::link(NodeId to) {
+  Peer& peer = peers_[to];
+  if (peer.sender() == nullptr && !peer.dial) dial(to, peer);
+}
+
+void Mesh::stay_in_touch(NodeId self) {
+  const cluster::Cluster& cluster = *file_.cluster;
+  std::vector<NodeId> callees =
+      cluster.members_of(static_cast<RegionId>(raw(self) % cluster.placement.size()));
+  if (std::ranges::any_of(callees, [this](NodeId member) { return has_link(member); })) {
+    calls_unanswered_ = 0;
+    return;
+  }
+  // They may all have been replaced.
+  std::ranges::copy(cluster.active_nodes(), std::back_inserter(callees));
+  std::erase(callees, self);
+  if (!callees.empty()) link(callees[calls_unanswered_++ % callees.size()]);
 }
 
 void Mesh::flush() {
@@ -82,8 +110,9 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
                     const Agreement& agreement) {
   const auto on_message = [this, id](Connection& connection, const Message& message) {
     if (message.kind == MessageKind::kPayload) return events_.on_message(id, message.region, message.body);
-    if (message.kind == MessageKind::kHaveCluster) return offers_.add(connection, message);
-    if (auto file = exchange_cluster(file_, connection, message)) events_.on_cluster_file(std::move(*file));
+    exchange_.hear(connection, message);
+    if (message.kind != MessageKind::kHaveCluster) return;
+    if (const auto announced = decode<Announcement>(message.body)) events_.on_announcement(id, *announced);
   };
   const auto on_end = [this, id](Connection& connection, const std::string& cause) {
     on_closed(id, connection, cause);
@@ -91,14 +120,14 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
   const auto connection = std::make_shared<Connection>(std::move(socket), agreement, tolerance_,
                                                        Connection::Handlers{on_message, on_end});
   Peer& peer = peers_[id];
-  peer.links.push_back({connection, callers_lane});
+  peer.links.push_back({connection, agreement.peer, callers_lane});
   if (const auto dial = std::exchange(peer.dial, nullptr)) dial->cancel();
   connection->start();
-  if (!may_link(id)) connection->abort("it is revoked");
+  announce_or_dismiss(id, peer.links.back());
   for (const auto& [region, message] : std::exchange(peer.waiting, {}))
     connection->send({MessageKind::kPayload, region, message});
   peer.waiting_bytes = 0;
-  announce_cluster(file_, *connection);
+  connection->flush();
   // Posted, so that it follows the report of any link that this one replaces.
   asio::post(io_, [this, id, &peer] {
     if (peer.sender() != nullptr && std::exchange(peer.failed_at, std::nullopt)) events_.on_link_restored(id);
@@ -117,12 +146,16 @@ void Mesh::report_lost(NodeId id, const std::string& cause) {
 
 void Mesh::set_cluster(cluster::ClusterFile file) {
   file_ = std::move(file);
-  offers_.ask_next();
+  exchange_.own_changed();
   for (const auto& [id, peer] : peers_) {
-    for (const Link& link : peer.links) {
-      may_link(id) ? announce_cluster(file_, *link.connection) : link.connection->abort("it is revoked");
-    }
+    for (const Link& link : peer.links) announce_or_dismiss(id, link);
   }
+}
+
+// By key, since a rival file may have given the id to another node.
+void Mesh::announce_or_dismiss(NodeId id, const Link& link) {
+  if (may_link(id) && file_.cluster->find(id)->key == link.key) return exchange_.announce(*link.connection);
+  dismiss(*link.connection, link.key, *file_.cluster);
 }
 
 void Mesh::close_idle(std::size_t turn, std::size_t turns) {

@@ -22,8 +22,10 @@ class Mesh {
     virtual void on_link_lost(NodeId peer, const std::string& cause, bool news) = 0;
     // The first link since a failure.
     virtual void on_link_restored(NodeId peer) = 0;
-    // Not yet verified.
+    virtual void on_announcement(NodeId /*peer*/, const Announcement& /*announcement*/) {}
+    // These two are not yet verified.
     virtual void on_cluster_file(Bytes file) = 0;
+    virtual void on_dismissal(const wire::Signature& dismissal) = 0;
   };
 
   Mesh(asio::io_context& io, const Caller& self, const Tolerance& tolerance, cluster::ClusterFile file,
@@ -31,11 +33,15 @@ class Mesh {
 
   // Queues the message until the next flush, or until the link is made. False if it was dropped.
   bool send(NodeId to, RegionId region, ByteView message, host::Delivery delivery);
+  // Dials unless there is a link, over which the two ends then compare their cluster files.
+  void link(NodeId to);
+  // Links to one more node, unless there is a link to a member of one region, whom any revocation reaches.
+  void stay_in_touch(NodeId self);
   // One write for each link that has something queued.
   void flush();
   // Takes a connection that one of the peer's lanes dialled. The socket must be of this Mesh's io_context.
   void admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement);
-  // Cuts off nodes that the file revokes, and tells the rest of it.
+  // Dismisses nodes that the file revokes, and tells the rest of it.
   void set_cluster(cluster::ClusterFile file);
   // Closes, with nothing lost, the links that have carried nothing since their last turn. Each peer has one
   // of every `turns` turns.
@@ -44,10 +50,13 @@ class Mesh {
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;
   bool has_link(NodeId id) const;
+  // Whether a peer has a newer cluster file, which is on its way.
+  bool is_behind() const { return exchange_.is_behind(); }
 
  private:
   struct Link {
     std::shared_ptr<Connection> connection;
+    wire::PublicKey key{};
     std::optional<std::uint16_t> callers_lane;  // Empty if this end dialled.
   };
   struct Peer {
@@ -55,6 +64,7 @@ class Mesh {
     std::shared_ptr<Dial> dial;
     std::vector<std::pair<RegionId, Bytes>> waiting;  // For the dial.
     std::size_t waiting_bytes = 0;
+    BacklogLimit waiting_limit;
     std::optional<Instant> failed_at;  // Empty if nothing has failed since a link was last made.
     bool needs_flush = false;
 
@@ -67,13 +77,15 @@ class Mesh {
   void on_closed(NodeId id, const Connection& connection, const std::string& cause);
   void report_lost(NodeId id, const std::string& cause);
   bool may_link(NodeId id) const;
+  void announce_or_dismiss(NodeId id, const Link& link);
 
   asio::io_context& io_;
   Caller self_;
   Tolerance tolerance_;
   cluster::ClusterFile file_;
   Events& events_;
-  ClusterOffers offers_{io_, file_};
+  ClusterExchange exchange_;
+  std::size_t calls_unanswered_ = 0;
   absl::node_hash_map<NodeId, Peer> peers_;
   std::vector<Peer*> to_flush_;
 };

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "link/dial.h"
 #include "link/mesh.h"
@@ -21,6 +22,10 @@ constexpr std::uint64_t kSubscriptionId = 0;
 constexpr Duration kTurn = 700ms;
 // Long enough to get past several nodes that are paused.
 constexpr Duration kReachAnyWithin = 5s;
+
+// How long a client that starts waits for most nodes to say which cluster file they have.
+constexpr Duration kGreetingTimeout = 1s;
+constexpr Duration kPoll = 1ms;
 
 void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
   whole.cluster_version = std::min(whole.cluster_version, lane.cluster_version);
@@ -38,20 +43,29 @@ void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
 
 }  // namespace
 
-// Everything but `newest_` belongs to the worker's thread.
+// Everything but `newest_` and `revoked_` belongs to the worker's thread.
 class OperatorClient::Worker final : public Mesh::Events {
  public:
   Worker(const cluster::Directory& directory, std::vector<NodeId> only)
-      : only_(std::move(only)),
-        mesh_(io_, {directory.operator_key().secret}, kWithOperators, directory.cluster_file(), *this),
-        newest_(mesh_.cluster_file().cluster),
+      : directory_(directory),
+        key_(directory.operator_key().secret),
+        only_(std::move(only)),
+        mesh_(io_, {key_}, kWithOperators, directory.cluster_file(), *this),
+        newest_(std::make_shared<const cluster::ClusterFile>(mesh_.cluster_file())),
         thread_([this] {
           const auto keep_running = asio::make_work_guard(io_);
           io_.run();
         }) {}
   ~Worker() override { io_.stop(); }
 
-  std::shared_ptr<const cluster::Cluster> cluster() const { return newest_.load(); }
+  cluster::ClusterFile file() const { return *newest_.load(); }
+  std::shared_ptr<const cluster::Cluster> cluster() const { return file().cluster; }
+  bool is_revoked() const { return revoked_; }
+
+  template <class Task>
+  auto on_own_thread(Task task) {
+    return asio::post(io_, asio::use_future(std::move(task))).get();
+  }
 
   std::vector<NodeId> nodes() const {
     if (!only_.empty()) return only_;
@@ -64,15 +78,39 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
   std::string last_failure(NodeId node) {
-    return asio::post(io_, asio::use_future([&] { return failures_[node]; })).get();
+    return on_own_thread([&] { return failures_[node]; });
+  }
+
+  std::map<NodeId, Announcement> announcements() {
+    return on_own_thread([&] { return announcements_; });
   }
 
   bool is_shut_out() {
     const auto refuses = [](const auto& failure) { return failure.second == kKeyRefused; };
-    return asio::post(io_, asio::use_future([&] {
-                        return mesh_.link_count() == 0 && std::ranges::any_of(failures_, refuses);
-                      }))
-        .get();
+    return on_own_thread(
+        [&] { return revoked_ || (mesh_.link_count() == 0 && std::ranges::any_of(failures_, refuses)); });
+  }
+
+  void adopt(const cluster::ClusterFile& file) {
+    on_own_thread([&] { take(file); });
+  }
+
+  // A newer file may name other nodes, which may have a newer one still.
+  void greet() {
+    for (std::vector<NodeId> greeted; greeted != nodes(); await_news()) {
+      greeted = nodes();
+      on_own_thread([&] {
+        for (const NodeId node : greeted) mesh_.link(node);
+      });
+      const auto has_spoken = [this](NodeId node) {
+        return announcements_.contains(node) || failures_.contains(node);
+      };
+      const auto is_enough = [&] {
+        return 2 * announcements_.size() > greeted.size() || std::ranges::all_of(greeted, has_spoken);
+      };
+      const Instant deadline = read_clocks().mono + kGreetingTimeout;
+      while (!on_own_thread(is_enough) && read_clocks().mono < deadline) std::this_thread::sleep_for(kPoll);
+    }
   }
 
   void follow(host::Subscribe subscription, std::function<void(NodeId, Reply&&)> on_feed) {
@@ -85,6 +123,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
   Answers ask(const std::vector<NodeId>& nodes, const Question& question, Duration timeout) {
+    if (revoked_) return {};
     const auto inquiry = std::make_shared<Inquiry>(io_);
     auto result = inquiry->result.get_future();
     asio::post(io_, [&, inquiry] {
@@ -99,10 +138,16 @@ class OperatorClient::Worker final : public Mesh::Events {
       for (const NodeId node : nodes) mesh_.send(node, kNoRegion, request, host::Delivery::kOrdered);
       mesh_.flush();
     });
-    return result.get();
+    Answers answers = result.get();
+    await_news();  // A node announces its file before it answers.
+    return answers;
   }
 
  private:
+  void await_news() {
+    while (on_own_thread([this] { return mesh_.is_behind(); })) std::this_thread::sleep_for(kPoll);
+  }
+
   struct Inquiry {
     explicit Inquiry(asio::io_context& io) : timer(io) {}
 
@@ -130,13 +175,13 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
   void subscribe_at(NodeId node) {
-    if (!subscription_.empty() && subscribed_.insert(node).second)
+    if (!revoked_ && !subscription_.empty() && subscribed_.insert(node).second)
       mesh_.send(node, kNoRegion, subscription_, host::Delivery::kOrdered);
   }
 
   void on_message(NodeId from, RegionId, ByteView message) override {
     auto reply = host::parse_reply(message);
-    if (!reply) return;
+    if (!reply || revoked_) return;
     if (reply->id == kSubscriptionId && on_feed_) return on_feed_(from, std::move(reply->body));
     const auto found = inquiries_.find(reply->id);
     if (found == inquiries_.end() || !found->second->awaited.contains(from)) return;
@@ -148,36 +193,57 @@ class OperatorClient::Worker final : public Mesh::Events {
 
   void on_link_lost(NodeId peer, const std::string& cause, bool) override {
     failures_[peer] = cause;
+    announcements_.erase(peer);
     for (const auto& [id, inquiry] : inquiries_) {
       if (!inquiry->awaited.contains(peer)) continue;
       inquiry->answers.erase(peer);
       inquiry->stop_awaiting(peer);
     }
     // The mesh dials for it, and paces the dials that fail.
-    if (subscribed_.erase(peer) > 0 && !cluster()->find(peer)->is_revoked()) subscribe_at(peer);
+    if (subscribed_.erase(peer) > 0 && contains(nodes(), peer)) subscribe_at(peer);
     mesh_.flush();
   }
 
   void on_link_restored(NodeId peer) override { failures_.erase(peer); }
 
+  void on_announcement(NodeId peer, const Announcement& announcement) override {
+    announcements_[peer] = announcement;
+  }
+
+  void on_dismissal(const wire::Signature& dismissal) override {
+    if (cluster::is_dismissal(dismissal, key_.public_key(), cluster()->authority)) revoked_ = true;
+  }
+
   void on_cluster_file(Bytes bytes) override {
     const auto known = cluster();
     try {
-      cluster::ClusterFile file = cluster::open_cluster(std::move(bytes), known->authority, known.get());
-      if (file.cluster->version <= known->version) return;
-      file = cluster::resolve_hosts(file);
-      newest_ = file.cluster;
-      mesh_.set_cluster(std::move(file));
-      subscribe_where_missing();
+      take(cluster::open_cluster(std::move(bytes), known->authority, known.get()));
     } catch (const Error& error) {
       fmt::print(stderr, "A node's cluster file is {}\n", error.what());
     }
   }
 
+  void take(const cluster::ClusterFile& other) {
+    const cluster::ClusterFile joined = cluster::join(mesh_.cluster_file(), other);
+    if (joined.edition == mesh_.cluster_file().edition) return;
+    try {
+      directory_.keep(joined);
+    } catch (const Error& error) {
+      fmt::print(stderr, "The nodes' newer cluster file is used, but not kept: {}\n", error.what());
+    }
+    mesh_.set_cluster(cluster::resolve_hosts(joined));
+    newest_ = std::make_shared<const cluster::ClusterFile>(mesh_.cluster_file());
+    subscribe_where_missing();
+  }
+
+  const cluster::Directory directory_;
+  const wire::SecretKey key_;
   const std::vector<NodeId> only_;
   asio::io_context io_{1};
   Mesh mesh_;
-  std::atomic<std::shared_ptr<const cluster::Cluster>> newest_;
+  std::atomic<std::shared_ptr<const cluster::ClusterFile>> newest_;
+  std::atomic<bool> revoked_ = false;
+  std::map<NodeId, Announcement> announcements_;
   std::map<NodeId, std::string> failures_;
   Bytes subscription_;
   std::function<void(NodeId, Reply&&)> on_feed_;
@@ -190,11 +256,16 @@ class OperatorClient::Worker final : public Mesh::Events {
 OperatorClient::OperatorClient(const cluster::Directory& directory, std::vector<NodeId> only)
     : directory_(directory.root()), worker_(std::make_unique<Worker>(directory, std::move(only))) {
   allow_many_sockets();
+  worker_->greet();
 }
 
 OperatorClient::~OperatorClient() = default;
 
-std::shared_ptr<const cluster::Cluster> OperatorClient::cluster() const { return worker_->cluster(); }
+cluster::ClusterFile OperatorClient::file() const { return worker_->file(); }
+
+void OperatorClient::adopt(const cluster::ClusterFile& file) { worker_->adopt(file); }
+
+std::map<NodeId, Announcement> OperatorClient::announcements() { return worker_->announcements(); }
 
 std::string OperatorClient::last_failure(NodeId node) { return worker_->last_failure(node); }
 
@@ -217,13 +288,18 @@ std::vector<Reply> OperatorClient::ask(NodeId node, const Question& question, Du
 }
 
 Answers OperatorClient::ask_all(const Question& question, Duration timeout) {
-  return worker_->ask(worker_->nodes(), question, timeout);
+  while (true) {
+    const std::vector<NodeId> asked = worker_->nodes();
+    Answers answers = worker_->ask(asked, question, timeout);
+    if (asked == worker_->nodes()) return answers;
+  }
 }
 
 std::optional<Reply> OperatorClient::ask_any(const Question& question, Duration timeout) {
   const Instant deadline = read_clocks().mono + timeout;
   const std::vector<NodeId> nodes = worker_->nodes();
-  for (std::size_t turn = wire::random_number() % nodes.size(); read_clocks().mono < deadline; ++turn) {
+  for (std::size_t turn = wire::random_number() % nodes.size();
+       read_clocks().mono < deadline && !worker_->is_revoked(); ++turn) {
     auto replies = ask(nodes[turn % nodes.size()], question, std::min(kTurn, deadline - read_clocks().mono));
     if (!replies.empty()) return std::move(replies.front());
   }

@@ -5,6 +5,7 @@
 
 #include "cluster/directory.h"
 #include "host/operator_messages.h"
+#include "link/cluster_exchange.h"
 
 namespace harborline::link {
 
@@ -17,16 +18,22 @@ inline constexpr std::string_view kShutOut =
     "makes a new one, or else they run another release than this program";
 
 // An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns
-// newer cluster files from the nodes and passes on its own. A node that is dead or paused holds up nothing
-// but the questions put to it. Safe across threads.
+// newer cluster files from the nodes, stores them in the directory and passes on its own. A node that is dead
+// or paused holds up nothing but the questions put to it. Safe across threads.
 class OperatorClient {
  public:
-  // With `only` empty, it talks to every node, those added later too.
+  // With `only` empty, it talks to every node, those added later too. It returns with the newest cluster file
+  // that most of them have, or that any has if most are silent.
   explicit OperatorClient(const cluster::Directory& directory, std::vector<NodeId> only = {});
   ~OperatorClient();
 
-  // The newest that it has seen.
-  std::shared_ptr<const cluster::Cluster> cluster() const;
+  // The newest that it has seen, which is at least as new as that of any node whose answer it has returned.
+  std::shared_ptr<const cluster::Cluster> cluster() const { return file().cluster; }
+  cluster::ClusterFile file() const;
+  // Joins it with its own, as if a node had sent it.
+  void adopt(const cluster::ClusterFile& file);
+  // What each node with a link has last said of its cluster file.
+  std::map<NodeId, Announcement> announcements();
 
   // Subscribes at every node, now and after each reconnection, so the feed follows failovers. It returns once
   // the nodes within reach have the subscription, or after `timeout`. A later call replaces it.
@@ -47,7 +54,8 @@ class OperatorClient {
   std::map<NodeId, std::vector<Reply>> ask_all(const Question& question, Duration timeout);
   // Asks one node after another until one replies. The question must be safe to repeat.
   std::optional<Reply> ask_any(const Question& question, Duration timeout);
-  // Whether, at the last try, some node refused this operator's key and none accepted it.
+  // Whether a node has ever shown that this operator's key is revoked or, at the last try, some node refused
+  // it and none accepted it.
   bool is_shut_out();
   // Throws Error if so.
   void require_accepted();

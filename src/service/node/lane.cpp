@@ -190,6 +190,10 @@ void Lane::close_idle_links(std::size_t turn, std::size_t turns) {
   asio::post(io_, [this, turn, turns] { mesh_.close_idle(turn, turns); });
 }
 
+void Lane::stay_in_touch() {
+  asio::post(io_, [this] { mesh_.stay_in_touch(shared_.self); });
+}
+
 std::future<LaneSnapshot> Lane::snapshot() {
   return asio::post(
       io_, asio::use_future([this] {
@@ -253,6 +257,8 @@ void Lane::on_link_restored(NodeId peer) {
   spdlog::info("linked to {}", mesh_.cluster_file().cluster->name_of(peer));
 }
 
-void Lane::on_cluster_file(Bytes file) { shared_.on_cluster_file(std::move(file)); }
+void Lane::on_cluster_file(Bytes file) { shared_.exchange.on_file(std::move(file)); }
+
+void Lane::on_dismissal(const wire::Signature& dismissal) { shared_.exchange.on_dismissal(dismissal); }
 
 }  // namespace harborline::node

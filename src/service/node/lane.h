@@ -27,7 +27,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     const std::vector<std::unique_ptr<Lane>>& lanes;
     DiskThread& disk;
     Sessions& sessions;
-    std::function<void(Bytes)> on_cluster_file;
+    link::ClusterExchange::Handlers exchange;
     std::size_t crowd_limit = SIZE_MAX;
   };
 
@@ -45,6 +45,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void admit(NodeId from, link::Admitted caller);
   void set_cluster(cluster::ClusterFile file);
   void close_idle_links(std::size_t turn, std::size_t turns);
+  void stay_in_touch();
   std::future<LaneSnapshot> snapshot();
   bool leads_any() const { return leads_any_; }
 
@@ -80,12 +81,14 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   std::uint64_t random() override;
   void log(std::string_view event) override;
   bool has_link(NodeId node) const override { return node == shared_.self || mesh_.has_link(node); }
+  bool awaits_cluster_file() const override { return mesh_.is_behind(); }
   std::size_t crowd_limit() const override { return shared_.crowd_limit; }
 
   void on_message(NodeId from, RegionId region, ByteView message) override;
   void on_link_lost(NodeId peer, const std::string& cause, bool news) override;
   void on_link_restored(NodeId peer) override;
   void on_cluster_file(Bytes file) override;
+  void on_dismissal(const wire::Signature& dismissal) override;
 
   const Shared shared_;
   const host::Lane lane_;

@@ -59,8 +59,9 @@ class Mailbox {
   };
 
  private:
-  // What a thread that has fallen behind may be owed. More rides out a longer stall, and costs memory.
-  static constexpr std::size_t kMaxBytes = 32 << 20;
+  // What a thread that has fallen behind may be owed, such as several regions' whole copies. More rides out a
+  // longer stall, and costs memory.
+  static constexpr std::size_t kMaxBytes = 256 << 20;
   static constexpr std::size_t kMaxFleetingBytes = 4 << 20;
 
   void open(ByteView batch) const {

@@ -8,6 +8,7 @@
 
 #include "base/cores.h"
 #include "base/replace_file.h"
+#include "node/keeper.h"
 #include "node/lane.h"
 #include "node/monitor.h"
 #include "node/process_lock.h"
@@ -30,6 +31,8 @@ constexpr Duration kIdleLinkInterval = 60s;
 // Links take turns at it, or nodes that started together would close all of a city's in the same second.
 constexpr int kIdleLinkTurns = 60;
 constexpr Duration kResolveInterval = 5s;  // While a host name has no address.
+// A node with no link to a member could miss a revocation, so it calls another node this often.
+constexpr Duration kStayInTouchInterval = 1s;
 constexpr Duration kLookUpPoll = 20ms;
 // The longest that a stopping node waits for others to take its regions.
 constexpr Duration kHandoverTimeout = 2s;
@@ -40,7 +43,7 @@ constexpr Duration kSnapshotTimeout = 1s;
 // Lines that wait for a slow log. Past this the oldest are dropped, so that logging never stalls a lane.
 constexpr std::size_t kMaxLogBacklog = 1024;
 
-enum class Ending : std::uint8_t { kStopped, kDiskMended };
+enum class Ending : std::uint8_t { kStopped, kDiskMended, kRevoked };
 
 const cluster::Node& listing_of(const cluster::Cluster& cluster, const wire::SecretKey& key) {
   const cluster::Node* self = cluster.node_with(key.public_key());
@@ -75,10 +78,11 @@ std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId 
 // One run of a node, from reading its disk. Its own thread takes signals, callers and cluster files.
 class Node {
  public:
-  Node(const cluster::Directory& directory, cluster::NodeFolder folder, const Options& options)
-      : folder_(std::move(folder)),
+  Node(Keeper& keeper, cluster::NodeFolder folder, const Options& options)
+      : keeper_(keeper),
+        folder_(std::move(folder)),
         key_(folder_.key().secret),
-        file_(directory.cluster_file(folder_)),
+        file_(keeper.newest()),
         self_(listing_of(*file_.cluster, key_)),
         disk_(std::in_place, folder_.data_path(), self_.key),
         sessions_(io_, file_, session_handlers()) {
@@ -92,6 +96,7 @@ class Node {
   }
 
   ~Node() {
+    keeper_.on_stored({});
     monitor_.reset();
     for (const auto& lane : lanes_) lane->stop();
     disk_.reset();
@@ -99,7 +104,9 @@ class Node {
 
   Ending run() {
     signals_.async_wait([this](asio::error_code, int signal) { signal == SIGTERM ? retire() : io_.stop(); });
+    keeper_.on_stored([this] { asio::post(io_, [this] { sessions_.announce(); }); });
     every(1s, [this] { disk_->watch(); });
+    every(kStayInTouchInterval, [this] { lanes_.front()->stay_in_touch(); });
     // Counting from its own id keeps the nodes from all calling on the same peers at once.
     every(kIdleLinkInterval / kIdleLinkTurns, [this, turn = std::size_t{raw(self_.id)}]() mutable {
       for (const auto& lane : lanes_) lane->close_idle_links(turn, kIdleLinkTurns);
@@ -123,13 +130,16 @@ class Node {
     const auto on_cluster_file = [this](Bytes bytes) {
       asio::post(io_, [this, bytes = std::move(bytes)]() mutable { consider(std::move(bytes)); });
     };
+    const auto on_dismissal = [this](const wire::Signature& dismissal) {
+      asio::post(io_, [this, dismissal] { consider(dismissal); });
+    };
     const Lane::Shared shared{self_.id,
                               key_,
                               {address, self_.endpoint.port},
                               lanes_,
                               *disk_,
                               sessions_,
-                              on_cluster_file,
+                              {on_cluster_file, on_dismissal},
                               available_cores() == 1 ? kCrowdOnOneCore : SIZE_MAX};
     std::vector<std::vector<replica::StoredReplica>> replicas(lane_count);
     for (replica::StoredReplica& replica : disk_->take_replicas())
@@ -144,7 +154,8 @@ class Node {
 
   link::Listener::Handlers listener_handlers() {
     const auto is_listed = [this](const wire::PublicKey& key) {
-      return file_.cluster->node_with(key) != nullptr || file_.cluster->operator_with(key) != nullptr;
+      return file_.cluster->node_with(key) != nullptr || file_.cluster->operator_with(key) != nullptr ||
+             file_.cluster->dismissals.contains(key);
     };
     const auto on_admitted = [this](link::Admitted caller) {
       if (const cluster::Node* node = file_.cluster->node_with(caller.hello.caller)) {
@@ -152,6 +163,9 @@ class Node {
         lane.admit(node->id, std::move(caller));
       } else if (const cluster::Operator* person = file_.cluster->operator_with(caller.hello.caller)) {
         sessions_.admit(person->name, std::move(caller));
+      } else {
+        ++links_refused_;
+        sessions_.dismiss(std::move(caller));
       }
     };
     return {is_listed, on_admitted, [this] { ++links_refused_; },
@@ -178,7 +192,11 @@ class Node {
     const auto on_closed = [this](host::SessionId session) {
       with_each_host([session](host::Host& host, Now) { host.on_session_closed(session); });
     };
-    return {on_request, on_closed, [this](Bytes bytes) { consider(std::move(bytes)); }};
+    return {on_request,
+            on_closed,
+            {[this](Bytes bytes) { consider(std::move(bytes)); },
+             [this](const wire::Signature& dismissal) { consider(dismissal); }},
+            [this] { return keeper_.has_stored(file_.edition); }};
   }
 
   DiskThread::Handlers disk_handlers() {
@@ -204,32 +222,35 @@ class Node {
   void consider(Bytes bytes) try {
     if (bytes == *file_.bytes) return;
     const cluster::Cluster& known = *file_.cluster;
-    cluster::ClusterFile file = cluster::open_cluster(std::move(bytes), known.authority, &known);
-    if (file.cluster->version <= known.version) return;
+    cluster::ClusterFile file =
+        cluster::join(file_, cluster::open_cluster(std::move(bytes), known.authority, &known));
+    if (file.edition == file_.edition) return;
     if (file.cluster->city->region_count() != region_count_)
       throw Error("for another number of regions, which would move every dossier's home");
     spdlog::info("now on version {} of the cluster file", file.cluster->version);
-    store(file);
     use(std::move(file));
     look_up_hosts();
   } catch (const Error& error) {
     spdlog::error("refused a cluster file that is {}", error.what());
   }
 
-  void store(const cluster::ClusterFile& file) const try {
-    replace_file(folder_.cluster_path(), *file.bytes, Readers::kAll);
-  } catch (const Error& error) {
-    spdlog::error("{}. After a restart, this node will get the cluster file from its peers", error.what());
+  void consider(const wire::Signature& dismissal) {
+    if (cluster::is_dismissal(dismissal, self_.key, file_.cluster->authority)) stop_for_good();
   }
 
   void use(cluster::ClusterFile file) {
+    if (file.cluster->node_with(self_.key) == nullptr) return stop_for_good();
     file_ = std::move(file);
+    keeper_.keep(file_);
     monitored_cluster_ = file_.cluster;
     drawing_ = draw_areas(file_.cluster, self_.id);
     for (const auto& lane : lanes_) lane->set_cluster(file_);
     sessions_.cluster_changed();
-    if (file_.cluster->node_with(self_.key) != nullptr) return;
+  }
+
+  void stop_for_good() {
     spdlog::warn("this node is revoked, and stops");
+    ending_ = Ending::kRevoked;
     io_.stop();
   }
 
@@ -246,7 +267,7 @@ class Node {
       if (found.wait_for(0s) != std::future_status::ready) return await_hosts(found);
       looking_up_ = false;
       const cluster::Cluster& resolved = *found.get().cluster;
-      if (resolved.version != file_.cluster->version) return look_up_hosts();
+      if (found.get().edition != file_.edition) return look_up_hosts();
       if (!std::ranges::equal(resolved.nodes, file_.cluster->nodes, {}, &cluster::Node::endpoint,
                               &cluster::Node::endpoint))
         use(found.get());
@@ -299,6 +320,7 @@ class Node {
 
   asio::io_context io_{1};
   asio::signal_set signals_{io_, SIGTERM, SIGINT};
+  Keeper& keeper_;
   const cluster::NodeFolder folder_;
   const wire::SecretKey key_;
   cluster::ClusterFile file_;
@@ -356,6 +378,8 @@ void run_node(const cluster::Directory& directory, const Options& options) {
       options.name.empty() ? only_folder_in(directory) : directory.node(options.name);
   if (!std::filesystem::exists(folder.key_path()))
     throw Error("{}: no such node: it has no key", folder.root().string());
+  if (std::filesystem::exists(folder.revoked_path()))
+    throw Error("{}: this node's key is revoked", folder.root().string());
   const BackgroundLog log(folder.name());
   const ProcessLock lock(folder);
   // They may have been copied here a moment ago, and without them the node can't return from a power cut.
@@ -364,8 +388,11 @@ void run_node(const cluster::Directory& directory, const Options& options) {
     sync_path(path);
   link::allow_many_sockets();
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is one more way for a disk to be full.
-  while (Node(directory, folder, options).run() == Ending::kDiskMended)
+  Keeper keeper(directory, folder);
+  Ending ending{};
+  while ((ending = Node(keeper, folder, options).run()) == Ending::kDiskMended)
     spdlog::info("the disk works again: starting afresh");
+  if (ending == Ending::kRevoked) replace_file(folder.revoked_path(), {}, Readers::kAll);
   spdlog::info("stopped");
 }
 

@@ -1,7 +1,5 @@
 #include "node/sessions.h"
 
-#include "link/cluster_exchange.h"
-
 namespace harborline::node {
 namespace {
 
@@ -14,6 +12,7 @@ Sessions::Sessions(asio::io_context& io, const cluster::ClusterFile& file, Handl
     : io_(io),
       file_(file),
       handlers_(std::move(handlers)),
+      exchange_(io, file, handlers_.exchange),
       replies_(io, [this](const ReplyLabel& label, ByteView reply) { send(label, reply); }) {}
 
 void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
@@ -23,8 +22,7 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
   const auto on_message = [this, id, operator_name](link::Connection& connection,
                                                     const link::Message& message) {
     if (message.kind != link::MessageKind::kPayload) {
-      if (auto file = link::exchange_cluster(file_, connection, message))
-        handlers_.on_cluster_file(std::move(*file));
+      exchange_.hear(connection, message);
     } else if (const auto request = host::parse_request(message.body)) {
       handlers_.on_request(id, operator_name, *request);
     } else {
@@ -40,14 +38,32 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
                                          link::Connection::Handlers{on_message, on_closed});
   sessions_[id] = {caller.hello.caller, connection};
   connection->start();
-  link::announce_cluster(file_, *connection);
+  exchange_.announce(*connection, handlers_.is_file_stored());
+}
+
+void Sessions::dismiss(link::Admitted caller) {
+  if (dismissing_ == kMaxSessions) return;
+  ++dismissing_;
+  const auto connection = std::make_shared<link::Connection>(
+      std::move(caller.socket), caller.agreement, link::kWithOperators,
+      link::Connection::Handlers{
+          .on_closed = [this](link::Connection&, const std::string&) { --dismissing_; }});
+  connection->start();
+  link::dismiss(*connection, caller.hello.caller, *file_.cluster);
 }
 
 void Sessions::cluster_changed() {
   for (const auto& [id, session] : sessions_) {
-    if (file_.cluster->operator_with(session.key) == nullptr) session.connection->abort("it is revoked");
-    link::announce_cluster(file_, *session.connection);
+    if (file_.cluster->operator_with(session.key) == nullptr)
+      link::dismiss(*session.connection, session.key, *file_.cluster);
   }
+  exchange_.own_changed();
+  announce();
+}
+
+void Sessions::announce() {
+  const bool stored = handlers_.is_file_stored();
+  for (const auto& [id, session] : sessions_) exchange_.announce(*session.connection, stored);
 }
 
 void Sessions::abort(host::SessionId session) {

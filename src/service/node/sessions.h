@@ -2,7 +2,7 @@
 
 #include "cluster/cluster_file.h"
 #include "host/operator_messages.h"
-#include "link/connection.h"
+#include "link/cluster_exchange.h"
 #include "link/listener.h"
 #include "node/mailbox.h"
 
@@ -22,15 +22,20 @@ class Sessions {
     std::function<void(host::SessionId, const std::string& operator_name, const host::OperatorRequest&)>
         on_request;
     std::function<void(host::SessionId)> on_closed;
-    std::function<void(Bytes)> on_cluster_file;
+    link::ClusterExchange::Handlers exchange;
+    std::function<bool()> is_file_stored;
   };
 
   // It follows `file` as that changes.
   Sessions(asio::io_context& io, const cluster::ClusterFile& file, Handlers handlers);
 
   void admit(const std::string& operator_name, link::Admitted caller);
-  // Cuts off operators that the file no longer lists, and tells the rest of it.
+  // For a node or an operator whose key is revoked.
+  void dismiss(link::Admitted caller);
+  // Dismisses operators that the file no longer lists, and tells the rest of it.
   void cluster_changed();
+  // Tells operators which file is in use, and whether it is stored.
+  void announce();
   // Safe from any thread.
   void abort(host::SessionId session);
 
@@ -49,8 +54,10 @@ class Sessions {
   asio::io_context& io_;
   const cluster::ClusterFile& file_;
   Handlers handlers_;
+  link::ClusterExchange exchange_;
   Mailbox<ReplyLabel> replies_;
   std::map<host::SessionId, Session> sessions_;
+  std::size_t dismissing_ = 0;
   bool flush_posted_ = false;
   std::atomic<std::uint64_t> replies_dropped_ = 0;
 };

@@ -4,7 +4,9 @@
 
 #include "base/error.h"
 #include "base/progress.h"
+#include "base/replace_file.h"
 #include "cluster/composed.h"
+#include "cluster/revocations.h"
 
 namespace harborline::admin {
 namespace {
@@ -46,13 +48,17 @@ std::string description_of(const cluster::Enrolment& enrolment) {
                      name_of(enrolment.station), enrolment.thinned ? ", thinned" : "");
 }
 
-std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolment>& enrolments,
-                          const std::filesystem::path& folder) {
+void record(Publication& next, const std::vector<cluster::Enrolment>& enrolments) {
   cluster::Registry& registry = next.registry();
   for (const cluster::Enrolment& enrolment : enrolments) {
     if (registry.find(vehicle_id(enrolment.name)) != enrolment) registry.record(enrolment);
   }
   if (std::filesystem::exists(next.directory().registry_path())) registry.sync();
+}
+
+std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolment>& enrolments,
+                          const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
   const cluster::Issuer issuer(next.directory().authority(), next.before().cluster);
   std::vector<Issued> issued;
   Progress progress;
@@ -89,17 +95,22 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
     next.note("enrol", enrolment.name, description_of(enrolment));
   }
   std::filesystem::create_directories(folder);
-  // A newcomer's certificate says all that a node needs, so with no node in reach its listing can wait for
-  // the next version, and can't be made from a stale one.
-  std::optional<Survey> survey;
-  if (any_changed || (any_new && reaches_any_node(next.before()))) survey = next.publish();
-  return {issue(next, enrolments, folder), std::move(survey)};
+  // A newcomer's certificate says all that a node needs, so with too few nodes in reach its listing can wait
+  // for the next version, and can't be made from a stale one.
+  std::optional<Published> published;
+  if (any_changed || (any_new && reaches_any_node(next.before()) && next.starts_from_newest())) {
+    published = next.publish();
+  } else {
+    next.postpone();
+  }
+  record(next, enrolments);
+  return {issue(next, enrolments, folder), std::move(published)};
 }
 
 void publish_enrolments(const cluster::Directory& directory) {
   Publication next(directory);
-  const bool most_answer = 2 * nodes_behind(next.before()).size() < next.before().nodes.size();
-  if (most_answer && next.registry().all().size() > next.draft().vehicles.size()) next.publish();
+  if (next.starts_from_newest() && next.registry().all().size() > next.draft().vehicles.size())
+    next.publish();
 }
 
 void revoke_vehicle(Publication& next, const std::string& name, Risk risk) {
@@ -107,7 +118,7 @@ void revoke_vehicle(Publication& next, const std::string& name, Risk risk) {
   if (risk == Risk::kRefuse && !next.registry().find(vehicle_id(enrolled)))
     throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
   next.draft().sole_keys[vehicle_id(enrolled)] = std::nullopt;
-  next.note("vehicle_revoked", enrolled);
+  next.note(cluster::kVehicleRevoked, enrolled);
 }
 
 Enrolled rekey(const cluster::Directory& directory, const std::vector<Application>& vehicles,
@@ -124,11 +135,23 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
     enrolment.key_number = static_cast<std::uint32_t>(wire::random_number());
     next.draft().sole_keys[id] = issuer.key_of(enrolment).public_key();
     next.draft().vehicles[id] = enrolment;
-    next.note("rekey", enrolment.name, description_of(enrolment));
+    next.note(cluster::kRekey, enrolment.name, description_of(enrolment));
   }
-  std::filesystem::create_directories(folder);
-  Survey survey = next.publish();
-  return {issue(next, enrolments, folder), std::move(survey)};
+  // The new keys are on disk before the old ones are shut out, and wait aside until then.
+  next.require_newest();
+  const std::filesystem::path aside = folder / ".rekeyed";
+  std::vector<Issued> issued = issue(next, enrolments, aside);
+  next.once_stored([&] {
+    for (Issued& each : issued) {
+      const std::filesystem::path waiting = std::exchange(each.file, folder / each.file.filename());
+      std::filesystem::rename(waiting, each.file);
+    }
+    std::filesystem::remove_all(aside);
+    sync_path(folder);
+  });
+  Published published = next.publish();
+  record(next, enrolments);
+  return {std::move(issued), std::move(published)};
 }
 
 }  // namespace harborline::admin

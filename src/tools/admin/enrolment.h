@@ -14,7 +14,7 @@ struct Issued {
 
 struct Enrolled {
   std::vector<Issued> issued;
-  std::optional<Survey> survey;  // If a new cluster file was published.
+  std::optional<Published> published;
 };
 
 // Writes NAME.key in `folder` for each. A vehicle that is enrolled already gets its credentials again, and

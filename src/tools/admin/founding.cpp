@@ -37,12 +37,11 @@ void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Clus
   cluster.nodes.push_back(std::move(node));
 }
 
-void write_cluster(const cluster::Directory& directory, const cluster::Cluster& cluster,
-                   const wire::SigningKey& authority) {
-  const Bytes file = cluster::sign_cluster(cluster, authority);
+Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey& authority) {
+  Bytes file = cluster::sign_cluster(cluster, authority);
   if (file.size() > cluster::kMaxClusterFileBytes)
     throw Error("the cluster file would be over the limit of {} MiB", cluster::kMaxClusterFileBytes >> 20);
-  replace_file(directory.cluster_path(), file, Readers::kAll);
+  return file;
 }
 
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
@@ -68,7 +67,8 @@ cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
   for (const cluster::Node& node : nodes) enlist(directory.node(node.name), node, cluster);
   cluster.place_regions();
   for (const cluster::Node& node : cluster.nodes) write_genesis(directory, cluster, node);
-  write_cluster(directory, cluster, authority);  // Last, so that no node can start from half a founding.
+  // Last, so that no node can start from half a founding.
+  replace_file(directory.cluster_path(), sign_within_limit(cluster, authority), Readers::kAll);
   return cluster;
 }
 

@@ -14,9 +14,8 @@ cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
 // Gives the node the next id and a new key, which it writes to `folder`, and lists it.
 void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster);
 
-// Signs the cluster file and puts it in the directory.
-void write_cluster(const cluster::Directory& directory, const cluster::Cluster& cluster,
-                   const wire::SigningKey& authority);
+// Throws Error if the file would be too large.
+Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey& authority);
 
 // What a cluster of fewer than three nodes does not protect. Empty for a bigger one.
 std::string_view lack_of_protection(const cluster::Cluster& cluster);

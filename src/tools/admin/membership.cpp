@@ -6,6 +6,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/replace_file.h"
+#include "cluster/revocations.h"
 #include "node/node.h"
 
 namespace harborline::admin {
@@ -104,7 +105,7 @@ void revoke_node(Publication& next, const std::string& name, Risk risk) {
   cluster::Node& node = node_named(next, name);
   if (risk == Risk::kRefuse) require_dispensable(next, node);
   node.standing = cluster::Standing::kRevoked;
-  next.note("node_revoked", name);
+  next.note(cluster::kNodeRevoked, name);
   next.draft().place_regions();
   next.once_stored([&directory = next.directory(), name = node.name] { archive_folder(directory, name); });
 }
@@ -117,43 +118,10 @@ void replace_node(Publication& next, const std::string& name, const std::string&
   heir.standing = cluster::Standing::kActive;
   node_named(next, name).standing = cluster::Standing::kRevoked;
   admit(next, heir);
-  next.note("node_replaced", name, heir.host);
+  next.note(cluster::kNodeReplaced, name, heir.host);
   for (std::vector<NodeId>& preferred : draft.placement)
     std::ranges::replace(preferred, old.id, draft.nodes.back().id);
   draft.place_regions();
-}
-
-Survey add_operator(const cluster::Directory& directory, const std::string& name,
-                    const cluster::Directory& home) {
-  require_plain_name(name);
-  Publication next(directory);
-  cluster::Cluster& draft = next.draft();
-  if (contains(draft.operators, name, &cluster::Operator::name))
-    throw Error("there is an operator named {} already", name);
-  if (home.has_cluster() && home.operator_key().authority != draft.authority)
-    throw Error("{}: it is another cluster's directory", home.root().string());
-  std::filesystem::create_directories(home.root());
-  const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
-  draft.operators.push_back({name, key.secret.public_key()});
-  next.note("operator_added", name);
-  Survey survey = next.publish();  // With the old key, since the nodes don't know the new one yet.
-  home.write_operator_key(key);
-  if (std::filesystem::equivalent(home.root(), directory.root())) return survey;
-  for (const auto& file : {directory.cluster_path(), directory.registry_path()}) {
-    if (std::filesystem::exists(file))
-      std::filesystem::copy(file, home.root(), std::filesystem::copy_options::overwrite_existing);
-  }
-  return survey;
-}
-
-void revoke_operator(Publication& next, const std::string& name) {
-  cluster::Cluster& draft = next.draft();
-  if (std::erase_if(draft.operators, [&](const cluster::Operator& each) { return each.name == name; }) == 0)
-    throw Error("the cluster has no operator named \"{}\"", name);
-  if (draft.operator_with(next.directory().operator_key().secret.public_key()) == nullptr)
-    throw Error("{} is this directory's own operator: first run `harborline operators add NAME --out {}`",
-                name, next.directory().root().string());
-  next.note("operator_revoked", name);
 }
 
 }  // namespace harborline::admin

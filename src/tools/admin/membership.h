@@ -1,4 +1,4 @@
-// Changes to who belongs to a cluster. Each edits a draft, and throws Error if it is unsafe or makes no
+// Changes to a cluster's nodes. Each edits a draft, and throws Error if it is unsafe or makes no
 // sense.
 #pragma once
 
@@ -14,11 +14,5 @@ void revoke_node(Publication& next, const std::string& name, Risk risk);
 // Revokes the node, and gives its name and regions to one with a new key and no data. An empty address keeps
 // the old one.
 void replace_node(Publication& next, const std::string& name, const std::string& address, Risk risk);
-void revoke_operator(Publication& next, const std::string& name);
-
-// Publishes a new operator, and makes `home` a directory from which they can run every command that doesn't
-// need the authority. It may be `directory` itself, whose operator is then the new one.
-Survey add_operator(const cluster::Directory& directory, const std::string& name,
-                    const cluster::Directory& home);
 
 }  // namespace harborline::admin

@@ -1,11 +1,10 @@
 #include "admin/publication.h"
 
-#include <sys/file.h>
-
-#include <cstring>
-
 #include "admin/founding.h"
+#include "base/contains.h"
 #include "base/error.h"
+#include "node/node.h"
+#include "node/process_lock.h"
 
 namespace harborline::admin {
 namespace {
@@ -13,52 +12,94 @@ namespace {
 // For a big map to reach every node, and be checked there.
 constexpr Duration kSpreadTimeout = 20s;
 
-FileHandle lock(const std::filesystem::path& folder) {
-  FileHandle file(std::fopen(folder.c_str(), "re"), [](std::FILE* opened) { return std::fclose(opened); });
-  if (!file || flock(fileno(file.get()), LOCK_EX) != 0)
-    throw Error("{}: {}", folder.string(), std::strerror(errno));
-  return file;
-}
-
-bool all_agree(const Survey& survey) {
-  return std::ranges::all_of(survey.nodes, [&](const NodeView& view) {
-    return !view.status || view.status->cluster_version == survey.cluster->version;
-  });
-}
-
 bool has_folder(const cluster::Directory& directory, const NodeView& view) {
   return std::filesystem::exists(directory.node(view.node.name).key_path());
 }
 
-// Nodes that are stopped can't pass on a newer file, but those of this machine keep it in their folders.
-Survey with_stored_files(const cluster::Directory& directory, Survey survey) {
-  if (reaches_any_node(survey)) return survey;
-  for (const NodeView& view : survey.nodes) {
-    const cluster::NodeFolder folder = directory.node(view.node.name);
-    if (!has_folder(directory, view) || !std::filesystem::exists(folder.cluster_path())) continue;
-    const auto stored = directory.cluster_file(folder).cluster;
-    if (stored->version > survey.cluster->version) survey.cluster = stored;
-  }
-  return survey;
+// Such a node will start from the directory's cluster file.
+bool is_stopped_here(const cluster::Directory& directory, const NodeView& view) {
+  return node::is_local(view.node) && has_folder(directory, view) &&
+         !node::running_process(directory.node(view.node.name));
 }
 
 }  // namespace
 
-Survey survey_in_agreement(const cluster::Directory& directory) {
-  link::OperatorClient client(directory);
-  return survey_until(client, kSpreadTimeout, all_agree);
-}
-
 Publication::Publication(cluster::Directory directory)
     : directory_(std::move(directory)),
       authority_(directory_.authority()),
-      lock_(lock(directory_.root())),
-      before_(with_stored_files(directory_, survey_in_agreement(directory_))),
+      lock_(cluster::lock(directory_.root())),
+      client_(directory_),
+      before_(gather_newest()),
       draft_(*before_.cluster),
       registry_(directory_) {
   registry_.adopt(draft_);
   const cluster::Operator* own = draft_.operator_with(directory_.operator_key().secret.public_key());
   operator_name_ = own != nullptr ? own->name : "authority";
+  // Those that the history has were published, and the directory was restored or the command was cut short.
+  std::set<std::pair<WallTime, std::string>> known;
+  for (const cluster::Act& act : draft_.history) known.emplace(act.time, act.subject);
+  for (cluster::Act& act : directory_.postponed_acts()) {
+    act.version = draft_.version + 1;
+    if (!known.contains({act.time, act.subject})) draft_.history.push_back(std::move(act));
+  }
+}
+
+// Asking is also what passes the newest file round, either way. Nodes that are stopped can't, but those of
+// this machine keep theirs in their folders.
+Survey Publication::gather_newest() {
+  while (true) {
+    Survey survey =
+        survey_until(client_, kSpreadTimeout, [this](const Survey& each) { return is_in_use(each); });
+    for (const NodeView& view : survey.nodes) {
+      if (!view.status && !has_folder(directory_, view)) continue;
+      heard_.insert(view.node.id);
+      const cluster::NodeFolder folder = directory_.node(view.node.name);
+      if (!view.status && std::filesystem::exists(folder.cluster_path()))
+        client_.adopt(directory_.cluster_file(folder, [&](const Error&) { heard_.erase(view.node.id); }));
+    }
+    if (survey.cluster == client_.cluster()) return survey;
+  }
+}
+
+bool Publication::starts_from_newest() const {
+  std::set<NodeId> holders;
+  for (const RegionView& region : before_.regions)
+    holders.insert(region.replicas.begin(), region.replicas.end());
+  std::erase_if(holders, [this](NodeId id) {
+    return !contains(before_.nodes, id, [](const NodeView& view) { return view.node.id; });
+  });
+  const std::size_t heard =
+      std::ranges::count_if(holders, [this](NodeId node) { return heard_.contains(node); });
+  return holders.empty() ? !heard_.empty() : 2 * heard > holders.size();
+}
+
+bool Publication::is_in_use(const Survey& survey) {
+  auto announced = client_.announcements();
+  const cluster::ClusterFile file = client_.file();
+  return survey.cluster == file.cluster && std::ranges::all_of(survey.nodes, [&](const NodeView& view) {
+           return !view.status || (view.status->cluster_version == file.edition.version &&
+                                   announced[view.node.id].edition == file.edition);
+         });
+}
+
+Published Publication::spread_in(const Survey& survey) {
+  auto announced = client_.announcements();
+  const cluster::Edition edition = client_.file().edition;
+  Published published{survey.cluster, survey.nodes.size()};
+  std::set<NodeId> stored;
+  for (const NodeView& view : survey.nodes) {
+    const link::Announcement& word = announced[view.node.id];
+    const bool uses_it = view.status && word.edition == edition;
+    if (!uses_it) published.behind.push_back(view.node.name);
+    if (uses_it ? word.stored : is_stopped_here(directory_, view)) stored.insert(view.node.id);
+  }
+  for (std::size_t index = 0; index < survey.regions.size(); ++index) {
+    const std::vector<NodeId>& replicas = survey.regions[index].replicas;
+    const std::size_t lacking =
+        std::ranges::count_if(replicas, [&](NodeId node) { return !stored.contains(node); });
+    if (2 * lacking > replicas.size()) published.exposed.push_back(static_cast<RegionId>(index));
+  }
+  return published;
 }
 
 void Publication::note(std::string kind, std::string subject, std::string detail) {
@@ -77,29 +118,41 @@ void Publication::list_vehicles() {
   }
 }
 
-Survey Publication::publish(Risk risk) {
-  const auto is_here = [this](const NodeView& view) { return has_folder(directory_, view); };
-  if (risk == Risk::kRefuse && !reaches_any_node(before_) && !std::ranges::all_of(before_.nodes, is_here))
-    throw Error(
-        "no node answers, so this directory's cluster file may be out of date. Try again once one does");
+void Publication::require_newest() const {
+  if (starts_from_newest()) return;
+  if (before_.shut_out) throw Error("{}", link::kShutOut);
+  throw Error("{}, so this directory's cluster file may be out of date. Try again once most nodes answer",
+              reaches_any_node(before_) ? "too few nodes answer" : "no node answers");
+}
+
+void Publication::postpone() {
+  const std::span noted = std::span(draft_.history).subspan(before_.cluster->history.size());
+  if (!noted.empty()) directory_.write_postponed_acts(noted);
+}
+
+Published Publication::publish(Risk risk) {
+  if (risk == Risk::kRefuse) require_newest();
   ++draft_.version;
   list_vehicles();
-  write_cluster(directory_, draft_, authority_);
+  const cluster::ClusterFile file =
+      cluster::open_cluster(sign_within_limit(draft_, authority_), draft_.authority, before_.cluster.get());
+  directory_.keep(file);
   for (const auto& step : steps_) step();
-  return survey_in_agreement(directory_);
+  client_.adopt(file);
+  std::filesystem::remove(directory_.postponed_acts_path());
+
+  const auto has_stored = [](const auto& announced) { return announced.second.stored; };
+  const Survey survey = survey_until(client_, kSpreadTimeout, [&](const Survey& each) {
+    return is_in_use(each) &&
+           (spread_in(each).exposed.empty() || std::ranges::all_of(client_.announcements(), has_stored));
+  });
+  if (!draft_.history.empty() && !contains(survey.cluster->history, draft_.history.back()))
+    throw Error("another directory published at the same time, and this change was lost. Make it again");
+  return spread_in(survey);
 }
 
 bool reaches_any_node(const Survey& survey) {
   return std::ranges::any_of(survey.nodes, [](const NodeView& view) { return view.status.has_value(); });
-}
-
-std::vector<std::string> nodes_behind(const Survey& survey) {
-  std::vector<std::string> names;
-  for (const NodeView& view : survey.nodes) {
-    if (!view.status || view.status->cluster_version < survey.cluster->version)
-      names.push_back(view.node.name);
-  }
-  return names;
 }
 
 }  // namespace harborline::admin

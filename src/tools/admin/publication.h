@@ -3,13 +3,21 @@
 #include <functional>
 
 #include "admin/survey.h"
-#include "base/file.h"
 #include "cluster/registry.h"
 
 namespace harborline::admin {
 
 // Whether to go ahead with a change that looks like a mistake, such as one that would stop a region.
 enum class Risk : std::uint8_t { kRefuse, kAccept };
+
+// How far a new cluster file has got.
+struct Published {
+  std::shared_ptr<const cluster::Cluster> cluster;
+  std::size_t node_count = 0;
+  std::vector<std::string> behind;  // The nodes that don't use it yet.
+  // Those in which most replicas have not stored it, and so could serve without it after a restart.
+  std::vector<RegionId> exposed;
+};
 
 // The next version of the cluster file, from drafting it to seeing it in use. One directory drafts one at a
 // time.
@@ -20,6 +28,11 @@ class Publication {
 
   const cluster::Directory& directory() const { return directory_; }
   const Survey& before() const { return before_; }
+  // Whether most of the nodes that hold replicas have said which file they have, themselves or by their
+  // folders. If not, a later file may be in use, and the draft would be its rival.
+  bool starts_from_newest() const;
+  // Throws Error unless so.
+  void require_newest() const;
   cluster::Cluster& draft() { return draft_; }
   // It knows the draft's enrolments too. Those that the draft lacks are published with it.
   cluster::Registry& registry() { return registry_; }
@@ -27,20 +40,27 @@ class Publication {
   // Adds to the history, in the name of the directory's operator.
   void note(std::string kind, std::string subject, std::string detail = {});
 
+  // Leaves what has been noted in the directory, for the history of the next publication.
+  void postpone();
+
   // For what must not happen unless the draft is stored. It runs before any node is told.
   void once_stored(std::function<void()> step) { steps_.push_back(std::move(step)); }
 
-  // Signs and stores the draft, and returns once every node within reach uses it. The others get it from
-  // their peers when they return. Throws Error if no node can say what it has, since a draft from a stale
-  // copy would undo later changes, revocations among them.
-  Survey publish(Risk risk = Risk::kRefuse);
+  // Signs and stores the draft, and returns once every node within reach uses it and enough have stored it.
+  // The others get it from their peers when they return. Throws Error unless it starts from the newest.
+  Published publish(Risk risk = Risk::kRefuse);
 
  private:
+  Survey gather_newest();
   void list_vehicles();
+  bool is_in_use(const Survey& survey);
+  Published spread_in(const Survey& survey);
 
   cluster::Directory directory_;
   wire::SigningKey authority_;
   FileHandle lock_;
+  link::OperatorClient client_;
+  std::set<NodeId> heard_;
   Survey before_;
   cluster::Cluster draft_;
   cluster::Registry registry_;
@@ -48,12 +68,6 @@ class Publication {
   std::vector<std::function<void()>> steps_;
 };
 
-// Asking is also what passes the newest file round, either way.
-Survey survey_in_agreement(const cluster::Directory& directory);
-
 bool reaches_any_node(const Survey& survey);
-
-// The nodes that don't use the survey's cluster file yet.
-std::vector<std::string> nodes_behind(const Survey& survey);
 
 }  // namespace harborline::admin

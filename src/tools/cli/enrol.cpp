@@ -57,8 +57,8 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
 }
 
 int print_issued(const admin::Enrolled& enrolled, Options& options) {
-  const auto& [issued, survey] = enrolled;
-  if (survey) options.outcome.published(*survey);
+  const auto& [issued, published] = enrolled;
+  if (published) options.outcome.published(*published);
   for (const auto& [enrolment, file] : issued) {
     nlohmann::ordered_json entry{{"vehicle", enrolment.name},
                                  {"group", enrolment.group},
@@ -88,7 +88,7 @@ Action declare_rekey(CLI::App& app) {
     const admin::Enrolled enrolled =
         admin::rekey(cluster::Directory(options->directory), options->vehicles(), options->folder);
     print_issued(enrolled, *options);
-    return revocation_status(*enrolled.survey);
+    return revocation_status(*enrolled.published);
   };
 }
 

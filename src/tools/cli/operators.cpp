@@ -1,4 +1,5 @@
-#include "admin/membership.h"
+#include "admin/operators.h"
+
 #include "cli/command.h"
 #include "cli/outcome.h"
 
@@ -20,7 +21,9 @@ int add(Options& options) {
 }
 
 int list(Options& options) {
-  const auto cluster = cluster::Directory(options.directory).cluster_file().cluster;
+  link::OperatorClient client{cluster::Directory(options.directory)};
+  client.require_accepted();
+  const auto cluster = client.cluster();
   for (const cluster::Operator& each : cluster->operators) {
     options.outcome["operators"].push_back(each.name);
     options.outcome.say(each.name);

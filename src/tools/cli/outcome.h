@@ -17,15 +17,20 @@ class Outcome {
   void say(const std::string& sentence) { text_ += sentence + "\n"; }
   nlohmann::ordered_json& operator[](const char* field) { return json_[field]; }
 
-  void published(const admin::Survey& survey) {
-    const std::vector<std::string> behind = admin::nodes_behind(survey);
-    json_["cluster_version"] = survey.cluster->version;
+  void published(const admin::Published& published) {
+    const auto& [cluster, node_count, behind, exposed] = published;
+    std::vector<std::string> regions;
+    std::ranges::transform(exposed, std::back_inserter(regions), region_name);
+    json_["cluster_version"] = cluster->version;
     json_["not_reached"] = behind;
-    say(fmt::format("Version {} of the cluster file is in use on {} of {} nodes.", survey.cluster->version,
-                    survey.nodes.size() - behind.size(), survey.nodes.size()));
+    json_["not_stored_in"] = regions;
+    say(fmt::format("Version {} of the cluster file is in use on {} of {} nodes.", cluster->version,
+                    node_count - behind.size(), node_count));
     if (!behind.empty())
       say(fmt::format("Not reached: {}. They get it from their peers.", admin::some_of(behind)));
-    warn_if_unprotected(*survey.cluster);
+    if (!regions.empty())
+      say(fmt::format("Most replicas of {} have yet to store it.", admin::some_of(regions)));
+    warn_if_unprotected(*cluster);
   }
 
   // Returns `status`.
@@ -40,13 +45,12 @@ class Outcome {
   nlohmann::ordered_json json_ = nlohmann::ordered_json::object();
 };
 
-// The nodes may hold a later cluster file than this directory, so a revocation that none has taken is in
-// doubt.
-inline int revocation_status(const admin::Survey& survey) {
-  const bool all_start_from_here = std::ranges::all_of(survey.cluster->nodes, node::is_local);
-  if (all_start_from_here || admin::nodes_behind(survey).size() < survey.nodes.size()) return 0;
+// A revocation holds once no region has a quorum that could lack it.
+inline int revocation_status(const admin::Published& published) {
+  if (published.exposed.empty()) return 0;
   fmt::print(stderr,
-             "No node has taken this, so the old key may still work. Run it again once one answers.\n");
+             "Too few nodes have stored this, so the old key may still work. Start the others or mend their "
+             "disks, and run `harborline publish` until it names no replicas that have yet to store it.\n");
   return 1;
 }
 

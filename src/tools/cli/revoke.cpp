@@ -1,5 +1,6 @@
 #include "admin/enrolment.h"
 #include "admin/membership.h"
+#include "admin/operators.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
 
@@ -21,10 +22,10 @@ int run(Options& options) {
   for (const std::string& name : options.vehicles) admin::revoke_vehicle(next, name, risk);
   if (!options.operator_name.empty()) admin::revoke_operator(next, options.operator_name);
   if (!options.node.empty()) admin::revoke_node(next, options.node, risk);
-  const admin::Survey survey = next.publish(risk);
-  options.outcome.published(survey);
+  const admin::Published published = next.publish(risk);
+  options.outcome.published(published);
   options.outcome.print();
-  return revocation_status(survey);
+  return revocation_status(published);
 }
 
 Action declare(CLI::App& app) {
@@ -35,9 +36,9 @@ Action declare(CLI::App& app) {
                     "Vehicles. Their dossiers are kept, and `rekey` admits them again");
   whose->add_option("--node", options->node, "A node, for good. Its regions move to the others");
   whose->add_option("--operator", options->operator_name, "An operator");
-  app.add_flag(
-      "--force", options->force,
-      "Even a vehicle that is not on record, or a node without which a region stops until you vouch");
+  app.add_flag("--force", options->force,
+               "Even while most nodes are silent, a vehicle that is not on record, or a node without which a "
+               "region stops");
   options->outcome.add_to(app);
   return [options] { return run(*options); };
 }

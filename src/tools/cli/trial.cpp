@@ -54,7 +54,7 @@ int change(Options& options, const auto& edit) {
 Action declare_trial(CLI::App& app) {
   return [options = add_options(app)] {
     if (!options->makes.empty() || !options->groups.empty()) return change(*options, admin::put_on_trial);
-    return print_trials(*admin::survey_in_agreement(cluster::Directory(options->directory)).cluster,
+    return print_trials(*link::OperatorClient(cluster::Directory(options->directory)).cluster(),
                         options->outcome);
   };
 }

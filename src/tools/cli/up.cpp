@@ -12,19 +12,38 @@ struct Options {
   admin::StartOptions start;
 };
 
-// The command that founded a cluster also restarts it. Another map or size is a mistake, unless a later
-// cluster file, of more than enrolments, explains the difference.
+// The command that founded a cluster also restarts it, and changes nothing. Another map, model or size is a
+// mistake, unless it may be what the cluster had before a later cluster file.
 void require_same(const cluster::Cluster& cluster, const FoundingOptions& founding) {
-  std::set<std::uint64_t> enrolling;
-  for (const cluster::Act& act : cluster.history) {
-    if (act.kind == "enrol") enrolling.insert(act.version);
+  const auto differs = [](bool has_changed, const std::string& what, std::string_view command) {
+    const std::string text =
+        fmt::format("this cluster has {}: use `harborline {}`, or another --dir", what, command);
+    if (!has_changed) throw Error("{}", text);
+    fmt::print(stderr, "The option is ignored, since {}.\n", text);
+  };
+  const auto has_act = [&](const auto& matches) {
+    // Format 1 kept no history.
+    const std::uint64_t first_known =
+        cluster.history.empty() ? cluster.version + 1 : cluster.history.front().version;
+    return first_known > 2 || std::ranges::any_of(cluster.history, matches);
+  };
+  const std::size_t node_count = std::ranges::count(cluster.nodes, false, &cluster::Node::is_revoked);
+  if (founding.node_count > 0 && founding.node_count != node_count) {
+    differs(founding.node_count <= cluster.nodes.size() &&
+                has_act([](const cluster::Act& act) { return act.kind.starts_with("node_"); }),
+            counted(node_count, "node"), "nodes add");
   }
-  if (cluster.version > 1 + enrolling.size()) return;
-  if (founding.node_count > 0 && founding.node_count != cluster.nodes.size())
-    throw Error("this cluster has {}: use `harborline nodes add`, or another --dir",
-                counted(cluster.nodes.size(), "node"));
-  if (!founding.city.empty() && read_city(founding.city).plan() != cluster.city->plan())
-    throw Error("this cluster has another map: use `harborline publish --city`, or another --dir");
+  if (!founding.city.empty()) {
+    const City city = read_city(founding.city);
+    if (city.plan() != cluster.city->plan() &&
+        (cluster.map_generation == 0 || remap(*cluster.city, city).plan() != cluster.city->plan()))
+      differs(cluster.map_generation > 0, "another map", "publish --city");
+  }
+  if (!founding.sensor_model.empty() && trust::to_json(trust::read_sensor_model(founding.sensor_model)) !=
+                                            trust::to_json(cluster.sensor_model)) {
+    differs(has_act([](const cluster::Act& act) { return act.detail.starts_with("sensor model"); }),
+            "another sensor model", "publish --sensor-model");
+  }
 }
 
 int run(const Options& options) {

@@ -1,0 +1,88 @@
+#include "cluster/revocations.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+
+namespace harborline::cluster {
+namespace {
+
+using Acts = std::set<Act>;
+
+Acts revoking_acts(const Cluster& cluster) {
+  constexpr std::array<std::string_view, 5> kKinds{kRekey, kVehicleRevoked, kOperatorRevoked, kNodeRevoked,
+                                                   kNodeReplaced};
+  Acts acts;
+  for (const Act& act : cluster.history) {
+    if (contains(kKinds, act.kind)) acts.insert(act);
+  }
+  return acts;
+}
+
+std::map<VehicleId, Acts> by_vehicle(const Acts& acts) {
+  std::map<VehicleId, Acts> found;
+  for (const Act& act : acts) {
+    if (act.kind == kRekey || act.kind == kVehicleRevoked) found[vehicle_id(act.subject)].insert(act);
+  }
+  return found;
+}
+
+void take_sole_keys(Cluster& cluster, const Cluster& other) {
+  auto own_acts = by_vehicle(revoking_acts(cluster));
+  for (const auto& [vehicle, acts] : by_vehicle(revoking_acts(other))) {
+    const Acts& own = own_acts[vehicle];
+    if (std::ranges::includes(own, acts)) continue;
+    const auto sole = other.sole_keys.find(vehicle);
+    const bool other_knew_all = std::ranges::includes(acts, own) && sole != other.sole_keys.end();
+    cluster.sole_keys[vehicle] = other_knew_all ? sole->second : std::nullopt;
+    // A rekeying also says which group and profile the new key has.
+    if (const auto listed = other.vehicles.find(vehicle); other_knew_all && listed != other.vehicles.end())
+      cluster.vehicles[vehicle] = listed->second;
+  }
+}
+
+void shut_out_dismissed(Cluster& cluster) {
+  std::erase_if(cluster.operators,
+                [&](const Operator& each) { return cluster.dismissals.contains(each.key); });
+  const std::vector<NodeId> before = cluster.active_nodes();
+  for (Node& node : cluster.nodes) {
+    if (cluster.dismissals.contains(node.key)) node.standing = Standing::kRevoked;
+  }
+  if (const auto left = cluster.active_nodes(); !left.empty() && left != before) cluster.place_regions();
+}
+
+}  // namespace
+
+bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
+  const auto is_let_in = [&](const Node& node) {
+    return node.is_revoked() && cluster.node_with(node.key) != nullptr;
+  };
+  return std::ranges::includes(revoking_acts(cluster), revoking_acts(other)) &&
+         std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
+         std::ranges::none_of(other.nodes, is_let_in);
+}
+
+void take_revocations(Cluster& cluster, const Cluster& other) {
+  take_sole_keys(cluster, other);
+  cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
+  cluster.dismissals.insert(other.dismissals.begin(), other.dismissals.end());
+  // A file that 0.4.0 signed has no dismissals, but it marks its revoked nodes and names its revoked
+  // operators.
+  for (const Node& node : other.nodes) {
+    if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
+  }
+  const Acts known = revoking_acts(cluster);
+  for (const Act& act : revoking_acts(other)) {
+    if (known.contains(act)) continue;
+    cluster.history.push_back(act);
+    for (const Operator& each : cluster.operators) {
+      if (act.kind == kOperatorRevoked && each.name == act.subject &&
+          other.operator_with(each.key) == nullptr)
+        cluster.dismissals.try_emplace(each.key);
+    }
+  }
+  std::ranges::stable_sort(cluster.history, {}, &Act::version);
+  shut_out_dismissed(cluster);
+}
+
+}  // namespace harborline::cluster

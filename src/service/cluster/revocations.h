@@ -1,0 +1,23 @@
+// Revocations only accumulate. A directory that was restored from a backup can sign a file that does not
+// descend from the newest. Only one of the two can rule, and it takes over what the other revoked.
+#pragma once
+
+#include "cluster/cluster.h"
+
+namespace harborline::cluster {
+
+// The kinds of act that shut out a key.
+inline constexpr const char* kRekey = "rekey";
+inline constexpr const char* kVehicleRevoked = "vehicle_revoked";
+inline constexpr const char* kOperatorRevoked = "operator_revoked";
+inline constexpr const char* kNodeRevoked = "node_revoked";
+inline constexpr const char* kNodeReplaced = "node_replaced";
+
+// As it has if it descends from `other`.
+bool has_revocations_of(const Cluster& cluster, const Cluster& other);
+
+// Their acts join the history too. A vehicle that each revoked or rekeyed without knowing of the other is
+// left with no key, since either key may be the stolen one.
+void take_revocations(Cluster& cluster, const Cluster& other);
+
+}  // namespace harborline::cluster

@@ -1,0 +1,54 @@
+#include "admin/operators.h"
+
+#include "admin/addresses.h"
+#include "base/contains.h"
+#include "base/replace_file.h"
+#include "cluster/revocations.h"
+
+namespace harborline::admin {
+
+Published add_operator(const cluster::Directory& directory, const std::string& name,
+                       const cluster::Directory& home) {
+  require_plain_name(name);
+  Publication next(directory);
+  cluster::Cluster& draft = next.draft();
+  if (contains(draft.operators, name, &cluster::Operator::name))
+    throw Error("there is an operator named {} already", name);
+  if (home.has_cluster() && home.operator_key().authority != draft.authority)
+    throw Error("{}: it is another cluster's directory", home.root().string());
+  next.require_newest();
+
+  // The key is on disk before any file lists it. It waits aside until the nodes know it, since `home` may
+  // need its old key to tell them.
+  const cluster::Directory aside(home.root() / "joining");
+  std::filesystem::create_directories(aside.root());
+  const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
+  aside.write_operator_key(key);
+  draft.operators.push_back({name, key.secret.public_key()});
+  next.note("operator_added", name);
+  Published published = next.publish();
+  std::filesystem::rename(aside.operator_key_path(), home.operator_key_path());
+  sync_path(home.root());
+  if (std::filesystem::equivalent(home.root(), directory.root())) return published;
+  std::error_code in_use;
+  std::filesystem::remove(aside.root(), in_use);
+  for (const auto& file : {directory.cluster_path(), directory.registry_path()}) {
+    if (std::filesystem::exists(file))
+      std::filesystem::copy(file, home.root(), std::filesystem::copy_options::overwrite_existing);
+  }
+  return published;
+}
+
+void revoke_operator(Publication& next, const std::string& name) {
+  cluster::Cluster& draft = next.draft();
+  const auto revoked = std::ranges::find(draft.operators, name, &cluster::Operator::name);
+  if (revoked == draft.operators.end()) throw Error("the cluster has no operator named \"{}\"", name);
+  draft.dismissals.try_emplace(revoked->key);
+  draft.operators.erase(revoked);
+  if (draft.operator_with(next.directory().operator_key().secret.public_key()) == nullptr)
+    throw Error("{} is this directory's own operator: first run `harborline operators add NAME --out {}`",
+                name, next.directory().root().string());
+  next.note(cluster::kOperatorRevoked, name);
+}
+
+}  // namespace harborline::admin
