@@ -1,5 +1,7 @@
 #include "bench/faults/nemesis.h"
 
+#include "trust/decisions.h"
+
 namespace harborline::faults {
 namespace {
 
@@ -246,7 +248,8 @@ void Nemesis::inquire() {
   const Ledger::Record* record = testbed_.ledger.find(vehicle);
   host::OperatorRequest request{testbed_.referee.asking_about(vehicle), host::AskDossier{vehicle}};
   if (clears && record != nullptr)
-    request.body = host::ClearFlags{vehicle, record->dossier.flags_raised, "an appeal"};
+    request.body =
+        host::ClearFlags{vehicle, record->dossier.flags_raised, "an appeal", trust::seen_in(record->dossier)};
   victim().ask(request);
 }
 

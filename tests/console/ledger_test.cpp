@@ -66,6 +66,36 @@ TEST(Ledger, AHeldFlagIsNotShownAsWorkedOffWithItsNeighbours) {
   EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
 }
 
+TEST(Ledger, AFlagKeepsItsStateWhenAnotherRegionDropsItsEvents) {
+  using enum FlagEventKind;
+  const FlagOutcomes dropped{
+      {kLiar, {{1, kWorkedOff}, {3, kCleared}, {5, kHeld, HoldCause::kDuration}, {6, kConfirmed}}}};
+  host::RegionFlags raised{.events = {event(kWorkedOff, 2, 2, 8s), event(kCleared, 1, 4, 9s)}};
+  for (std::uint32_t serial = 1; serial <= 7; ++serial) raised.flags.push_back(flag(kLiar, serial, 1s));
+  const Ledger ledger = join({{RegionId{0}, raised}, {RegionId{1}, {.outcomes = dropped}}}, {});
+  constexpr std::array kStates{FlagState::kWorkedOff, FlagState::kWorkedOff, FlagState::kCleared,
+                               FlagState::kCleared,   FlagState::kHeld,      FlagState::kConfirmed,
+                               FlagState::kOpen};
+  for (std::uint32_t serial = 1; serial <= 7; ++serial)
+    EXPECT_EQ(ledger.find(kLiar, serial)->state, kStates.at(serial - 1)) << serial;
+  EXPECT_EQ(ledger.find(kLiar, 3)->closing(), nullptr) << "a later clear is not taken for its own";
+  EXPECT_NE(ledger.find(kLiar, 4)->closing(), nullptr);
+  EXPECT_EQ(ledger.find(kLiar, 5)->hold, HoldCause::kDuration);
+  EXPECT_EQ(ledger.events.size(), 2);
+}
+
+TEST(Ledger, AClearThatASlowClockDatedStillEndsAFlagsHistory) {
+  using enum FlagEventKind;
+  const Ledger ledger = join(
+      {{RegionId{0},
+        {.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s)},
+         .events = {event(kCleared, 1, 2, 3s), event(kWorkedOff, 1, 1, 4s), event(kConfirmed, 2, 2, 5s)}}}},
+      {});
+  EXPECT_EQ(ledger.find(kLiar, 1)->state, FlagState::kWorkedOff);
+  EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kCleared);
+  EXPECT_EQ(ledger.find(kLiar, 2)->history.size(), 2);
+}
+
 TEST(Ledger, TwoLeadersOfOneRegionGiveEachRecordOnceAndTheNewestFlagFirst) {
   const Bytes vouch = replica::stored(replica::VouchRecord{.by = "ann"});
   const Ledger ledger =

@@ -145,7 +145,8 @@ def test_the_command_line_counts_holds_and_confirms_by_make_and_place(cluster):
     assert "filters" in cluster.run("flags clear", "--reason", "all of them", check=False).stderr
 
     assert list(flags(cluster, "--vehicle", "a-hider")) == ["a-hider-1"]
-    assert not flags(cluster, "--vehicle", "A-Hider"), "that would be another vehicle"
+    other = cluster.run("flags hold", "--vehicle", "A-Hider", "--reason", "another vehicle", check=False)
+    assert other.returncode == 2 and "no vehicle named 'A-Hider'" in other.stderr
     assert not flags(cluster, "--make", "default") and not flags(cluster, "--segment", "ROAD-5")
     for field in ("make", "group", "segment", "region"):
         typo = cluster.run("flags list", f"--{field}", "acmee", check=False)

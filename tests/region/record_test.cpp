@@ -4,6 +4,7 @@
 
 #include "region/keys.h"
 #include "tests/region/street.h"
+#include "trust/decisions.h"
 
 namespace harborline::region {
 namespace {
@@ -17,9 +18,10 @@ class RecordTest : public testing::Test, protected Street {
     gather(east_m, 2s);
     gather(east_m, 3500ms, true);
   }
-  Finding order(FlagEventKind kind, std::uint32_t serial, float east_m = -250) {
-    const FlagEvent event{vehicle_id("liar"), serial, now.wall, "ada", "checked", kind};
-    west.region->receive(RegionId{}, inquiry(event.vehicle, {}, event), now);
+  Finding order(FlagEventKind kind, std::uint32_t serial, float east_m = -250, const char* by = "ada") {
+    const FlagEvent event{vehicle_id("liar"), serial, now.wall, by, "checked", kind};
+    const trust::Seen seen = trust::seen_in(west.region->holdings().all().at(event.vehicle).dossier);
+    west.region->receive(RegionId{}, inquiry(event.vehicle, {}, event, seen), now);
     gather(east_m, 500ms);
     return west.findings.back();
   }
@@ -154,7 +156,7 @@ TEST_F(RecordTest, EachOrderIsArchivedAndPublishedAndASecondClearIsRefused) {
   EXPECT_EQ(std::get<Accepted>(send(0, "a", report_at({-235, -6}))).held, false);
   EXPECT_EQ(order(FlagEventKind::kConfirmed, 1).refusal, "");
   EXPECT_EQ(order(FlagEventKind::kCleared, 1).refusal, "");
-  EXPECT_NE(order(FlagEventKind::kCleared, 1).refusal, "");
+  EXPECT_NE(order(FlagEventKind::kCleared, 1, -250, "bo").refusal, "");
   EXPECT_NE(order(FlagEventKind::kHeld, 1).refusal, "");
   fail_over(0);
   ASSERT_EQ(west.events.size(), 3U);

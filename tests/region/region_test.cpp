@@ -5,6 +5,7 @@
 #include "region/rhythm.h"
 #include "schema/records.h"
 #include "tests/region/street.h"
+#include "trust/decisions.h"
 
 namespace harborline::region {
 namespace {
@@ -19,7 +20,8 @@ class RegionTest : public testing::Test, protected Street {
   Finding clear(std::uint32_t through_serial) {
     const VehicleId liar = vehicle_id("liar");
     const FlagEvent clearance{liar, through_serial, now.wall, "ada", "faulty lidar replaced"};
-    west.region->receive(RegionId{}, inquiry(liar, {}, clearance), now);
+    const trust::Seen seen = trust::seen_in(west.region->holdings().all().at(liar).dossier);
+    west.region->receive(RegionId{}, inquiry(liar, {}, clearance, seen), now);
     gather(-250, 500ms);
     return west.findings.back();
   }

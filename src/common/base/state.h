@@ -22,9 +22,10 @@ enum class Table : std::uint8_t {
   kVouch,      // An operator's vouching for disks.
   // Working state. After a power cut it may be missing, or older than the record.
   kWorking,
-  kLoss,     // The register's word that this state lacks commits. An operator's vouch erases it.
-  kDossier,  // A held dossier, as last synced.
-  kLast = kDossier,
+  kLoss,      // The register's word that this state lacks commits. An operator's vouch erases it.
+  kDossier,   // A held dossier, as last synced.
+  kOutcomes,  // What the events that the archive has dropped did to a vehicle's flags.
+  kLast = kOutcomes,
 };
 
 struct Key {

@@ -10,8 +10,9 @@ struct Sighting {
   Vec2 position;
   Size size;
   std::optional<float> heading_deg;  // On the city's plane, like every heading here.
+  std::optional<Vec2> velocity;
 
-  void fields(auto& io) { io(kind, position, size, heading_deg); }
+  void fields(auto& io) { io(kind, position, size, heading_deg, velocity); }
 };
 
 struct Testimony {

@@ -19,13 +19,15 @@ void put(const Sighting& sighting, pb::Sighting* out) {
   out->set_width(sighting.size.width);
   out->set_height(sighting.size.height);
   if (sighting.heading_deg) out->set_heading_deg(*sighting.heading_deg);
+  if (sighting.velocity) put(*sighting.velocity, out->mutable_velocity());
 }
 
 Sighting sighting_in(const pb::Sighting& message) {
   return {enum_of<ObjectClass>(message.object_class()),
           point_in(message.position()),
           {message.length(), message.width(), message.height()},
-          message.has_heading_deg() ? std::optional(message.heading_deg()) : std::nullopt};
+          message.has_heading_deg() ? std::optional(message.heading_deg()) : std::nullopt,
+          message.has_velocity() ? std::optional(point_in(message.velocity())) : std::nullopt};
 }
 
 void put(const EvidenceSample& sample, pb::EvidenceSample* out) {

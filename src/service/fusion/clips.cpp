@@ -22,9 +22,15 @@ bool is_listed(const Look& look) {
   return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
 }
 
-Sighting sighting_of(const trust::Figure& figure) {
+Sighting box_of(const trust::Figure& figure) {
   return {figure.kind, figure.position, size_or_typical(figure.size, figure.kind),
           figure.axis == Vec2{} ? std::nullopt : std::optional(degrees_of(heading_along(figure.axis)))};
+}
+
+Sighting sighting_of(const trust::Figure& figure) {
+  Sighting sighting = box_of(figure);
+  if (figure.has_velocity) sighting.velocity = figure.velocity;
+  return sighting;
 }
 
 const Look* nearest(std::span<const Look> looks, Vec2 place, float within_m, auto suits) {
@@ -87,7 +93,7 @@ std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 plac
   near.resize(std::min(near.size(), kMaxOccluders));
   std::vector<Sighting> boxes;
   boxes.reserve(near.size());
-  for (const auto& [clearance_m, look] : near) boxes.push_back(sighting_of(look->reference));
+  for (const auto& [clearance_m, look] : near) boxes.push_back(box_of(look->reference));
   return boxes;
 }
 

@@ -92,7 +92,8 @@ class Host : private replica::Environment {
   void report_status(const Asker& asker, Now now);
   void report_flags(const Asker& asker, Instant now);
   void report_evidence(const Asker& asker, const AskEvidence& question);
-  void inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEvent> clearance, Now now);
+  void inquire(const Asker& asker, VehicleId vehicle, const std::optional<FlagEvent>& order,
+               const trust::Seen& seen, Now now);
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);
 
   Context context_;

@@ -25,19 +25,19 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const AskStatus&) { report_status(asker, now); },
                  [&](const AskFlags&) { report_flags(asker, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
-                 [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, now); },
+                 [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, {}, now); },
                  [&](const ClearFlags& order) {
                    inquire(
                        asker, order.vehicle,
                        FlagEvent{order.vehicle, order.through_serial, now.wall, operator_name, order.reason},
-                       now);
+                       order.seen, now);
                  },
                  [&](const HoldFlag& order) {
                    inquire(asker, order.vehicle,
                            FlagEvent{order.vehicle, order.serial, now.wall, operator_name, order.reason,
                                      order.confirm ? FlagEventKind::kConfirmed : FlagEventKind::kHeld,
                                      HoldCause::kOperator, order.serial},
-                           now);
+                           order.seen, now);
                  },
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
@@ -86,6 +86,7 @@ void Host::report_flags(const Asker& asker, Instant now) {
         reply.regions.emplace_back(RegionFlags{region,
                                                {archive.flags().begin(), archive.flags().end()},
                                                {archive.events().begin(), archive.events().end()}});
+    flags.outcomes = archive.outcomes();
     flags.in_doubt = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
@@ -113,13 +114,14 @@ void Host::report_evidence(const Asker& asker, const AskEvidence& question) {
               evidence ? ReplyBody{std::move(*evidence)} : ReplyBody{Failed{"the region has no such flag"}});
 }
 
-void Host::inquire(const Asker& asker, VehicleId vehicle, std::optional<FlagEvent> clearance, Now now) {
+void Host::inquire(const Asker& asker, VehicleId vehicle, const std::optional<FlagEvent>& order,
+                   const trust::Seen& seen, Now now) {
   const RegionId home = custody::home_of(vehicle, context_.cluster->city->region_count());
   if (!context_.lane.has(home)) return;
-  if (const auto fault = clearance ? fault_in_reason(clearance->reason) : std::nullopt) {
+  if (const auto fault = order ? fault_in_reason(order->reason) : std::nullopt) {
     return feed_.reply(asker, Failed{*fault});
   }
-  router_.send(home, mail_message(kNoRegion, {}, region::inquiry(vehicle, encode(asker), clearance)),
+  router_.send(home, mail_message(kNoRegion, {}, region::inquiry(vehicle, encode(asker), order, seen)),
                Delivery::kOrdered, now.mono);
 }
 

@@ -44,6 +44,7 @@ struct Subject {
   VehicleId vehicle{};
   std::uint32_t serial = 0;
   std::string reason;
+  trust::Seen seen;
 };
 
 void put(const Subject& subject, operators::Subject* out) {
@@ -51,11 +52,14 @@ void put(const Subject& subject, operators::Subject* out) {
   out->set_vehicle(raw(subject.vehicle));
   out->set_serial(subject.serial);
   out->set_reason(subject.reason);
+  out->set_seen(field_of(encode(subject.seen)));
 }
 
 template <class Order>
-Order order_in(const operators::Subject& message, auto... rest) {
-  return {VehicleId{message.vehicle()}, message.serial(), message.reason(), rest...};
+std::optional<Order> order_in(const operators::Subject& message, auto... rest) {
+  auto seen = decode<trust::Seen>(bytes_in(message.seen()));
+  if (!seen) return std::nullopt;
+  return Order{VehicleId{message.vehicle()}, message.serial(), message.reason(), rest..., std::move(*seen)};
 }
 
 void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
@@ -139,10 +143,15 @@ void put(const FlagsReply& reply, operators::Flags* out) {
     for (const FlagRecord& flag : stored.flags) *region->add_flags() = schema::to_message(flag);
     for (const FlagEvent& event : stored.events) *region->add_events() = schema::to_message(event);
     for (const Bytes& vouch : stored.vouches) region->add_vouches(field_of(vouch));
+    for (const auto& [vehicle, outcomes] : stored.outcomes) {
+      operators::Outcomes* entry = region->add_outcomes();
+      entry->set_vehicle(raw(vehicle));
+      entry->set_outcomes(field_of(encode(outcomes)));
+    }
   }
 }
 
-FlagsReply flags_in(const operators::Flags& message) {
+std::optional<FlagsReply> flags_in(const operators::Flags& message) {
   FlagsReply reply;
   for (const operators::RegionFlags& region : message.regions()) {
     RegionFlags& stored =
@@ -150,6 +159,11 @@ FlagsReply flags_in(const operators::Flags& message) {
     for (const auto& flag : region.flags()) stored.flags.push_back(schema::from_message(flag));
     for (const auto& event : region.events()) stored.events.push_back(schema::from_message(event));
     for (const std::string& vouch : region.vouches()) stored.vouches.emplace_back(vouch.begin(), vouch.end());
+    for (const operators::Outcomes& entry : region.outcomes()) {
+      auto outcomes = decode<std::vector<FlagOutcome>>(bytes_in(entry.outcomes()));
+      if (!outcomes) return std::nullopt;
+      stored.outcomes[VehicleId{entry.vehicle()}] = std::move(*outcomes);
+    }
   }
   return reply;
 }
@@ -251,10 +265,11 @@ Bytes serialize_request(const OperatorRequest& request) {
                  },
                  [&](const AskDossier& ask) { put({.vehicle = ask.vehicle}, out.mutable_ask_dossier()); },
                  [&](const ClearFlags& order) {
-                   put({{}, order.vehicle, order.through_serial, order.reason}, out.mutable_clear_flags());
+                   put({{}, order.vehicle, order.through_serial, order.reason, order.seen},
+                       out.mutable_clear_flags());
                  },
                  [&](const HoldFlag& order) {
-                   put({{}, order.vehicle, order.serial, order.reason},
+                   put({{}, order.vehicle, order.serial, order.reason, order.seen},
                        order.confirm ? out.mutable_confirm_flag() : out.mutable_hold_flag());
                  },
                  [&](const Vouch& order) {

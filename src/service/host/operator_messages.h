@@ -7,8 +7,10 @@
 
 #include "base/bytes.h"
 #include "model/evidence.h"
+#include "model/flag_outcome.h"
 #include "model/report.h"
 #include "replica/status.h"
+#include "trust/seen.h"
 
 namespace harborline::host {
 
@@ -38,12 +40,12 @@ struct AskDossier {
   VehicleId vehicle{};
 };
 
-// Answered with the dossier once the clearance is committed. Flags raised after `through_serial` refuse it,
-// so a repeat or a late copy can't clear what the operator hasn't seen.
+// Answered with the dossier once the clearance is committed. trust/decisions.h says when it is refused.
 struct ClearFlags {
   VehicleId vehicle{};
   std::uint32_t through_serial = 0;
   std::string reason;
+  trust::Seen seen;
 };
 
 // Holds one open flag for an operator. Answered with the dossier once that is committed.
@@ -52,6 +54,7 @@ struct HoldFlag {
   std::uint32_t serial = 0;
   std::string reason;
   bool confirm = false;  // The operator also finds that the lie was real.
+  trust::Seen seen;
 };
 
 struct Vouch {
@@ -95,6 +98,7 @@ struct RegionFlags {
   std::vector<FlagEvent> events;
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
   bool in_doubt = false;       // Its leader has lost its majority, so another may know more.
+  FlagOutcomes outcomes;       // Of the events that are no longer kept.
 };
 
 struct FlagsReply {

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "region/region.pb.h"
+#include "schema/message.h"
 #include "schema/stored_flags.h"
 
 namespace harborline::region {
@@ -25,6 +27,10 @@ Archive::Archive(const State& synced) {
     } else if (key.table == Table::kClearance) {
       if (const auto event = schema::read_flag_event(key, value))
         events.emplace(event->time, std::pair(key, *event));
+    } else if (key.table == Table::kOutcomes) {
+      const auto saved = schema::parse<pb::Outcomes>(value).value_or(pb::Outcomes{});
+      if (auto outcomes = decode<std::vector<FlagOutcome>>(schema::bytes_in(saved.outcomes())))
+        outcomes_[VehicleId{key.id}] = std::move(*outcomes);
     }
   }
   std::ranges::stable_sort(flags_, {}, &FlagRecord::time);
@@ -39,6 +45,18 @@ Key Archive::new_key_for(const FlagEvent& event) const {
   Key key{Table::kClearance, raw(event.vehicle), event.serial};
   while (contains(event_keys_, key)) key.part += std::uint64_t{1} << 32;
   return key;
+}
+
+void Archive::keep_outcome(const FlagEvent& event, Changes& out) {
+  std::vector<FlagOutcome>& kept = outcomes_[event.vehicle];
+  const auto is_same = [&](const FlagOutcome& outcome) {
+    return outcome.serial == event.serial && outcome.kind == event.kind;
+  };
+  if (std::ranges::any_of(kept, is_same)) return;
+  kept.push_back({event.serial, event.kind, event.hold});
+  pb::Outcomes saved;
+  saved.set_outcomes(schema::field_of(encode(kept)));
+  out.push_back({{Table::kOutcomes, raw(event.vehicle)}, schema::serialize(saved)});
 }
 
 void Archive::prepare_sync(Changes& out) {
@@ -56,8 +74,10 @@ void Archive::prepare_sync(Changes& out) {
     out.push_back({event_keys_.emplace_back(new_key_for(event)), schema::stored(event)});
   for (; flags_.size() > kMostRecords; flags_.pop_front())
     out.push_back({key_of(flags_.front()), std::nullopt});
-  for (; events_.size() > kMostRecords; events_.pop_front(), event_keys_.pop_front())
+  for (; events_.size() > kMostRecords; events_.pop_front(), event_keys_.pop_front()) {
+    keep_outcome(events_.front(), out);
     out.push_back({event_keys_.front(), std::nullopt});
+  }
 }
 
 std::vector<Record> Archive::synced() {

@@ -4,11 +4,13 @@
 
 #include "base/state.h"
 #include "model/evidence.h"
+#include "model/flag_outcome.h"
 
 namespace harborline::region {
 
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
-// trust, so dropping the oldest of these changes no vehicle's record.
+// trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
+// it changes no flag's state either.
 class Archive {
  public:
   Archive() = default;
@@ -29,13 +31,16 @@ class Archive {
   // Synced ones, oldest first.
   const std::deque<FlagRecord>& flags() const { return flags_; }
   const std::deque<FlagEvent>& events() const { return events_; }
+  const FlagOutcomes& outcomes() const { return outcomes_; }
 
  private:
   Key new_key_for(const FlagEvent& event) const;
+  void keep_outcome(const FlagEvent& event, Changes& out);
 
   std::deque<FlagRecord> flags_;
   std::deque<FlagEvent> events_;
   std::deque<Key> event_keys_;  // Of those, and then of the proposed ones.
+  FlagOutcomes outcomes_;
   std::vector<FlagRecord> proposed_flags_;
   std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;

@@ -3,6 +3,7 @@
 
 #include "base/bytes.h"
 #include "model/records.h"
+#include "trust/seen.h"
 
 namespace harborline::region {
 
@@ -14,6 +15,7 @@ enum class MessageKind : std::uint8_t {
 };
 
 // An operator's question about a dossier, or order for its flags. It may start out at any region.
-Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order);
+Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order,
+              const trust::Seen& seen = {});
 
 }  // namespace harborline::region

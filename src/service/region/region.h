@@ -134,7 +134,7 @@ class Region {
   void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now);
   bool is_also_here(const fusion::Arrival& stray, bool judged, Held& held, Instant now);
   void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* held, Instant now);
-  std::string carry_out(FlagEvent order, Held& held);
+  std::string carry_out(const pb::Inquiry& inquiry, Held& held);
   void take_letter(RegionId from, const custody::pb::Letter& letter, Now now);
   Held* take_in(const custody::Received& received, bool synced, Instant now);
   void fall_behind(Held& held, std::uint64_t later_version);

@@ -4,6 +4,7 @@
 #include "region/region.h"
 #include "schema/records.h"
 #include "trust/bearings.h"
+#include "trust/decisions.h"
 
 namespace harborline::region {
 namespace {
@@ -20,12 +21,14 @@ constexpr Duration kFarthestApart = 2 * kOldestReport;
 
 }  // namespace
 
-Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order) {
+Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order,
+              const trust::Seen& seen) {
   pb::Envelope envelope;
   envelope.mutable_for_holder()->set_vehicle(raw(vehicle));
   pb::Inquiry& inquiry = *envelope.mutable_for_holder()->mutable_inquiry();
   inquiry.set_return_address(schema::field_of(return_address));
   if (order) *inquiry.mutable_order() = schema::to_message(*order);
+  inquiry.set_seen(schema::field_of(encode(seen)));
   return schema::serialize(envelope);
 }
 
@@ -118,27 +121,22 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* h
   Finding finding{.return_address = {address.begin(), address.end()}};
   if (held != nullptr) held->last_report = now;
   if (inquiry.has_order()) {
-    finding.refusal = held != nullptr ? carry_out(schema::from_message(inquiry.order()), *held)
-                                      : "the vehicle has no open flag";
+    finding.refusal = held != nullptr ? carry_out(inquiry, *held) : "the vehicle has no open flag";
   }
   open_inquiries_.push_back({vehicle, std::move(finding)});
   sync_now_ = true;
 }
 
 // Returns why not, if it isn't.
-std::string Region::carry_out(FlagEvent order, Held& held) {
-  if (order.kind == FlagEventKind::kWorkedOff) return "only evidence works a flag off";
-  if (order.kind == FlagEventKind::kCleared) {
-    if (order.serial != held.dossier.flags_raised) {
-      return fmt::format("the vehicle's latest flag is number {}, not {}", held.dossier.flags_raised,
-                         order.serial);
-    }
-    if (held.dossier.stamp().flags == 0 && !held.dossier.behind) return "the vehicle has no open flag";
+std::string Region::carry_out(const pb::Inquiry& inquiry, Held& held) {
+  FlagEvent order = schema::from_message(inquiry.order());
+  const auto seen = decode<trust::Seen>(schema::bytes_in(inquiry.seen()));
+  if (!seen) return "the order is malformed";
+  trust::Ruling ruling = trust::carry_out(order, *seen, held.amend());
+  if (!ruling.carried_out) return std::move(ruling.refusal);
+  if (order.closes()) {
     engine_.close(order.vehicle);
-    held.dossier.clear_flags();
   } else {
-    if (!held.amend().hold_flags(order.first_serial, order.serial))
-      return "the vehicle has no such open flag";
     order.hold = HoldCause::kOperator;
   }
   archive_.add(std::move(order));

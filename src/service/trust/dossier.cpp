@@ -26,7 +26,10 @@ void Dossier::merge_flags(const Dossier& rival) {
   const Stamp before = stamp();
   for (OpenFlag flag : rival.open_flags) {
     const auto own = std::ranges::find(open_flags, flag.serial, &OpenFlag::serial);
-    if (own != open_flags.end() && !own->held()) own->hold = flag.hold;
+    if (own != open_flags.end()) {
+      if (!own->held()) own->hold = flag.hold;
+      own->confirmed = std::max(own->confirmed, flag.confirmed);
+    }
     if (flag.serial <= flags_raised) continue;
     // How its episode ended is not known here.
     if (!flag.held()) flag.hold = HoldCause::kInterrupted;
@@ -34,6 +37,7 @@ void Dossier::merge_flags(const Dossier& rival) {
     trust = std::min(trust, kFlaggedTrust);
   }
   flags_raised = std::max(flags_raised, rival.flags_raised);
+  if (rival.decisions.count > decisions.count) decisions = rival.decisions;
   history = std::max(history, rival.history);
   if (stamp() != before) version = std::max(version, rival.version) + 1;
 }

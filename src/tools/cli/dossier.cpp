@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "trust/decisions.h"
 
 namespace harborline::cli {
 namespace {
@@ -13,7 +14,8 @@ console::HeldDossier restored(console::Desk& desk, const console::HeldDossier& h
                               const std::string& reason) {
   if (!held.dossier.behind) throw Error("it needs no restoring: no later record of it is known to be lost");
   if (held.dossier.stamp().flags > 0) throw Error("it has open flags. Clearing them restores it too");
-  return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason});
+  return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason,
+                                                   trust::seen_in(held.dossier)});
 }
 
 Action declare(CLI::App& app) {

@@ -14,6 +14,7 @@ struct Arguments : OperatorOptions {
   std::string vehicle;
   std::string group_by;
   std::string flag;
+  std::vector<std::string> named;
   console::Decision decision;
 
   void add_filter_to(CLI::App& app) {
@@ -36,6 +37,8 @@ Json chosen_flags(const Arguments& arguments, console::Desk& desk) {
   Json answer = console::Presenter(desk).flags(ledger, [&](const console::LedgerFlag& flag) {
     return arguments.vehicle.empty() || flag.record.vehicle == vehicle;
   });
+  if (!arguments.vehicle.empty() && answer["flags"].empty() && !desk.registry().find(vehicle))
+    throw Error("the cluster has no vehicle named '{}'", admin::printable(arguments.vehicle));
   std::erase_if(answer["flags"].get_ref<Json::array_t&>(),
                 [&](const Json& flag) { return !arguments.filter.accepts(flag); });
   if (answer["flags"].empty()) arguments.filter.require_known(desk);
@@ -63,6 +66,8 @@ int decide_one(const Arguments& arguments, console::Desk& desk) {
 
 int decide(Arguments& arguments, console::Desk& desk) {
   console::Decision& decision = arguments.decision;
+  for (const std::string& flag : arguments.named)
+    decision.flags.push_back({flag, trust::Firmness::kConfirmed});
   if (decision.flags.empty() != arguments.filters())
     throw Error("give either the flags' ids, or filters such as --make and --segment");
   decision.clears_earlier = !decision.flags.empty();
@@ -79,7 +84,7 @@ int decide(Arguments& arguments, console::Desk& desk) {
     }
     for (const Json& flag : answer["flags"]) {
       if (flag["state"] != "confirmed") {
-        decision.flags.push_back(flag["id"]);
+        decision.flags.push_back({flag["id"], console::firmness_named(flag["state"].get<std::string>())});
       } else if (decision.kind == FlagEventKind::kCleared) {
         spared.push_back({flag["id"], "it is confirmed as a real lie, so it is cleared only by its id"});
       }
@@ -105,7 +110,7 @@ Action declare(CLI::App& app) {
 
   const auto add_verb = [&](const char* verb, FlagEventKind kind, const char* summary) {
     CLI::App* command = app.add_subcommand(verb, summary);
-    command->add_option("flags", arguments->decision.flags, "Their ids, such as v17-2. Or choose by filters");
+    command->add_option("flags", arguments->named, "Their ids, such as v17-2. Or choose by filters");
     command->add_option("--reason", arguments->decision.reason, "Why, for the record")->required();
     arguments->add_filter_to(*command);
     arguments->add_to(*command);

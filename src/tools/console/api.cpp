@@ -1,12 +1,12 @@
 #include "console/api.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include "admin/survey_text.h"
 #include "base/error.h"
 #include "city/city_file.h"
+#include "cluster/composed.h"
 #include "console/plain_text.h"
 
 namespace harborline::console {
@@ -85,12 +85,16 @@ Json Api::flags() {
 }
 
 Json Api::vehicles(const std::string& search) {
-  const std::string sought = absl::AsciiStrToLower(search);
-  std::set<std::string> names;
+  const std::string sought = cluster::folded(search);
+  // The shortest are the nearest to what was typed.
+  std::set<std::pair<std::size_t, std::string>> found;
   for (const auto& [vehicle, enrolment] : desk_.registry().all()) {
-    if (absl::AsciiStrToLower(enrolment.name).find(sought) != std::string::npos) names.insert(enrolment.name);
-    if (names.size() > kMostVehiclesFound) names.erase(std::prev(names.end()));
+    const std::string plain = cluster::folded(enrolment.name);
+    if (plain.find(sought) != std::string::npos) found.emplace(plain.size(), enrolment.name);
+    if (found.size() > kMostVehiclesFound) found.erase(std::prev(found.end()));
   }
+  Json names = Json::array();
+  for (const auto& [size, name] : found) names.push_back(name);
   return names;
 }
 
@@ -99,9 +103,11 @@ Json Api::decide(const std::string& body) {
     return depth <= 2 ? true : throw Error("the decision is malformed");
   };
   const Json given = Json::parse(body, is_shallow);
-  const Decision decision{decision_named(given.at("decision").get<std::string>()),
-                          given.at("flags").get<std::vector<std::string>>(),
-                          given.at("reason").get<std::string>()};
+  Decision decision{.kind = decision_named(given.at("decision").get<std::string>()),
+                    .reason = given.at("reason").get<std::string>()};
+  const Json seen = given.value("seen", Json::object());
+  for (const std::string& flag : given.at("flags").get<std::vector<std::string>>())
+    decision.flags.push_back({flag, firmness_named(seen.value(flag, "held"))});
   const std::vector<Outcome> outcomes = console::decide(desk_, decision);
   watch_.refresh_ledger();
   return outcomes_of(decision.kind, outcomes);

@@ -6,77 +6,108 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/utc.h"
+#include "console/clearance.h"
+#include "trust/decisions.h"
 
 namespace harborline::console {
 namespace {
 
-// Each order waits for a commit. More at once finish a long list sooner, and ask more of the nodes.
+// Each question waits for a commit. More at once finish a long list sooner, and ask more of the nodes.
 constexpr std::size_t kOrdersAtOnce = 32;
 
+// A clear of one vehicle's flags, or a hold of one flag.
 struct Order {
-  FlagId flag;                   // A clearing's is the latest of those named.
-  std::vector<Outcome*> covers;  // It decides these.
-  std::vector<std::uint32_t> serials;
+  VehicleId vehicle{};
+  std::map<std::uint32_t, trust::Firmness> chosen;
+  std::vector<std::pair<std::uint32_t, Outcome*>> covers;  // It decides these, by serial.
+  trust::Dossier dossier;                                  // As it was before.
+  std::string failure;
+
+  std::uint32_t serial() const { return chosen.rbegin()->first; }
+  bool was_open(std::uint32_t serial) const {
+    return std::ranges::count(dossier.open_flags, serial, &trust::OpenFlag::serial) > 0;
+  }
+  // A clear may be given by the vehicle's latest id alone, even if that flag is closed.
+  bool may_have_decided(std::uint32_t serial) const {
+    return failure.empty() && (was_open(serial) || std::ranges::none_of(covers, [&](auto cover) {
+                                 return was_open(cover.first);
+                               }));
+  }
 };
 
-// Throws Error if the order would also clear a flag that the operator must name, and did not.
-void check_unnamed_flags(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) {
-  const auto refuse = [&](std::uint32_t serial, std::string_view why) {
-    throw Error("clearing takes all of a vehicle's flags, and {}-{} was not chosen though {}",
-                desk.registry().name_of(order.flag.vehicle), serial, why);
-  };
-  for (const LedgerFlag& flag : ledger.flags) {
-    const std::uint32_t serial = flag.record.serial;
-    if (flag.record.vehicle != order.flag.vehicle || flag.is_closed() || contains(order.serials, serial))
-      continue;
-    if (flag.state == FlagState::kConfirmed) refuse(serial, "it is confirmed as a real lie");
-    if (!decision.clears_earlier || serial > order.flag.serial) refuse(serial, "it is open too");
-    if (!ledger.silent.empty()) refuse(serial, "a region that is silent may have its confirmation");
+// Takes each order that has not failed a step further.
+void step_each(std::vector<Order>& orders, const std::function<void(Order&)>& step) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> workers(std::min(kOrdersAtOnce, orders.size()));
+  for (std::jthread& worker : workers) {
+    worker = std::jthread([&] {
+      for (std::size_t index = next++; index < orders.size(); index = next++) {
+        try {
+          if (orders[index].failure.empty()) step(orders[index]);
+        } catch (const std::exception& error) {
+          orders[index].failure = error.what();
+        }
+      }
+    });
   }
 }
 
-void send(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) try {
-  const auto [vehicle, serial] = order.flag;
-  if (decision.kind != FlagEventKind::kCleared) {
-    desk.order(vehicle,
-               host::HoldFlag{vehicle, serial, decision.reason, decision.kind == FlagEventKind::kConfirmed});
-    return;
-  }
-  check_unnamed_flags(desk, decision, ledger, order);
-  desk.order(vehicle, host::ClearFlags{vehicle, serial, decision.reason});
-} catch (const std::exception& error) {
-  for (Outcome* outcome : order.covers) outcome->failure = error.what();
+void clear(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) {
+  const Clearance clearance{order.vehicle, desk.registry().name_of(order.vehicle), order.chosen,
+                            decision.clears_earlier};
+  desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.serial(), decision.reason,
+                                             terms_of(clearance, order.dossier, ledger)});
 }
 
-// The record has the last word: an answer may have been lost, or another operator may have come first.
+void hold(Desk& desk, const Decision& decision, Order& order) {
+  for (;;) {
+    const trust::Seen seen{order.dossier.decisions.count};
+    try {
+      desk.order(order.vehicle, host::HoldFlag{order.vehicle, order.serial(), decision.reason,
+                                               decision.kind == FlagEventKind::kConfirmed, seen});
+      return;
+    } catch (const Desk::Refused&) {
+      order.dossier = desk.flagged(order.vehicle).dossier;
+      if (trust::remembers_since(seen, order.dossier)) throw;
+    }
+  }
+}
+
+// The record explains an order that decided nothing: an answer may have been lost, or another operator may
+// have come first.
 void settle(const LedgerFlag& flag, const Decision& decision, const std::string& operator_name,
             Outcome& outcome) {
   const auto is_own = [&](const FlagEvent& event) {
     return event.kind == decision.kind && event.by == operator_name && event.reason == decision.reason;
   };
-  if (std::ranges::any_of(flag.history, is_own) && (!flag.is_closed() || is_own(flag.history.back()))) {
+  const FlagEvent* closing = flag.closing();
+  if (flag.is_closed() ? closing != nullptr && is_own(*closing) : std::ranges::any_of(flag.history, is_own)) {
     outcome.failure.clear();
   } else if (flag.state == FlagState::kWorkedOff) {
-    outcome.failure = fmt::format("it was already worked off, at {}", utc_text(flag.history.back().time));
+    outcome.failure = "it was already worked off";
+    if (closing != nullptr) outcome.failure += fmt::format(", at {}", utc_text(closing->time));
   } else if (flag.state == FlagState::kCleared) {
-    const FlagEvent& event = flag.history.back();
-    outcome.failure = fmt::format("it was already cleared by {} at {}, with the reason: {}", event.by,
-                                  utc_text(event.time), event.reason);
+    outcome.failure = "it was already cleared";
+    if (closing != nullptr) {
+      outcome.failure += fmt::format(" by {} at {}, with the reason: {}", closing->by,
+                                     utc_text(closing->time), closing->reason);
+    }
   }
 }
 
-std::vector<Order> orders_for(Desk& desk, FlagEventKind kind, std::vector<Outcome>& outcomes) {
+std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<Outcome>& outcomes) {
   std::map<std::pair<VehicleId, std::uint32_t>, Order> orders;
-  for (Outcome& outcome : outcomes) {
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    Outcome& outcome = outcomes[index];
     const auto flag = desk.flag_named(outcome.flag);
     if (!flag) {
       outcome.failure = fmt::format("'{}' is not a flag's id, such as v17-1", outcome.flag);
       continue;
     }
-    Order& order = orders[{flag->vehicle, kind == FlagEventKind::kCleared ? 0 : flag->serial}];
-    order.flag = {flag->vehicle, std::max(order.flag.serial, flag->serial)};
-    order.covers.push_back(&outcome);
-    order.serials.push_back(flag->serial);
+    Order& order = orders[{flag->vehicle, decision.kind == FlagEventKind::kCleared ? 0 : flag->serial}];
+    order.vehicle = flag->vehicle;
+    order.chosen[flag->serial] = decision.flags[index].seen;
+    order.covers.emplace_back(flag->serial, &outcome);
   }
   std::vector<Order> list;
   list.reserve(orders.size());
@@ -86,27 +117,32 @@ std::vector<Order> orders_for(Desk& desk, FlagEventKind kind, std::vector<Outcom
 
 }  // namespace
 
+trust::Firmness firmness_named(std::string_view state) {
+  if (state == "confirmed") return trust::Firmness::kConfirmed;
+  return state == "held" ? trust::Firmness::kHeld : trust::Firmness::kOpen;
+}
+
 std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
   if (const auto fault = host::fault_in_reason(decision.reason)) throw Error("{}", *fault);
   std::vector<Outcome> outcomes;
-  for (const std::string& flag : decision.flags) outcomes.push_back({flag});
-  const Ledger before = desk.ledger(Desk::Wait::kOneRound);
-  const std::vector<Order> orders = orders_for(desk, decision.kind, outcomes);
-  {
-    std::atomic<std::size_t> next = 0;
-    std::vector<std::jthread> senders(std::min(kOrdersAtOnce, orders.size()));
-    for (std::jthread& sender : senders) {
-      sender = std::jthread([&] {
-        for (std::size_t index = next++; index < orders.size(); index = next++)
-          send(desk, decision, before, orders[index]);
-      });
-    }
+  for (const Choice& choice : decision.flags) outcomes.push_back({choice.flag});
+  std::vector<Order> orders = orders_for(desk, decision, outcomes);
+  step_each(orders, [&](Order& order) { order.dossier = desk.flagged(order.vehicle).dossier; });
+  if (decision.kind == FlagEventKind::kCleared) {
+    const Ledger ledger = desk.ledger(Desk::Wait::kOneRound);
+    step_each(orders, [&](Order& order) { clear(desk, decision, ledger, order); });
+  } else {
+    step_each(orders, [&](Order& order) { hold(desk, decision, order); });
   }
-  const Ledger after = desk.ledger(Desk::Wait::kOneRound);
+
+  std::optional<Ledger> after;
   for (const Order& order : orders) {
-    for (std::size_t index = 0; index < order.covers.size(); ++index) {
-      if (const LedgerFlag* flag = after.find(order.flag.vehicle, order.serials[index]))
-        settle(*flag, decision, desk.operator_name(), *order.covers[index]);
+    for (const auto& [serial, outcome] : order.covers) {
+      if (order.may_have_decided(serial)) continue;
+      outcome->failure = order.failure.empty() ? "it was not open" : order.failure;
+      if (!after) after = desk.ledger(Desk::Wait::kOneRound);
+      if (const LedgerFlag* flag = after->find(order.vehicle, serial))
+        settle(*flag, decision, desk.operator_name(), *outcome);
     }
   }
   return outcomes;

@@ -5,14 +5,23 @@
 
 namespace harborline::console {
 
+struct Choice {
+  std::string flag;  // An id, such as "v17-2".
+  // The state in which the operator chose it. A clear is refused if the flag has grown firmer than this.
+  trust::Firmness seen = trust::Firmness::kHeld;
+};
+
 struct Decision {
   FlagEventKind kind = FlagEventKind::kCleared;  // Never kWorkedOff.
-  std::vector<std::string> flags;                // Ids, such as "v17-2".
+  std::vector<Choice> flags;
   std::string reason;
   // Clearing takes all of a vehicle's flags. With this, it is enough to name its latest and those that are
   // confirmed. Without, all that are open must be named.
   bool clears_earlier = false;
 };
+
+// Of a flag that was listed in this state.
+trust::Firmness firmness_named(std::string_view state);
 
 struct Outcome {
   std::string flag;

@@ -132,7 +132,7 @@ std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question
   const std::optional<link::Reply> reply = client_.ask_any(question, patience_);
   client_.require_accepted();
   if (const auto* failed = reply ? std::get_if<host::Failed>(&*reply) : nullptr)
-    throw Error("{}", failed->cause);
+    throw Refused("{}", failed->cause);
   const auto* held = reply ? std::get_if<host::DossierReply>(&*reply) : nullptr;
   if (held == nullptr)
     throw Error("the vehicle's home or holder region did not answer{}. See `harborline status`",
@@ -147,6 +147,12 @@ HeldDossier Desk::dossier(std::string_view name) {
   const VehicleId vehicle = vehicle_named(name);
   auto held = inquire(vehicle, host::AskDossier{vehicle}, "");
   if (!held) throw Error("no vehicle named '{}' has reported", name);
+  return std::move(*held);
+}
+
+HeldDossier Desk::flagged(VehicleId vehicle) {
+  auto held = inquire(vehicle, host::AskDossier{vehicle}, "");
+  if (!held) throw Error("there is no such flag");
   return std::move(*held);
 }
 

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/error.h"
 #include "cluster/registry.h"
 #include "console/ledger.h"
 #include "link/operator_client.h"
@@ -24,6 +25,11 @@ struct FlagId {
 // answered or `patience` runs out. Every call throws Error with the cause. Safe across threads.
 class Desk {
  public:
+  // A node's answer, where another Error may mean that none came.
+  struct Refused : Error {
+    using Error::Error;
+  };
+
   Desk(const cluster::Directory& directory, Duration patience);
 
   link::OperatorClient& client() { return client_; }
@@ -43,6 +49,7 @@ class Desk {
   Ledger ledger(Wait wait = Wait::kForEveryRegion);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
   HeldDossier dossier(std::string_view name);
+  HeldDossier flagged(VehicleId vehicle);  // The dossier of one that is said to have a flag.
   // A ClearFlags or a HoldFlag. It returns once that is committed.
   HeldDossier order(VehicleId vehicle, const link::Question& order);
 

@@ -6,10 +6,23 @@
 namespace harborline::console {
 namespace {
 
-void apply(const FlagEvent& event, LedgerFlag& flag) {
+// An event, or what is left of one.
+struct Step {
+  FlagEvent event;
+  bool is_kept = true;
+
+  // Nodes date events, and their clocks may differ. Nothing follows a clear, and the first to reach a flag is
+  // the one that reaches least far.
+  std::uint64_t turn() const {
+    return event.kind == FlagEventKind::kCleared ? std::uint64_t{event.serial} + 1 : 0;
+  }
+};
+
+void apply(const Step& step, LedgerFlag& flag) {
+  const FlagEvent& event = step.event;
   if (flag.is_closed()) return;
   if (event.kind == FlagEventKind::kWorkedOff && flag.state != FlagState::kOpen) return;
-  flag.history.push_back(event);
+  if (step.is_kept) flag.history.push_back(event);
   if (event.closes()) {
     flag.state = event.kind == FlagEventKind::kCleared ? FlagState::kCleared : FlagState::kWorkedOff;
     return;
@@ -17,6 +30,16 @@ void apply(const FlagEvent& event, LedgerFlag& flag) {
   if (flag.state == FlagState::kOpen) flag.hold = event.hold;
   if (flag.state != FlagState::kConfirmed)
     flag.state = event.kind == FlagEventKind::kConfirmed ? FlagState::kConfirmed : FlagState::kHeld;
+}
+
+void add_steps(const FlagOutcomes& dropped, std::vector<Step>& steps) {
+  for (const auto& [vehicle, outcomes] : dropped) {
+    for (const auto& [serial, kind, hold] : outcomes) {
+      const std::uint32_t first = kind == FlagEventKind::kCleared ? 1 : serial;
+      steps.push_back(
+          {{.vehicle = vehicle, .serial = serial, .kind = kind, .hold = hold, .first_serial = first}, false});
+    }
+  }
 }
 
 }  // namespace
@@ -41,7 +64,9 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   std::map<std::tuple<WallTime, VehicleId, std::uint32_t, FlagEventKind>, std::pair<RegionId, FlagEvent>>
       events;
   std::set<std::pair<RegionId, Bytes>> vouches;
+  std::vector<Step> steps;
   for (const auto& [region, stored] : regions) {
+    add_steps(stored.outcomes, steps);
     for (const FlagRecord& flag : stored.flags) {
       flags[{flag.vehicle, flag.serial}] = {flag, region, flag.held() ? FlagState::kHeld : FlagState::kOpen,
                                             flag.hold};
@@ -56,12 +81,16 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
     if (auto vouch = replica::read_vouch(bytes)) ledger.vouches.emplace_back(region, std::move(*vouch));
   }
   for (auto& [order, stored] : events) {
-    const FlagEvent& event = stored.second;
+    steps.push_back({stored.second});
+    ledger.events.push_back(std::move(stored));
+  }
+  std::ranges::stable_sort(steps, {}, &Step::turn);
+  for (const Step& step : steps) {
+    const FlagEvent& event = step.event;
     for (auto flag = flags.lower_bound({event.vehicle, event.first_serial});
          flag != flags.end() && flag->first <= std::pair{event.vehicle, event.serial}; ++flag) {
-      apply(event, flag->second);
+      apply(step, flag->second);
     }
-    ledger.events.push_back(std::move(stored));
   }
   for (auto& [id, flag] : flags) ledger.flags.push_back(std::move(flag));
   std::ranges::stable_sort(ledger.flags, std::greater{},

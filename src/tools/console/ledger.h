@@ -17,9 +17,13 @@ struct LedgerFlag {
   RegionId region{};  // Where it was raised, and where its evidence is.
   FlagState state = FlagState::kOpen;
   HoldCause hold = HoldCause::kNone;  // Why it was first held.
-  std::vector<FlagEvent> history;     // Oldest first. The last one closed it, if it is closed.
+  std::vector<FlagEvent> history;     // The events that are still kept, oldest first.
 
   bool is_closed() const { return state >= FlagState::kWorkedOff; }
+  // Null if it is open, or the event is no longer kept.
+  const FlagEvent* closing() const {
+    return !history.empty() && history.back().closes() ? &history.back() : nullptr;
+  }
 };
 
 struct Ledger {

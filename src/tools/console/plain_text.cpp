@@ -55,8 +55,11 @@ std::string table_of(const Json& objects) {
 
 std::string described(const Json& sighting) {
   if (sighting.is_null()) return "nothing";
-  return fmt::format("{} {:.1f} x {:.1f} m", plain(sighting["class"]), sighting["length"].get<double>(),
-                     sighting["width"].get<double>());
+  std::string text = fmt::format("{} {:.1f} x {:.1f} m", plain(sighting["class"]),
+                                 sighting["length"].get<double>(), sighting["width"].get<double>());
+  if (!sighting["speed"].is_null()) text += fmt::format(", {:.1f} m/s", sighting["speed"].get<double>());
+  if (!sighting["course"].is_null()) text += fmt::format(" to {:.0f} deg", sighting["course"].get<double>());
+  return text;
 }
 
 Row row_of_sample(const Json& sample) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/compass.h"
 #include "cluster/makes.h"
 
 namespace harborline::console {
@@ -30,6 +31,13 @@ Json event_of(const FlagEvent& event) {
           {"t", unix_seconds(event.time)},
           {"by", text_or_null(event.by)},
           {"reason", event.by.empty() ? explanation_of(event.hold) : Json(event.reason)}};
+}
+
+// Its time, operator and reason are null once the event is no longer kept.
+Json clearance_of(const LedgerFlag& flag) {
+  if (flag.state != FlagState::kCleared) return nullptr;
+  if (const FlagEvent* event = flag.closing()) return event_of(*event);
+  return {{"event", name_of(FlagEventKind::kCleared)}, {"t", nullptr}, {"by", nullptr}, {"reason", nullptr}};
 }
 
 // The witnessed agreement that its last flag still needs. Null if it has none, or one that is held.
@@ -95,7 +103,7 @@ Json Presenter::flag(const LedgerFlag& flag) {
                {"held", !flag.is_closed() && flag.state != FlagState::kOpen},
                {"hold", flag.hold == HoldCause::kNone ? Json() : Json(name_of(flag.hold))},
                {"held_because", explanation_of(flag.hold)},
-               {"cleared", flag.state == FlagState::kCleared ? history.back() : Json()},
+               {"cleared", clearance_of(flag)},
                {"history", history}});
   return json;
 }
@@ -127,6 +135,10 @@ Json Presenter::sighting(const std::optional<Sighting>& seen) const {
                {"length", rounded(seen->size.length, 100)},
                {"width", rounded(seen->size.width, 100)},
                {"height", rounded(seen->size.height, 100)}});
+  const Vec2 velocity = seen->velocity.value_or(Vec2{});
+  const double speed = rounded(norm(velocity), 10);
+  json["speed"] = seen->velocity ? Json(speed) : Json();
+  json["course"] = speed > 0 ? heading(degrees_of(heading_along(velocity)), seen->position) : Json();
   return json;
 }
 
@@ -177,6 +189,7 @@ Json Presenter::pair(const trust::Pair& disagreement) const {
 Json Presenter::dossier(const HeldDossier& held) {
   const Stamp stamp = held.dossier.stamp();
   const auto enrolment = registry_.find(held.vehicle);
+  const auto sole_key = cluster_->sole_keys.find(held.vehicle);
   const trust::Bearings& bearings = held.dossier.bearings;
   Json pairs = Json::array();
   for (const trust::Pair& each : held.dossier.pairs) pairs.push_back(pair(each));
@@ -185,6 +198,7 @@ Json Presenter::dossier(const HeldDossier& held) {
           {"make", make_and_group(held.vehicle, {}, {})["make"]},
           {"on_trial", enrolment && (cluster_->trial_makes.contains(enrolment->identity().make) ||
                                      cluster_->trial_groups.contains(enrolment->identity().group))},
+          {"revoked", sole_key != cluster_->sole_keys.end() && !sole_key->second},
           {"held", stamp.held},
           {"behind", held.dossier.behind},
           {"holder", region_name(held.holder)},

@@ -78,7 +78,7 @@ function showAlert(error) {
   if (isShutOut && !error) return location.reload();
   if (error instanceof Refused) {
     isShutOut = true;
-    for (const id of ["figures", "panel", "operator"]) byId(id).replaceChildren();
+    for (const id of ["figures", "panel", "operator", "failures"]) byId(id).replaceChildren();
     document.querySelector("main").hidden = true;
   }
   byId("alert").hidden = !error;
@@ -146,9 +146,13 @@ map.leaflet.on("click", ({containerPoint}) => {
   if (vehicle) go("vehicle", {name: vehicle});
 });
 addEventListener("hashchange", followAddress);
+addEventListener("pagehide", () => view.leave?.());
 addEventListener("keydown", onKey);
 
 showLegend();
 followAddress();
 repeat(OVERVIEW_GAP_MS, refresh, showAlert);
-repeat(SCENE_GAP_MS, refreshScenes, () => scenes.show([]));
+repeat(SCENE_GAP_MS, refreshScenes, () => {
+  scenes.show([]);
+  byId("scene-note").replaceChildren("Traffic unknown");
+});

@@ -9,6 +9,13 @@ const DECISIONS = {
   cleared: ["Clear", "The vehicle gets its weight back."],
 };
 
+// For an operator who has moved on. It stays above every view until it is dismissed.
+function announce(problems) {
+  const notice = html("div", {class: "bar"}, html("div", {class: "grow"}, ...problems),
+    button("Dismiss", () => notice.remove()));
+  document.getElementById("failures").append(notice);
+}
+
 export class DecisionForm {
   #reason = html("textarea", {rows: 2, "aria-label": "Reason", oninput: () => this.#show()});
   #length = html("span", {class: "grow muted"});
@@ -21,16 +28,18 @@ export class DecisionForm {
   #offer = {};
   #operator = "";
   #busy = false;
-  #onDone;
+  #onPress;
 
-  /** @param {(decided: string[]) => Promise<void>} onDone Gets the ids whose decision is on the record. */
-  constructor(onDone) {
-    this.#onDone = onDone;
+  /**
+   * @param {() => (failed: string[]) => Promise<void>} onPress What it returns is called with the answer.
+   */
+  constructor(onPress) {
+    this.#onPress = onPress;
     this.#show();
   }
 
   /**
-   * @param {Record<string, string[]>} offer The ids that each decision would take. @param {string} operator
+   * @param {Record<string, object[]>} offer The flags that each decision would take. @param {string} operator
    */
   offer(offer, operator) {
     this.#offer = offer;
@@ -57,38 +66,47 @@ export class DecisionForm {
       if (each.textContent !== label) each.textContent = label;
       each.disabled = total === 0 || isTooLong || this.#busy || !this.#reason.value.trim();
     }
-    this.#fields.hidden = Object.values(this.#offer).every((ids) => ids.length === 0) && !this.#reason.value;
+    this.#fields.hidden =
+      Object.values(this.#offer).every((flags) => flags.length === 0) && !this.#reason.value;
   }
 
   async #decide(kind) {
     this.#busy = true;
     this.#show();
-    try {
-      const body = {decision: kind, flags: this.#offer[kind], reason: this.#reason.value};
-      const {outcomes} = await (await request("decide", {}, body)).json();
-      const decided = outcomes.filter(({failure}) => !failure).map(({flag}) => flag);
-      const failures = outcomes.filter(({failure}) => failure);
-      this.#outcome.replaceChildren(
-        ...(decided.length > 0 ? [html("p", {class: "good", role: "status"},
-                                   `${capitalised(kind)} ${counted(decided.length, "flag")}.`)]
-                               : []),
-        ...failures.map(({flag, failure}) => problem(`Not ${kind}: ${flag}: ${failure}`)));
-      if (failures.length === 0) this.#reason.value = "";
-      await this.#onDone(decided).catch(() => {});  // The page itself says when it is not live.
-    } catch (error) {
-      this.#outcome.replaceChildren(problem(error.message));
-    }
+    const onDone = this.#onPress();
+    const outcomes = await send(kind, this.#offer[kind], this.#reason.value);
+    const failures = outcomes.filter(({failure}) => failure);
+    const decided = outcomes.length - failures.length;
+    const problems = failures.map(({flag, failure}) => problem(`Not ${kind}: ${flag}: ${failure}`));
+    const success =
+      html("p", {class: "good", role: "status"}, `${capitalised(kind)} ${counted(decided, "flag")}.`);
+    if (this.element.isConnected)
+      this.#outcome.replaceChildren(...(decided > 0 ? [success] : []), ...problems);
+    else if (problems.length > 0) announce(problems);
+    if (failures.length === 0) this.#reason.value = "";
+    // The page itself says when it is not live.
+    await onDone(failures.map(({flag}) => flag)).catch(() => {});
     this.#busy = false;
     this.#show();
+  }
+}
+
+/** The cluster refuses to clear a flag that has been held or confirmed since the page showed it. */
+async function send(decision, flags, reason) {
+  const seen = Object.fromEntries(flags.map(({id, state}) => [id, state]));
+  try {
+    const response = await request("decide", {}, {decision, flags: Object.keys(seen), seen, reason});
+    return (await response.json()).outcomes;
+  } catch (error) {
+    return flags.map(({id}) => ({flag: id, failure: `${error.message}, so look whether it was recorded`}));
   }
 }
 
 // A confirmed lie is cleared only from its own page, never among many.
 export const isUndecided = ({state}) => state === "held" || state === "open";
 
-/** The ids that each decision would take. @param {object[]} flags @returns {Record<string, string[]>} */
+/** The flags that each decision would take. @param {object[]} flags @returns {Record<string, object[]>} */
 export function offerFor(flags) {
-  const idsOf = (some) => some.map(({id}) => id);
-  const undecided = idsOf(flags.filter(isUndecided));
-  return {confirmed: undecided, held: idsOf(flags.filter(({state}) => state === "open")), cleared: undecided};
+  const undecided = flags.filter(isUndecided);
+  return {confirmed: undecided, held: flags.filter(({state}) => state === "open"), cleared: undecided};
 }

@@ -6,10 +6,13 @@ import {offsetOf} from "./symbols.js";
 
 const PLAYBACK_STEP_MS = 100;
 
+const motionOf = ({speed, course}) =>
+  (speed === null ? "" : `, ${speed.toFixed(1)} m/s${course === null ? "" : ` to ${course.toFixed(0)}°`}`);
+
 function account(title, tone, sighting, remark) {
-  const what = sighting
-    ? `${capitalised(sighting.class)}, ${sighting.length.toFixed(1)} × ${sighting.width.toFixed(1)} m`
-    : "Nothing there";
+  const what = sighting ? `${capitalised(sighting.class)}, ${sighting.length.toFixed(1)} × ${
+                            sighting.width.toFixed(1)} m${motionOf(sighting)}`
+                        : "Nothing there";
   return html(
     "div", {}, html("h3", {}, title), html("b", {class: tone}, what), html("span", {class: "muted"}, remark));
 }

@@ -36,7 +36,7 @@ function offerOn(flag, flags) {
   const later = flag.open && open[0]?.serial > flag.serial ? open[0] : null;
   const earlier = flag.open && !later ? open.filter(({serial}) => serial < flag.serial) : [];
   const idsOf = (some) => some.map(({id}) => id);
-  const cleared = flag.open && !later ? idsOf([flag, ...earlier]) : [];
+  const cleared = flag.open && !later ? [flag, ...earlier] : [];
   const remark = later
     ? ["To clear it, review the later flag ", link(later.id, addressOf("flag", {id: later.id})), "."]
     : earlier.length > 0 ? [`Clearing it also clears ${idsOf(earlier).join(", ")}.`]
@@ -61,7 +61,7 @@ function consentBox(onchange) {
 
 /** @param {string} id @param {{queue: object, map: object, reload: Function}} app */
 export function evidenceView(id, {queue, map, reload}) {
-  if (!forms.has(id)) forms.set(id, new DecisionForm(reload));
+  if (!forms.has(id)) forms.set(id, new DecisionForm(() => reload));
   const form = forms.get(id);
   const listAddress = addressOf("flags", queue.query);
   const step = (by) => queue.beside(id, by) && go("flag", {id: queue.beside(id, by)});

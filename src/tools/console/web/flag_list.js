@@ -21,7 +21,8 @@ export class FlagList {
   #queue;
   #state = null;
   #limit = PAGE;
-  #scrollTop = 0;
+  /** Where the list was left, until it is back there. The tab keeps it through a reload. */
+  #place = JSON.parse(sessionStorage.getItem("place"));
   /** @type {Map<string, HTMLElement>} */
   #rows = new Map();
   #drawn = {};
@@ -52,9 +53,13 @@ export class FlagList {
   /** @param {import("./flag_queue.js").FlagQueue} queue @param {() => Promise<void>} reload */
   constructor(queue, reload) {
     this.#queue = queue;
-    this.#form = new DecisionForm((decided) => {
-      for (const id of decided) queue.chosen.delete(id);
-      return reload();
+    // A decision uses up every tick, even of a flag that it had no need to change. A failure keeps its own.
+    this.#form = new DecisionForm(() => {
+      const ticked = [...queue.chosen];
+      return (failed) => {
+        for (const id of ticked.filter((id) => !failed.includes(id))) queue.chosen.delete(id);
+        return reload();
+      };
     });
     this.element = html("div", {class: "view"},
       html("div", {class: "pad"},
@@ -67,24 +72,30 @@ export class FlagList {
 
   /** Call it once the element is on the page. @param {object} query */
   enter(query) {
-    this.#queue.ask(query);
+    if (this.#queue.ask(query) || !this.#place) this.#place = {scrollTop: 0};
     this.#search.value = this.#queue.query.search;
     this.#grouping.value = this.#queue.query.by;
     press(this.#filters, this.#queue.query.show);
     this.#findVehicles();
-    this.#draw();
-    this.#body.scrollTop = this.#scrollTop;
-    this.#focus(this.#queue.current);
   }
 
   leave() {
-    this.#scrollTop = this.#body.scrollTop;
+    this.#place ??= {scrollTop: this.#body.scrollTop, limit: this.#limit, current: this.#queue.current};
+    sessionStorage.setItem("place", JSON.stringify(this.#place));
     this.#form.dismissOutcome();
   }
 
   refresh(state) {
     this.#state = state;
+    const place = this.#place;
+    this.#place = null;
+    this.#limit = place?.limit ?? this.#limit;
     this.#draw();
+    if (!place) return;
+    this.#body.scrollTop = place.scrollTop;
+    this.#focus(this.#queue.current);
+    // It follows the operator to another flag, but not back to one that they had scrolled away from.
+    if (this.#queue.current === place.current) this.#body.scrollTop = place.scrollTop;
   }
 
   keys = {

@@ -20,8 +20,13 @@ const plain = (text) => text.normalize().toLowerCase();
 const searchTextOf = (flag) =>
   plain([flag.id, flag.make, flag.group, flag.segment, flag.region, titleOf(flag)].join(" "));
 
+// Any part of a word matches, but not the start of a longer number: v10 is not v100.
+const hasWord = (text, word) =>
+  (/\d$/.test(word) ? text.split(word).slice(1).some((rest) => !/^\d/.test(rest)) : text.includes(word));
+
 export class FlagQueue {
-  query = {search: "", show: "Open", by: ""};
+  /** The tab keeps it through a reload on any view. */
+  query = JSON.parse(sessionStorage.getItem("query")) ?? {search: "", show: "Open", by: ""};
   /** @type {Map<string, object>} Every flag, as last heard. */
   flags = new Map();
   /** @type {{name: string, ids: string[]}[]} It changes only when the operator asks, so that no row moves. */
@@ -45,16 +50,18 @@ export class FlagQueue {
     if (listed.length === 0) this.arrange();
   }
 
-  /** @param {object} query What is left out has its default. */
+  /** @param {object} query What is left out has its default. @returns {boolean} Whether it is another. */
   ask({search = "", show, by}) {
     const query = {
       search,
       show: Object.hasOwn(FILTERS, show) ? show : "Open",
       by: Object.hasOwn(GROUPINGS, by) ? by : ""
     };
-    if (JSON.stringify(query) === JSON.stringify(this.query)) return;
+    if (JSON.stringify(query) === JSON.stringify(this.query)) return false;
     this.query = query;
+    sessionStorage.setItem("query", JSON.stringify(query));
     this.arrange();
+    return true;
   }
 
   arrange() {
@@ -91,7 +98,7 @@ export class FlagQueue {
   #matches() {
     const words = plain(this.query.search).split(/\s+/);
     return this.#heard
-      .filter(({flag, text}) => FILTERS[this.query.show](flag) && words.every((word) => text.includes(word)))
+      .filter(({flag, text}) => FILTERS[this.query.show](flag) && words.every((word) => hasWord(text, word)))
       .map(({flag}) => flag);
   }
 }

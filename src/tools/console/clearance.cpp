@@ -1,0 +1,56 @@
+#include "console/clearance.h"
+
+#include "base/error.h"
+#include "trust/decisions.h"
+
+namespace harborline::console {
+namespace {
+
+using trust::Firmness;
+
+// The dossier and the ledger each know things that the other may not. 0.4.0 kept confirmations only as
+// events, and merging two copies of a dossier holds a flag with no event, which no operator can then have
+// seen.
+Firmness firmness_to_accept(const trust::OpenFlag& flag, const LedgerFlag* listed, bool ledger_is_whole) {
+  const Firmness own = trust::firmness_of(flag);
+  if (listed != nullptr && listed->state == FlagState::kConfirmed) return Firmness::kConfirmed;
+  if (listed == nullptr || !ledger_is_whole || own == Firmness::kConfirmed) return own;
+  if (listed->state != FlagState::kOpen) return std::min(own, Firmness::kHeld);
+  // An operator's act that is missing from the ledger is one that 0.4.0 dropped.
+  return flag.hold == HoldCause::kOperator && own == Firmness::kPerhapsConfirmed ? own : Firmness::kOpen;
+}
+
+std::string_view words_for(Firmness firmness, const Ledger& ledger) {
+  if (firmness == Firmness::kConfirmed) return "it is confirmed as a real lie";
+  if (firmness != Firmness::kPerhapsConfirmed) return "it is held";
+  return ledger.silent.empty() ? "it may have been confirmed, in a record that is no longer kept"
+                               : "a region that is silent may have its confirmation";
+}
+
+}  // namespace
+
+trust::Seen terms_of(const Clearance& clearance, const trust::Dossier& dossier, const Ledger& ledger) {
+  trust::Seen seen{dossier.decisions.count};
+  for (const trust::OpenFlag& flag : dossier.open_flags) {
+    const Firmness firmness =
+        firmness_to_accept(flag, ledger.find(clearance.vehicle, flag.serial), ledger.silent.empty());
+    const auto refuse_unchosen = [&](std::string_view why) {
+      throw Error("clearing takes all of a vehicle's flags, and {}-{} was not chosen though {}",
+                  clearance.name, flag.serial, why);
+    };
+    const auto chosen = clearance.chosen.lower_bound(flag.serial);
+    const bool is_chosen = chosen != clearance.chosen.end() && chosen->first == flag.serial;
+    const Firmness accepted = is_chosen ? chosen->second : Firmness::kHeld;
+    if (!is_chosen && firmness > accepted) refuse_unchosen(words_for(firmness, ledger));
+    if (!is_chosen && (!clearance.takes_earlier || chosen == clearance.chosen.end()))
+      refuse_unchosen("it is open too");
+    if (firmness > accepted) {
+      throw Error("{}-{} is not as it was listed: {}. Look at it again, or clear it by its id",
+                  clearance.name, flag.serial, words_for(firmness, ledger));
+    }
+    seen.flags.push_back({flag.serial, std::max(accepted, trust::firmness_of(flag))});
+  }
+  return seen;
+}
+
+}  // namespace harborline::console

@@ -1,0 +1,80 @@
+#include "console/clearance.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "trust/decisions.h"
+
+namespace harborline::console {
+namespace {
+
+using testing::HasSubstr;
+using trust::Confirmed;
+using trust::Firmness;
+
+constexpr VehicleId kBus{1};
+
+// The bus has the flag under test, and a second that is open.
+class ClearanceTest : public testing::Test {
+ protected:
+  void first_is(HoldCause hold, Confirmed confirmed, FlagState listed) {
+    dossier = {.flags_raised = 2, .open_flags = {{.serial = 1, .hold = hold, .confirmed = confirmed}, {2}}};
+    ledger = {.flags = {{.record = {kBus, 1}, .state = listed}, {.record = {kBus, 2}}}};
+  }
+  // Why the command or the holder refuses.
+  std::string clear(std::map<std::uint32_t, Firmness> chosen, bool takes_earlier) const try {
+    trust::Dossier held = dossier;
+    const trust::Seen seen = terms_of({kBus, "bus", std::move(chosen), takes_earlier}, dossier, ledger);
+    return trust::carry_out({.vehicle = kBus, .serial = 2}, seen, held).refusal;
+  } catch (const Error& error) {
+    return error.what();
+  }
+  std::string clear_latest() const { return clear({{2, Firmness::kConfirmed}}, true); }
+  std::string clear_as_listed(Firmness first) const {
+    return clear({{1, first}, {2, Firmness::kOpen}}, false);
+  }
+
+  trust::Dossier dossier;
+  Ledger ledger;
+};
+
+TEST_F(ClearanceTest, AConfirmedFlagIsSparedThoughTheLedgerLacksIt) {
+  first_is(HoldCause::kOperator, Confirmed::kYes, FlagState::kOpen);
+  EXPECT_THAT(clear_as_listed(Firmness::kOpen), HasSubstr("it is confirmed"));
+  ledger.flags.clear();
+  EXPECT_THAT(clear_latest(), HasSubstr("bus-1 was not chosen though it is confirmed"));
+  EXPECT_EQ(clear_as_listed(Firmness::kConfirmed), "");
+}
+
+TEST_F(ClearanceTest, AFlagThatWasHeldSinceItWasListedIsSpared) {
+  first_is(HoldCause::kOperator, Confirmed::kNo, FlagState::kHeld);
+  EXPECT_THAT(clear_as_listed(Firmness::kOpen), HasSubstr("it is held"));
+  EXPECT_EQ(clear_as_listed(Firmness::kHeld), "");
+}
+
+TEST_F(ClearanceTest, ASilentRegionDoesNotStopAClearByIdOfFlagsThatAreNotConfirmed) {
+  first_is(HoldCause::kDuration, Confirmed::kNo, FlagState::kOpen);
+  ledger.silent = {RegionId{3}};
+  EXPECT_EQ(clear_latest(), "");
+}
+
+TEST_F(ClearanceTest, AHoldThatNoEventRecordsDoesNotStopAClearForGood) {
+  first_is(HoldCause::kInterrupted, Confirmed::kNo, FlagState::kOpen);
+  EXPECT_EQ(clear_as_listed(Firmness::kOpen), "");
+}
+
+TEST_F(ClearanceTest, AFlagThatAnEarlierReleaseHeldIsTakenUnnamedOnlyIfEveryRegionShowsNoConfirmation) {
+  first_is(HoldCause::kDuration, Confirmed::kPerhaps, FlagState::kConfirmed);
+  EXPECT_THAT(clear_latest(), HasSubstr("it is confirmed"));
+  first_is(HoldCause::kOperator, Confirmed::kPerhaps, FlagState::kOpen);
+  EXPECT_THAT(clear_latest(), HasSubstr("no longer kept"));
+  first_is(HoldCause::kOperator, Confirmed::kPerhaps, FlagState::kHeld);
+  EXPECT_EQ(clear_latest(), "");
+  ledger.silent = {RegionId{3}};
+  EXPECT_THAT(clear_latest(), HasSubstr("silent"));
+  EXPECT_THAT(clear_as_listed(Firmness::kHeld), HasSubstr("silent"));
+  EXPECT_EQ(clear_as_listed(Firmness::kConfirmed), "");
+}
+
+}  // namespace
+}  // namespace harborline::console
