@@ -34,7 +34,7 @@ wire::SecretKey Town::machine_key(int machine) { return {seed_of('n', machine)};
 
 Town::Town() {
   const wire::SigningKey authority(seed_of('a', 0));
-  cluster::Cluster cluster{.authority = authority.public_key()};
+  cluster::Cluster cluster{.authority = authority.public_key(), .operators = {{"operator", {1}}}};
   for (int machine = 0; machine < kMachines; ++machine) {
     cluster.nodes.push_back({static_cast<NodeId>(machine), fmt::format("n{}", machine), endpoint_of(machine),
                              machine_key(machine).public_key()});

@@ -152,6 +152,7 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
   request_.sender = sender.identity;
+  sender_key_ = sender.certificate.key;
   request_.region = region;
   run.last_sequence = request_.sequence;
   run.wants_held = request_.wants_held;

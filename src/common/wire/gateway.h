@@ -31,6 +31,8 @@ class Gateway {
 
   // The request is valid until the next call. A refusal here is to be counted, and never answered.
   Opened open(ByteView datagram, const Endpoint& from, Instant now);
+  // Of the sender of the request that was opened last.
+  const PublicKey& sender_key() const { return sender_key_; }
   // Appends the answer's datagrams to `out`, back to back. All but the last are kMaxDatagramBytes long.
   // Appends nothing if the vehicle is not known here.
   void seal(VehicleId vehicle, const Answer& answer, Bytes& out);
@@ -76,6 +78,7 @@ class Gateway {
   Bytes joined_;
   Bytes answer_;
   Request request_;
+  PublicKey sender_key_{};
 };
 
 }  // namespace harborline::wire

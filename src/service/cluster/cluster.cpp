@@ -41,6 +41,11 @@ const Operator* Cluster::operator_with(const wire::PublicKey& key) const {
   return first_of(operators, [&](const Operator& each) { return each.key == key; });
 }
 
+wire::PublicKey Cluster::key_of_operator(std::string_view name) const {
+  const Operator* found = first_of(operators, [&](const Operator& each) { return each.name == name; });
+  return found != nullptr ? found->key : wire::PublicKey{};
+}
+
 std::string Cluster::name_of(NodeId id) const {
   const Node* node = find(id);
   return node != nullptr ? node->name : fmt::format("#{}", raw(id));

@@ -92,6 +92,8 @@ struct Cluster {
   // The node or operator that holds this key, unless it is revoked.
   const Node* node_with(const wire::PublicKey& key) const;
   const Operator* operator_with(const wire::PublicKey& key) const;
+  // Zeros if there is no such operator.
+  wire::PublicKey key_of_operator(std::string_view name) const;
   // For logs and messages, so it copes with an id that only a newer cluster file has.
   std::string name_of(NodeId id) const;
   std::vector<NodeId> active_nodes() const;

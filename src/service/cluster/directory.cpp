@@ -30,6 +30,10 @@ FileHandle lock(const std::filesystem::path& path) {
   return file;
 }
 
+std::filesystem::path NodeFolder::revoked_path(const wire::PublicKey& key) const {
+  return root_ / fmt::format("revoked-{:02x}", fmt::join(key, ""));
+}
+
 MemberKey NodeFolder::key() const { return wire::read_key_file<MemberKey>(key_path(), "node"); }
 
 void NodeFolder::write_key(const MemberKey& key) const { wire::write_key_file(key_path(), "node", key); }

@@ -8,7 +8,7 @@
 //   vehicles.frames     the frames that `drive` was given, which its next run must pass
 //   nodes/NAME/key      the node's secret
 //   nodes/NAME/cluster  a newer cluster file, once the node has been passed one
-//   nodes/NAME/revoked  there once the node has been told that it is revoked
+//   nodes/NAME/revoked* there once the node has been told that its key is revoked
 //   nodes/NAME/data/    its replicas
 //   nodes/NAME/pid      its process id
 //   nodes/NAME/log      its log, when `up` started it
@@ -38,11 +38,11 @@ class NodeFolder {
   const std::filesystem::path& root() const { return root_; }
   std::string name() const { return root_.filename(); }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
-  std::filesystem::path revoked_path() const { return root_ / "revoked"; }
   std::filesystem::path data_path() const { return root_ / "data"; }
   std::filesystem::path pid_path() const { return root_ / "pid"; }
   std::filesystem::path log_path() const { return root_ / "log"; }
   std::filesystem::path key_path() const { return root_ / "key"; }
+  std::filesystem::path revoked_path(const wire::PublicKey& key) const;
 
   MemberKey key() const;
   void write_key(const MemberKey& key) const;

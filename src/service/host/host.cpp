@@ -90,7 +90,9 @@ void Host::retire(Now now) {
 }
 
 void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) {
+  // Rival files may give one generation to two maps. An unchanged map is shared.
   const bool new_map_or_model = cluster->map_generation != context_.cluster->map_generation ||
+                                cluster->city != context_.cluster->city ||
                                 cluster->sensor_model != context_.cluster->sensor_model;
   context_.cluster = std::move(cluster);
   door_.gateway().revocations_changed();

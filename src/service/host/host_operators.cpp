@@ -15,7 +15,8 @@ constexpr Duration kAlarmLasts = 24h;
 void Host::on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
                       Now now) {
   now = clock_.correct(now);
-  const Asker asker{context_.self, context_.lane.address(), session, request.id};
+  const Asker asker{context_.self, context_.lane.address(), session, request.id,
+                    context_.cluster->key_of_operator(operator_name)};
   std::visit(Overloaded{
                  [&](const Subscribe& wanted) {
                    feed_.subscribe(session, request.id, wanted);

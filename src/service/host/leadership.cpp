@@ -39,6 +39,7 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   const Delivery delivery = kind == region::MessageKind::kCustody ? Delivery::kOrdered : Delivery::kFleeting;
   peer::Message mail = mail_message(id_, epoch(), message);
   mail.mutable_mail()->set_time_attested(services_.clock.attested(now).has_value());
+  mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
   services_.router.send(to, mail, delivery, now.mono);
 }
 

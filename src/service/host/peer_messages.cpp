@@ -1,5 +1,6 @@
 #include "host/peer_messages.h"
 
+#include "region/region.pb.h"
 #include "schema/message.h"
 #include "wire/report_codec.h"
 
@@ -47,6 +48,11 @@ Route route_in(const peer::Route& message) {
   return route;
 }
 
+std::optional<Asker> asker_in(const peer::Mail& mail) {
+  const auto envelope = schema::parse<region::pb::Envelope>(bytes_in(mail.body()));
+  return envelope ? decode<Asker>(bytes_in(envelope->for_holder().inquiry().return_address())) : std::nullopt;
+}
+
 peer::Message report_message(const PendingReport& report, bool from_front,
                              const std::optional<wire::Acknowledged>& held, Instant now) {
   const auto& [request, region, caller, queued] = report;
@@ -55,6 +61,7 @@ peer::Message report_message(const PendingReport& report, bool from_front,
   out.set_node(raw(caller.path.node));
   out.set_lane(raw(caller.path.lane));
   out.set_endpoint(field_of(encode(caller.path.endpoint)));
+  out.set_key(field_of(caller.path.key));
   out.set_hops(caller.hops + 1);
   out.set_waited((now - caller.arrived).count());
   out.set_from_front(from_front);
@@ -73,11 +80,12 @@ peer::Message report_message(const PendingReport& report, bool from_front,
 std::optional<PendingReport> report_in(const peer::Report& message, RegionId region, Instant now) {
   const auto endpoint = decode<Endpoint>(bytes_in(message.endpoint()));
   const auto sender = decode<Identity>(bytes_in(message.sender()));
-  if (!endpoint || !sender) return std::nullopt;
+  const auto key = decode<wire::PublicKey>(bytes_in(message.key()));
+  if (!endpoint || !sender || !key) return std::nullopt;
   PendingReport report{
       {.sender = *sender, .region = static_cast<RegionId>(message.region())},
       region,
-      {.path = {static_cast<NodeId>(message.node()), static_cast<RegionId>(message.lane()), *endpoint},
+      {.path = {static_cast<NodeId>(message.node()), static_cast<RegionId>(message.lane()), *endpoint, *key},
        .arrived = now - schema::duration_of(message.waited()),
        .hops = static_cast<std::uint8_t>(message.hops()),
        .from_front = message.from_front(),

@@ -14,6 +14,7 @@ struct ReturnPath {
   NodeId node{};
   RegionId lane{};
   Endpoint endpoint;
+  wire::PublicKey key{};  // That the vehicle proved there.
 };
 
 // Who asked, and by what way.
@@ -40,8 +41,9 @@ struct Asker {
   RegionId lane{};
   SessionId session{};
   std::uint64_t request = 0;
+  wire::PublicKey key{};  // That the operator proved there.
 
-  void fields(auto& io) { io(node, lane, session, request); }
+  void fields(auto& io) { io(node, lane, session, request, key); }
 };
 
 // One block of an epoch's frame numbers.
@@ -57,6 +59,8 @@ peer::Message reply_message(SessionId session, ByteView reply);
 peer::Message locate_message(Lane asker);
 peer::Message route_message(const Route& route);
 Route route_in(const peer::Route& message);
+// Of mail that carries an inquiry. Nothing if it is malformed.
+std::optional<Asker> asker_in(const peer::Mail& mail);
 
 // For the next hop. `held` is given by a front alone.
 peer::Message report_message(const PendingReport& report, bool from_front,

@@ -23,7 +23,8 @@ constexpr Duration kTurn = 700ms;
 // Long enough to get past several nodes that are paused.
 constexpr Duration kReachAnyWithin = 5s;
 
-// How long a client that starts waits for most nodes to say which cluster file they have.
+// How long a client that starts waits for most nodes to say which cluster file they have, and then to fetch
+// its own.
 constexpr Duration kGreetingTimeout = 1s;
 constexpr Duration kPoll = 1ms;
 
@@ -108,9 +109,14 @@ class OperatorClient::Worker final : public Mesh::Events {
       const auto is_enough = [&] {
         return 2 * announcements_.size() > greeted.size() || std::ranges::all_of(greeted, has_spoken);
       };
-      const Instant deadline = read_clocks().mono + kGreetingTimeout;
-      while (!on_own_thread(is_enough) && read_clocks().mono < deadline) std::this_thread::sleep_for(kPoll);
+      await_briefly(is_enough);
     }
+    // Nodes that lack this directory's file fetch it a piece at a time, so the command must not end at once.
+    await_briefly([this] {
+      return std::ranges::all_of(announcements_, [this](const auto& announced) {
+        return announced.second.edition == mesh_.cluster_file().edition;
+      });
+    });
   }
 
   void follow(host::Subscribe subscription, std::function<void(NodeId, Reply&&)> on_feed) {
@@ -144,6 +150,11 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
  private:
+  void await_briefly(const std::function<bool()>& condition) {
+    const Instant deadline = read_clocks().mono + kGreetingTimeout;
+    while (!on_own_thread(condition) && read_clocks().mono < deadline) std::this_thread::sleep_for(kPoll);
+  }
+
   void await_news() {
     while (on_own_thread([this] { return mesh_.is_behind(); })) std::this_thread::sleep_for(kPoll);
   }

@@ -378,8 +378,9 @@ void run_node(const cluster::Directory& directory, const Options& options) {
       options.name.empty() ? only_folder_in(directory) : directory.node(options.name);
   if (!std::filesystem::exists(folder.key_path()))
     throw Error("{}: no such node: it has no key", folder.root().string());
-  if (std::filesystem::exists(folder.revoked_path()))
-    throw Error("{}: this node's key is revoked", folder.root().string());
+  // A mark for each key, since a node that replaces this one may be given the same folder.
+  const std::filesystem::path mark = folder.revoked_path(folder.key().secret.public_key());
+  if (std::filesystem::exists(mark)) throw Error("{}: this node's key is revoked", folder.root().string());
   const BackgroundLog log(folder.name());
   const ProcessLock lock(folder);
   // They may have been copied here a moment ago, and without them the node can't return from a power cut.
@@ -392,7 +393,7 @@ void run_node(const cluster::Directory& directory, const Options& options) {
   Ending ending{};
   while ((ending = Node(keeper, folder, options).run()) == Ending::kDiskMended)
     spdlog::info("the disk works again: starting afresh");
-  if (ending == Ending::kRevoked) replace_file(folder.revoked_path(), {}, Readers::kAll);
+  if (ending == Ending::kRevoked) replace_file(mark, {}, Readers::kAll);
   spdlog::info("stopped");
 }
 
