@@ -15,9 +15,10 @@ from rig import Cluster
 
 HERE = Path(__file__).parent
 PORT = 10900  # It is part of the signed cluster file.
+DECIDED = {"hider-1": "cleared", "hider-2": "held", "inventor-1": "confirmed", "newcomer-1": "open"}
 
 
-@pytest.mark.parametrize("kept", ["format-1", "format-2"])
+@pytest.mark.parametrize("kept", ["format-1", "format-2", "format-3"])
 def test_a_kept_directory_still_serves_and_remembers_its_liars(tmp_path, city, kept):
     shutil.copytree(HERE / kept, tmp_path / "cluster")
     with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
@@ -37,11 +38,38 @@ def test_a_new_map_does_not_rename_the_segment_of_a_kept_flag(tmp_path, city, ke
         assert {(flag["segment"], flag["hold"]) for flag in flags} == {("road-0", "upgrade")}
 
 
+def states(cluster):
+    flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
+    return {flag["id"]: flag["state"] for flag in flags}
+
+
+def test_a_kept_directory_has_its_operators_decisions_at_every_start(tmp_path, city):
+    shutil.copytree(HERE / "format-3", tmp_path / "cluster")
+    for _ in range(2):
+        with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
+            assert states(cluster) == DECIDED
+            assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
+
+
+def decide(cluster):
+    """Leaves a flag in each state."""
+    cluster.run("flags clear", "hider-1", "--reason", "mud on the lidar")
+    cluster.run("flags confirm", "inventor-1", "--reason", "on camera")
+    convoy.LIES, convoy.PHANTOM = (24.0, 30.0), (640.0, -13.0)
+    again = convoy.write_reports(cluster.dir.parent / "again.jsonl", (18, 30))
+    again.write_text(again.read_text().replace('"inventor"', '"newcomer"'))
+    cluster.drive(again, again.with_suffix(".log")).finish()
+    cluster.run("flags hold", "hider-2", "--reason", "twice in a day")
+    assert states(cluster) == DECIDED, states(cluster)
+
+
 def write_kept_directory(kept, program):
     with tempfile.TemporaryDirectory() as folder:
         city = convoy.write_city(Path(folder) / "city.geojson")
         with Cluster(folder, city, nodes=1, base_port=PORT, program=program) as cluster:
             convoy.catch_liars(cluster)
+            if kept.name not in ("format-1", "format-2"):
+                decide(cluster)
         shutil.rmtree(kept, ignore_errors=True)
         shutil.copytree(cluster.dir, kept, ignore=shutil.ignore_patterns("log", "lock", "pid"))
 

@@ -230,10 +230,82 @@ TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
 
 TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
   commit({write_of(0, {1}, {})});
-  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 4));
-  tamper(fmt::format("UPDATE label SET format = 4, checksum = {}", checksum).c_str());
+  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 5));
+  tamper(fmt::format("UPDATE label SET format = 5, checksum = {}", checksum).c_str());
   EXPECT_THROW(DiskThread(folder, kOwner), Error);
   EXPECT_THROW(contents_of(folder), LaterFormat);
+}
+
+TEST_F(StoreTest, TakesOverTheThirdFormatWholeAndLabelsItSoThatItsReleaseRefusesIt) {
+  const wire::PublicKey owner = copy_released("format-3");
+  const std::map<RegionId, replica::StoredReplica> logged = RecordLog(folder).replicas();
+  const Contents opened = contents_of(folder, owner);
+  ASSERT_EQ(opened.size(), 6);
+  for (const auto& [region, replica] : logged)
+    EXPECT_TRUE(std::ranges::includes(opened.at(region).second, replica.state));
+  EXPECT_TRUE(opened.at(RegionId{1}).second.contains({Table::kWorking, 2}));
+  EXPECT_EQ(contents_of(folder, owner), opened);
+
+  const Database database(folder / "replicas.db");
+  Statement row(database, "SELECT format FROM label");
+  ASSERT_TRUE(row.next_row());
+  EXPECT_EQ(row.number(0), 4);
+}
+
+TEST_F(StoreTest, TakesAMissingOrEmptyLabelBesideRecordsForDamageAndLeavesThemAlone) {
+  commit({write_of(0, {1}, {{kFirst, Bytes{2}}})});
+  const Contents written = contents_of(folder);
+  const Bytes label = DataFile(folder / "replicas.db").read_all();
+  std::filesystem::resize_file(folder / "replicas.db", 0);
+  EXPECT_THROW(contents_of(folder), Corruption);
+  std::filesystem::remove(folder / "replicas.db");
+  EXPECT_THROW(contents_of(folder), Corruption);
+  DataFile(folder / "replicas.db").write_at(0, label);
+  EXPECT_EQ(contents_of(folder), written);
+}
+
+TEST_F(StoreTest, FinishesANewStoreWhoseLabelWasNeverWritten) {
+  std::filesystem::create_directories(folder);
+  RecordLog::create(folder, {});
+  EXPECT_TRUE(contents_of(folder).empty());
+}
+
+TEST_F(StoreTest, DoesNotMigrateAnOldDatabaseOverTheLogThatFollowedIt) {
+  const wire::PublicKey owner = copy_released("format-2");
+  const Bytes old_database = DataFile(folder / "replicas.db").read_all();
+  Store(folder, owner).commit({{write_of(0, {1}, {{kFirst, Bytes{2}}})}});
+  DataFile(folder / "replicas.db").write_at(0, old_database);
+  EXPECT_THROW(contents_of(folder, owner), Corruption);
+  EXPECT_EQ(RecordLog(folder).replicas().at(RegionId{0}).header, Bytes{1});
+}
+
+TEST_F(StoreTest, NoticesALogFileThatIsCutShortAnywhereOrMissing) {
+  for (std::uint8_t round = 0; round < 12; ++round)
+    commit({write_of(0, {round}, {{kFirst, Bytes(400'000, round)}})});
+  for (const char* name : {"record.0", "record.1"}) {
+    const Bytes whole = DataFile(folder / name).read_all();
+    for (std::size_t size = 0; size < whole.size(); size += 128 << 10) {
+      std::filesystem::resize_file(folder / name, size);
+      EXPECT_THROW(contents_of(folder), Corruption) << name << " cut to " << size;
+      DataFile(folder / name).write_at(0, whole);
+    }
+    std::filesystem::remove(folder / name);
+    EXPECT_THROW(contents_of(folder), Corruption) << name;
+    DataFile(folder / name).write_at(0, whole);
+  }
+  EXPECT_EQ(contents_of(folder).at(RegionId{0}).first, Bytes{11});
+}
+
+TEST_F(StoreTest, KeepsASupersededCopyInAStoreOfItsOwn) {
+  replica::DiskWrite wipe = write_of(0, {3}, {}, true);
+  wipe.superseded = std::make_shared<replica::DiskWrite>(write_of(0, {1}, {{kFirst, Bytes{2}}}));
+  commit({wipe});
+  EXPECT_EQ(contents_of(folder), (Contents{{RegionId{0}, {{3}, {}}}}));
+  Contents kept;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (entry.path().filename().string().starts_with("superseded-")) kept = contents_of(entry.path());
+  }
+  EXPECT_EQ(kept, (Contents{{RegionId{0}, {{1}, {{kFirst, {2}}}}}}));
 }
 
 TEST_F(StoreTest, MigratesTheFirstFormatWhole) {

@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "base/codec.h"
-#include "base/error.h"
 
 namespace harborline::node {
 namespace {
@@ -52,10 +51,14 @@ Bytes DataFile::read_all() const {
   Bytes bytes(std::filesystem::file_size(path_));
   for (std::size_t done = 0; done < bytes.size();) {
     const ssize_t count = pread(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(done));
-    check(count > 0, "read");
+    if (count <= 0) throw Unreadable("{} can't be read: {}", path_.filename().string(), std::strerror(errno));
     done += count;
   }
   return bytes;
+}
+
+void DataFile::resize(std::size_t bytes) const {
+  check(ftruncate(descriptor_, static_cast<off_t>(bytes)) == 0, "resized");
 }
 
 void DataFile::write_at(std::size_t offset, ByteView bytes) const {

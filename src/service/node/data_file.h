@@ -6,8 +6,15 @@
 #include <filesystem>
 
 #include "base/bytes.h"
+#include "base/error.h"
 
 namespace harborline::node {
+
+// A read failed, because of a bad sector or because the whole disk has.
+class Unreadable : public Error {
+ public:
+  using Error::Error;
+};
 
 std::uint64_t hash_of(ByteView bytes, std::uint64_t seed = 0);
 
@@ -24,7 +31,9 @@ class DataFile {
   DataFile& operator=(const DataFile&) = delete;
   ~DataFile();
 
+  // Throws Unreadable.
   Bytes read_all() const;
+  void resize(std::size_t bytes) const;
   void write_at(std::size_t offset, ByteView bytes) const;
   void sync() const;
   // A large read or write leaves large pages in the kernel's cache, and a small write dirties all of one.

@@ -39,13 +39,25 @@ DiskThread::DiskThread(std::filesystem::path folder, const wire::PublicKey& owne
 
 void DiskThread::open(const wire::PublicKey& owner) {
   try {
-    store_.emplace(folder_, owner);
+    read_store(owner);
   } catch (const Corruption& damage) {
     const std::filesystem::path aside = Store::set_aside(folder_);
     spdlog::error("the store can't be used: {}. It is now in {}, and this node recovers from its peers",
                   damage.what(), aside.string());
     counters_.set_aside = true;
     store_.emplace(folder_, owner);
+  }
+}
+
+// A file that still can't be read, on a disk that works, is damaged.
+void DiskThread::read_store(const wire::PublicKey& owner) {
+  for (bool disk_works = false; !store_; disk_works = true) {
+    try {
+      store_.emplace(folder_, owner);
+    } catch (const Unreadable& error) {
+      if (disk_works) throw Corruption("{}", error.what());
+      if (!probe()) throw;
+    }
   }
 }
 

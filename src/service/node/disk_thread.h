@@ -29,7 +29,7 @@ class DiskThread {
     std::function<void()> on_mended;
   };
 
-  // Reads the store. One that is damaged is set aside, and one that can't be read counts as failed.
+  // Reads the store. One that is damaged is set aside. On a disk that doesn't work it counts as failed.
   DiskThread(std::filesystem::path folder, const wire::PublicKey& owner);
 
   std::vector<replica::StoredReplica> take_replicas();
@@ -47,6 +47,7 @@ class DiskThread {
   };
 
   void open(const wire::PublicKey& owner);
+  void read_store(const wire::PublicKey& owner);
   void run(const std::stop_token& stop);
   bool commit_next(const std::stop_token& stop);
   bool probe() const;

@@ -39,37 +39,56 @@ pb::LogEntry::Write& add_write(RegionId region, bool wipe, ByteView header, pb::
 RecordLog::RecordLog(const std::filesystem::path& folder, Empty /*unused*/)
     : files_{DataFile(folder / "record.0"), DataFile(folder / "record.1")} {}
 
+struct RecordLog::Found {
+  pb::LogEntry entry;
+  std::size_t file;
+  std::size_t begin;
+  std::size_t end;
+};
+
+// By their serials. A page whose sync failed stays in the kernel's cache as if it were stored, so the cache
+// is dropped first.
+std::map<std::uint64_t, RecordLog::Found> RecordLog::read_entries() {
+  std::map<std::uint64_t, Found> found;
+  for (std::size_t file = 0; file < files_.size(); ++file) {
+    files_.at(file).sync_and_uncache();  // It may have been written just before a crash, or copied here.
+    const Bytes bytes = files_.at(file).read_all();
+    file_bytes_.at(file) = bytes.size();
+    for (std::size_t offset = 0; offset < bytes.size();) {
+      pb::LogEntry entry;
+      const std::size_t size = unwrap(ByteView(bytes).subspan(offset), entry);
+      const std::size_t begin = std::exchange(offset, offset + std::max(whole_pages(size), kPageBytes));
+      const std::uint64_t serial = entry.serial();
+      if (size > 0) found[serial] = {std::move(entry), file, begin, offset};
+    }
+  }
+  return found;
+}
+
 void RecordLog::create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes) {
-  for (const char* name : {"record.0", "record.1"}) std::filesystem::remove(folder / name);
   RecordLog log(folder, Empty{});
+  const auto with_writes = std::ranges::count_if(
+      log.read_entries(), [](const auto& found) { return !found.second.entry.writes().empty(); });
+  if (with_writes > (writes.empty() ? 0 : 1)) throw Corruption("its label is missing, or older than its log");
   for (const DataFile& file : log.files_) {
+    file.resize(0);
     file.write_at(0, Bytes(kLeastFileBytes));
     file.sync_and_uncache();
   }
+  log.file_bytes_.fill(kLeastFileBytes);
   log.append(writes);
   sync_path(folder);
 }
 
 RecordLog::RecordLog(const std::filesystem::path& folder) : RecordLog(folder, Empty{}) {
-  struct Found {
-    pb::LogEntry entry;
-    std::size_t file;
-    std::size_t end;
-  };
-  std::map<std::uint64_t, Found> found;
-  for (std::size_t file = 0; file < files_.size(); ++file) {
-    const Bytes bytes = files_.at(file).read_all();
-    files_.at(file).sync_and_uncache();  // It may have been written just before a crash, or copied here.
-    for (std::size_t offset = 0; offset < bytes.size();) {
-      pb::LogEntry entry;
-      const std::size_t size = unwrap(ByteView(bytes).subspan(offset), entry);
-      offset += std::max(whole_pages(size), kPageBytes);
-      const std::uint64_t serial = entry.serial();
-      if (size > 0) found[serial] = {std::move(entry), file, offset};
-    }
-  }
+  const std::map<std::uint64_t, Found> found = read_entries();
   if (found.empty()) throw Corruption("its log is gone");
   const Found& newest = found.rbegin()->second;
+  const auto& known_bytes = newest.entry.file_bytes();
+  for (int file = 0; file < std::ssize(files_); ++file) {
+    if (file_bytes_.at(file) < (file < known_bytes.size() ? known_bytes[file] : kLeastFileBytes))
+      throw Corruption("record.{} is missing, or has been cut short", file);
+  }
   file_ = newest.file;
   end_ = newest.end;
   next_serial_ = newest.entry.serial() + 1;
@@ -83,6 +102,9 @@ RecordLog::RecordLog(const std::filesystem::path& folder) : RecordLog(folder, Em
             replica::read(write.changes()));
     }
   }
+  // The kernel need not drop its cache when it is asked to. Only this entry's sync can have failed.
+  files_.at(file_).write_at(newest.begin, wrap(newest.entry));
+  for (const DataFile& file : files_) file.sync_and_uncache();
   if (first_in_file_ == oldest_needed_) return;
   for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
 }
@@ -100,9 +122,28 @@ void RecordLog::append(std::span<const replica::DiskWrite> writes) {
     }
     apply(write.region, write.wipe, write.header, changes);
   }
+  const std::uint64_t needed_before = oldest_needed_;
   copy_some(entry);
+  make_room(entry.ByteSizeLong(), needed_before);
+  write_entry(entry, oldest_needed_);
+}
+
+// A page is always left over. An empty entry there tells of the new size, so that no cut leaves a file that
+// looks whole.
+void RecordLog::make_room(std::size_t bytes, std::uint64_t oldest_needed) {
+  const std::size_t wanted = end_ + whole_pages(bytes) + 2 * kPageBytes;
+  if (wanted <= file_bytes_.at(file_)) return;
+  file_bytes_.at(file_) = wanted + kLeastFileBytes;
+  files_.at(file_).resize(file_bytes_.at(file_));
+  files_.at(file_).sync();
+  pb::LogEntry empty;
+  write_entry(empty, oldest_needed);
+}
+
+void RecordLog::write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed) {
   entry.set_serial(next_serial_++);
-  entry.set_oldest_needed(oldest_needed_);
+  entry.set_oldest_needed(oldest_needed);
+  entry.mutable_file_bytes()->Assign(file_bytes_.begin(), file_bytes_.end());
   Bytes bytes = wrap(entry);
   bytes.resize(whole_pages(bytes.size()));
   files_.at(file_).write_at(end_, bytes);

@@ -18,9 +18,9 @@ class LogEntry;
 // turns: when one is full the log goes on in the other, and copies each record there, a few with each sync.
 class RecordLog {
  public:
-  // Replaces whatever log the folder has.
+  // Replaces what an earlier call left unfinished. Throws Corruption if the folder has a log with more.
   static void create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes);
-  // Throws Corruption unless every entry but the very last is whole.
+  // Throws Corruption unless both files have their length, and every entry but the very last is whole.
   explicit RecordLog(const std::filesystem::path& folder);
 
   const std::map<RegionId, replica::StoredReplica>& replicas() const { return replicas_; }
@@ -29,13 +29,18 @@ class RecordLog {
 
  private:
   struct Empty {};
+  struct Found;
   RecordLog(const std::filesystem::path& folder, Empty);
 
+  std::map<std::uint64_t, Found> read_entries();
+  void make_room(std::size_t bytes, std::uint64_t oldest_needed);
+  void write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed);
   void apply(RegionId region, bool wipe, ByteView header, std::span<const Change> changes);
   void turn_if_full();
   void copy_some(pb::LogEntry& entry);
 
   std::array<DataFile, 2> files_;
+  std::array<std::size_t, 2> file_bytes_{};
   std::map<RegionId, replica::StoredReplica> replicas_;
   std::size_t file_ = 0;
   std::size_t end_ = 0;

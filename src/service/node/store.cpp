@@ -7,7 +7,8 @@
 namespace harborline::node {
 namespace {
 
-constexpr std::int64_t kFormat = 3;
+constexpr std::int64_t kFormat = 4;
+constexpr std::int64_t kFirstFormatWithALog = 3;
 constexpr const char* kLabelName = "replicas.db";
 
 // Locking comes first, or SQLite makes a shared-memory file.
@@ -22,7 +23,7 @@ std::int64_t checksum_of(ByteView owner, std::int64_t format) {
   return static_cast<std::int64_t>(hash_of(owner, format));
 }
 
-// Nothing if the store is new.
+// Nothing if the store is new, or has lost its label.
 std::optional<std::int64_t> read_format(const Database& database, const wire::PublicKey& owner) {
   for (Statement check(database, "PRAGMA quick_check(1)"); check.next_row();) {
     if (std::string(check.bytes(0).begin(), check.bytes(0).end()) != "ok")
@@ -49,8 +50,11 @@ Database open_in_current_format(const std::filesystem::path& folder, const wire:
   Database database(folder / kLabelName);
   database.execute(kSetUp);
   if (const std::optional<std::int64_t> format = read_format(database, owner); format != kFormat) {
-    RecordLog::create(folder,
-                      format ? read_released_store(database, *format) : std::vector<replica::DiskWrite>{});
+    if (!format) {
+      RecordLog::create(folder, {});
+    } else if (*format < kFirstFormatWithALog) {
+      RecordLog::create(folder, read_released_store(database, *format));
+    }
     database.execute("BEGIN; DROP TABLE IF EXISTS replica; DROP TABLE IF EXISTS entry; DELETE FROM label");
     Statement(database, "INSERT INTO label VALUES(?, ?, ?)")
         .run(kFormat, ByteView(owner), checksum_of(owner, kFormat));
@@ -61,14 +65,31 @@ Database open_in_current_format(const std::filesystem::path& folder, const wire:
   return database;
 }
 
+std::filesystem::path dated(const std::filesystem::path& folder, std::string_view kind) {
+  return folder / fmt::format("{}-{:.3f}", kind, unix_seconds(read_clocks().wall));
+}
+
 }  // namespace
 
 Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
-    : label_(open_in_current_format(folder, owner)), log_(folder), working_(folder) {
+    : folder_(folder),
+      owner_(owner),
+      label_(open_in_current_format(folder, owner)),
+      log_(folder),
+      working_(folder) {
   for (const auto& [region, replica] : log_.replicas()) working_.restore(loaded_.emplace_back(replica));
 }
 
 void Store::commit(std::span<const replica::DiskWrite> writes) {
+  std::vector<replica::DiskWrite> superseded;
+  for (const replica::DiskWrite& write : writes) {
+    if (write.superseded) superseded.push_back(*write.superseded);
+  }
+  if (!superseded.empty()) Store(dated(folder_, "superseded"), owner_).write(superseded);
+  write(writes);
+}
+
+void Store::write(std::span<const replica::DiskWrite> writes) {
   working_.hold(writes);
   if (std::ranges::any_of(writes, &replica::DiskWrite::sync)) log_.append(writes);
 }
@@ -76,7 +97,7 @@ void Store::commit(std::span<const replica::DiskWrite> writes) {
 std::filesystem::path Store::set_aside(const std::filesystem::path& folder) {
   const std::vector<std::filesystem::directory_entry> entries(std::filesystem::directory_iterator(folder),
                                                               {});
-  std::filesystem::path aside = folder / fmt::format("damaged-{:.3f}", unix_seconds(read_clocks().wall));
+  std::filesystem::path aside = dated(folder, "damaged");
   std::filesystem::create_directory(aside);
   for (const auto& entry : entries) {
     const std::string name = entry.path().filename();

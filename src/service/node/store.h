@@ -22,13 +22,18 @@ class Store {
 
   // What it held when it was opened.
   std::vector<replica::StoredReplica> take_replicas() { return std::move(loaded_); }
-  // All or none, with one sync at most. After it throws, the store must be opened afresh.
+  // All or none, as a rule with one sync at most. After it throws, the store must be opened afresh. Copies
+  // that the writes supersede go first to a store of their own, in a new folder inside this one.
   void commit(std::span<const replica::DiskWrite> writes);
 
   // Moves a closed store's files into a new folder inside `folder`, and returns that.
   static std::filesystem::path set_aside(const std::filesystem::path& folder);
 
  private:
+  void write(std::span<const replica::DiskWrite> writes);
+
+  std::filesystem::path folder_;
+  wire::PublicKey owner_;
   Database label_;  // It locks the store while it is open.
   RecordLog log_;
   WorkingFiles working_;

@@ -7,6 +7,14 @@
 #include "replica/messages.h"
 
 namespace harborline::node {
+namespace {
+
+// A bad sector here is no reason to give up the records.
+Bytes readable_in(const DataFile& file) try { return file.read_all(); } catch (const Unreadable&) {
+  return {};
+}
+
+}  // namespace
 
 void WorkingFiles::Working::apply(const Change& change) {
   auto& values = *message.mutable_values();
@@ -26,7 +34,7 @@ void WorkingFiles::restore(replica::StoredReplica& replica) {
   std::optional<pb::WorkingState> newest;
   for (const int file : {0, 1}) {
     pb::WorkingState read;
-    if (unwrap(open(replica.region, file).read_all(), read) == 0) continue;
+    if (unwrap(readable_in(open(replica.region, file)), read) == 0) continue;
     working.message.set_serial(std::max(working.message.serial(), read.serial()));
     if (read.synced_header_hash() != working.message.synced_header_hash() ||
         (newest && newest->serial() > read.serial()))

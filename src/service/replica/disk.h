@@ -26,6 +26,8 @@ struct DiskWrite {
   std::shared_ptr<const Changes> changes;  // May be null.
   // If not, it changes working state alone, and need only outlast the process. Working state is never synced.
   bool sync = true;
+  // A whole copy that this write replaces, and that had more than its region has now. It is kept aside.
+  std::shared_ptr<const DiskWrite> superseded;
 };
 
 // The value is copied, into the buffer that the last one left.
