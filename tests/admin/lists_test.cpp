@@ -36,6 +36,22 @@ std::string nodes_in(std::string_view text) try {
   return error.what();
 }
 
+TEST(FleetList, ATitleThatLooksLikeAHeadingIsNotTakenForTheHeader) {
+  for (const std::string title : {"Name:,Spring pilot,\n,,\n", "Vehicle\n", "Spring pilot,Name\n\n",
+                                  "Name:,Spring pilot\nDate:,1 May\nVehicle:,all\n"}) {
+    EXPECT_EQ(fleet_in(title + "name,group,station\nbus,Nord,vehicle\nvehicle,Nord,\n"),
+              "bus|Nord|0 vehicle|Nord|0 ")
+        << title;
+  }
+  EXPECT_EQ(fleet_in("Name:,Spring pilot\nname,type\nbus,vehicle\n"), "bus||0 ");
+}
+
+TEST(FleetList, TwoRowsThatCouldEachBeTheHeaderAreRefused) {
+  for (const char* text : {"name\nvan\nname,group\nbus,Nord\n", "name,make\nvan,x\ngroup,name\nNord,bus\n",
+                           "Name,Spring pilot\n\nname,notes\nbus,\n"})
+    EXPECT_THAT(fleet_in(text), HasSubstr("f:3: this row and line 1 both look like the header")) << text;
+}
+
 TEST(FleetList, ReadsTheSameHoweverItWasSaved) {
   for (const char* text : {
            "name,group,min_range_m\n007,Nord,62.5\nbüs,,\n",

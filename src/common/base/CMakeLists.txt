@@ -1,1 +1,4 @@
-harborline_library(base fmt::fmt PkgConfig::sodium absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector)
+find_library(unistring_library unistring REQUIRED)
+
+harborline_library(base fmt::fmt PkgConfig::sodium absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector
+                   absl::strings ${unistring_library})

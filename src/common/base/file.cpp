@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -20,7 +21,30 @@ FileHandle open(const std::filesystem::path& path, const char* mode, std::FILE* 
   return file;
 }
 
+// Devices and pipes can be shared, since writing to one destroys nothing.
+bool is_one_file(const std::filesystem::path& one, const std::filesystem::path& other) {
+  namespace fs = std::filesystem;
+  if (one.empty() || other.empty()) return false;
+  std::error_code ignored;
+  if (fs::exists(one, ignored))
+    return fs::is_regular_file(one, ignored) && fs::equivalent(one, other, ignored);
+  return fs::absolute(one).lexically_normal() == fs::absolute(other).lexically_normal();
+}
+
 }  // namespace
+
+void require_apart(const Paths& inputs, const Paths& outputs) {
+  for (auto output = outputs.begin(); output != outputs.end(); ++output) {
+    const std::filesystem::path written = *output == "-" ? "/dev/stdout" : *output;
+    for (const std::filesystem::path& input : inputs) {
+      if (is_one_file(written, input == "-" ? "/dev/stdin" : input))
+        throw Error("{}: it is also being read, so writing would destroy it. Name another file",
+                    written.string());
+    }
+    if (std::any_of(outputs.begin(), output, [&](const auto& other) { return is_one_file(written, other); }))
+      throw Error("{}: it is named for two outputs", written.string());
+  }
+}
 
 InputFile::InputFile(const std::filesystem::path& path)
     : name_(path == "-" ? "standard input" : path.string()), file_(open(path, "rbe", stdin)) {}

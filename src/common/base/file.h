@@ -7,10 +7,16 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace harborline {
 
 using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+using Paths = std::vector<std::filesystem::path>;
+
+// Refuses an output that is an input or another output, under whatever name. Empty paths are passed over.
+void require_apart(const Paths& inputs, const Paths& outputs);
 
 class InputFile {
  public:

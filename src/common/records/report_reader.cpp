@@ -108,6 +108,7 @@ bool ReportReader::next(RecordedReport& out) {
   }
   const Line& line = block_.lines[next_in_block_++];
   parse_report(line, out);
+  senders_.identify(out);
   order_.check(out, line.number);
   return true;
 }

@@ -5,6 +5,7 @@
 #include "records/arrival_order.h"
 #include "records/broken_lines.h"
 #include "records/recording_lines.h"
+#include "records/senders.h"
 
 namespace harborline::records {
 
@@ -22,11 +23,14 @@ class ReportReader {
   // The same, but it passes over broken lines, and adds them to `broken`.
   bool next(RecordedReport& out, BrokenLines& broken);
 
+  // The line of the last report.
+  const Line& line() const { return block_.lines.at(next_in_block_ - 1); }
   std::uint64_t bytes_read() const { return lines_.bytes_read(); }
 
  private:
   RecordingLines lines_;
   ArrivalOrder order_;
+  Senders senders_;
   LineBlock block_;
   std::size_t next_in_block_ = 0;
 };

@@ -81,7 +81,9 @@ class Run {
     effort_.vehicles = garage_.size();
     effort_.counters = clients_.counters();
     effort_.peak_resident_bytes = static_cast<std::uint64_t>(own_usage().ru_maxrss) * 1024;
-    return {scorer_.finish(), effort_};
+    // A shard reads only its own part of the feed.
+    const bool whole_log = !log_ || options_.world.shard.count > 1 || log_->is_whole();
+    return {scorer_.finish(), effort_, whole_log};
   }
 
  private:

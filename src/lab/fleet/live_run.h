@@ -33,6 +33,7 @@ struct Effort {
 struct Outcome {
   check::Summary summary;
   Effort effort;
+  bool whole_log = true;
 };
 
 // The load is open-loop. Shows progress on standard error. Throws Error if no node answers, the cluster has

@@ -10,7 +10,6 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/replace_file.h"
-#include "cluster/composed.h"
 
 namespace harborline {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorProfile, min_range_m, min_fov_deg, min_sigma_m, max_sigma_m,
@@ -87,9 +86,9 @@ void Registry::record(const Enrolment& enrolment) {
 }
 
 void Registry::remember(Enrolment enrolment) {
-  names_.try_emplace(composed(enrolment.name), enrolment.name);
-  enrolment.group = groups_.try_emplace(folded(enrolment.group), enrolment.group).first->second;
-  enrolment.make = makes_.try_emplace(folded(enrolment.make), enrolment.make).first->second;
+  spellings_.vehicles.add(enrolment.name);
+  enrolment.group = spellings_.groups.add(enrolment.group);
+  enrolment.make = spellings_.makes.add(enrolment.make);
   const VehicleId id = vehicle_id(enrolment.name);
   vehicles_.insert_or_assign(id, std::move(enrolment));
 }
@@ -97,10 +96,9 @@ void Registry::remember(Enrolment enrolment) {
 void Registry::adopt(const Cluster& cluster) {
   const std::lock_guard lock(mutex_);
   vehicles_.clear();
-  groups_.clear();
-  makes_.clear();
-  for (const auto& [id, group] : cluster.trial_groups) groups_[folded(group)] = group;
-  for (const auto& [id, make] : cluster.trial_makes) makes_[folded(make)] = make;
+  spellings_ = {};
+  for (const auto& [id, group] : cluster.trial_groups) spellings_.groups.add(group);
+  for (const auto& [id, make] : cluster.trial_makes) spellings_.makes.add(make);
   published_.clear();
   for (const auto& [id, enrolment] : cluster.vehicles) {
     published_.insert(id);
@@ -137,17 +135,17 @@ std::string Registry::name_of(VehicleId vehicle) {
 std::string Registry::name_as_enrolled(std::string_view name) {
   if (find(vehicle_id(name))) return std::string(name);
   const std::lock_guard lock(mutex_);
-  const auto found = names_.find(composed(name));
-  return found == names_.end() ? std::string(name) : found->second;
+  return spellings_.vehicles.find(name);
 }
 
-std::string Registry::group_as_enrolled(std::string_view group) { return spelling_in(groups_, group); }
-std::string Registry::make_as_enrolled(std::string_view make) { return spelling_in(makes_, make); }
-
-std::string Registry::spelling_in(const Spellings& spellings, std::string_view text) {
+std::string Registry::group_as_enrolled(std::string_view group) {
   const std::lock_guard lock(mutex_);
-  const auto found = spellings.find(folded(text));
-  return found == spellings.end() ? std::string(text) : found->second;
+  return spellings_.groups.find(group);
+}
+
+std::string Registry::make_as_enrolled(std::string_view make) {
+  const std::lock_guard lock(mutex_);
+  return spellings_.makes.find(make);
 }
 
 std::map<VehicleId, Enrolment> Registry::all() {

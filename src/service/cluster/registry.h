@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/names.h"
 #include "cluster/directory.h"
 #include "wire/credentials.h"
 
@@ -40,18 +41,13 @@ class Registry {
   std::string make_as_enrolled(std::string_view make);
 
  private:
-  using Spellings = absl::flat_hash_map<std::string, std::string>;  // By their plainest form.
-
   void read_new_lines();
   void remember(Enrolment enrolment);
-  std::string spelling_in(const Spellings& spellings, std::string_view text);
 
   std::filesystem::path path_;
   std::mutex mutex_;
   absl::flat_hash_map<VehicleId, Enrolment> vehicles_;
-  Spellings names_;
-  Spellings groups_;
-  Spellings makes_;
+  FleetSpellings spellings_;
   absl::flat_hash_set<VehicleId> published_;
   std::uint64_t bytes_read_ = 0;
   std::uint64_t lines_read_ = 0;

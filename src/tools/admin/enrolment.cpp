@@ -3,9 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include "base/error.h"
+#include "base/names.h"
 #include "base/progress.h"
 #include "base/replace_file.h"
-#include "cluster/composed.h"
 #include "cluster/revocations.h"
 
 namespace harborline::admin {
@@ -26,19 +26,15 @@ std::string file_name_of(std::string_view name) {
 // group and make takes the first on record, or else the first in the list.
 std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles,
                                               cluster::Registry& registry) {
-  std::map<std::string, std::string> groups;
-  std::map<std::string, std::string> makes;
-  const auto first_in = [](auto& spellings, const std::string& text) {
-    return spellings.try_emplace(cluster::folded(text), text).first->second;
-  };
+  FleetSpellings listed;
   std::vector<cluster::Enrolment> enrolments;
   for (Application& vehicle : vehicles) {
     vehicle.name = registry.name_as_enrolled(vehicle.name);
     const auto known = registry.find(vehicle_id(vehicle.name));
     cluster::Enrolment& enrolment =
         enrolments.emplace_back(vehicle.applied_to(known.value_or(cluster::Enrolment{})));
-    enrolment.group = first_in(groups, registry.group_as_enrolled(enrolment.group));
-    enrolment.make = first_in(makes, registry.make_as_enrolled(enrolment.make));
+    enrolment.group = listed.groups.add(registry.group_as_enrolled(enrolment.group));
+    enrolment.make = listed.makes.add(registry.make_as_enrolled(enrolment.make));
   }
   return enrolments;
 }

@@ -1,18 +1,20 @@
 #include "admin/fleet_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <map>
+#include <set>
 
 #include "admin/table.h"
 #include "base/contains.h"
 #include "base/error.h"
+#include "base/names.h"
 #include "base/wide_text.h"
-#include "cluster/composed.h"
 
 namespace harborline::admin {
 namespace {
@@ -37,6 +39,7 @@ struct Columns {
   std::array<std::optional<std::size_t>, kProfileFields.size()> profile;
   std::vector<std::string> ignored;
 
+  Columns() = default;
   Columns(const TableRow& header, std::string_view source) : count(header.cells.size()) {
     for (std::size_t index = 0; index < count; ++index) {
       const std::string& heading = header.cells[index];
@@ -109,25 +112,74 @@ bool is_total(const TableRow& row, const Columns& columns) {
   return says_total(name) || (says_total(row.cells.front()) && name.empty());
 }
 
+// A line that has a heading for the names, and so may be the header.
+struct Candidate {
+  std::size_t number = 0;
+  std::string_view line;
+  std::vector<std::string> headings;  // Plain.
+  std::size_t name = 0;               // The index of that heading.
+  std::ptrdiff_t known = 0;           // How many of the headings mean something.
+  bool is_label = false;              // As in "Name:,Spring pilot".
+
+  static std::optional<Candidate> in(std::string_view line, std::size_t number) {
+    const std::vector<std::string> cells =
+        absl::StrSplit(std::string(line), absl::ByAnyChar(std::string(kDelimiters)));
+    const auto name = std::ranges::find_if(cells, heads_names);
+    if (name == cells.end()) return std::nullopt;
+    Candidate candidate{number, line, {}, static_cast<std::size_t>(name - cells.begin())};
+    std::ranges::transform(cells, std::back_inserter(candidate.headings), plain_heading);
+    Columns columns;
+    std::set<const void*> meanings{nullptr};
+    for (const std::string& cell : cells) meanings.insert(columns.headed(cell));
+    candidate.known = std::ssize(meanings) - 1;
+    candidate.is_label = candidate.known == 1 && name->find(':') != std::string::npos;
+    return candidate;
+  }
+
+  // A vehicle's row may have the word too, as its station or in a note.
+  bool rivals(const Candidate& first) const {
+    if (headings == first.headings) return false;
+    return known > 1 ||
+           (first.known == 1 && (first.is_label || name == first.name || headings[name] == "name"));
+  }
+};
+
+// A title above the header may have a cell such as "Name:", and then a better header follows it.
+Candidate header_in(const std::string& text, std::string_view source) {
+  std::optional<Candidate> header;
+  std::size_t number = 0;
+  std::size_t rows_since = 0;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (header && absl::StartsWith(line, "```")) break;
+    auto next = Candidate::in({line.data(), line.size()}, ++number);
+    if (!next || (header && !next->rivals(*header))) {
+      rows_since += std::ranges::any_of(line, absl::ascii_isalnum) ? 1 : 0;
+      continue;
+    }
+    if (header && !header->is_label && (header->known > 1 || next->known == 1 || rows_since > 0)) {
+      throw Error("{}:{}: this row and line {} both look like the header: remove the one that is not", source,
+                  number, header->number);
+    }
+    header = std::move(next);
+    rows_since = 0;
+  }
+  if (!header) throw Error("{}: no row has a column headed \"name\" or \"vehicle\"", source);
+  return std::move(*header);
+}
+
 // From the header on, so that a title above it does no harm, and up to any fence of a Markdown block.
 std::vector<TableRow> rows_of(const std::string& text, std::string_view source) {
-  std::size_t line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    ++line_number;
-    const std::vector<std::string> cells = absl::StrSplit(line, absl::ByAnyChar(std::string(kDelimiters)));
-    if (std::ranges::none_of(cells, heads_names)) continue;
-    const char delimiter =
-        std::ranges::max(kDelimiters, {}, [&](char each) { return std::ranges::count(line, each); });
-    const std::string_view table = std::string_view(text).substr(line.data() - text.data());
-    return split_table(table.substr(0, table.find("\n```")), delimiter, source, line_number);
-  }
-  throw Error("{}: no row has a column headed \"name\" or \"vehicle\"", source);
+  const Candidate header = header_in(text, source);
+  const char delimiter =
+      std::ranges::max(kDelimiters, {}, [&](char each) { return std::ranges::count(header.line, each); });
+  const std::string_view table = std::string_view(text).substr(header.line.data() - text.data());
+  return split_table(table.substr(0, table.find("\n```")), delimiter, source, header.number);
 }
 
 void require_no_repeats(const std::vector<Application>& vehicles) {
   std::map<std::string, const Application*> by_name;
   for (const Application& vehicle : vehicles) {
-    const auto [first, is_new] = by_name.emplace(cluster::composed(vehicle.name), &vehicle);
+    const auto [first, is_new] = by_name.emplace(composed(vehicle.name), &vehicle);
     if (!is_new && !vehicle.name.empty())
       throw Error("{}\"{}\" is listed twice. {}it is listed first", vehicle.origin, vehicle.name,
                   first->second->origin);
@@ -145,7 +197,7 @@ FleetList parse_fleet_list(std::string_view text, std::string_view source) {
   for (const TableRow& row : std::span(rows).subspan(1)) {
     if (is_total(row, columns)) {
       list.lines_of_totals.push_back(row.line);
-    } else if (row.cells != rows.front().cells) {
+    } else if (!std::ranges::equal(row.cells, rows.front().cells, {}, plain_heading, plain_heading)) {
       list.vehicles.push_back(application_in(row, columns, source));
     }
   }

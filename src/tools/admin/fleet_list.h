@@ -11,9 +11,9 @@ struct FleetList {
   std::vector<std::size_t> lines_of_totals;  // These rows are no vehicles.
 };
 
-// The header is the first row with a `name` or `vehicle` column, and may also have `group`, `make`,
-// `station`, `thinned` and any of kProfileFields, in any order and letter case. Cells are split by commas,
-// semicolons or tabs, as the header is. Throws Error, naming the line.
+// The header is the row, under any title, with a `name` or `vehicle` column. It may also have `group`,
+// `make`, `station`, `thinned` and any of kProfileFields, in any order and letter case. Cells are split by
+// commas, semicolons or tabs, as the header is. Throws Error, naming the line.
 FleetList parse_fleet_list(std::string_view text, std::string_view source);
 FleetList read_fleet_list(const std::filesystem::path& path);
 

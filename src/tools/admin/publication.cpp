@@ -108,7 +108,13 @@ void Publication::note(std::string kind, std::string subject, std::string detail
 }
 
 void Publication::list_vehicles() {
-  draft_.vehicles.merge(registry_.all());
+  auto recorded = registry_.all();
+  // The directory may hold names that no enrolment allows, and they must not keep a revocation from the
+  // nodes.
+  std::erase_if(recorded, [](const auto& entry) {
+    return fault_in_names(entry.second.name, entry.second.group, entry.second.make).has_value();
+  });
+  draft_.vehicles.merge(recorded);
   const cluster::Issuer issuer(authority_, before_.cluster);
   for (const auto& [id, enrolment] : draft_.vehicles) {
     const auto listed = before_.cluster->vehicles.find(id);

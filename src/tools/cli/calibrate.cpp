@@ -26,6 +26,8 @@ Action declare(CLI::App& app) {
   app.add_option("--keep", arguments->keep, "A sensor model, whose other makes are kept in the new one");
   app.add_flag("--force", arguments->force, "Write the model even if it can catch nothing for some make");
   return [arguments] {
+    // The model that --keep names may be brought up to date in place.
+    require_apart({arguments->city, arguments->reports}, {arguments->out});
     trust::SensorModel model =
         arguments->keep.empty() ? trust::SensorModel{} : trust::read_sensor_model(arguments->keep);
     const calibrate::Calibration calibration =

@@ -40,6 +40,7 @@ std::string summary_of(const City& city) {
 }
 
 void run_import(Arguments& arguments) {
+  require_apart({arguments.input, arguments.polygons}, {arguments.out});
   if (!arguments.polygons.empty()) arguments.options.sumo_polygons = read_source(arguments.polygons);
   if (!arguments.origin.empty()) {
     const LatLon origin{arguments.origin[0], arguments.origin[1]};

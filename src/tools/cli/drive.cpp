@@ -1,6 +1,7 @@
 #include "drive/drive.h"
 
 #include "base/cores.h"
+#include "base/file.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
 
@@ -21,8 +22,8 @@ Action declare(CLI::App& app) {
   if (available_cores() >= kManyCores) options->fleet.threads = 4;
   add_client_options(app, options->fleet);
   return [options] {
-    drive::play(*options);
-    return 0;
+    require_apart({options->reports}, {options->log});
+    return drive::play(*options) ? 0 : 1;
   };
 }
 

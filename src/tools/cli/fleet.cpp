@@ -21,7 +21,8 @@ int run(const Arguments& arguments) {
   if (!whole && (!arguments.run.start || arguments.summary.empty())) {
     throw Error("a shard needs --start, the same for all, and --summary, for `check --summaries` to merge");
   }
-  const fleet::Outcome outcome = fleet::run(arguments.scenario.load(), arguments.run);
+  const fleet::Outcome outcome = fleet::run(
+      arguments.scenario.load({arguments.run.log, arguments.summary, arguments.effort}), arguments.run);
   fmt::print(stderr, "{}\n", describe(outcome.effort));
   if (!arguments.summary.empty()) check::write_summary(arguments.summary, outcome.summary);
   if (!arguments.effort.empty()) {
@@ -31,7 +32,7 @@ int run(const Arguments& arguments) {
   }
   if (!whole) return 0;
   fmt::print(arguments.run.log == "-" ? stderr : stdout, "{}", check::verdict_text(outcome.summary));
-  return check::breaches_in(outcome.summary).any() ? 1 : 0;
+  return check::breaches_in(outcome.summary).any() || !outcome.whole_log ? 1 : 0;
 }
 
 Action declare(CLI::App& app) {

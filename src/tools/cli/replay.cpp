@@ -1,3 +1,4 @@
+#include "base/file.h"
 #include "city/city_file.h"
 #include "cli/command.h"
 #include "replay/replay_file.h"
@@ -17,6 +18,7 @@ Action declare(CLI::App& app) {
   app.add_option("--sensor-model", options->sensor_model,
                  "A model from `calibrate`, in place of the default");
   return [options] {
+    require_apart({options->city, options->reports, options->sensor_model}, {options->out});
     const auto model = options->sensor_model.empty() ? trust::SensorModel{}
                                                      : trust::read_sensor_model(options->sensor_model);
     replay::replay_file(read_city(options->city), model, options->reports, options->out);

@@ -6,6 +6,7 @@
 #include <CLI/App.hpp>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "sim/world.h"
 
 namespace harborline::cli {
@@ -20,11 +21,19 @@ struct ScenarioOptions {
                    "A line of TOML to read after the scenario, such as sensors.worst_grade=1");
   }
 
-  sim::Scenario load() const {
+  // Refuses outputs that would destroy the scenario or a file that it names.
+  sim::Scenario load(const Paths& outputs) const {
     std::vector<std::string> lines = overrides;
     if (!seed.empty()) lines.push_back("seed = " + seed);
     if (!duration_s.empty()) lines.push_back("duration_s = " + duration_s);
-    return sim::load_scenario(file, lines);
+    sim::Scenario scenario = sim::load_scenario(file, lines);
+    Paths inputs{file};
+    if (const auto& trace = scenario.trace) {
+      inputs.insert(inputs.end(), {trace->city, trace->floating_cars});
+      inputs.insert(inputs.end(), trace->vehicle_types.begin(), trace->vehicle_types.end());
+    }
+    require_apart(inputs, outputs);
+    return scenario;
   }
 
   std::string file;

@@ -29,7 +29,8 @@ Action declare(CLI::App& app) {
   add_shard(app, options->world.shard);
   return [options] {
     options->world.true_objects = !options->light && !options->files.truth.empty();
-    sim::World world(options->scenario.load(), options->world);
+    const auto& [city, reports, truth] = options->files;
+    sim::World world(options->scenario.load({city, reports, truth}), options->world);
     fmt::print(stderr, "{}\n", sim::record(world, options->files));
     return 0;
   };

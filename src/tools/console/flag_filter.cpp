@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "cluster/composed.h"
+#include "base/names.h"
 #include "cluster/makes.h"
 
 namespace harborline::console {
@@ -19,17 +19,14 @@ bool FlagFilter::accepts(const Json& flag) const {
   return std::ranges::all_of(fields, [&](const auto& field) {
     const Json& value = flag[field.first];
     return field.second.empty() ||
-           (value.is_string() &&
-            cluster::folded(value.get_ref<const std::string&>()) == cluster::folded(field.second));
+           (value.is_string() && folded(value.get_ref<const std::string&>()) == folded(field.second));
   });
 }
 
 void FlagFilter::require_known(Desk& desk) const {
   std::map<std::string, std::set<std::string>> known{
       {"make", {}}, {"group", {}}, {"segment", {}}, {"region", {}}};
-  const auto note = [&](const char* field, std::string_view name) {
-    known[field].insert(cluster::folded(name));
-  };
+  const auto note = [&](const char* field, std::string_view name) { known[field].insert(folded(name)); };
   note("make", cluster::kDefaultMakeName);
   for (const auto& [vehicle, enrolment] : desk.registry().all()) {
     note("make", enrolment.make);
@@ -41,7 +38,7 @@ void FlagFilter::require_known(Desk& desk) const {
     note("region", region_name(segment.region));
   }
   for (const auto& [field, name] : fields) {
-    if (!name.empty() && known.contains(field) && !known[field].contains(cluster::folded(name)))
+    if (!name.empty() && known.contains(field) && !known[field].contains(folded(name)))
       throw Error("the cluster has no {} named '{}'", field, name);
   }
 }

@@ -39,7 +39,7 @@ class Run {
         fleet_(options.fleet, directory_.frames_path()),
         garage_(directory_, cluster_, registry_, fleet_) {}
 
-  void play() {
+  bool play() {
     std::vector<RecordedReport> opening = read_opening();
     if (opening.empty() && broken_lines_.count() > 0)
       throw Error("{}: no line is a report", options_.reports.string());
@@ -50,12 +50,17 @@ class Run {
     log_.flush();
     garage_.publish();
     sum_up();
+    return log_.is_whole();
   }
 
  private:
   std::optional<RecordedReport> read_line() {
-    RecordedReport report;
-    return reader_.next(report, broken_lines_) ? std::optional(std::move(report)) : std::nullopt;
+    for (RecordedReport report; reader_.next(report, broken_lines_);) {
+      const auto fault = garage_.fault_in(report);
+      if (!fault) return report;
+      broken_lines_.add(reader_.line().broken(*fault).what());
+    }
+    return std::nullopt;
   }
 
   // A report dated far ahead of both its neighbours leaves with the next, or it would hold up all the rest.
@@ -158,6 +163,6 @@ class Run {
 
 }  // namespace
 
-void play(const Options& options) { Run(options).play(); }
+bool play(const Options& options) { return Run(options).play(); }
 
 }  // namespace harborline::drive

@@ -46,8 +46,12 @@ void FeedLog::on_feed(const Record& record) {
   } else if (read_clocks().wall < start) {
     return;
   } else if (const auto* scene = std::get_if<SceneRecord>(&record)) {
-    if (!follows_last(scene->scene)) return;
     segment = scene->scene.segment;
+    {
+      const std::lock_guard lock(comparing_);
+      gaps_.on_scene(segment, scene->scene.frame);
+    }
+    if (!follows_last(scene->scene)) return;
     for (const Contributor& contributor : scene->vehicles) learn_name(contributor.vehicle);
   }
   thread_local std::string line;
@@ -63,6 +67,21 @@ void FeedLog::write(std::span<const DeliveryRecord> deliveries) {
     append(delivery, delivery.segment, lines);
   }
   put(lines);
+  const std::lock_guard lock(comparing_);
+  for (const DeliveryRecord& delivery : deliveries) gaps_.on_delivery(delivery);
+}
+
+bool FeedLog::is_whole() {
+  const std::lock_guard lock(comparing_);
+  const double missing_s = gaps_.missing_s();
+  if (missing_s > 0) {
+    fmt::print(
+        stderr,
+        "The log lacks about {:.0f} s of scenes that vehicles got, summed over segments, and may lack flags. "
+        "The feed from a leader did not come: check this machine's links to the nodes.\n",
+        missing_s);
+  }
+  return missing_s == 0;
 }
 
 // Writers run on threads that can't throw. A failed write's cause waits for the next flush.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/registry.h"
+#include "drive/feed_gaps.h"
 #include "records/log_writer.h"
 
 namespace harborline::drive {
@@ -29,6 +30,8 @@ class FeedLog {
   void write(std::span<const DeliveryRecord> deliveries);
   // Throws Error if anything could not be written.
   void flush();
+  // At the end. If vehicles were served while the feed did not come, it says so on standard error.
+  bool is_whole();
 
   std::uint64_t flags() const { return flags_; }
 
@@ -50,6 +53,8 @@ class FeedLog {
   std::atomic<std::uint64_t> flags_ = 0;
   std::set<std::pair<VehicleId, std::uint32_t>> flags_seen_;
   std::map<SegmentId, std::pair<FrameNumber, WallTime>> last_scenes_;
+  std::mutex comparing_;
+  FeedGaps gaps_;
   std::mutex naming_;
   absl::flat_hash_set<VehicleId> named_;
 };

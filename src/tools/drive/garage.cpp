@@ -4,6 +4,7 @@
 
 #include "admin/enrolment.h"
 #include "base/error.h"
+#include "base/names.h"
 
 namespace harborline::drive {
 
@@ -17,6 +18,11 @@ Garage::Garage(const cluster::Directory& directory, std::shared_ptr<const cluste
   registry_.adopt(*cluster_);
 }
 
+std::optional<std::string> Garage::fault_in(const RecordedReport& report) {
+  if (vehicles_.contains(report.vehicle) || registry_.find(vehicle_id(report.vehicle))) return std::nullopt;
+  return fault_in_names(report.vehicle, report.group, report.make);
+}
+
 VehicleId Garage::enrol(const RecordedReport& report) {
   if (const auto known = vehicles_.find(report.vehicle); known != vehicles_.end()) return known->second;
   const City& city = *cluster_->city;
@@ -26,10 +32,12 @@ VehicleId Garage::enrol(const RecordedReport& report) {
     steering = {.region = region, .contacts = cluster_->contacts_of(region)};
   }
   const cluster::Enrolment enrolment =
-      registry_.enrol({report.vehicle, report.group, report.make, report.station, report.thinned});
+      registry_.enrol({registry_.name_as_enrolled(report.vehicle), report.group, report.make, report.station,
+                       report.thinned});
   fleet_.enrol(issuer_.credentials_of(enrolment), std::move(steering));
-  any_unlisted_ |= !cluster_->vehicles.contains(vehicle_id(report.vehicle));
-  return vehicles_[report.vehicle] = vehicle_id(report.vehicle);
+  const VehicleId vehicle = vehicle_id(enrolment.name);
+  any_unlisted_ |= !cluster_->vehicles.contains(vehicle);
+  return vehicles_[report.vehicle] = vehicle;
 }
 
 void Garage::publish() try {

@@ -13,6 +13,8 @@ class Garage {
   Garage(const cluster::Directory& directory, std::shared_ptr<const cluster::Cluster> cluster,
          cluster::Registry& registry, client::Fleet& fleet);
 
+  // Why the report's vehicle can't be enrolled, if it can't.
+  std::optional<std::string> fault_in(const RecordedReport& report);
   // A new vehicle is pointed at the nodes of the region where it stands, as if it had driven there.
   VehicleId enrol(const RecordedReport& report);
   // Tells the cluster the names of the vehicles that are new to it. Every node then reads a new cluster file,

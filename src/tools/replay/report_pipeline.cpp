@@ -53,6 +53,7 @@ void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedRepo
     if (piece == nullptr) return;
     for (auto& line : *piece) {
       if (auto* parsed = std::get_if<Parsed>(&line)) {
+        senders_.identify(parsed->report);
         order_.check(parsed->report, parsed->line);
         ++reports_;
         on_report(parsed->report);

@@ -7,6 +7,7 @@
 #include "records/arrival_order.h"
 #include "records/broken_lines.h"
 #include "records/recording_lines.h"
+#include "records/senders.h"
 #include "records/vehicle_names.h"
 #include "replay/ordered_queue.h"
 #include "replay/worker_pool.h"
@@ -41,6 +42,7 @@ class ReportPipeline {
   std::mutex reading_;
   records::RecordingLines reader_;
   records::ArrivalOrder order_;
+  records::Senders senders_;
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;
   std::atomic<bool> ended_ = false;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/names.h"
+#include "model/report.h"
+
+namespace harborline::records {
+
+// Takes a recording's senders for what enrolling them from their first reports would.
+class Senders {
+ public:
+  // Gives the report its vehicle's name, group, make, station and thinning. Call it in order of arrival.
+  void identify(RecordedReport& report);
+
+ private:
+  struct Sender {
+    std::string name;
+    std::string group;
+    std::string make;
+    Station station{};
+    bool thinned = false;
+  };
+
+  FleetSpellings spellings_;
+  absl::flat_hash_map<std::string, Sender> by_spelling_;
+};
+
+}  // namespace harborline::records

@@ -1,0 +1,54 @@
+"""No command writes over a file that it reads."""
+
+import subprocess
+
+import convoy
+import pytest
+from rig import PROGRAM, ROOT, harborline
+
+TOWN = ROOT / "scenarios" / "town.toml"
+
+
+@pytest.fixture
+def reports(tmp_path):
+    return convoy.write_reports(tmp_path / "day.jsonl", (0, 1))
+
+
+def assert_kept(path, *command):
+    before = path.read_bytes()
+    done = harborline(*command, check=False)
+    assert path.read_bytes() == before
+    assert done.returncode == 2 and "also being read" in done.stderr
+
+
+@pytest.mark.parametrize("command", [["replay"], ["calibrate", "--force"]], ids=["replay", "calibrate"])
+def test_a_recording_and_its_city_are_kept_under_any_name(tmp_path, city, reports, command):
+    (tmp_path / "soft").symlink_to(reports)
+    (tmp_path / "hard").hardlink_to(reports)
+    for kept, out in [(reports, reports), (reports, "soft"), (reports, "hard"), (city, city)]:
+        assert_kept(kept, *command, "--city", city, "--reports", reports, "--out", tmp_path / out)
+
+
+def test_a_recording_on_standard_input_is_kept(city, reports):
+    size = reports.stat().st_size
+    with reports.open() as given:
+        command = [PROGRAM, "replay", "--city", city, "--reports", "-", "--out", reports]
+        assert subprocess.run(command, stdin=given, capture_output=True).returncode == 2
+    assert reports.stat().st_size == size
+
+
+def test_drive_keeps_its_recording(trio, reports):
+    assert_kept(reports, "drive", "--dir", trio.dir, "--reports", reports, "--out", reports)
+
+
+def test_an_imported_map_is_kept(city):
+    assert_kept(city, "city", "import", city, "--out", city)
+
+
+def test_a_scenario_is_kept_and_two_outputs_share_no_file(tmp_path):
+    scenario, out = tmp_path / "town.toml", tmp_path / "out"
+    scenario.write_text(TOWN.read_text())
+    simulate = ["simulate", "--scenario", scenario, "--duration", 1]
+    assert_kept(scenario, *simulate, "--city", scenario)
+    assert "two outputs" in harborline(*simulate, "--reports", out, "--truth", out, check=False).stderr
+    harborline(*simulate, "--reports", "/dev/null", "--truth", "/dev/null")
