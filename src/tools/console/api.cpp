@@ -5,8 +5,8 @@
 
 #include "admin/survey_text.h"
 #include "base/error.h"
+#include "base/names.h"
 #include "city/city_file.h"
-#include "cluster/composed.h"
 #include "console/plain_text.h"
 
 namespace harborline::console {
@@ -85,11 +85,11 @@ Json Api::flags() {
 }
 
 Json Api::vehicles(const std::string& search) {
-  const std::string sought = cluster::folded(search);
+  const std::string sought = folded(search);
   // The shortest are the nearest to what was typed.
   std::set<std::pair<std::size_t, std::string>> found;
   for (const auto& [vehicle, enrolment] : desk_.registry().all()) {
-    const std::string plain = cluster::folded(enrolment.name);
+    const std::string plain = folded(enrolment.name);
     if (plain.find(sought) != std::string::npos) found.emplace(plain.size(), enrolment.name);
     if (found.size() > kMostVehiclesFound) found.erase(std::prev(found.end()));
   }
