@@ -75,6 +75,11 @@ TEST_F(SurveyTest, AReplicaDoesNotWorkIfEitherItOrItsLeaderMissesTheOther) {
   }
 }
 
+TEST_F(SurveyTest, NamesAReplicaThatHearsItsLeaderButIsNotHeard) {
+  statuses[NodeId{0}].replicas[1].waiting_on = {NodeId{2}};
+  EXPECT_THAT(troubles_text(survey()), HasSubstr("n2: its leader waits for it"));
+}
+
 TEST_F(SurveyTest, ARegionCanSpareANodeOnlyIfAMajorityOfItsMembersIsLeft) {
   const auto can_spare = [this](int node) {
     return survey().regions[0].has_quorum_without(static_cast<NodeId>(node));

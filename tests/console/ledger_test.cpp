@@ -96,6 +96,13 @@ TEST(Ledger, AClearThatASlowClockDatedStillEndsAFlagsHistory) {
   EXPECT_EQ(ledger.find(kLiar, 2)->history.size(), 2);
 }
 
+TEST(Ledger, TwoOperatorsDecisionsOfOneMomentAreBothOnTheRecord) {
+  const FlagEvent anns{kLiar, 1, WallTime{2s}, "ann", "on camera", FlagEventKind::kConfirmed};
+  const FlagEvent bos{kLiar, 1, WallTime{2s}, "bo", "on camera", FlagEventKind::kConfirmed};
+  const Ledger ledger = join({{RegionId{0}, {.events = {anns, bos}}}, {RegionId{0}, {.events = {anns}}}}, {});
+  EXPECT_EQ(ledger.events.size(), 2);
+}
+
 TEST(Ledger, TwoLeadersOfOneRegionGiveEachRecordOnceAndTheNewestFlagFirst) {
   const Bytes vouch = replica::stored(replica::VouchRecord{.by = "ann"});
   const Ledger ledger =

@@ -22,18 +22,16 @@ def cluster(tmp_path_factory):
         yield running
 
 
-@pytest.fixture(scope="module")
-def address(cluster):
-    with console(cluster.dir) as printed:
-        yield printed
-
-
 @pytest.fixture
-def page(address):
+def page(cluster):
     """So low that the list scrolls."""
-    with open_page(address, "1400,560") as opened:
+    with console(cluster.dir) as address, open_page(address, "1400,560") as opened:
         opened.find(".row")
         yield opened
+
+
+def address_of(page, fragment):
+    return page.browser.current_url.split("#")[0] + "#" + fragment
 
 
 def test_a_decision_that_fails_after_the_operator_has_moved_on_is_shown_until_dismissed(cluster, page):
@@ -54,21 +52,21 @@ def test_a_decision_that_fails_after_the_operator_has_moved_on_is_shown_until_di
     cluster.settle()
 
 
-def test_a_revoked_vehicle_is_not_called_trusted(cluster, address, page):
+def test_a_revoked_vehicle_is_not_called_trusted(cluster, page):
     cluster.run("revoke", "--vehicle", "witness-0v1")
-    page.browser.get(address.split("#")[0] + "#/vehicle?name=witness-0v1")
+    page.browser.get(address_of(page, "/vehicle?name=witness-0v1"))
     page.shows("panel", "Revoked")
     assert json.loads(cluster.run("dossier", "witness-0v1", "--json").stdout)["revoked"]
     assert not json.loads(cluster.run("dossier", "witness-0v2", "--json").stdout)["revoked"]
 
 
-def test_the_evidence_of_a_false_velocity_shows_both_speeds(cluster, address, page):
+def test_the_evidence_of_a_false_velocity_shows_both_speeds(cluster, page):
     liars.catch(cluster, ["racer"], lambda truck, second: [replace(truck, fields={"v_east": 12})], seconds=10)
     last = json.loads(cluster.run("flags show", "racer-1", "--json").stdout)["evidence"][-1]
     assert (last["claimed"]["speed"], round(last["claimed"]["course"])) == (12, 90)
     assert last["reference"]["speed"] < 1
     assert "12.0 m/s to 90 deg" in cluster.run("flags show", "racer-1").stdout
-    page.browser.get(address.split("#")[0] + "#/flag?id=racer-1")
+    page.browser.get(address_of(page, "/flag?id=racer-1"))
     page.shows("panel", "12.0 m/s to 90")
 
 
@@ -78,7 +76,7 @@ def test_a_stalled_console_is_not_live_well_before_its_requests_time_out(cluster
         try:
             with open_page(process.stdout.readline().strip()) as page:
                 page.shows("operator", "admin")
-                page.browser.execute_script("location.hash = '#/region?name=r0'")
+                page.browser.get(address_of(page, "/region?name=r0"))
                 page.shows("scene-note", "Live")
                 process.send_signal(signal.SIGSTOP)
                 assert "slow to answer" in page.until(lambda _: page.find("#alert").text)
@@ -105,10 +103,10 @@ def test_a_search_finds_the_name_that_was_typed_and_no_longer_number(cluster, pa
     assert [text.split()[0] for text in page.texts(".flag > .muted")] == ["v10-1"]
 
 
-def test_a_wrong_secret_in_one_tab_does_not_sign_out_the_others(address, page):
-    first = page.browser.current_window_handle
+def test_a_wrong_secret_in_one_tab_does_not_sign_out_the_others(page):
+    first, wrong = page.browser.current_window_handle, address_of(page, "0" * 48)
     page.browser.switch_to.new_window("tab")
-    page.browser.get(address.split("#")[0] + "#" + "0" * 48)
+    page.browser.get(wrong)
     page.until(lambda _: page.find("#alert").text or page.find("#operator").text)
     page.browser.switch_to.window(first)
     page.browser.refresh()

@@ -46,7 +46,10 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
     const cluster::Node* listed = cluster.find(node);
     const bool is_member = contains(view.replicas, node) && listed != nullptr && !listed->is_revoked();
     if (is_member && is_in_touch(*status) && !contains(out_of_touch, node)) view.working.push_back(node);
-    if (!status->trouble.empty()) view.troubles.push_back(cluster.name_of(node) + ": " + status->trouble);
+    std::string trouble = status->trouble;
+    if (trouble.empty() && is_in_touch(*status) && contains(out_of_touch, node))
+      trouble = "its leader waits for it: if that lasts, check its network and its disk";
+    if (!trouble.empty()) view.troubles.push_back(cluster.name_of(node) + ": " + trouble);
   }
   std::ranges::copy_if(out_of_touch, std::back_inserter(view.joining),
                        [&](NodeId node) { return !contains(view.replicas, node); });

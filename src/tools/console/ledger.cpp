@@ -61,7 +61,8 @@ std::size_t Ledger::open_count() const {
 
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent) {
   std::map<std::pair<VehicleId, std::uint32_t>, LedgerFlag> flags;
-  std::map<std::tuple<WallTime, VehicleId, std::uint32_t, FlagEventKind>, std::pair<RegionId, FlagEvent>>
+  std::map<std::tuple<WallTime, VehicleId, std::uint32_t, FlagEventKind, std::string_view, std::string_view>,
+           std::pair<RegionId, FlagEvent>>
       events;
   std::set<std::pair<RegionId, Bytes>> vouches;
   std::vector<Step> steps;
@@ -72,7 +73,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
                                             flag.hold};
     }
     for (const FlagEvent& event : stored.events)
-      events[{event.time, event.vehicle, event.serial, event.kind}] = {region, event};
+      events[{event.time, event.vehicle, event.serial, event.kind, event.by, event.reason}] = {region, event};
     for (const Bytes& vouch : stored.vouches) vouches.emplace(region, vouch);
   }
 
