@@ -1,0 +1,150 @@
+"""Open bugs of the vehicle's library. Each has a control, which passes."""
+
+import importlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+import convoy
+import pytest
+from rig import ROOT
+
+PLACE = convoy.lat_lon(1250, 0)
+PACKAGE = ROOT / "build" / "python"
+
+
+def open_bug(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.fixture
+def kit(monkeypatch):
+    monkeypatch.syspath_prepend(PACKAGE)
+    return importlib.import_module("harborline")
+
+
+@pytest.fixture
+def key(trio, tmp_path):
+    trio.run("enrol", "car", "--out", tmp_path)
+    return tmp_path / "car.key"
+
+
+def scenes_of(kit, client, reports, objects=()):
+    scenes = []
+    for _ in range(reports):
+        client.submit(kit.Report(time.time(), *PLACE, heading=90, speed=0, objects=objects))
+        time.sleep(0.1)
+        scenes += [scene] if (scene := client.read()) else []
+    return scenes
+
+
+def start_python(program, *arguments):
+    return subprocess.Popen([sys.executable, "-c", program, *map(str, arguments)], text=True,
+                            stdout=subprocess.PIPE, env=os.environ | {"PYTHONPATH": str(PACKAGE)})
+
+
+@pytest.mark.parametrize("slots", [False, open_bug(True, "TV2: fields in slots are sent as zeros")])
+def test_a_subclass_of_detection_is_sent_as_it_is(kit, key, slots):
+    @dataclass(frozen=True, slots=slots)
+    class Track(kit.Detection):
+        sensor: str = "lidar"
+
+    with kit.Client(key) as client:
+        scene = scenes_of(kit, client, 15, [Track(east=20, north=5, kind=kit.Kind.PEDESTRIAN)])[-1]
+    assert [one for one in scene.objects if convoy.distance(vars(one), (1270, 5)) < 3.6]
+
+
+@pytest.mark.parametrize("second_program", [False, open_bug(True, "TV5: a lower frame overwrites a higher")])
+def test_a_second_program_does_not_lower_the_frame_file(kit, trio, key, second_program):
+    def run():
+        with kit.Client(key) as client:
+            return [scene.frame for scene in scenes_of(kit, client, 20)]
+
+    frames = run()
+    with ExitStack() as closer:
+        # Which follower has the higher block varies, so one of these meets the lower after the higher.
+        others = [None] + [closer.enter_context(kit.Client(key)) for _ in range(2)]
+        leader, *followers = trio.segment("road-2")["replicas"]
+        for node in followers:
+            trio.signal(node, signal.SIGSTOP)
+        trio.kill(leader)
+        for node, other in zip([*followers, followers[0]], others):
+            trio.signal(node, signal.SIGCONT)
+            frames += run()
+            if other and second_program:
+                scenes_of(kit, other, 20)
+            frames += run()
+            trio.signal(node, signal.SIGSTOP)
+        for node in followers:
+            trio.signal(node, signal.SIGCONT)
+    assert len(frames) > 25 and frames == sorted(set(frames))
+
+
+LAST_LOOK = """
+import atexit, sys, time
+from harborline import Client, Report
+
+def next_scene():
+    while True:
+        client.submit(Report(time.time(), float(sys.argv[2]), float(sys.argv[3]), heading=90, speed=0))
+        if (scene := client.read(timeout=0.1)) and not scene.stale:
+            return scene
+
+def last_look():
+    later = [next_scene() for _ in range(3)]
+    print(min(scene.age for scene in kept))
+
+if sys.argv[4] == "at_exit":
+    atexit.register(last_look)
+client = Client(sys.argv[1])
+kept = [next_scene() for _ in range(3)]
+time.sleep(1)
+if sys.argv[4] == "before_exit":
+    last_look()
+"""
+
+
+@pytest.mark.parametrize("when", ["before_exit", open_bug("at_exit", "TV6: scenes are freed at exit")])
+def test_a_kept_scene_stays_old_while_the_program_ends(key, when):
+    with start_python(LAST_LOOK, key, *PLACE, when) as program:
+        age = program.communicate(timeout=30)[0]
+    assert program.returncode == 0 and float(age) >= 1
+
+
+WAITING = """
+import signal, sys
+from harborline import Client
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with Client(sys.argv[1]) as client:
+    print("waiting", flush=True)
+    while True:
+        client.read(timeout=float(sys.argv[2]))
+"""
+
+
+@pytest.mark.parametrize("timeout", [0.1, open_bug(60, "TV8: read ignores signals until its time-out")])
+def test_ctrl_c_ends_a_read(key, timeout):
+    with start_python(WAITING, key, timeout) as program:
+        program.stdout.readline()
+        time.sleep(0.5)
+        program.send_signal(signal.SIGINT)
+        time.sleep(3)
+        ended = program.poll() is not None
+        program.kill()
+    assert ended
+
+
+@pytest.mark.parametrize("caught", ["std::exception", open_bug("harborline::Error", "TV9: not installed")])
+def test_the_installed_cxx_headers_declare_what_the_client_throws(tmp_path, caught):
+    install = ["cmake", "--install", ROOT / "build", "--prefix", tmp_path, "--component", "client"]
+    subprocess.run(install, check=True, capture_output=True)
+    source = f"""#include <client/client.h>
+        int main() try {{ harborline::client::Client client("car.key"); }} catch (const {caught}&) {{}}"""
+    command = ["c++", "-std=c++20", "-fsyntax-only", f"-I{tmp_path}/include/harborline/cxx", "-xc++", "-"]
+    compiled = subprocess.run(command, input=source, text=True, capture_output=True)
+    assert compiled.returncode == 0, compiled.stderr
