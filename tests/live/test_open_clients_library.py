@@ -8,6 +8,7 @@ import sys
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import islice
 
 import convoy
 import pytest
@@ -60,11 +61,17 @@ def test_a_subclass_of_detection_is_sent_as_it_is(kit, key, slots):
 
 @pytest.mark.parametrize("second_program", [False, open_bug(True, "TV5: a lower frame overwrites a higher")])
 def test_a_second_program_does_not_lower_the_frame_file(kit, trio, key, second_program):
-    def run():
-        with kit.Client(key) as client:
-            return [scene.frame for scene in scenes_of(kit, client, 20)]
+    # Runs are short, since a follower answers alone for only a few seconds.
+    def first_frame(client, tries):
+        scenes = (scene for _ in range(tries) for scene in scenes_of(kit, client, 1))
+        return [scene.frame for scene in islice(scenes, 1)]
 
-    frames = run()
+    def run(tries=15):
+        with kit.Client(key) as client:
+            return first_frame(client, tries)
+
+    frames = run(tries=50)
+    time.sleep(2)  # The followers borrow their blocks.
     with ExitStack() as closer:
         # Which follower has the higher block varies, so one of these meets the lower after the higher.
         others = [None] + [closer.enter_context(kit.Client(key)) for _ in range(2)]
@@ -76,12 +83,12 @@ def test_a_second_program_does_not_lower_the_frame_file(kit, trio, key, second_p
             trio.signal(node, signal.SIGCONT)
             frames += run()
             if other and second_program:
-                scenes_of(kit, other, 20)
+                first_frame(other, 15)
             frames += run()
             trio.signal(node, signal.SIGSTOP)
         for node in followers:
             trio.signal(node, signal.SIGCONT)
-    assert len(frames) > 25 and frames == sorted(set(frames))
+    assert len(frames) >= 3 and frames == sorted(set(frames))
 
 
 LAST_LOOK = """
