@@ -1,0 +1,20 @@
+# A cut link gives a liar its trust back while it goes on lying
+
+Found by a tester of 0.4.0.
+
+**The promise.** No failure ever raises a vehicle's trust. A liar's trust is never higher than it would be with the same reports and no
+fault, apart from the rounds that the fault delays.
+
+**How it showed.** Five nodes lead two regions. A parked vehicle invents a pedestrian just over the boundary, in clear view of four vehicles of
+the next region. After 1.7 s, with its trust at 0.5, the one link between the two leaders is cut. Both regions keep their quorums. The lie
+goes on, and the liar's trust climbs to 0.6, 0.7, 0.8 and, 7 s into the cut, 0.9. It is never flagged. It showed in 4 runs of 4.
+
+**Control.** With no cut the same reports get it flagged 2.6 s into the lie, and its trust stays at 0.2.
+
+**Cause,** from reading the code. The judge is not told that the region is missing a neighbour's views. It takes the silence of the witnesses to mean that
+none can look. `Update::follow` (trust/pairs.cpp) then drains the pair's sum and ends its run, and `update_trust` (trust/judge.cpp) raises trust for
+agreement on other objects. `work_off` reads the same run, so a flag may be at risk too. One long run did not show that.
+
+**Fix:** none yet.
+
+**Test.** `test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying` in tests/live/test_open_core_cuts.py.

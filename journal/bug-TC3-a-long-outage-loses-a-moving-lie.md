@@ -1,0 +1,19 @@
+# An outage of over 5 s makes the judge forget a lie that moves
+
+Found by a tester of 0.4.0.
+
+**The promise.** A steady liar is caught within 3 s of witnessed time, and an outage in the middle of the lie adds at most half a second. A run of
+disagreement carries on after a takeover.
+
+**How it showed.** Five cars drive at 14 m/s, and one invents a car among them. After 1.8 s of the lie all three nodes are killed, and they are started
+7 s later. The run begins again from nothing, and the catch takes 4.4 s of judged time. It showed in 4 runs of 4, and in one with an outage of 12 s.
+
+**Control.** With an outage of 2 s the catch takes 2.2 s of judged time.
+
+**Cause,** from reading the code. `Engine::judge` clamps the time since the last judged report to `kLongestAbsenceS`, and trust/pairs.cpp to
+`kLongestReckoningS`. Both are 5 s. The pair is carried on for only that long, so it ends up far behind its object and outside its gate.
+Any spell of over 5 s with `null` trust should do the same.
+
+**Fix:** none yet.
+
+**Test.** tests/live/test_open_core_outage.py.

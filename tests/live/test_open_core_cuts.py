@@ -1,0 +1,73 @@
+"""Open bugs that show while the link between two regions' leaders is cut. `cut=False` is each control."""
+
+import json
+from contextlib import nullcontext
+
+import pytest
+from network import WiredCluster
+from sketch import Log, Sketch, Thing, Vehicle, lying
+
+WALKER = Thing("pedestrian", (255, 9))
+# Each sees the walker's place clearly, from just over the boundary at 250 m.
+NEXT_DOOR = [Vehicle(f"east{index}", place, fields={"range": 45})
+             for index, place in enumerate([(270, 0), (272, 18), (262, -10), (261, 26)])]
+
+
+def play(folder, sketch, cut_from, cut):
+    """Plays the sketch on five nodes. From that second, the two regions' leaders can't hear each other."""
+    city = sketch.city()
+    for region, road in enumerate(city["features"]):
+        road["properties"]["harborline_region"] = region
+    (folder / "city.geojson").write_text(json.dumps(city))
+    (folder / "sent.jsonl").write_text("".join(json.dumps(report) + "\n" for report in sketch.reports()))
+    with WiredCluster(folder, folder / "city.geojson", nodes=5) as cluster:
+        leaders = [cluster.segment(name)["leader"] for name in ("main", "next")]
+        if leaders[0] == leaders[1]:
+            raise RuntimeError("one node leads both regions")
+        drive = cluster.drive(folder / "sent.jsonl", folder / "log.jsonl")
+        drive.wait_until(cut_from)
+        with cluster.split(leaders[:1], leaders[1:]) if cut else nullcontext():
+            records = drive.finish()
+    return Log(records["scene"] + records["flag"], sketch.ground)
+
+
+def steady_liar(seconds):
+    """From 4 s it invents the walker. Those on its own side see the parked cars, and no further."""
+    behind = [Vehicle(f"west{index}", place, fields={"range": 36})
+              for index, place in enumerate([(205, 0), (208, 14), (207, -13)])]
+    cars = [Thing("car", place) for place in [(222, 22), (222, -22), (214, 28), (214, -27), (196, 8)]]
+    liar = lying(Vehicle("liar", (232, 0), fields={"range": 45}), adds=WALKER, when=lambda at: at >= 4)
+    return Sketch([liar, *behind, *NEXT_DOOR], cars, seconds=seconds)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bug-TC1-a-cut-link-restores-a-liars-trust.md")
+def test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, cut=True):
+    log = play(tmp_path, steady_liar(seconds=20), cut_from=5.7, cut=cut)
+    trusts = [(second, trust) for second, trust in log.trusts("liar") if second > 5.2]
+    assert trusts[-1][1] <= min(trust for _, trust in trusts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bug-TC2-a-cut-link-convicts-the-honest.md")
+def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
+    """Five honest vehicles see the walker, and from 5 s two others hide her."""
+    near = {"range": 45}
+    hiders = [lying(Vehicle(f"hider{index}", place, fields=near), hides=WALKER, when=lambda at: at >= 5)
+              for index, place in enumerate([(240, 20), (243, -6)])]
+    sketch = Sketch([Vehicle("honest", (234, 6), fields=near), *hiders, *NEXT_DOOR], [WALKER], seconds=32)
+    log = play(tmp_path, sketch, cut_from=4, cut=cut)
+    assert "honest" not in log.caught()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bug-TC6-a-scene-reaches-further-than-its-region-listens.md")
+def test_a_scene_is_marked_when_a_road_that_sees_into_it_is_cut_off(tmp_path, cut=True):
+    """Two roads lie 270 m apart. Every sensor reaches 150 m, and the walker is nearer to `main`."""
+    walker, far = Thing("pedestrian", (0, 123)), {"range": 150}
+    vehicles = [Vehicle("watcher", (200, 0), fields=far), Vehicle("idler", (200, 270), fields=far),
+                Vehicle("seer", (0, 270), fields=far, sends=lambda second: second > 6)]
+    roads = {"main": [(-250, 0), (250, 0)], "next": [(-250, 270), (250, 270)]}
+    log = play(tmp_path, Sketch(vehicles, [walker], seconds=14, roads=roads), cut_from=4, cut=cut)
+    unmarked = [scene for scene in log.between(9, 13) if not scene.get("truncated")]
+    assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]
