@@ -7,13 +7,13 @@ fault, apart from the rounds that the fault delays.
 
 **How it showed.** Five nodes lead two regions. A parked vehicle invents a pedestrian just over the boundary, in clear view of four vehicles of
 the next region. After 1.7 s, with its trust at 0.5, the one link between the two leaders is cut. Both regions keep their quorums. The lie
-goes on, and the liar's trust climbs to 0.6, 0.7, 0.8 and, 7 s into the cut, 0.9. It is never flagged. It showed in 4 runs of 4.
+goes on, and the liar's trust climbs to 0.6, 0.7, 0.8 and, 7 s into the cut, 0.9. It is never flagged. It showed in 4 runs of 4. The test cuts 0.3 s sooner.
 
 **Control.** With no cut the same reports get it flagged 2.6 s into the lie, and its trust stays at 0.2.
 
 **Cause,** from reading the code. The judge is not told that the region is missing a neighbour's views. It takes the silence of the witnesses to mean that
 none can look. `Update::follow` (trust/pairs.cpp) then drains the pair's sum and ends its run, and `update_trust` (trust/judge.cpp) raises trust for
-agreement on other objects. `work_off` reads the same run, so a flag may be at risk too. One long run did not show that.
+agreement on other objects. `work_off` reads the same run, so a flag may be at risk too. That is untested: in the one long run a leader moved, which ended the cut.
 
 **Fix:** none yet.
 

@@ -7,6 +7,7 @@ disagreement carries on after a takeover.
 
 **How it showed.** Five cars drive at 14 m/s, and one invents a car among them. After 1.8 s of the lie all three nodes are killed, and they are started
 7 s later. The run begins again from nothing, and the catch takes 4.4 s of judged time. It showed in 4 runs of 4, and in one with an outage of 12 s.
+The test stops the nodes 0.3 s sooner, so that a busy machine can't let the catch come first.
 
 **Control.** With an outage of 2 s the catch takes 2.2 s of judged time.
 

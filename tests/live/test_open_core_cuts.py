@@ -27,7 +27,10 @@ def play(folder, sketch, cut_from, cut):
         drive = cluster.drive(folder / "sent.jsonl", folder / "log.jsonl")
         drive.wait_until(cut_from)
         with cluster.split(leaders[:1], leaders[1:]) if cut else nullcontext():
+            late = drive.elapsed() > cut_from + 0.8
             records = drive.finish()
+            if late or leaders != [cluster.segment(name)["leader"] for name in ("main", "next")]:
+                pytest.skip("a busy machine made the cut late, or moved a leader away from it")
     return Log(records["scene"] + records["flag"], sketch.ground)
 
 
@@ -43,8 +46,8 @@ def steady_liar(seconds):
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="journal/bug-TC1-a-cut-link-restores-a-liars-trust.md")
 def test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, cut=True):
-    log = play(tmp_path, steady_liar(seconds=20), cut_from=5.7, cut=cut)
-    trusts = [(second, trust) for second, trust in log.trusts("liar") if second > 5.2]
+    log = play(tmp_path, steady_liar(seconds=20), cut_from=5.4, cut=cut)
+    trusts = [(second, trust) for second, trust in log.trusts("liar") if second > 5]
     assert trusts[-1][1] <= min(trust for _, trust in trusts)
 
 
@@ -62,12 +65,12 @@ def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="journal/bug-TC6-a-scene-reaches-further-than-its-region-listens.md")
-def test_a_scene_is_marked_when_a_road_that_sees_into_it_is_cut_off(tmp_path, cut=True):
-    """Two roads lie 270 m apart. Every sensor reaches 150 m, and the walker is nearer to `main`."""
-    walker, far = Thing("pedestrian", (0, 123)), {"range": 150}
-    vehicles = [Vehicle("watcher", (200, 0), fields=far), Vehicle("idler", (200, 270), fields=far),
-                Vehicle("seer", (0, 270), fields=far, sends=lambda second: second > 6)]
-    roads = {"main": [(-250, 0), (250, 0)], "next": [(-250, 270), (250, 270)]}
-    log = play(tmp_path, Sketch(vehicles, [walker], seconds=14, roads=roads), cut_from=4, cut=cut)
+def test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off(tmp_path, cut=True):
+    """Two roads lie 300 m apart. The seer is in a yard of `next`, and the walker is nearer to `main`."""
+    walker = Thing("pedestrian", (0, 125))
+    vehicles = [Vehicle("watcher", (200, 0)), Vehicle("idler", (200, 300)),
+                Vehicle("seer", (0, 190), sends=lambda second: second > 6)]
+    roads = {"main": [(-250, 0), (250, 0)], "next": [(-250, 300), (250, 300)]}
+    log = play(tmp_path, Sketch(vehicles, [walker], seconds=14, roads=roads), cut_from=3, cut=cut)
     unmarked = [scene for scene in log.between(9, 13) if not scene.get("truncated")]
     assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]

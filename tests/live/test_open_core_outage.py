@@ -8,7 +8,7 @@ from sketch import Log, Sketch, Thing, lying, ring
 from trial import end
 
 SPEED = (14, 0)
-LIE_FROM_S, OUTAGE_FROM_S = 4, 5.8
+LIE_FROM_S, OUTAGE_FROM_S = 4, 5.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
