@@ -9,11 +9,14 @@ fault, apart from the rounds that the fault delays.
 the next region. After 1.7 s, with its trust at 0.5, the one link between the two leaders is cut. Both regions keep their quorums. The lie
 goes on, and the liar's trust climbs to 0.6, 0.7, 0.8 and, 7 s into the cut, 0.9. It is never flagged. It showed in 4 runs of 4. The test cuts 0.3 s sooner.
 
-**Control.** With no cut the same reports get it flagged 2.6 s into the lie, and its trust stays at 0.2.
+The same goes for a flag. In one run the link was cut 2 s after the flag, and the lie went on. After 50 s of that the dossier had no pair, the flag was not held,
+and `work_off_in_s` had fallen from 600 to 565. No cut was kept up until the flag ended.
+
+**Control.** With no cut the same reports get it flagged 2.6 s into the lie, its trust stays at 0.2, and the flag is held after 10 s of the lie.
 
 **Cause,** from reading the code. The judge is not told that the region is missing a neighbour's views. It takes the silence of the witnesses to mean that
 none can look. `Update::follow` (trust/pairs.cpp) then drains the pair's sum and ends its run, and `update_trust` (trust/judge.cpp) raises trust for
-agreement on other objects. `work_off` reads the same run, so a flag may be at risk too. That is untested: in the one long run a leader moved, which ended the cut.
+agreement on other objects. `work_off` reads the same run.
 
 **Fix:** none yet.
 
