@@ -37,6 +37,14 @@ TEST(ArrivalOrder, AReportThatReachedTwoLeadersIsKeptOnce) {
   EXPECT_EQ(order.add(line("a", 1110ms, 1100ms), kStart), Fate::kKept);
 }
 
+TEST(ArrivalOrder, DifferentReportsOfOneDateAreAllKept) {
+  ArrivalOrder order;
+  ArrivalOrder::Line other = line("a", 1060ms, 1s);
+  other.fingerprint = 7;
+  EXPECT_EQ(order.add(line("a", 1010ms, 1s), kStart), Fate::kKept);
+  EXPECT_EQ(order.add(other, kStart), Fate::kKept);
+}
+
 TEST(ArrivalOrder, ANodeWhoseClockIsAheadShutsOutNoOther) {
   ArrivalOrder order;
   order.add(line("ahead", 1h), kStart);

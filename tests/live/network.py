@@ -116,6 +116,18 @@ class WiredCluster(Cluster):
             for name in deaf_to:
                 self._filter(name, "flush chain ip cuts in")
 
+    @contextmanager
+    def without_tcp(self, name, others):
+        """Cuts the links between one and the others, and lets vehicles' datagrams through."""
+        for deaf, senders in {name: others, **dict.fromkeys(others, [name])}.items():
+            addresses = ", ".join(self._addresses[sender] for sender in senders)
+            self._filter(deaf, f"add rule ip cuts in ip saddr {{ {addresses} }} ip protocol tcp drop")
+        try:
+            yield
+        finally:
+            for deaf in (name, *others):
+                self._filter(deaf, "flush chain ip cuts in")
+
     def split(self, side, other_side):
         return self.deafened({name: other_side for name in side} | {name: side for name in other_side})
 

@@ -47,7 +47,8 @@ def test_swinging_dates_work_no_flag_off(tmp_path):
         for report in sketch.reports()
         for copy in range(4 if report["vehicle"] == "v0" else 1)
     ]
-    log = sketch.replay(tmp_path, dated(flood, lambda second, n: second if second < 6 else swinging(second, n)))
+    reports = dated(flood, lambda second, n: second if second < 6 else swinging(second, n))
+    log = sketch.replay(tmp_path, reports)
     assert log.flagged == {("v0", "hidden")}
     assert not events(log, "worked_off") and log.trusts("v0")[-1][1] < 0.5
 

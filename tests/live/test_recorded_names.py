@@ -35,7 +35,8 @@ def test_check_knows_a_group_by_any_spelling(tmp_path):
     groups = {"v0": "Acme Vans", "v1": "acme vans ", "v2": "Acme  Vans"}
     lines = (json.dumps(report | {"group": groups[report["vehicle"]]}) + "\n" for report in sketch.reports())
     (tmp_path / "reports").write_text("".join(lines))
-    files = ["--city", tmp_path / "city.geojson", "--log", tmp_path / "log", "--reports", tmp_path / "reports"]
+    files = ["--city", tmp_path / "city.geojson", "--log", tmp_path / "log"]
+    files += ["--reports", tmp_path / "reports"]
     assert statuses(log) == {"verified"} and harborline("check", *files, check=False).returncode == 1
 
 

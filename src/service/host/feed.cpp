@@ -27,9 +27,22 @@ bool Feed::Subscription::covers(RegionId region) const {
   return wanted.regions.empty() || std::binary_search(wanted.regions.begin(), wanted.regions.end(), region);
 }
 
+bool Feed::Subscription::covers(RegionId region, MakeId make) const {
+  return wanted.reports && covers(region) && (wanted.makes.empty() || contains(wanted.makes, make));
+}
+
 void Feed::subscribe(SessionId session, std::uint64_t request, Subscribe wanted) {
   std::sort(wanted.regions.begin(), wanted.regions.end());
-  subscriptions_[session] = {request, std::move(wanted)};
+  Subscription& subscription = subscriptions_[session] = {request, std::move(wanted)};
+  for (const auto& [source, reports] : tapped_)
+    subscription.reports += subscription.covers(source.first, source.second) ? reports : 0;
+}
+
+void Feed::mark(SessionId session, Duration uptime, Instant now) {
+  const auto found = subscriptions_.find(session);
+  if (found == subscriptions_.end() || !found->second.wanted.reports) return;
+  send(session, found->second, FeedMark{context_.lane.address(), now - uptime, uptime, found->second.reports},
+       Delivery::kOrdered);
 }
 
 bool Feed::wants_scenes(RegionId region) const {
@@ -50,12 +63,11 @@ void Feed::publish(RegionId region, const Record& record, std::optional<SessionI
 }
 
 void Feed::tap(RegionId region, const Identity& sender, const Report& report, WallTime arrived) {
+  ++tapped_[{region, sender.make}];
   for (auto& [session, subscription] : subscriptions_) {
-    const Subscribe& wanted = subscription.wanted;
-    if (!wanted.reports || !subscription.covers(region)) continue;
-    if (!wanted.makes.empty() && !contains(wanted.makes, sender.make)) continue;
+    if (!subscription.covers(region, sender.make)) continue;
     send(session, subscription,
-         ArrivedReport{region, ++subscription.reports_sent[region], arrived, sender, report},
+         ArrivedReport{context_.lane.address(), ++subscription.reports, arrived, sender, report},
          Delivery::kFleeting);
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "host/context.h"
@@ -18,6 +20,8 @@ class Feed {
 
   // Replaces the session's last subscription.
   void subscribe(SessionId session, std::uint64_t request, Subscribe wanted);
+  // Tells a session that records reports how many it should have had.
+  void mark(SessionId session, Duration uptime, Instant now);
   void unsubscribe(SessionId session) { subscriptions_.erase(session); }
   bool wants_scenes(RegionId region) const;
   // To all who subscribe to the region, or to one of them.
@@ -29,15 +33,18 @@ class Feed {
   struct Subscription {
     std::uint64_t request = 0;
     Subscribe wanted;
-    std::map<RegionId, std::uint64_t> reports_sent;
+    std::uint64_t reports = 0;
 
     bool covers(RegionId region) const;
+    bool covers(RegionId region, MakeId make) const;
   };
 
   void send(SessionId session, const Subscription& subscription, ReplyBody body, Delivery delivery);
 
   Context& context_;
   std::map<SessionId, Subscription> subscriptions_;
+  // Counted even while nobody records, since a recorder may only have lost its link.
+  absl::flat_hash_map<std::pair<RegionId, MakeId>, std::uint64_t> tapped_;
 };
 
 }  // namespace harborline::host

@@ -20,10 +20,14 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
   std::visit(Overloaded{
                  [&](const Subscribe& wanted) {
                    feed_.subscribe(session, request.id, wanted);
+                   feed_.mark(session, vitals_.uptime(now.mono), now.mono);
                    for (const auto& [region, leadership] : leaderships_)
                      leadership->publish_stored_flags(session);
                  },
-                 [&](const AskStatus&) { report_status(asker, now); },
+                 [&](const AskStatus&) {
+                   feed_.mark(session, vitals_.uptime(now.mono), now.mono);
+                   report_status(asker, now);
+                 },
                  [&](const AskFlags&) { report_flags(asker, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, {}, now); },

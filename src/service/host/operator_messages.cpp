@@ -178,19 +178,31 @@ DossierReply dossier_in(const operators::Dossier& message) {
 }
 
 void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
-  out->set_region(raw(arrival.region));
+  out->set_lane(raw(arrival.lane));
   out->set_number(arrival.number);
   out->set_arrived_us(schema::microseconds_of(arrival.arrived));
   out->set_sender(field_of(encode(arrival.sender)));
   out->set_report(field_of(encode(arrival.report)));
 }
 
+void put(const FeedMark& mark, operators::FeedMark* out) {
+  out->set_lane(raw(mark.lane));
+  out->set_started_us(mark.started.time_since_epoch().count());
+  out->set_uptime_us(mark.uptime.count());
+  out->set_reports(mark.reports);
+}
+
+FeedMark mark_in(const operators::FeedMark& message) {
+  return {static_cast<RegionId>(message.lane()), Instant{schema::duration_of(message.started_us())},
+          schema::duration_of(message.uptime_us()), message.reports()};
+}
+
 std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message) {
   const auto sender = decode<Identity>(bytes_in(message.sender()));
   auto report = decode<Report>(bytes_in(message.report()));
   if (!sender || !report) return std::nullopt;
-  return ArrivedReport{region_in(message), message.number(), schema::time_of(message.arrived_us()), *sender,
-                       std::move(*report)};
+  return ArrivedReport{static_cast<RegionId>(message.lane()), message.number(),
+                       schema::time_of(message.arrived_us()), *sender, std::move(*report)};
 }
 
 std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request& message) {
@@ -234,6 +246,8 @@ std::optional<decltype(OperatorReply::body)> body_of(const operators::Reply& mes
       return dossier_in(message.dossier());
     case operators::Reply::kReport:
       return arrival_in(message.report());
+    case operators::Reply::kMark:
+      return mark_in(message.mark());
     case operators::Reply::kDone:
       return Done{message.done()};
     case operators::Reply::kFailed:
@@ -292,6 +306,7 @@ Bytes serialize_reply(const OperatorReply& reply) {
           [&](const FlagEvidence& evidence) { *out.mutable_evidence() = schema::to_message(evidence); },
           [&](const DossierReply& dossier) { put(dossier, out.mutable_dossier()); },
           [&](const ArrivedReport& arrival) { put(arrival, out.mutable_report()); },
+          [&](const FeedMark& mark) { put(mark, out.mutable_mark()); },
           [&](const Done& done) { out.set_done(done.what); },
           [&](const Failed& failed) { out.set_failed(failed.cause); },
       },

@@ -112,11 +112,19 @@ struct DossierReply {
 
 // A vehicle's report as it reached its region.
 struct ArrivedReport {
-  RegionId region{};
-  std::uint64_t number = 0;  // Counts from 1 for each subscription, node and region, so that a loss shows.
+  RegionId lane{};           // The address of the node's lane that took it.
+  std::uint64_t number = 0;  // Of the subscription's reports since that lane started, so that a loss shows.
   WallTime arrived;
   Identity sender;
   Report report;
+};
+
+// How far a lane's numbers have come. A subscriber to reports gets one at the start, and before each status.
+struct FeedMark {
+  RegionId lane{};
+  Instant started;  // On the node's clock. It tells one run of the node from another.
+  Duration uptime{};
+  std::uint64_t reports = 0;
 };
 
 struct Done {
@@ -128,12 +136,14 @@ struct Failed {
 };
 
 // Every lane of a node answers AskStatus and AskFlags, so those are whole after `lanes` replies. The feed is
-// a stream of Records and ArrivedReports under the Subscribe's id. Other requests get one reply or, if a
-// message is lost, none.
+// a stream of Records, ArrivedReports and FeedMarks under the Subscribe's id. Other requests get one reply
+// or, if a message is lost, none.
 struct OperatorReply {
   std::uint64_t id = 0;
   std::uint16_t lanes = 1;
-  std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, ArrivedReport, Done, Failed> body;
+  std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, ArrivedReport, Done, Failed,
+               FeedMark>
+      body;
 };
 
 Bytes serialize_request(const OperatorRequest& request);

@@ -19,7 +19,7 @@ void Vitals::count(std::uint64_t reports, std::uint64_t null_trust, Instant now)
 void Vitals::describe(StatusReply& status, Instant now) const {
   status.software = software_version();
   status.disk_failure = disk_failure_;
-  status.uptime = now - started_.value_or(now);
+  status.uptime = uptime(now);
   for (std::size_t node = 0; node < last_heard_.size(); ++node) {
     if (const auto& heard = last_heard_[node]) status.heard_ago[static_cast<NodeId>(node)] = now - *heard;
   }

@@ -20,6 +20,7 @@ class Vitals {
   // Takes the lane's running totals. Call it from the start, about once a second.
   void count(std::uint64_t reports, std::uint64_t null_trust, Instant now);
 
+  Duration uptime(Instant now) const { return now - started_.value_or(now); }
   void describe(StatusReply& status, Instant now) const;
 
  private:

@@ -21,6 +21,7 @@ class ArrivalOrder {
     VehicleId vehicle{};
     WallTime measured;
     std::string text;
+    std::uint32_t fingerprint = 0;  // Of its content, since two reports may share a date.
   };
   enum class Fate : std::uint8_t { kKept, kRepeat, kTooLate };
 
@@ -31,7 +32,7 @@ class ArrivalOrder {
  private:
   std::multimap<WallTime, std::pair<Instant, Line>> waiting_;
   // Around a failover, a report and its copy can each reach a leader.
-  std::set<std::pair<VehicleId, WallTime>> reports_;
+  std::set<std::tuple<VehicleId, WallTime, std::uint32_t>> reports_;
   WallTime last_taken_ = WallTime::min();
 };
 

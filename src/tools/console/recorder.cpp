@@ -7,12 +7,16 @@
 #include "cluster/makes.h"
 #include "console/arrival_order.h"
 #include "console/enrolled_names.h"
+#include "console/report_losses.h"
 #include "records/report_writer.h"
+#include "region/admission.h"
 
 namespace harborline::console {
 namespace {
 
 constexpr Duration kWriteGap = 100ms;
+// Between surveys of the nodes, and how long each waits. Both must fit well within a failover.
+constexpr Duration kSurveyGap = 500ms;
 // Lines that wait for the file. Past this, as when a pipe's reader stalls, reports are lost and memory is
 // not.
 constexpr std::uint64_t kMostWaitingBytes = std::uint64_t{1} << 30;
@@ -40,6 +44,7 @@ class Intake {
   void add(NodeId node, host::ArrivedReport arrival) {
     const Identity& sender = arrival.sender;
     ArrivalOrder::Line line{arrival.arrived, sender.vehicle, arrival.report.measured};
+    line.fingerprint = region::name_of(arrival.report).fingerprint;
     records::append_report(
         {registry_.name_of(sender.vehicle), names_.group(sender.group, sender.vehicle), arrival.arrived,
          std::move(arrival.report), names_.make(sender.make, sender.vehicle), sender.station, sender.thinned},
@@ -49,8 +54,7 @@ class Intake {
     const std::scoped_lock lock(mutex_);
     recorded_.full |= !closed_ && recorded_.bytes + size > max_bytes_;
     if (closed_ || recorded_.full) return;
-    const std::uint64_t last = std::exchange(last_numbers_[{node, arrival.region}], arrival.number);
-    recorded_.lost += arrival.number > last ? arrival.number - last - 1 : 0;
+    losses_.on_report(node, arrival);
     const auto fate = recorded_.bytes - bytes_taken_ > kMostWaitingBytes
                           ? ArrivalOrder::Fate::kTooLate
                           : order_.add(std::move(line), read_clocks().mono);
@@ -59,6 +63,12 @@ class Intake {
     ++recorded_.reports;
     recorded_.bytes += size;
     recorded_.vehicles.insert(sender.vehicle);
+  }
+
+  // Gives `note` the count of losses, unless the recording has ended.
+  void account(const auto& note) {
+    const std::scoped_lock lock(mutex_);
+    if (!closed_ && !recorded_.full) note(losses_);
   }
 
   void write_due(Instant now, OutputFile& file) {
@@ -75,9 +85,11 @@ class Intake {
     return recorded_.full;
   }
 
-  Recorded close() {
+  Recorded close(const cluster::Cluster& cluster) {
     const std::scoped_lock lock(mutex_);
     closed_ = true;
+    recorded_.lost += losses_.count();
+    for (const NodeId node : losses_.unaccounted()) recorded_.unaccounted.push_back(cluster.find(node)->name);
     return recorded_;
   }
 
@@ -87,11 +99,32 @@ class Intake {
   const std::uint64_t max_bytes_;
   std::mutex mutex_;
   ArrivalOrder order_;
-  std::map<std::pair<NodeId, RegionId>, std::uint64_t> last_numbers_;
+  ReportLosses losses_;
   Recorded recorded_;
   std::uint64_t bytes_taken_ = 0;
   bool closed_ = false;
 };
+
+// Each node that answers first says how many reports it has taken. False if a silent one may be serving a
+// region that is wanted.
+bool survey(link::OperatorClient& client, std::span<const RegionId> wanted, Intake& intake) {
+  const auto statuses = client.statuses(kSurveyGap);
+  const auto cluster = client.cluster();
+  std::set<NodeId> silent;
+  std::set<RegionId> served;
+  for (const cluster::Node& node : cluster->nodes) {
+    if (const auto found = statuses.find(node.id); found != statuses.end()) {
+      served.insert(found->second.serving.begin(), found->second.serving.end());
+    } else if (!node.is_revoked()) {
+      silent.insert(node.id);
+    }
+  }
+  const bool all_heard =
+      wanted.empty() ? served.size() >= cluster->city->region_count()
+                     : std::ranges::all_of(wanted, [&](RegionId one) { return served.contains(one); });
+  intake.account([&](ReportLosses& losses) { losses.on_survey(silent, all_heard, read_clocks().mono); });
+  return all_heard || silent.empty();
+}
 
 }  // namespace
 
@@ -106,17 +139,27 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
 
   OutputFile file(plan.out);
   intake.emplace(desk.registry(), plan.max_bytes);
-  desk.client().follow(std::move(wanted), [&](NodeId node, link::Reply&& reply) {
+  desk.client().follow(wanted, [&](NodeId node, link::Reply&& reply) {
     if (auto* arrival = std::get_if<host::ArrivedReport>(&reply)) intake->add(node, std::move(*arrival));
+    if (const auto* mark = std::get_if<host::FeedMark>(&reply))
+      intake->account([&](ReportLosses& losses) { losses.on_mark(node, *mark, read_clocks().mono); });
   });
+  intake->account([](ReportLosses& losses) { losses.begin(read_clocks().mono); });
   on_started();
   const Instant end = read_clocks().mono + plan.duration;
-  while (read_clocks().mono < end && !intake->is_full() && !should_stop()) {
+  for (Instant next_survey; read_clocks().mono < end && !intake->is_full() && !should_stop();) {
     std::this_thread::sleep_for(kWriteGap);
     intake->write_due(read_clocks().mono, file);
     desk.registry();  // Takes in the names of vehicles that were enrolled meanwhile.
+    if (read_clocks().mono < next_survey) continue;
+    survey(desk.client(), wanted.regions, *intake);
+    next_survey = read_clocks().mono + kSurveyGap;
   }
-  Recorded recorded = intake->close();
+  // The last count shows what was lost at the very end. A failover that is under way gets time to finish.
+  const Instant latest = read_clocks().mono + ReportLosses::kLongestFailover + kSurveyGap;
+  while (!intake->is_full() && !survey(desk.client(), wanted.regions, *intake) && read_clocks().mono < latest)
+    std::this_thread::sleep_for(kWriteGap);
+  Recorded recorded = intake->close(*desk.client().cluster());
   intake->write_due(Instant::max(), file);
   return recorded;
 }

@@ -20,9 +20,9 @@ struct Recorded {
   std::uint64_t reports = 0;
   std::uint64_t bytes = 0;
   std::set<VehicleId> vehicles;
-  std::uint64_t lost =
-      0;              // Dropped by a node since the recorder fell behind, or too late to be put in order.
-  bool full = false;  // It stopped at `max_bytes`.
+  std::uint64_t lost = 0;                // They never came, or came too late to be put in order.
+  std::vector<std::string> unaccounted;  // Nodes that may have taken more, which can't be counted.
+  bool full = false;                     // It stopped at `max_bytes`.
 };
 
 // Calls `on_started` once the nodes are sending, and ends early when `should_stop`. Throws Error.
