@@ -84,6 +84,25 @@ TEST(LargeCity, ACarFindsARegionThatHasLeftAllItsMembersForItsSpares) {
   EXPECT_GE(car.fresh, 26);
 }
 
+// The regions stay where they are, though the cluster file prefers none of the nodes that hold some of them.
+TEST(LargeCity, NodesThatAreListedAndNotRunningHideNoRegion) {
+  LongRoad road(kNodes);
+  road.list_nodes(200);
+  for (int car = 0; car < 3 * kNodes; ++car) road.add_car(car % kNodes);
+  road.world.run_for(20s);
+  const auto unweighed = [&] {
+    std::uint64_t reports = 0;
+    for (const LongRoad::Node& node : road.nodes)
+      reports += node.host().counters().regions.null_trust_reports;
+    return reports;
+  };
+  const std::uint64_t before = unweighed();
+  for (LongRoad::Car& car : road.cars) car.fresh = 0;
+  road.world.run_for(2s);
+  EXPECT_EQ(unweighed(), before);
+  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.fresh, 19) << "in region " << car.region;
+}
+
 TEST(LargeCity, ACarThatDrivesOutOfADeadRegionIsServedByTheNext) {
   LongRoad road(kNodes);
   LongRoad::Car& car = road.add_car(kRegion);

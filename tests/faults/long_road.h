@@ -114,6 +114,7 @@ class LongRoad {
       });
     }
     void send_message(NodeId to, RegionId region, ByteView message, host::Delivery /*delivery*/) override {
+      if (raw(to) >= road_.nodes.size()) return;
       Node& peer = road_.nodes.at(raw(to));
       if (&peer != this && (cut_off || peer.cut_off)) return;
       const Duration now = road_.world.now();
@@ -206,7 +207,7 @@ class LongRoad {
     }
 
     void send(const Endpoint& to, ByteView datagram) override {
-      if (road_.radio_loses()) return;
+      if (road_.radio_loses() || station_at(to) >= std::ssize(road_.nodes)) return;
       road_.world.after(road_.radio_delay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
         Node& node = road_.nodes.at(station_at(to));
         if (!node.out_of_range) node.receive(number_, bytes);
@@ -234,6 +235,19 @@ class LongRoad {
   }
 
   void link(Node& one, Node& other) { one.links[other.number()] = other.links[one.number()] = world.now(); }
+  // One at a time, as an operator would, for machines that are not switched on.
+  void list_nodes(int count) {
+    cluster::Cluster next = *cluster;
+    for (; count > 0; --count) {
+      const int number = static_cast<int>(next.nodes.size());
+      next.nodes.push_back(listing_of(number));
+      next.place_regions();
+    }
+    ++next.version;
+    cluster = std::make_shared<const cluster::Cluster>(std::move(next));
+    for (Node& node : nodes)
+      node.give([file = cluster](host::Host& host, Now at) { host.on_cluster(file, at); });
+  }
   Car& add_car(int region) { return cars.emplace_back(*this, region); }
   Node& preferred_node(int region, std::size_t place) {
     return nodes.at(raw(cluster->preferred_nodes(static_cast<RegionId>(region)).at(place)));
@@ -260,6 +274,10 @@ class LongRoad {
   static wire::SecretKey key_of(std::uint8_t kind, int number) {
     return {{0, kind, static_cast<std::uint8_t>(number), static_cast<std::uint8_t>(number >> 8)}};
   }
+  static cluster::Node listing_of(int number) {
+    return {static_cast<NodeId>(number), std::to_string(number), endpoint_of(number),
+            key_of(0, number).public_key()};
+  }
   static std::shared_ptr<const cluster::Cluster> found(int size) {
     CityPlan plan{.origin = samples::kOrigin, .region_count = static_cast<std::uint16_t>(size)};
     cluster::Cluster founded{.authority = samples::authority().public_key()};
@@ -267,8 +285,7 @@ class LongRoad {
       const float west = static_cast<float>(number) * kRegionM;
       const std::string name = std::to_string(number);
       plan.segments.push_back({name, {{west, 0}, {west + kRegionM, 0}}, static_cast<RegionId>(number)});
-      founded.nodes.push_back(
-          {static_cast<NodeId>(number), name, endpoint_of(number), key_of(0, number).public_key()});
+      founded.nodes.push_back(listing_of(number));
     }
     founded.city = std::make_shared<const City>(std::move(plan));
     founded.place_regions();

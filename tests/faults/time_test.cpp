@@ -166,6 +166,66 @@ TEST_P(TimeOnTheMove, ARestartDuringAnUplinkDelayMisplacesNothingOnceItEnds) {
   EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
 }
 
+// Requests then look prompt to it, and only their echoes show that they are not.
+TEST_P(TimeOnTheMove, ANodeThatIsAsSlowAsTheUplinkDatesAndPlacesNothingWronglyInAFreshScene) {
+  const Duration delay = 400ms - GetParam() % 3 * 100ms;
+  world.run_for(2s);
+  testbed.network.weather.uplink_delay = delay;
+  world.run_for(500ms);
+  for (Machine& machine : testbed.machines) {
+    if (machine.number() != GetParam() % kMachines && GetParam() < 20) continue;
+    machine.crash(Machine::Crash::kKill, 100ms);
+    machine.set_clock_error(50ms - delay);
+  }
+  world.run_for(GetParam() % 4 == 0 ? 300ms + GetParam() * 20ms : 5s + GetParam() * 13ms);
+  testbed.network.weather = {};
+  world.run_for(3s);
+  EXPECT_GE(fresh_answers_in(2s), 19 * Convoy::kCars);
+  EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
+  EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
+}
+
+// Two groups are too few to move a clock.
+class TimeOfASmallFleet : public Time {
+ protected:
+  static constexpr int kFleet = 2;
+
+  TimeOfASmallFleet() {
+    for (int car = kFleet; car < Convoy::kCars; ++car) testbed.vehicles[car].fall_silent(1h);
+  }
+
+  Duration error = 600ms + GetParam() % 4 * 250ms;
+};
+
+TEST_P(TimeOfASmallFleet, AFastHeirHasItsLeadersTime) {
+  world.run_for(2s);
+  const RegionId region = testbed.ledger.find(testbed.vehicles[0].id())->place;
+  Machine& leader = *testbed.leader_of(region);
+  Machine& heir = testbed.machines.at(raw(testbed.cluster->preferred_nodes(region).at(1)));
+  heir.crash(Machine::Crash::kKill, 100ms);
+  heir.set_clock_error(error);
+  world.run_for(6s);
+  leader.retire();
+  testbed.vehicles[0].take_outcomes();
+  world.run_for(3s);
+  EXPECT_EQ(testbed.leader_of(region), &heir);
+  EXPECT_GE(testbed.vehicles[0].take_outcomes().fresh, 28);
+  EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
+}
+
+TEST_P(TimeOfASmallFleet, FastNodesThatNobodyCanCorrectGiveStaleScenes) {
+  for (Machine& machine : testbed.machines) machine.set_clock_error(error);
+  world.run_for(2s);
+  for (int car = 0; car < kFleet; ++car) testbed.vehicles[car].take_outcomes();
+  world.run_for(3s);
+  for (int car = 0; car < kFleet; ++car) {
+    const Vehicle::Outcomes outcomes = testbed.vehicles[car].take_outcomes();
+    EXPECT_GE(outcomes.whole + outcomes.truncated, 28);
+    EXPECT_EQ(outcomes.fresh + outcomes.degraded, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TimeOfASmallFleet, testing::Range(0, 8));
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, testing::Range(0, 32));
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOnTheMove, testing::Range(0, 32));
 

@@ -61,6 +61,7 @@ struct Request {
   Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
 
   static constexpr Duration kEchoStep = 10ms;
+  static constexpr Duration kLongestEchoDelay = 15 * kEchoStep;  // Stands for any that is longer, too.
 
   void fields(auto& io) {
     head_fields(io);
@@ -68,7 +69,7 @@ struct Request {
   }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
   void head_fields(auto& io) {
-    const auto steps = static_cast<int>(std::clamp<Duration::rep>(echo_delay / kEchoStep, 0, 15));
+    const auto steps = static_cast<int>(std::clamp(echo_delay, {}, kLongestEchoDelay) / kEchoStep);
     auto flags = static_cast<std::uint8_t>(resent | wants_held << 1 | wants_uncertainty << 2 |
                                            wants_city << 3 | steps << 4);
     io(sequence, sent, route_digest, flags, acknowledged);

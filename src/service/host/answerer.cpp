@@ -29,7 +29,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         accepted != nullptr ? accepted->next : id_,
                         request.acknowledged,
                         accepted != nullptr ? accepted->held : std::nullopt,
-                        request.wants_uncertainty};
+                        request.wants_uncertainty,
+                        services_.clock.is_disputed_by(request.sent, caller.arrived)};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     crowd_.count(pending.vehicle);
@@ -47,7 +48,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
 }
 
 // Only a request that echoes a frame or a challenge of this node's is known to be fresh. Returns the time
-// by which to take its report's age. No doubt of the clock lets in one that is late by it, as a replay is.
+// by which to take its report's age. A replay is late by the clock, so doubt of the clock lets a late report
+// in only with an echo.
 Now Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived,
                            Now now) {
   const auto& frame = request.acknowledged;
@@ -56,8 +58,10 @@ Now Answerer::observe_time(const region::Region& region, const wire::Request& re
                               services_.clock.challenged_at(request.route_digest));
   const bool in_good_standing = !request.sender.on_trial && !region.is_down_weighted(request.sender.vehicle);
   const Duration younger = services_.clock.observe(
-      in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent, after, arrived);
-  return now.wall - request.report.measured > region::kOldestReport ? now : Now{now.mono, now.wall - younger};
+      in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent, after, arrived,
+      !cut || request.echo_delay >= wire::Request::kLongestEchoDelay);
+  const bool may_be_replayed = !after && now.wall - request.report.measured > region::kOldestReport;
+  return may_be_replayed ? now : Now{now.mono, now.wall - younger};
 }
 
 // The report may only seem late, to a wrong clock. Its vehicle will echo the digest of any steering.
@@ -77,8 +81,9 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
   for (const region::Waiter& waiter : waiters) {
     const Pending pending = pending_.extract(waiter.ticket).mapped();
     const Caller& caller = pending.caller;
-    wire::Answer answer{
-        .sequence = pending.sequence, .stale = waiter.stale, .steering = steering_for(pending, now.mono)};
+    wire::Answer answer{.sequence = pending.sequence,
+                        .stale = waiter.stale || pending.disputes_time,
+                        .steering = steering_for(pending, now.mono)};
     answer.held = pending.flag_held;
     if (caller.from_front && crowd_.gathered()) {
       peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();

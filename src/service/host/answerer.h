@@ -49,6 +49,7 @@ class Answerer {
     std::optional<wire::Acknowledged> acknowledged;
     std::optional<bool> flag_held;
     bool wants_uncertainty = false;
+    bool disputes_time = false;
   };
 
   // The answers that go through one front, as one frame.

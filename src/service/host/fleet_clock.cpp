@@ -43,9 +43,13 @@ bool FleetClock::Bounds::look_prompt(Duration offset) const {
   return allow(offset, kLeaveBeyond) && offset - least <= kPromptWithin;
 }
 
-// A correction makes requests look prompt whether or not it is right, and the node's own clock doesn't.
-bool FleetClock::Bounds::confirm(Duration offset) const {
-  return most <= least + kNarrowWithin ? allow(offset, kLeaveBeyond) : offset == 0s && look_prompt(offset);
+bool FleetClock::Bounds::narrow() const { return most <= least + kNarrowWithin; }
+
+// A correction makes requests look prompt whether or not it is right, and the node's own clock does so only
+// if it is slow by what the network delays them. A vehicle that reports seldom gives nothing better to go by.
+bool FleetClock::confirms(const Bounds& bounds) const {
+  if (bounds.narrow()) return bounds.allow(offset_, kLeaveBeyond);
+  return bounds.loose && offset_ == 0s && bounds.look_prompt(offset_) && !trips_are_slow();
 }
 
 Now FleetClock::correct(Now node) {
@@ -68,13 +72,15 @@ Duration FleetClock::offset_if(WallTime date, Instant instant) const {
 }
 
 Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
-                             Instant arrived) {
-  const Bounds bounds{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
+                             Instant arrived, bool waited_untold) {
+  const Bounds bounds{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max(),
+                      waited_untold};
   if (std::exchange(requests_until_, next_decision_) != next_decision_)
-    requests_ = prompt_requests_ = early_requests_ = 0;
+    requests_ = prompt_requests_ = early_requests_ = slow_requests_ = 0;
   ++requests_;
   prompt_requests_ += bounds.look_prompt({}) ? 1 : 0;
   early_requests_ += bounds.least > kLeaveBeyond ? 1 : 0;
+  slow_requests_ += after && !waited_untold && !bounds.narrow() ? 1 : 0;
   if (after && arrived - *after < kOldestEcho) {
     if (group && votes_.size() < kMostVotes) {
       // The narrowest of a window counts, since a loose one would allow a clock that it rules out.
@@ -82,7 +88,7 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
       if (bounds.most - bounds.least < vote.most - vote.least) vote = bounds;
     }
     if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
-    if (!group && bounds.confirm(offset_)) last_confirmed_ = last_borne_out_ = arrived;
+    if (!group && confirms(bounds)) last_confirmed_ = last_borne_out_ = arrived;
   }
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
@@ -110,8 +116,12 @@ std::optional<WallTime> FleetClock::attested(Now now) const {
 bool FleetClock::confirmed(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
 
 bool FleetClock::in_doubt(Instant now) const {
-  return !confirmed(now) &&
-         (offset_ != 0s || 4 * prompt_requests_ <= requests_ || 4 * early_requests_ > requests_);
+  return !confirmed(now) && (offset_ != 0s || 4 * prompt_requests_ <= requests_ ||
+                             4 * early_requests_ > requests_ || trips_are_slow());
+}
+
+bool FleetClock::is_disputed_by(WallTime sent, Instant arrived) const {
+  return !confirmed(arrived) && offset_if(sent, arrived) > offset_ + kLeaveBeyond;
 }
 
 std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {
@@ -169,7 +179,7 @@ void FleetClock::follow_vehicles(Instant now) {
   // A delayed request makes a slow clock look right, so only narrow bounds confirm one that others rule out.
   const bool disputed = enough([this](const Bounds& bounds) { return !bounds.allow(offset_, kLeaveBeyond); });
   if (enough([&](const Bounds& bounds) {
-        return bounds.confirm(offset_) && (!disputed || bounds.most <= bounds.least + kPromptWithin);
+        return confirms(bounds) && (!disputed || bounds.most <= bounds.least + kPromptWithin);
       }))
     last_confirmed_ = last_borne_out_ = now;
 }
@@ -189,8 +199,10 @@ void FleetClock::follow_leaders(Bounds bounds, Instant now) {
   } else if (long_ahead || !bounds.allow(offset_, kLeaveBeyond)) {
     move_to(bounds.least);
   }
-  // A message can't confirm a correction that was taken from it, unless it shows its own delay to be short.
-  const bool independent = offset_ == 0s || confirmed(now) || bounds.most <= bounds.least + kPromptWithin;
+  // A message confirms nothing new unless it shows its own delay to be short, least of all a correction that
+  // was taken from it.
+  const bool independent =
+      confirmed(now) || bounds.most <= bounds.least + (offset_ == 0s ? kNarrowWithin : kPromptWithin);
   if (independent && bounds.look_prompt(offset_)) last_confirmed_ = now;
 }
 

@@ -16,7 +16,8 @@ namespace harborline::host {
 // A report's date alone proves nothing, since a slow network or a replay makes it look just as a fast clock
 // does. But a report that echoes something which this node sent was made after that, and before it arrived.
 // That bounds the difference between the two clocks on both sides, whatever has delayed it.
-// Until the bounds have been narrow, the time is in doubt unless enough requests look prompt, and few early.
+// Until the bounds have been narrow, the time is in doubt unless enough requests look prompt, few early, and
+// few show a slow round trip, which would hide a clock that is slow by as much.
 class FleetClock {
  public:
   // The node's reading, with the fleet's time of day.
@@ -24,8 +25,9 @@ class FleetClock {
   // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something
   // has the first, and only one in good standing has a group here. It takes both to have a vote. Returns how
   // much younger than by the corrected time its report is best taken to be, which is nothing unless in doubt.
-  Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
-                   Instant arrived);
+  // With `waited_untold`, the vehicle may have held its echo for long after the first instant.
+  Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after, Instant arrived,
+                   bool waited_untold = false);
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
   void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
@@ -39,6 +41,8 @@ class FleetClock {
   bool confirmed(Instant now) const;
   // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
   bool in_doubt(Instant now) const;
+  // Whether a request was dated after it arrived, by a clock that nothing has confirmed.
+  bool is_disputed_by(WallTime sent, Instant arrived) const;
 
   // A number for a vehicle to echo, if its reports seem too old to be given a frame. It is never zero.
   std::uint32_t challenge(std::uint64_t random, Instant now);
@@ -52,17 +56,20 @@ class FleetClock {
   struct Bounds {
     Duration least{};
     Duration most{};
+    bool loose = false;  // They may be far apart with no delay on the network.
 
     bool allow(Duration offset, Duration slack) const {
       return offset + slack >= least && offset - slack <= most;
     }
     // The message would have been quick, with that offset.
     bool look_prompt(Duration offset) const;
-    // They leave no room for that offset to be far wrong.
-    bool confirm(Duration offset) const;
+    bool narrow() const;
   };
 
   Duration offset_if(WallTime date, Instant instant) const;
+  bool trips_are_slow() const { return 4 * slow_requests_ > requests_; }
+  // They leave no room for the corrected time to be far wrong.
+  bool confirms(const Bounds& bounds) const;
   void move_to(Duration offset);
   void decide(Instant now);
   void follow_vehicles(Instant now);
@@ -82,6 +89,7 @@ class FleetClock {
   int requests_ = 0;             // Of the latest window that had any.
   int prompt_requests_ = 0;
   int early_requests_ = 0;  // Dated after they arrived, which no delay explains.
+  int slow_requests_ = 0;   // Their echoes show a slow round trip.
   Instant requests_until_;
   std::array<std::pair<std::uint32_t, Instant>, 8> challenges_{};  // The newest first.
 };

@@ -79,9 +79,15 @@ void Host::direct(PendingReport report, Instant now) {
                         {.sequence = request.sequence, .refusal = Refusal::kOffMap});
   }
   report.region = *region;
-  const Route placed{.region = report.region, .members = context_.cluster->preferred_nodes(report.region)};
+  Route placed{.region = report.region, .members = context_.cluster->preferred_nodes(report.region)};
   if (contains(placed.members, context_.self) || has_replica(report.region))
     return enqueue(std::move(report), now);
+  // A vehicle that was steered there and is back may have found none of those nodes running.
+  if (request.region == report.region) {
+    router_.look_for(report.region, now);
+    if (Route found = router_.route(report.region); found.leader && !contains(placed.members, *found.leader))
+      placed = std::move(found);
+  }
   ++context_.counters.steered;
   door_.answer(request.sender.vehicle, report.caller.path,
                {.sequence = request.sequence,
@@ -167,7 +173,7 @@ void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
                                schema::bytes_in(message->reply().body()), Delivery::kOrdered);
   } else if (message->has_route()) {
     const Route route = route_in(message->route());
-    router_.learn(from, route);
+    router_.learn(from, route, now.mono);
     release_to_known_leader(route.region, now.mono);
   } else if (context_.has_region(region)) {
     on_region_message(from, region, *message, now);

@@ -43,6 +43,7 @@ class Leadership : private region::Outlet {
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
   bool time_confirmed(Instant now) const override { return services_.clock.confirmed(now); }
+  bool time_untried(Instant now) const override { return !time_confirmed(now); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 

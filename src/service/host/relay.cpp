@@ -160,7 +160,7 @@ std::optional<Instant> Relay::oldest_original(RegionId region, Instant now) cons
 
 void Relay::on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now) {
   const Route route = route_in(recruit.route());
-  router_.learn(leader, route);
+  router_.learn(leader, route, now);
   if (router_.route(route.region).leader != leader) return;
   Front& front = fronts_[route.region];
   front.heard = now;

@@ -15,6 +15,12 @@ constexpr Duration kPatience = 250ms;
 constexpr Duration kProbeGap = 100ms;
 // After this many, the region may have moved, or have no leader.
 constexpr std::uint32_t kProbesOfTheMembers = 2;
+// With no word from any replica after this many, the region may be on nodes that the cluster file no longer
+// prefers. The rest are then asked in turn, this many at each probe. More find it sooner, and cost more when
+// it is only down.
+constexpr std::uint32_t kProbesOfThePreferred = 5;
+constexpr std::size_t kStrangersAProbe = 2;
+constexpr Duration kRememberReplicaFor = 2s;
 // Nobody is asked after a region to which nothing has been sent for this long.
 constexpr Duration kInterest = 1s;
 // A report is passed to the regions within its sensors' reach.
@@ -51,6 +57,10 @@ void Router::send(RegionId region, const peer::Message& message, Delivery delive
   const auto to = likeliest_leader(route(region));
   if (!to) return;
   context_.send(*to, region, message, delivery);
+  look_for(region, now);
+}
+
+void Router::look_for(RegionId region, Instant now) {
   Known& entry = known(region);
   entry.last_sent = now;
   if (unanswered_.insert(region).second)
@@ -84,10 +94,11 @@ void Router::heard(RegionId region, Epoch epoch, NodeId leader) {
   answered(entry);
 }
 
-void Router::learn(NodeId from, const Route& route) {
-  if (!context_.has_region(route.region) || !route.leader) return;
+void Router::learn(NodeId from, const Route& route, Instant now) {
+  if (!context_.has_region(route.region)) return;
   Known& entry = known(route.region);
-  if (route.epoch < entry.route.epoch) return;
+  if (!route.members.empty() && route.epoch >= entry.route.epoch) entry.replica_heard = now;
+  if (!route.leader || route.epoch < entry.route.epoch) return;
   entry.route = without_standbys(route);
   if (route.leader == from) answered(entry);
 }
@@ -143,8 +154,29 @@ void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant 
   if (unanswered_probes > 0 || !best.leader) widen(best.members, DialWindow::Purpose::kMember);
   if (unanswered_probes >= kProbesOfTheMembers)
     widen(context_.cluster->preferred_nodes(best.region), DialWindow::Purpose::kSpare);
+  Known& entry = known(best.region);
+  if (unanswered_probes >= kProbesOfThePreferred && now - entry.replica_heard > kRememberReplicaFor)
+    ask_strangers(entry, asked, now);
   for (const NodeId node : asked)
     context_.send(node, best.region, locate_message(context_.lane), Delivery::kFleeting);
+}
+
+// A region stays where it is until its preferred nodes run, so the longest listed come first. A node that has
+// a link costs no dial, and is asked without waiting for those that do.
+void Router::ask_strangers(Known& entry, std::vector<NodeId>& asked, Instant now) {
+  const std::vector<cluster::Node>& nodes = context_.cluster->nodes;
+  for (const bool linked : {true, false}) {
+    std::size_t& next = linked ? entry.next_linked : entry.next_unlinked;
+    for (std::size_t passed = 0, added = 0; passed < nodes.size() && added < kStrangersAProbe;
+         ++passed, ++next) {
+      const cluster::Node& node = nodes[next % nodes.size()];
+      if (node.is_revoked() || context_.driver.has_link(node.id) != linked || contains(asked, node.id))
+        continue;
+      if (!dials_.admit(node.id, DialWindow::Purpose::kSpare, now)) break;
+      asked.push_back(node.id);
+      ++added;
+    }
+  }
 }
 
 }  // namespace harborline::host

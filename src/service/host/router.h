@@ -23,6 +23,8 @@ class Router {
   Route route(RegionId region);
   // To the region's leader, as best known.
   void send(RegionId region, const peer::Message& message, Delivery delivery, Instant now);
+  // Asks after the region for a while, unless its leader is heard from first.
+  void look_for(RegionId region, Instant now);
   // Whether mail that its sender repeats anyway may go now, or must wait its turn for a link.
   bool may_send_unhurried(RegionId region, Instant now);
   // A report, likewise. While the leader stays silent it goes to each other member too, as one may stand in.
@@ -38,7 +40,7 @@ class Router {
     const auto found = farewells_.find({node, region});
     return found != farewells_.end() && found->second == epoch;
   }
-  void learn(NodeId from, const Route& route);
+  void learn(NodeId from, const Route& route, Instant now);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
   void announce(RegionId region);
@@ -55,11 +57,15 @@ class Router {
     Instant last_sent;
     Instant next_probe;
     std::uint32_t unanswered_probes = 0;
+    Instant replica_heard{-1h};
+    std::size_t next_linked = 0;  // In the list of nodes, as is the next.
+    std::size_t next_unlinked = 0;
   };
 
   Known& known(RegionId region);
   void answered(Known& entry);
   void search(const Route& best, std::uint32_t unanswered_probes, Instant now);
+  void ask_strangers(Known& entry, std::vector<NodeId>& asked, Instant now);
 
   Context& context_;
   const replica::Registers& registers_;

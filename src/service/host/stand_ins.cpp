@@ -35,6 +35,7 @@ class StandIns::StandIn final : private region::Outlet {
   void send(RegionId /*to*/, region::MessageKind /*kind*/, Bytes /*message*/, Now /*now*/) override {}
   bool watched() const override { return feed_.wants_scenes(id_); }
   bool time_in_doubt(Instant now) const override { return clock_.in_doubt(now); }
+  bool time_untried(Instant now) const override { return !clock_.confirmed(now); }
   // Readers take a load record to mean that the region has a leader.
   void publish(const Record& record) override {
     if (std::holds_alternative<SceneRecord>(record)) feed_.publish(id_, record);

@@ -13,7 +13,7 @@ namespace harborline::region {
 struct FrameMarks {
   bool degraded = false;
   bool truncated = false;
-  bool stale = false;     // It has no recent report.
+  bool stale = false;     // On the feed: it has no recent report, or nothing has tried its time.
   bool misdated = false;  // Its time may be wrong, so it is stale for every vehicle too.
 };
 

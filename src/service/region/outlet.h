@@ -37,6 +37,8 @@ class Outlet {
   virtual bool time_in_doubt(Instant /*now*/) const { return false; }
   // Whether vehicles or other leaders have borne it out, which is more than the absence of doubt.
   virtual bool time_confirmed(Instant /*now*/) const { return false; }
+  // Whether it is a node's own, which nothing has borne out yet.
+  virtual bool time_untried(Instant /*now*/) const { return false; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

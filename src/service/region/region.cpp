@@ -152,10 +152,11 @@ Instant Region::work(Now now) {
     next = neighbours_due_;
   } else if (!is_idle(now.mono)) {
     const bool complete = own_complete && neighbours_.complete(now.mono);
-    const FrameMarks marks{.degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
-                           .truncated = !complete,
-                           .stale = now.mono - newest_measured_ > kRound + kDeadline,
-                           .misdated = outlet_.time_in_doubt(now.mono) || !time_line_.agrees_with(now)};
+    const FrameMarks marks{
+        .degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
+        .truncated = !complete,
+        .stale = now.mono - newest_measured_ > kRound + kDeadline || outlet_.time_untried(now.mono),
+        .misdated = outlet_.time_in_doubt(now.mono) || !time_line_.agrees_with(now)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(own, now));
