@@ -789,25 +789,6 @@ TEST(Views, ANeighbourThatStaysCutOffIsNeverForgotten) {
   EXPECT_LE(cyclist_dropped_for(street), 100ms);
 }
 
-TEST(Views, ARegionListensAsFarAsItsVehiclesSee) {
-  const City city({53.54, 9.97}, {{"near", {{0, 0}, {500, 0}}}, {"far", {{0, 220}, {500, 220}}}}, {});
-  ASSERT_EQ(city.region_count(), 2);
-  const trust::SensorModel model;
-  for (const float range_m : {80.0F, 200.0F}) {
-    Street::Site site;
-    Now now{Instant{1h}, from_unix_seconds(1799150000)};
-    Region region({city, model, city.segment(SegmentId{0}).region, Epoch{1}}, {}, now.mono, site,
-                  site.counters, now);
-    for (int round = 0; round < 3; ++round, now = {now.mono + 60ms, now.wall + 60ms}) {
-      const Report report{
-          .measured = now.wall, .position = city.plane().to_lat_lon({250, 0}), .range_m = range_m};
-      region.accept({}, report, Waiter{{}, now.mono}, now);
-      region.work(now);
-    }
-    EXPECT_EQ(site.answers.back().second.truncated, range_m > 80) << "the far region is cut off";
-  }
-}
-
 TEST(Views, ALeaderThatMayHaveASuccessorAttestsNothing) {
   Street street;
   drive_on_both_sides(street, 1s, false);

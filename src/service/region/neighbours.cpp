@@ -1,5 +1,7 @@
 #include "region/neighbours.h"
 
+#include <numbers>
+
 #include "schema/records.h"
 
 namespace harborline::region {
@@ -11,16 +13,16 @@ constexpr Duration kReplyGap = 100ms;
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
 constexpr float kRoadSampleM = 20;
-// Claimed ranges are rounded up to the first, and believed up to the second, which bounds what a false one
-// costs.
-constexpr float kRangeStepM = 20;
-constexpr float kLongestClaimedRangeM = 300;
-constexpr Duration kRememberRangeFor = 10min;
+// Every region listens for sensors of this range, since one may set out beyond a cut, where it can't be told
+// of. More sends more pulses, and spreads a fault's marks further.
+constexpr float kExpectedRangeM = 300;
+// A longer claim is rounded up to the first, and is told to the regions within its reach for the second.
+constexpr float kRangeStepM = 50;
+constexpr Duration kWarnFor = 10s;
 
-}  // namespace
-
-std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m) {
-  std::vector<RegionId> near;
+// Each point of the region's roads is within half of kRoadSampleM of one of these.
+std::vector<Vec2> road_samples(const City& city, RegionId region) {
+  std::vector<Vec2> samples;
   for (const SegmentId segment : city.segments_of(region)) {
     const std::vector<Vec2>& line = city.segment(segment).line;
     for (std::size_t index = 1; index < line.size(); ++index) {
@@ -28,10 +30,45 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
       const int pieces = 1 + static_cast<int>(norm(stretch) / kRoadSampleM);
       const Vec2 half = stretch * (0.5F / static_cast<float>(pieces));
       for (int piece = 0; piece < pieces; ++piece)
-        city.regions_near(line[index - 1] + half * static_cast<float>(2 * piece + 1), norm(half) + radius_m,
-                          near);
+        samples.push_back(line[index - 1] + half * static_cast<float>(2 * piece + 1));
     }
   }
+  return samples;
+}
+
+// Rings out to that radius, so close together that no tracked area fits between two.
+std::vector<Vec2> rings_within(float radius_m) {
+  constexpr float kRingGapM = 1.5F * kTrackingMarginM;
+  std::vector<Vec2> offsets{{}};
+  for (int ring = 0; static_cast<float>(ring) * kRingGapM < radius_m; ++ring) {
+    const float ring_m = radius_m - static_cast<float>(ring) * kRingGapM;
+    const int points = 1 + static_cast<int>(2 * std::numbers::pi_v<float> * ring_m / kRoadSampleM);
+    for (int point = 0; point < points; ++point)
+      offsets.push_back(direction_of(360 * static_cast<float>(point) / static_cast<float>(points)) * ring_m);
+  }
+  return offsets;
+}
+
+// The other regions from whose roads a sensor of that range may see into this one's tracked area.
+std::vector<RegionId> regions_that_see_into(const City& city, RegionId region, float range_m) {
+  const float reach_m = range_m + kHysteresisM + kRoadSampleM / 2;
+  const Area& tracked = city.tracked_area(region);
+  const std::vector<Vec2> offsets = rings_within(reach_m);
+  const auto sees_in = [&](Vec2 place) {
+    return std::ranges::any_of(offsets, [&](Vec2 offset) { return tracked.contains(place + offset); });
+  };
+  std::vector<RegionId> near = regions_around(city, region, reach_m);
+  std::erase_if(near,
+                [&](RegionId other) { return std::ranges::none_of(road_samples(city, other), sees_in); });
+  return near;
+}
+
+}  // namespace
+
+std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m) {
+  std::vector<RegionId> near;
+  for (const Vec2 place : road_samples(city, region))
+    city.regions_near(place, kRoadSampleM / 2 + radius_m, near);
   std::ranges::sort(near);
   near.erase(std::unique(near.begin(), near.end()), near.end());
   std::erase(near, region);
@@ -39,23 +76,28 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
 }
 
 Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
-  listen_as_far_as(kTrackingMarginM, Instant::max());
+  listen_as_far_as(kExpectedRangeM);
 }
 
-void Neighbours::listen_as_far_as(float range_m, Instant until) {
-  if (range_m < kTrackingMarginM) return;
-  for (const RegionId region :
-       regions_around(city_, self_, kSceneMarginM + kHysteresisM + range_m - kTrackingMarginM))
-    expect_views(neighbours_[region], until);
+void Neighbours::listen_as_far_as(float range_m) {
+  if (range_m <= listened_to_m_) return;
+  listened_to_m_ = range_m;
+  for (const RegionId region : regions_that_see_into(city_, self_, range_m))
+    expect_views(neighbours_[region], Instant::max());
 }
 
 void Neighbours::note_range(float range_m, Instant now) {
-  if (range_m <= kTrackingMarginM) return;
-  range_m = std::min(std::ceil(range_m / kRangeStepM) * kRangeStepM, kLongestClaimedRangeM);
+  if (range_m <= kExpectedRangeM || !listening_) return;
+  range_m = std::min(std::ceil(range_m / kRangeStepM) * kRangeStepM, kMaxOffsetM);
   if (range_m <= range_m_ && now < range_noted_until_) return;
   range_m_ = range_m;
-  range_noted_until_ = now + kRememberRangeFor / 10;
-  listen_as_far_as(range_m, now + kRememberRangeFor);
+  range_noted_until_ = now + kWarnFor / 2;
+  for (const RegionId region : regions_around(city_, self_, range_m + kHysteresisM)) {
+    Neighbour& neighbour = neighbours_[region];
+    if (now >= std::exchange(neighbour.in_reach_until, now + kWarnFor)) owe_reply(neighbour);
+    // Vehicles there are likely to see as far.
+    expect_views(neighbour, now + kWarnFor);
+  }
 }
 
 void Neighbours::expect_views(Neighbour& neighbour, Instant until) {
@@ -92,7 +134,7 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   Neighbour& neighbour = neighbours_[from];
   const bool had_views = batch.views_size() > 0;
   const bool was_awaited = awaits(neighbour);
-  if (had_views) expect_views(neighbour, now + kListenFor);
+  if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
   if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
@@ -191,6 +233,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   for (pb::View& view : *batch.mutable_views())
     view.set_age_us(view.age_us() + now.mono.time_since_epoch().count());
   if (batch.views_size() > 0) batch.set_batches(batch.batches() + 1);
+  batch.set_in_reach(now.mono < neighbour.in_reach_until);
   batch.set_listens(awaits(neighbour));
   batch.set_commit_age_us((now.mono - own.commit_sent).count());
   if (own.through) batch.set_complete_to_age_us((now.mono - *own.through).count());

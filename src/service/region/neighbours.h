@@ -38,8 +38,8 @@ class Neighbours {
   // Returns whether it begins to.
   bool listen(bool listening);
   // Listens to every region from which a sensor of that range could see into this one's scenes.
-  void listen_as_far_as(float range_m, Instant until);
-  // Vehicles next door are likely to see as far as one here says that it does.
+  void listen_as_far_as(float range_m);
+  // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
   void note_range(float range_m, Instant now);
   bool complete(Instant now) const;
   bool any_listens(Instant now) const;
@@ -60,6 +60,7 @@ class Neighbours {
     Instant attested{-1h};  // By the last batch. As `sent`, if that attested nothing.
     bool owed_reply = false;
     Instant listens_until{-1h};
+    Instant in_reach_until{-1h};  // Of a sensor here that sees further than regions expect.
 
     Instant heard{-1h};
     std::optional<Epoch> leader;
@@ -78,6 +79,7 @@ class Neighbours {
   RegionId self_;
   Post& post_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
+  float listened_to_m_ = 0;
   float range_m_ = 0;  // The longest that has been noted, until the instant below.
   Instant range_noted_until_;
   bool listening_ = false;

@@ -6,6 +6,7 @@
 #include "region/keys.h"
 #include "region/released_state.h"
 #include "schema/message.h"
+#include "tracker/saved_tracks.h"
 
 namespace harborline::region {
 
@@ -55,16 +56,32 @@ void Region::restore(const State& committed, Now now) {
   for (const auto& [vehicle, held] : holdings_.all())
     stamps_.adopt(vehicle, held.synced.value_or(Stamp{}), now.mono);
   const auto tracks = schema::parse<pb::SavedTracks>(value_of(committed, kTracksKey));
-  if (tracks && !tracks->tracks().empty()) {
-    engine_.restore(schema::bytes_in(tracks->tracks()), now.wall - schema::time_of(tracks->time_of_day_us()),
-                    now.mono, tracks->time_confirmed());
-    if (tracks->time_confirmed()) saved_at_ = schema::time_of(tracks->time_of_day_us());
-    if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
-  }
+  if (tracks && !tracks->tracks().empty()) restore_tracks(*tracks, now);
+}
+
+void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
+  const ByteView tracks = schema::bytes_in(saved.tracks());
+  const Duration age = now.wall - schema::time_of(saved.time_of_day_us());
+  engine_.restore(tracks, age, now.mono, saved.time_confirmed());
+  if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
+  if (!saved.time_confirmed()) return;
+  saved_at_ = schema::time_of(saved.time_of_day_us());
+  if (std::chrono::abs(age) <= tracker::kOutageLifetime) return;
+  doubted_tracks_.assign(tracks.begin(), tracks.end());
+  if (!restored_by_) check_restored_age(now.wall, now.mono);
+}
+
+// After a long outage, what stands where a track was may be anything. This node's clock or a vehicle's may be
+// wrong, so it takes both to show one.
+void Region::check_restored_age(WallTime date, Instant now) {
+  const Bytes doubted = std::exchange(doubted_tracks_, {});
+  if (!doubted.empty() && date - saved_at_.value_or(date) > tracker::kOutageLifetime)
+    engine_.restore(tracker::without_tracks(doubted), {}, now, true);
+  check_clock_that_restored(date, now);
 }
 
 // A clock that is wrong by enough to matter shows that in the first date that it meets.
-void Region::check_restored_age(WallTime date, Instant now) {
+void Region::check_clock_that_restored(WallTime date, Instant now) {
   if (!restored_by_) return;
   const Duration age = restored_by_->wall + (now - restored_by_->mono) - date;
   if (age >= -2 * kMostMisdating && age <= kClockTolerance) return;
@@ -251,7 +268,7 @@ void Region::save_round(Changes& changes, Now now) {
     return held != nullptr && held->recorded;
   });
   // The clock may have been corrected before any vehicle was heard.
-  check_restored_age(now.wall, now.mono);
+  check_clock_that_restored(now.wall, now.mono);
   Bytes packed;
   engine_.prepare_commit(now.mono, setup_.durable ? &packed : nullptr);
   if (!setup_.durable) return;

@@ -59,7 +59,7 @@ class Region {
   // No frame is cut before this instant, which may be brought forward.
   void hold_frames_until(Instant instant) { frames_held_until_ = instant; }
   // A sensor of that range is enrolled.
-  void expect_range(float range_m) { neighbours_.listen_as_far_as(range_m, Instant::max()); }
+  void expect_range(float range_m) { neighbours_.listen_as_far_as(range_m); }
   // Returns when the message left.
   Departure receive(RegionId from, ByteView message, Now now);
 
@@ -142,7 +142,9 @@ class Region {
 
   // region.cpp
   void restore(const State& committed, Now now);
+  void restore_tracks(const pb::SavedTracks& saved, Now now);
   void check_restored_age(WallTime date, Instant now);
+  void check_clock_that_restored(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
@@ -188,6 +190,7 @@ class Region {
 
   std::optional<Now> restored_by_;  // The clock that aged the inherited tracks, if nothing had confirmed it.
   std::optional<WallTime> saved_at_;
+  Bytes doubted_tracks_;  // As saved, if that clock says they are too old. The first report's date decides.
   Instant last_input_;
   TimeLine time_line_;
   Instant newest_measured_;

@@ -66,7 +66,9 @@ void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant
   track.rounds_apart = trait(7) ? kRoundsApart : 0;
   if (trait(6)) {
     track.rounds_corroborated = kRoundsToBeHeard;
-    track.seen_by_two = track.seen_by_three = now - kThirdMayLapse;
+    // Its old witnesses speak for it only if it would have lasted until now with no outage.
+    if (plausible && now - track.seen <= kTrackLifetime)
+      track.seen_by_two = track.seen_by_three = now - kThirdMayLapse;
   }
   const Existence existence = Existence::of(row.existence);
   track.belief = {existence, existence.mean(), row.existence, true, true};
@@ -183,6 +185,12 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
     last = row;
   }
   return true;
+}
+
+Bytes without_tracks(ByteView saved) {
+  pb::SavedTracks empty;
+  empty.set_last_id(schema::parse<pb::SavedTracks>(saved).value_or(empty).last_id());
+  return schema::serialize(empty);
 }
 
 float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {

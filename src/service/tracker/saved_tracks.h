@@ -9,6 +9,8 @@ namespace harborline::tracker {
 void save_tracks(const Tracks& tracks, Instant now, Bytes& out);
 // Fills an empty table, and carries the tracks on by `age`, which is a guess. False if malformed.
 bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks);
+// A save that keeps only which ids have been used.
+Bytes without_tracks(ByteView saved);
 
 // Where no clock says for sure how long ago tracks were saved, the traffic does: it has all moved on by the
 // same time. This finds the time that brings the most such tracks to the view's claims, and moves them

@@ -1,0 +1,91 @@
+// A region marks its scenes while it is cut off from any region whose sensors may see into them.
+#include <gtest/gtest.h>
+
+#include "tests/region/street.h"
+
+namespace harborline::region {
+namespace {
+
+// Two parallel roads, each a region whose scenes reach half way to the other.
+class Roads {
+ public:
+  explicit Roads(float apart_m)
+      : city_({53.54, 9.97}, {{"near", {{0, 0}, {500, 0}}}, {"far", {{0, apart_m}, {500, apart_m}}}}, {}),
+        apart_m_(apart_m) {
+    for (std::size_t site = 0; site < 2; ++site) take_over(site);
+  }
+
+  void take_over(std::size_t index) {
+    Street::Site& site = sites_.at(index);
+    site.region = std::make_unique<Region>(Setup{city_, model_, id_of(index), Epoch{++site.epoch}}, State{},
+                                           now_.mono, site, site.counters, now_);
+  }
+
+  // Each road has one vehicle. Returns whether the near one's last scene was marked.
+  bool is_marked_after(Duration span, float near_range_m, float far_range_m) {
+    for (const Instant end = now_.mono + span; now_.mono < end; now_ = {now_.mono + 20ms, now_.wall + 20ms}) {
+      step(0, near_range_m);
+      step(1, far_range_m);
+    }
+    return sites_[0].answers.back().second.truncated;
+  }
+
+  bool cut = false;
+
+ private:
+  RegionId id_of(std::size_t site) const { return city_.segment(static_cast<SegmentId>(site)).region; }
+
+  void step(std::size_t index, float range_m) {
+    Region& region = *sites_.at(index).region;
+    const Vec2 place{250, apart_m_ * static_cast<float>(index)};
+    const Report report{
+        .measured = now_.wall, .position = city_.plane().to_lat_lon(place), .range_m = range_m};
+    region.accept({static_cast<VehicleId>(index)}, report, Waiter{{}, now_.mono}, now_);
+    region.prepare_commit(now_);
+    region.committed(now_);
+    region.work(now_);
+    for (const auto& [to, message] : std::exchange(sites_.at(index).outbox, {})) {
+      if (!cut && to == id_of(1 - index)) sites_.at(1 - index).region->receive(id_of(index), message, now_);
+    }
+  }
+
+  City city_;
+  float apart_m_;
+  trust::SensorModel model_;
+  Now now_{Instant{1h}, from_unix_seconds(1799150000)};
+  std::array<Street::Site, 2> sites_;
+};
+
+TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
+  Roads roads(560);
+  EXPECT_FALSE(roads.is_marked_after(1s, 80, 80));
+  roads.cut = true;
+  EXPECT_TRUE(roads.is_marked_after(500ms, 80, 300));
+}
+
+TEST(Reach, ARegionOutOfEverySensorsReachMarksNothing) {
+  Roads roads(800);
+  EXPECT_FALSE(roads.is_marked_after(1s, 300, 300));
+  roads.cut = true;
+  EXPECT_FALSE(roads.is_marked_after(500ms, 300, 300));
+}
+
+TEST(Reach, ARegionListensAsFarAsItsVehiclesSee) {
+  Roads roads(800);
+  roads.cut = true;
+  EXPECT_TRUE(roads.is_marked_after(200ms, 500, 80));
+}
+
+TEST(Reach, ARegionIsToldOfALongerSensorBeforeItSeesAnythingAndSoIsItsNextLeader) {
+  for (const bool taken_over : {false, true}) {
+    Roads roads(800);
+    EXPECT_FALSE(roads.is_marked_after(15s, 80, 500));
+    if (taken_over) roads.take_over(0);
+    EXPECT_FALSE(roads.is_marked_after(1s, 80, 500));
+    roads.cut = true;
+    EXPECT_TRUE(roads.is_marked_after(30s, 80, 500));
+  }
+}
+
+}  // namespace
+}  // namespace harborline::region
