@@ -24,7 +24,7 @@ constexpr Duration kDatedWithin = 10ms;
 constexpr Duration kFreshDatedWithin = 75ms;
 // A clock that is behind by just what the radio delays looks right until a round trip is quick.
 constexpr Duration kSlowestRadio = 200ms;
-constexpr float kPlacedWithinM = 7;  // What it drives in the half second by which a report may be late.
+constexpr float kPlacedWithinM = 3.6F;
 
 std::optional<std::string> lapse(Testbed& testbed) {
   if (auto flaw = testbed.flaw()) return flaw;
@@ -196,6 +196,7 @@ void play(World& world, const Town& town) {
   Testbed testbed(world, town, pickets ? Map::kPickets : Map::kQuarters,
                   pickets ? Convoy::kTopSpeedMps : world.between(3, Convoy::kTopSpeedMps));
   Nemesis nemesis(testbed);
+  testbed.network.cuts_refuse = world.chance(0.3);
   if (story == Story::kStorm) {
     world.run_for(world.between(Duration{}, 1500ms));
     nemesis.rage(world.now() + world.between(1s, 5s));
