@@ -114,6 +114,8 @@ void Nemesis::inflict(Fault fault, Duration span) {
                                          (machine.number() + 1 + world_.below(kMachines - 1)) % kMachines);
     case Fault::kBadWeather:
       return spoil_weather(span);
+    case Fault::kSlowUplink:
+      return slow_uplink(span);
     case Fault::kClockJump:
       machine.set_clock_error(clock_error('n', machine.number()));
       return undo_after(span, [&machine] { machine.set_clock_error({}); });
@@ -153,6 +155,24 @@ Machine::Crash Nemesis::any_crash() {
 void Nemesis::take_down(Machine& machine, Duration span) {
   calm_at_ = std::max(calm_at_, world_.now() + span);
   machine.crash(any_crash(), span);
+}
+
+// One vehicle can reach that machine alone.
+void Nemesis::maroon(const Machine& machine, Duration span) {
+  Network& network = testbed_.network;
+  world_.tally.count(Fault::kPartition);
+  world_.trace("n{} and v{} are cut off for {} ms", machine.number(), Convoy::kCommuter, span / 1ms);
+  for (int other = 0; other < kMachines; ++other) {
+    if (other == machine.number()) continue;
+    for (const int lone : {machine.number(), kMachines + Convoy::kCommuter}) {
+      network.block(lone, other);
+      network.block(other, lone);
+      undo_after(span, [&network, lone, other] {
+        network.unblock(lone, other);
+        network.unblock(other, lone);
+      });
+    }
+  }
 }
 
 // Half the time only the processes die, which must lose no working state.
@@ -216,6 +236,12 @@ void Nemesis::spoil_weather(Duration span) {
   testbed_.network.weather = {world_.scattered(100us, 60ms), world_.scattered(1ms, 100ms), perhaps(0.5),
                               perhaps(0.3), perhaps(0.1)};
   undo_after(span, [this] { testbed_.network.weather = fair_weather_; });
+}
+
+// Answers still come quickly, so a node that is slow by as much finds requests prompt.
+void Nemesis::slow_uplink(Duration span) {
+  testbed_.network.weather.uplink_delay = world_.between(100ms, 450ms);
+  undo_after(span, [this] { testbed_.network.weather.uplink_delay = {}; });
 }
 
 void Nemesis::drain(Duration span) {

@@ -18,6 +18,7 @@ class Nemesis {
   // Kills the leader that holds the liar's dossier, every second until `end`.
   void hunt(Duration end);
   void take_down(Machine& machine, Duration span);
+  void maroon(const Machine& machine, Duration span);
   void stop_all(Duration span);
   void silence(Duration span);
 
@@ -37,6 +38,7 @@ class Nemesis {
   void harm_disk(Fault fault, Duration span);
   void partition(bool one_way, Duration span);
   void spoil_weather(Duration span);
+  void slow_uplink(Duration span);
   void drain(Duration span);
   void publish(const cluster::Cluster& cluster);
   void inquire();

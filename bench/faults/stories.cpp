@@ -108,6 +108,8 @@ void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
   nemesis.rage(world.between(33s, 38s), for_good ? Fault::kSlowDisk : Fault::kKill);
   if (for_good) {
     machine.crash(Machine::Crash::kPowerLoss, std::nullopt);
+  } else if (world.chance(0.5)) {
+    nemesis.maroon(machine, world.between(29s, 45s));
   } else {
     nemesis.take_down(machine, world.between(29s, 35s));
   }

@@ -27,6 +27,7 @@ enum class Fault : std::uint8_t {
   kOneWayPartition,
   kBrokenLink,
   kBadWeather,
+  kSlowUplink,
   kClockJump,
   kDrain,
   kVehicleClockJump,
@@ -35,10 +36,13 @@ enum class Fault : std::uint8_t {
   kInquiry,
 };
 inline constexpr std::array<std::string_view, raw(Fault::kInquiry) + 1> kFaultNames{
-    "kill",      "power loss",         "crash in mid-step", "retirement",      "city power cut",
-    "old disk",  "blank disk",         "disk failure",      "slow disk",       "pause",
-    "partition", "one-way partition",  "broken link",       "bad weather",     "clock jump",
-    "drain",     "vehicle clock jump", "vehicle pause",     "vehicle silence", "operator's inquiry"};
+    "kill",          "power loss",      "crash in mid-step",
+    "retirement",    "city power cut",  "old disk",
+    "blank disk",    "disk failure",    "slow disk",
+    "pause",         "partition",       "one-way partition",
+    "broken link",   "bad weather",     "slow uplink",
+    "clock jump",    "drain",           "vehicle clock jump",
+    "vehicle pause", "vehicle silence", "operator's inquiry"};
 
 enum class Event : std::uint8_t {
   kCommit,

@@ -3,12 +3,12 @@
 import importlib
 import json
 import shutil
-import signal
 import time
 
 import convoy
 import pytest
 from rig import ROOT, Cluster
+from trial import copy_disk, swap_disk
 
 PLACE = convoy.lat_lon(1250, 0)
 
@@ -31,45 +31,54 @@ def frames(tmp_path, monkeypatch):
     return run
 
 
-def lone_followers(trio):
-    """Leaves one follower running after another. Each numbers its scenes from a block of its own."""
-    leader, *followers = trio.segment("road-2")["replicas"]
-    for node in followers:
-        trio.signal(node, signal.SIGSTOP)
-    trio.kill(leader)
-    for turn, node in enumerate([*followers, followers[0]]):
-        trio.signal(node, signal.SIGCONT)
+@pytest.fixture
+def single(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=1) as cluster:
+        yield cluster
+
+
+def epochs_up_and_down(cluster):
+    """The second turn has the node back on an old disk, so that its frames are below the first turn's."""
+    cluster.run("down")
+    old = copy_disk(cluster, "n0")
+    for turn, starts in enumerate([3, 1, 3]):
+        if turn == 1:
+            swap_disk(cluster, "n0", old)
+        for _ in range(starts - 1):
+            cluster.run("up")
+            cluster.run("down")
+        cluster.run("up")
         yield turn
-        trio.signal(node, signal.SIGSTOP)
+        cluster.run("down")
 
 
 @pytest.mark.parametrize("between_runs", ["nothing", "rekey"])
-def test_a_client_that_restarts_in_an_outage_is_given_no_lower_frame(trio, tmp_path, frames, between_runs):
-    trio.run("enrol", "car", "--out", tmp_path)
+def test_a_client_that_restarts_is_given_no_lower_frame(single, tmp_path, frames, between_runs):
+    single.run("enrol", "car", "--out", tmp_path)
     remembering, forgetful = frames(), []
-    for turn in lone_followers(trio):
+    for turn in epochs_up_and_down(single):
         if between_runs == "rekey":
-            trio.run("rekey", "car", "--out", tmp_path)
+            single.run("rekey", "car", "--out", tmp_path)
         remembering += frames()
         forgetful += frames(frame_file=tmp_path / f"forgetful-{turn}")
     assert forgetful != sorted(forgetful), "no node offered a lower frame"
-    assert len(remembering) > 25 and remembering == sorted(set(remembering))
+    assert len(remembering) > 50 and remembering == sorted(set(remembering))
 
 
-def test_nor_is_a_vehicle_of_a_second_drive(trio, tmp_path):
+def test_nor_is_a_vehicle_of_a_second_drive(single, tmp_path):
     def frames_of(vehicle):
         reports = tmp_path / "reports.jsonl"
         report = {"vehicle": vehicle, "lat": PLACE[0], "lon": PLACE[1], "heading": 90, "speed": 0}
         reports.write_text("".join(json.dumps(report | {"t": 100 + tick / 10}) + "\n" for tick in range(20)))
-        log = trio.drive(reports, tmp_path / "log.jsonl").finish()
+        log = single.drive(reports, tmp_path / "log.jsonl").finish()
         return [each["frame"] for each in log["delivery"] if each["latency_ms"]]
 
     returning, strangers = frames_of("car"), []
-    for turn in lone_followers(trio):
+    for turn in epochs_up_and_down(single):
         returning += frames_of("car")
         strangers += frames_of(f"stranger-{turn}")
     assert strangers != sorted(strangers), "no node offered a lower frame"
-    assert len(returning) > 20 and returning == sorted(returning)
+    assert len(returning) > 40 and returning == sorted(returning)
 
 
 def test_frames_of_another_city_hold_back_no_scene(tmp_path, city, frames):

@@ -66,18 +66,20 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
   if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
   if (!saved.time_confirmed()) return;
   saved_at_ = schema::time_of(saved.time_of_day_us());
-  if (std::chrono::abs(age) <= tracker::kOutageLifetime) return;
-  doubted_tracks_.assign(tracks.begin(), tracks.end());
-  if (!restored_by_) check_restored_age(now.wall, now.mono);
+  if (age <= tracker::kOutageLifetime) return;
+  if (restored_by_) {
+    doubted_tracks_.assign(tracks.begin(), tracks.end());
+  } else {
+    engine_.restore(tracker::without_tracks(tracks), {}, now.mono, true);
+  }
 }
 
-// After a long outage, what stands where a track was may be anything. This node's clock or a vehicle's may be
-// wrong, so it takes both to show one.
+// After a long outage, what stands where a track was may be anything. A clock that nothing has confirmed
+// shows one only if the first report bears it out.
 void Region::check_restored_age(WallTime date, Instant now) {
-  const Bytes doubted = std::exchange(doubted_tracks_, {});
-  if (!doubted.empty() && date - saved_at_.value_or(date) > tracker::kOutageLifetime)
-    engine_.restore(tracker::without_tracks(doubted), {}, now, true);
   check_clock_that_restored(date, now);
+  const Bytes doubted = std::exchange(doubted_tracks_, {});
+  if (!doubted.empty() && restored_by_) engine_.restore(tracker::without_tracks(doubted), {}, now, true);
 }
 
 // A clock that is wrong by enough to matter shows that in the first date that it meets.
