@@ -14,6 +14,7 @@ command or a restart brings them the file.
 `revocation_status` (src/tools/cli/outcome.h) returns 0 if every node is local. Both take a silent node for a stopped one, which will read the
 directory's file as it starts. Neither asks whether its process runs. `rekey` and `revoke --operator` share this code.
 
-**Fix.** None yet.
+**Fix.** A local node counts as having the file only if its process is not running. `revoke` and `rekey` exit with 1 until enough
+nodes have stored the change, and any publication does if nodes run and none took it. See [cluster-file.md](cluster-file.md).
 
-**Test.** `test_a_revocation_that_exits_with_0_shuts_the_key_out` in `tests/live/test_open_operator_commands.py`.
+**Test.** `test_a_revocation_that_exits_with_0_shuts_the_key_out` in `tests/live/test_publishing.py`.

@@ -12,6 +12,7 @@ says, and the backup is restored. `revoke --vehicle car` exits with 0, and says 
 **Cause.** The same as TO1's: local nodes that run, and refuse the key, are taken for stopped ones. `Publication` also never looks at
 `Survey::shut_out` (src/tools/admin/publication.cpp). Commands of 0.4.0 should meet it too while nodes of an earlier release still run.
 
-**Fix.** None yet.
+**Fix.** A publication is refused if the nodes refuse the directory's key. To mend such a directory on one machine, run `down`,
+`operators add NEW --out DIR` and `up`.
 
-**Test.** `test_a_restored_directory_with_a_revoked_key_does_not_claim_to_revoke` in `tests/live/test_open_operator_directory.py`.
+**Test.** `test_a_restored_directory_with_a_revoked_key_does_not_claim_to_revoke` in `tests/live/test_publishing.py`.

@@ -12,6 +12,6 @@ enrolled make is still judged by the built-in model, in 2 runs of 2.
 **Cause.** Enrolment and trials match makes by `cluster::folded`. A model is found by `make_id` (src/common/base/ids.cpp), which lowers only ASCII
 letters and keeps spare spaces, and `publish` does not give a model's makes their enrolled spelling.
 
-**Fix.** None yet.
+**Fix.** A publication gives each of the model's makes its enrolled spelling, and a make that is enrolled later takes the model's.
 
-**Test.** `test_a_model_applies_to_its_make_however_that_is_spelled` in `tests/live/test_open_operator_directory.py`.
+**Test.** `test_a_model_applies_to_its_make_however_that_is_spelled` in `tests/live/test_publishing.py`.

@@ -17,6 +17,8 @@ and after about a second the node counts as silent. `all_agree` (src/tools/admin
 `survey_in_agreement` returns long before its 20 s, and the command ends with no copy complete. Each later command starts the copies
 afresh. Only `revoke` and `rekey` look at whether any node took the file.
 
-**Fix.** None yet.
+**Fix.** The file goes in pieces, two at a time, to the nodes that have most of it, and they pass it on. The command stays for as
+long as a node is fetching and too few have stored it. Any publication that no running node took exits with 1. See
+[cluster-file.md](cluster-file.md).
 
-**Test.** `test_a_revocation_reaches_the_nodes_over_a_slow_uplink` in `tests/live/test_open_operator_slow_links.py`.
+**Test.** `test_a_revocation_reaches_the_nodes_over_a_slow_uplink` in `tests/live/test_slow_uplink.py`.

@@ -14,6 +14,7 @@ where a new cluster has `built-in`. No document says to publish a model after th
 limits by each number's ratio to the defaults of 0.3.0, so those of 0.2.0 pass for a fitted model, and the next `publish` stores it. By the same sums,
 a phantom pedestrian convicts in 2.28 s, not 2.55, and a hidden rider in 2.67 s, not 4, which should flag more honest vehicles. 0.1.0 was not tried.
 
-**Fix.** None yet.
+**Fix.** A cluster file of format 1 whose model has the defaults of 0.1.0 or 0.2.0 has the built-in model. One that 0.4.0 has already
+signed again holds the scaled numbers, and needs `publish --sensor-model` with a model that has no makes.
 
-**Test.** `tests/live/test_open_operator_upgrade.py`, which needs the program of 0.2.0 in `HARBORLINE_RELEASED`.
+**Test.** `tests/cluster/cluster_file_test.cpp`, and `tests/live/test_upgraded_model.py`, which needs the program of 0.2.0 in `HARBORLINE_RELEASED`.

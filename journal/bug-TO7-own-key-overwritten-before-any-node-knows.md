@@ -13,6 +13,7 @@ Any loss of the link between the command's two surveys should do the same.
 
 **Cause.** `add_operator` (src/tools/admin/membership.cpp) writes the new key over the old one without looking at the survey that `publish` returns.
 
-**Fix.** None yet.
+**Fix.** The new key waits aside until enough nodes have stored the file that lists it. If they have not, the directory keeps its
+old key, and the same command takes up where it stopped.
 
-**Test.** `test_changing_the_directorys_own_key_does_not_lock_it_out` in `tests/live/test_open_operator_slow_links.py`.
+**Test.** `test_changing_the_directorys_own_key_does_not_lock_it_out` in `tests/live/test_slow_uplink.py`.

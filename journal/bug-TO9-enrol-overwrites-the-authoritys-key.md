@@ -11,6 +11,6 @@ Found by a tester of 0.4.0.
 
 **Cause.** `issue` (src/tools/admin/enrolment.cpp) replaces whatever file has the name, without asking what kind of key it holds.
 
-**Fix.** None yet.
+**Fix.** `enrol` and `rekey` change nothing if a file that they would write holds the authority's or an operator's key.
 
-**Test.** `test_enrolling_leaves_the_authoritys_key_alone` in `tests/live/test_open_operator_directory.py`.
+**Test.** `test_enrolling_leaves_the_authoritys_key_alone` in `tests/live/test_publishing.py`.

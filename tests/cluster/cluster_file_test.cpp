@@ -61,6 +61,13 @@ TEST(ClusterFile, OfFormat1OpensAndIsSignedAgainWhole) {
   EXPECT_EQ(again->placement, old->placement);
 }
 
+TEST(ClusterFile, OfAReleaseThatFittedNoModelHasTheBuiltInOne) {
+  for (const char* kept : {"format-1", "format-2"}) {
+    const Directory released(std::filesystem::path(HARBORLINE_SOURCE_DIR "/tests/live") / kept);
+    EXPECT_TRUE(released.cluster_file().cluster->sensor_model.makes.empty()) << kept;
+  }
+}
+
 TEST(ClusterFile, KeepsAnAddressWhileItsHostDoesNotResolve) {
   Cluster cluster = sample_cluster(2);
   cluster.nodes[0].host = "no such host";  // Refused with no query.

@@ -31,6 +31,11 @@ void write_key_bytes(const std::filesystem::path& path, std::string_view kind, B
   replace_file(path, Bytes(text.begin(), text.end()), Readers::kOwner);
 }
 
+bool is_key_file(const std::filesystem::path& path, std::string_view kind) {
+  return std::filesystem::is_regular_file(path) &&
+         InputFile(path).read_all(kMaxFileBytes).find(label_of(kind)) != std::string::npos;
+}
+
 Bytes read_key_bytes(const std::filesystem::path& path, std::string_view kind) {
   const std::string text = InputFile(path).read_all(kMaxFileBytes);
   const std::string label = label_of(kind);

@@ -12,6 +12,8 @@ namespace harborline::wire {
 // Replaces the file whole, synced, and readable by its owner alone.
 void write_key_bytes(const std::filesystem::path& path, std::string_view kind, Bytes content);
 Bytes read_key_bytes(const std::filesystem::path& path, std::string_view kind);
+// Whether there is a file that has this kind's label.
+bool is_key_file(const std::filesystem::path& path, std::string_view kind);
 
 void write_key_file(const std::filesystem::path& path, std::string_view kind, const auto& secret) {
   write_key_bytes(path, kind, encode(secret));

@@ -106,6 +106,7 @@ void Registry::adopt(const Cluster& cluster) {
   }
   bytes_read_ = lines_read_ = 0;
   read_new_lines();
+  for (const auto& [id, model] : cluster.sensor_model.makes) spellings_.makes.add(model.name);
 }
 
 Enrolment Registry::enrol(const Enrolment& enrolment) {

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "cluster/cluster_codec.h"
 
 namespace harborline::cluster {
@@ -65,8 +66,23 @@ struct ReleasedContent {
   void fields(auto& io) { io(version, map_generation, nodes, operators, revoked, placement, model, plan); }
 };
 
+// A file holds its release's defaults as numbers, and a model of format 1 is read against those of 0.3.0.
+// Those of 0.1.0 and 0.2.0 must not pass for a fitted model. Of each family, only these two limits are ever
+// used.
+bool has_early_defaults(const ReleasedModel& model) {
+  using Limits = std::array<std::pair<float, float>, kFamilyNames.size()>;
+  constexpr std::array kDefaults{Limits{{{4, 1.9F}, {4, 2.6F}, {2.7F, 2.6F}, {1.85F, 2.6F}}},
+                                 Limits{{{4, 2.15F}, {4, 2.6F}, {2.6F, 2.6F}, {2.15F, 2.6F}}}};
+  Limits limits;
+  std::ranges::transform(model.families, limits.begin(), [](const ReleasedFamily& family) {
+    return std::pair{family.miss_limit_s.front(), family.ghost_limit_s};
+  });
+  return contains(kDefaults, limits) && model.figures == std::array{0.33F, 0.075F, 1.8F, 2.5F, 0.002F};
+}
+
 std::string json_of(const ReleasedModel& model) {
   nlohmann::json json{{"format", model.format}};
+  if (has_early_defaults(model)) return json.dump();
   for (std::size_t index = 0; index < kFigureNames.size(); ++index)
     json[kFigureNames.at(index)] = model.figures.at(index);
   for (std::size_t index = 0; index < kFamilyNames.size(); ++index) {

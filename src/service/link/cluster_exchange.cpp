@@ -15,6 +15,12 @@ constexpr Duration kStalledAfter = 2s;
 // Long enough to check the largest file. A peer that falls silent holds up operators' orders for this long.
 constexpr Duration kBehindFor = 5s;
 
+// More fill a fast link better, and on a slow one delay the first whole copy and every other message.
+constexpr std::size_t kMaxPiecesInFlight = 2;
+// A peer that has not asked for more by then gives up its turn, and later counts as gone.
+constexpr Duration kTurnLasts = 3s;
+constexpr Duration kTakerGoneAfter = 10s;
+
 struct Wanted {
   cluster::Edition edition;
   std::uint64_t offset = 0;
@@ -48,7 +54,7 @@ void ClusterExchange::announce(Connection& connection, bool stored) const {
 }
 
 void ClusterExchange::hear(Connection& connection, const Message& message) {
-  if (message.kind == MessageKind::kWantCluster) return send_piece(connection, message.body);
+  if (message.kind == MessageKind::kWantCluster) return take_request(connection, message.body);
   if (message.kind == MessageKind::kCluster) return take_piece(connection, message.body);
   if (message.kind == MessageKind::kDismissal) {
     handlers_.on_dismissal(decode<wire::Signature>(message.body).value_or(wire::Signature{}));
@@ -59,6 +65,10 @@ void ClusterExchange::hear(Connection& connection, const Message& message) {
 }
 
 void ClusterExchange::take_announcement(Connection& connection, const cluster::Edition& edition) {
+  if (edition == own_.edition) {
+    forget_taker(connection);
+    send_pieces();
+  }
   if (!edition.is_news_to(own_.edition)) return;
   news_heard_[edition] = read_clocks().mono;
   // A peer sends only the file that it has now.
@@ -70,13 +80,41 @@ void ClusterExchange::take_announcement(Connection& connection, const cluster::E
   if (!asking_ || any_withdrawn) ask_next();
 }
 
-void ClusterExchange::send_piece(Connection& connection, ByteView request) const {
+void ClusterExchange::take_request(Connection& connection, ByteView request) {
   const auto wanted = decode<Wanted>(request);
   if (!wanted || wanted->edition != own_.edition || wanted->offset >= own_.bytes->size()) return;
-  const ByteView rest = ByteView(*own_.bytes).subspan(wanted->offset);
-  const ByteView piece = rest.first(std::min(rest.size(), kPieceBytes));
-  send_now(connection, MessageKind::kCluster,
-           Piece{own_.edition, {piece.begin(), piece.end()}, piece.size() == rest.size()});
+  forget_taker(connection);
+  taken_ = own_.edition;
+  takers_.push_back({connection.weak_from_this(), wanted->offset});
+  send_pieces();
+}
+
+void ClusterExchange::forget_taker(const Connection& connection) {
+  std::erase_if(takers_, [&](const Taker& taker) { return taker.connection.lock().get() == &connection; });
+}
+
+void ClusterExchange::send_pieces() {
+  const Instant now = read_clocks().mono;
+  std::erase_if(takers_, [&](const Taker& taker) {
+    return taker.connection.expired() || (taker.sent && now - *taker.sent > kTakerGoneAfter);
+  });
+  std::ranges::stable_sort(takers_, std::greater{}, &Taker::offset);
+  std::size_t in_flight = std::ranges::count_if(
+      takers_, [&](const Taker& taker) { return taker.sent && now - *taker.sent < kTurnLasts; });
+  for (Taker& taker : takers_) {
+    if (taker.sent || in_flight == kMaxPiecesInFlight) continue;
+    ++in_flight;
+    taker.sent = now;
+    const ByteView rest = ByteView(*own_.bytes).subspan(taker.offset);
+    const ByteView piece = rest.first(std::min(rest.size(), kPieceBytes));
+    send_now(*taker.connection.lock(), MessageKind::kCluster,
+             Piece{own_.edition, {piece.begin(), piece.end()}, piece.size() == rest.size()});
+  }
+  if (takers_.empty()) return;
+  send_timer_.expires_after(kAskNextAfter);
+  send_timer_.async_wait([this](asio::error_code moved) {
+    if (!moved) send_pieces();
+  });
 }
 
 void ClusterExchange::take_piece(Connection& connection, ByteView body) {
@@ -105,6 +143,7 @@ void ClusterExchange::take_piece(Connection& connection, ByteView body) {
 }
 
 void ClusterExchange::own_changed() {
+  if (taken_ != own_.edition) takers_.clear();
   std::erase_if(news_heard_, [&](const auto& heard) { return !heard.first.is_news_to(own_.edition); });
   ask_next();
 }

@@ -21,7 +21,8 @@ struct Announcement {
 // Tells the holder of `key` that the file revokes it, if it does, and ends the connection.
 void dismiss(Connection& connection, const wire::PublicKey& key, const cluster::Cluster& cluster);
 
-// One thread's part in it. It fetches from one peer at a time, or each would send the whole file.
+// One thread's part in it. It fetches from one peer at a time, or each would send the whole file. It sends to
+// those who have most of it first, so that over a slow uplink some soon have all, and pass it on.
 class ClusterExchange {
  public:
   // Neither is given anything that has been verified.
@@ -32,7 +33,7 @@ class ClusterExchange {
 
   // It follows `own` as that changes.
   ClusterExchange(asio::io_context& io, const cluster::ClusterFile& own, Handlers handlers)
-      : own_(own), handlers_(std::move(handlers)), timer_(io) {}
+      : own_(own), handlers_(std::move(handlers)), timer_(io), send_timer_(io) {}
 
   void announce(Connection& connection, bool stored = false) const;
   // Takes any message but a payload.
@@ -40,6 +41,8 @@ class ClusterExchange {
   void own_changed();
   // Whether a peer has lately announced, or sent a piece of, a file that is still news here.
   bool is_behind() const;
+  // Whether a peer is fetching this end's file.
+  bool is_sending() const { return !takers_.empty(); }
 
  private:
   struct Offer {
@@ -49,8 +52,16 @@ class ClusterExchange {
     bool asked = false;  // And not yet answered.
   };
 
+  struct Taker {
+    std::weak_ptr<Connection> connection;
+    std::uint64_t offset = 0;
+    std::optional<Instant> sent;  // Empty while it waits for its turn.
+  };
+
   void take_announcement(Connection& connection, const cluster::Edition& edition);
-  void send_piece(Connection& connection, ByteView request) const;
+  void take_request(Connection& connection, ByteView request);
+  void forget_taker(const Connection& connection);
+  void send_pieces();
   void take_piece(Connection& connection, ByteView body);
   void ask(Offer& offer);
   void ask_next();
@@ -59,6 +70,9 @@ class ClusterExchange {
   const cluster::ClusterFile& own_;
   Handlers handlers_;
   asio::steady_timer timer_;
+  asio::steady_timer send_timer_;
+  std::vector<Taker> takers_;
+  cluster::Edition taken_;  // What they are fetching.
   std::list<Offer> offers_;
   const Offer* source_ = nullptr;  // The one whose pieces are coming.
   bool asking_ = false;

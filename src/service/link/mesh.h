@@ -52,6 +52,7 @@ class Mesh {
   bool has_link(NodeId id) const;
   // Whether a peer has a newer cluster file, which is on its way.
   bool is_behind() const { return exchange_.is_behind(); }
+  bool is_sending_file() const { return exchange_.is_sending(); }
 
  private:
   struct Link {

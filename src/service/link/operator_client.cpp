@@ -86,6 +86,10 @@ class OperatorClient::Worker final : public Mesh::Events {
     return on_own_thread([&] { return announcements_; });
   }
 
+  bool is_sending_file() {
+    return on_own_thread([&] { return mesh_.is_sending_file(); });
+  }
+
   bool is_shut_out() {
     const auto refuses = [](const auto& failure) { return failure.second == kKeyRefused; };
     return on_own_thread(
@@ -275,6 +279,8 @@ OperatorClient::~OperatorClient() = default;
 cluster::ClusterFile OperatorClient::file() const { return worker_->file(); }
 
 void OperatorClient::adopt(const cluster::ClusterFile& file) { worker_->adopt(file); }
+
+bool OperatorClient::is_sending_file() { return worker_->is_sending_file(); }
 
 std::map<NodeId, Announcement> OperatorClient::announcements() { return worker_->announcements(); }
 

@@ -32,6 +32,8 @@ class OperatorClient {
   cluster::ClusterFile file() const;
   // Joins it with its own, as if a node had sent it.
   void adopt(const cluster::ClusterFile& file);
+  // Whether a node is fetching the file from here.
+  bool is_sending_file();
   // What each node with a link has last said of its cluster file.
   std::map<NodeId, Announcement> announcements();
 

@@ -7,6 +7,7 @@
 #include "base/progress.h"
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
+#include "wire/key_file.h"
 
 namespace harborline::admin {
 namespace {
@@ -44,6 +45,16 @@ std::string description_of(const cluster::Enrolment& enrolment) {
                      name_of(enrolment.station), enrolment.thinned ? ", thinned" : "");
 }
 
+// A cluster's directory has keys of its own with such names.
+void require_no_other_key(const std::vector<cluster::Enrolment>& enrolments,
+                          const std::filesystem::path& folder) {
+  for (const cluster::Enrolment& enrolment : enrolments) {
+    const std::filesystem::path file = folder / file_name_of(enrolment.name);
+    if (wire::is_key_file(file, "authority") || wire::is_key_file(file, "operator"))
+      throw Error("{}: it holds another kind of key, which would be lost: give another --out", file.string());
+  }
+}
+
 void record(Publication& next, const std::vector<cluster::Enrolment>& enrolments) {
   cluster::Registry& registry = next.registry();
   for (const cluster::Enrolment& enrolment : enrolments) {
@@ -73,6 +84,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
   Publication next(directory);
   const cluster::Issuer issuer(directory.authority(), next.before().cluster);
   const std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
+  require_no_other_key(enrolments, folder);
   bool any_new = false;
   bool any_changed = false;
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
@@ -122,6 +134,7 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
   Publication next(directory);
   const cluster::Issuer issuer(directory.authority(), next.before().cluster);
   std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
+  require_no_other_key(enrolments, folder);
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
     cluster::Enrolment& enrolment = enrolments[index];
     const VehicleId id = vehicle_id(enrolment.name);

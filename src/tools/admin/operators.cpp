@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
+#include "wire/key_file.h"
 
 namespace harborline::admin {
 
@@ -12,8 +13,6 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   require_plain_name(name);
   Publication next(directory);
   cluster::Cluster& draft = next.draft();
-  if (contains(draft.operators, name, &cluster::Operator::name))
-    throw Error("there is an operator named {} already", name);
   if (home.has_cluster() && home.operator_key().authority != draft.authority)
     throw Error("{}: it is another cluster's directory", home.root().string());
   next.require_newest();
@@ -21,15 +20,26 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   // The key is on disk before any file lists it. It waits aside until the nodes know it, since `home` may
   // need its old key to tell them.
   const cluster::Directory aside(home.root() / "joining");
-  std::filesystem::create_directories(aside.root());
-  const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
-  aside.write_operator_key(key);
-  draft.operators.push_back({name, key.secret.public_key()});
-  next.note("operator_added", name);
+  const bool resumes =
+      std::filesystem::exists(aside.operator_key_path()) &&
+      draft.key_of_operator(name) ==
+          wire::read_key_file<cluster::MemberKey>(aside.operator_key_path(), "operator").secret.public_key();
+  if (!resumes) {
+    if (contains(draft.operators, name, &cluster::Operator::name))
+      throw Error("there is an operator named {} already", name);
+    std::filesystem::create_directories(aside.root());
+    const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
+    aside.write_operator_key(key);
+    draft.operators.push_back({name, key.secret.public_key()});
+    next.note("operator_added", name);
+  }
   Published published = next.publish();
+  const bool is_own = std::filesystem::equivalent(home.root(), directory.root());
+  if (is_own && !published.exposed.empty() && (published.stranded || reaches_any_node(next.before())))
+    throw Error("too few nodes have stored the new key, so this directory keeps its old one. Run this again");
   std::filesystem::rename(aside.operator_key_path(), home.operator_key_path());
   sync_path(home.root());
-  if (std::filesystem::equivalent(home.root(), directory.root())) return published;
+  if (is_own) return published;
   std::error_code in_use;
   std::filesystem::remove(aside.root(), in_use);
   for (const auto& file : {directory.cluster_path(), directory.registry_path()}) {

@@ -16,10 +16,21 @@ bool has_folder(const cluster::Directory& directory, const NodeView& view) {
   return std::filesystem::exists(directory.node(view.node.name).key_path());
 }
 
+bool runs_here(const cluster::Directory& directory, const NodeView& view) {
+  return node::running_process(directory.node(view.node.name)).has_value();
+}
+
 // Such a node will start from the directory's cluster file.
 bool is_stopped_here(const cluster::Directory& directory, const NodeView& view) {
-  return node::is_local(view.node) && has_folder(directory, view) &&
-         !node::running_process(directory.node(view.node.name));
+  return node::is_local(view.node) && has_folder(directory, view) && !runs_here(directory, view);
+}
+
+// A model is found by its make's id, which only the enrolled spelling is sure to give.
+void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry) {
+  for (auto& [id, make] : std::exchange(model.makes, {})) {
+    make.name = registry.make_as_enrolled(make.name);
+    model.put(std::move(make));
+  }
 }
 
 }  // namespace
@@ -48,10 +59,11 @@ Publication::Publication(cluster::Directory directory)
 // this machine keep theirs in their folders.
 Survey Publication::gather_newest() {
   while (true) {
-    Survey survey =
-        survey_until(client_, kSpreadTimeout, [this](const Survey& each) { return is_in_use(each); });
+    Survey survey = await_spread(false);
     for (const NodeView& view : survey.nodes) {
-      if (!view.status && !has_folder(directory_, view)) continue;
+      // A folder says nothing of a node that it was copied to, but until one runs there is no other file.
+      const bool folder_tells = node::is_local(view.node) || !reaches_any_node(survey);
+      if (!view.status && !(folder_tells && has_folder(directory_, view))) continue;
       heard_.insert(view.node.id);
       const cluster::NodeFolder folder = directory_.node(view.node.name);
       if (!view.status && std::filesystem::exists(folder.cluster_path()))
@@ -59,6 +71,19 @@ Survey Publication::gather_newest() {
     }
     if (survey.cluster == client_.cluster()) return survey;
   }
+}
+
+// A node that is silent may only be waiting behind the file, on a slow link.
+Survey Publication::await_spread(bool awaits_disks) {
+  const auto has_stored = [](const auto& announced) { return announced.second.stored; };
+  const auto is_safe = [this](const Survey& survey) { return spread_in(survey).exposed.empty(); };
+  const Instant deadline = read_clocks().mono + kSpreadTimeout;
+  return survey_until(client_, Duration{24h}, [&](const Survey& survey) {
+    const bool is_late = read_clocks().mono >= deadline;
+    if (client_.is_sending_file()) return is_late && is_safe(survey);
+    return is_late || (is_in_use(survey) && (!awaits_disks || is_safe(survey) ||
+                                             std::ranges::all_of(client_.announcements(), has_stored)));
+  });
 }
 
 bool Publication::starts_from_newest() const {
@@ -125,8 +150,8 @@ void Publication::list_vehicles() {
 }
 
 void Publication::require_newest() const {
-  if (starts_from_newest()) return;
   if (before_.shut_out) throw Error("{}", link::kShutOut);
+  if (starts_from_newest()) return;
   throw Error("{}, so this directory's cluster file may be out of date. Try again once most nodes answer",
               reaches_any_node(before_) ? "too few nodes answer" : "no node answers");
 }
@@ -140,6 +165,7 @@ Published Publication::publish(Risk risk) {
   if (risk == Risk::kRefuse) require_newest();
   ++draft_.version;
   list_vehicles();
+  spell_as_enrolled(draft_.sensor_model, registry_);
   const cluster::ClusterFile file =
       cluster::open_cluster(sign_within_limit(draft_, authority_), draft_.authority, before_.cluster.get());
   directory_.keep(file);
@@ -147,14 +173,16 @@ Published Publication::publish(Risk risk) {
   client_.adopt(file);
   std::filesystem::remove(directory_.postponed_acts_path());
 
-  const auto has_stored = [](const auto& announced) { return announced.second.stored; };
-  const Survey survey = survey_until(client_, kSpreadTimeout, [&](const Survey& each) {
-    return is_in_use(each) &&
-           (spread_in(each).exposed.empty() || std::ranges::all_of(client_.announcements(), has_stored));
-  });
+  const Survey survey = await_spread(true);
   if (!draft_.history.empty() && !contains(survey.cluster->history, draft_.history.back()))
     throw Error("another directory published at the same time, and this change was lost. Make it again");
-  return spread_in(survey);
+  Published published = spread_in(survey);
+  published.stranded = published.behind.size() == published.node_count &&
+                       std::ranges::any_of(before_.nodes, [&](const NodeView& view) {
+                         return survey.cluster->node_with(view.node.key) != nullptr &&
+                                (view.status || runs_here(directory_, view));
+                       });
+  return published;
 }
 
 bool reaches_any_node(const Survey& survey) {

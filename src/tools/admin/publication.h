@@ -17,6 +17,7 @@ struct Published {
   std::vector<std::string> behind;  // The nodes that don't use it yet.
   // Those in which most replicas have not stored it, and so could serve without it after a restart.
   std::vector<RegionId> exposed;
+  bool stranded = false;  // Some nodes are running and none has it, so they can't get it from their peers.
 };
 
 // The next version of the cluster file, from drafting it to seeing it in use. One directory drafts one at a
@@ -52,6 +53,7 @@ class Publication {
 
  private:
   Survey gather_newest();
+  Survey await_spread(bool awaits_disks);
   void list_vehicles();
   bool is_in_use(const Survey& survey);
   Published spread_in(const Survey& survey);

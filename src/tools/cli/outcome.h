@@ -18,7 +18,8 @@ class Outcome {
   nlohmann::ordered_json& operator[](const char* field) { return json_[field]; }
 
   void published(const admin::Published& published) {
-    const auto& [cluster, node_count, behind, exposed] = published;
+    const auto& [cluster, node_count, behind, exposed, stranded] = published;
+    stranded_ = stranded;
     std::vector<std::string> regions;
     std::ranges::transform(exposed, std::back_inserter(regions), region_name);
     json_["cluster_version"] = cluster->version;
@@ -26,21 +27,24 @@ class Outcome {
     json_["not_stored_in"] = regions;
     say(fmt::format("Version {} of the cluster file is in use on {} of {} nodes.", cluster->version,
                     node_count - behind.size(), node_count));
-    if (!behind.empty())
+    if (stranded)
+      say("No node has taken it. Run `harborline publish` once they answer.");
+    else if (!behind.empty())
       say(fmt::format("Not reached: {}. They get it from their peers.", admin::some_of(behind)));
     if (!regions.empty())
       say(fmt::format("Most replicas of {} have yet to store it.", admin::some_of(regions)));
     warn_if_unprotected(*cluster);
   }
 
-  // Returns `status`.
+  // Returns the exit status.
   int print(int status = 0) const {
     fmt::print("{}", as_json_ ? json_.dump() + "\n" : text_);
-    return status;
+    return std::max<int>(status, stranded_);
   }
 
  private:
   bool as_json_ = false;
+  bool stranded_ = false;
   std::string text_;
   nlohmann::ordered_json json_ = nlohmann::ordered_json::object();
 };

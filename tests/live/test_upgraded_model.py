@@ -1,4 +1,4 @@
-"""Open bugs of the upgrade. Each has a page in journal/."""
+"""A release's default sensor model does not outlive the upgrade."""
 
 import json
 
@@ -11,7 +11,6 @@ SECOND_RELEASE = next((path for version, path in RELEASED.items() if "0.2.0" in 
 
 
 @pytest.mark.skipif(not SECOND_RELEASE, reason="left to scripts/fault-campaign")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TO6: 0.2.0's defaults pass for a fitted model")
 def test_a_cluster_that_was_never_calibrated_catches_as_a_new_one_does(tmp_path, founder=SECOND_RELEASE):
     walker = Thing("pedestrian", (0, 0))
     first, *others = ring(5)
