@@ -1,0 +1,8 @@
+# G3: `check` blames a fast node that starts cold
+
+Found by a tester of 0.4.0.
+
+- **How it showed:** A node started with its clock 0.35 s fast, and marked its first scenes stale. `check` found an object missing, also with `--wrong-clocks`.
+- **Cause:** `CoverCheck` went by a stale scene's date to tell whether it was made after a report.
+- Fix: none yet.
+- **Test:** `test_the_date_of_a_stale_scene_is_not_held_against_it` in tests/live/test_check_verdicts.py.

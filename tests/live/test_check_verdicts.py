@@ -1,0 +1,71 @@
+"""`check` passes nothing that it did not examine, and blames no sound run."""
+
+import pytest
+from recordings import Desk, read, write
+from sketch import START, Sketch, Thing, Vehicle, lying, ring
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize("played", [8, pytest.param(2, marks=open_bug("U2a"))])
+def test_a_log_that_lacks_most_vehicles_fails(tmp_path, played):
+    desk = Desk(tmp_path)
+    reports = desk.sketch(Sketch(ring(8)))
+    desk.replay([one for one in reports if int(one["vehicle"][1:]) < played])
+    assert desk.check(reports).returncode == (played < 8)
+
+
+@pytest.mark.parametrize("unit, status", [(1, 0), pytest.param(1000, 2, marks=open_bug("U2b"))])
+def test_a_recording_with_no_readable_line_is_an_error(tmp_path, unit, status):
+    desk = Desk(tmp_path)
+    reports = desk.sketch(Sketch(ring(3)))
+    desk.replay(reports)
+    assert desk.check([one | {"t": one["t"] * unit} for one in reports]).returncode == status
+
+
+def test_a_first_report_makes_a_roadside_sensor_for_good(tmp_path):
+    desk = Desk(tmp_path)
+    reports = desk.sketch(Sketch([Vehicle("mast", (0, 8))], [Thing("car", (20, 0))]))
+    reports[0]["station"] = "roadside"
+    desk.replay(reports)
+    assert desk.check(reports).returncode == 0
+
+
+@pytest.mark.parametrize("slow_s", [0, pytest.param(0.28, marks=open_bug("U17"))])
+def test_a_slow_clock_with_no_arrivals_breaks_no_promise(tmp_path, slow_s):
+    person = Thing("pedestrian", (0, 0))
+    slow, *others = ring(3)
+    desk = Desk(tmp_path)
+    reports = desk.sketch(Sketch([*others, lying(slow, adds=person, when=lambda second: second > 1)]))
+    reports = [one | {"t": one["t"] - slow_s * (one["vehicle"] == slow.name)} for one in reports]
+    desk.replay(reports)
+    checked = desk.check(reports)
+    assert checked.returncode == 0, checked.stdout
+
+
+def live_log_of_a_fast_node(desk, ahead_s, stale):
+    """Returns the reports. After a second, a car sees a person on the next segment."""
+    person = Thing("pedestrian", (290, 5))
+    car = lying(Vehicle("car", (230, 0)), adds=person, when=lambda second: second > 1)
+    reports = desk.sketch(Sketch([car], [Thing("car", (270, 0))], seconds=3))
+    desk.replay(reports)
+    scenes = [one for one in read(desk.log) if one["type"] == "scene"]
+    deliveries = []
+    for report in reports:
+        answer = next(one for one in scenes if one["segment"] == "main" and one["t"] >= report["t"])
+        deliveries.append(
+            {"type": "delivery", "vehicle": "car", "t": report["t"], "latency_ms": 100, "delay_ms": 0}
+            | {"segment": "main", "frame": answer["frame"], "digest": 1, "stale": stale, "degraded": False}
+        )
+    assert scenes[0]["t"] < START + 0.2
+    write(desk.log, [one | {"t": one["t"] + ahead_s, "stale": stale} for one in scenes] + deliveries)
+    return reports
+
+
+@pytest.mark.parametrize("ahead_s", [0, pytest.param(0.4, marks=open_bug("G3"))])
+def test_the_date_of_a_stale_scene_is_not_held_against_it(tmp_path, ahead_s):
+    desk = Desk(tmp_path)
+    checked = desk.check(live_log_of_a_fast_node(desk, ahead_s, stale=True))
+    assert checked.returncode == 0, checked.stdout + checked.stderr
