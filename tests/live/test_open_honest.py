@@ -1,0 +1,171 @@
+"""Honest vehicles that are accused, or have no weight. Each control leaves out what is unusual about them."""
+
+import math
+import random
+from dataclasses import dataclass, replace
+
+from open_bug import with_control
+from street import Box, Car, Street, accused, cars
+
+RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
+PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
+
+
+@dataclass
+class Shaped(Car):
+    """A sender that others see as this box. It tells its own size truly."""
+
+    box: Box = None
+
+    def body(self):
+        return replace(self.box, place=self.place)
+
+
+class Stopping(Box):
+    def at(self, second):
+        return [min(6 * second - 30, 0), 0]
+
+
+def editing(name, change):
+    return lambda second, report: change(second, report) if report["vehicle"] == name else report
+
+
+def roadside(place):
+    mast = Box("unknown", place, size=(0.3, 0.3, 6))
+    return Shaped("mast", place, fields={"station": "roadside"}, box=mast)
+
+
+def without_masts(vehicles):
+    def tells(second, seen):
+        return [thing for thing in seen if thing.kind != "unknown"]
+
+    return [replace(vehicle, tells=tells) for vehicle in vehicles]
+
+
+def assert_has_weight(log, name):
+    assert len([second for second, _ in log.trusts(name) if second > 2]) > len(log.between(2)) / 2
+
+
+@with_control("J50: sightings ahead widen the range that it answers for all round")
+def test_a_car_that_sees_far_ahead_and_a_short_way_all_round(tmp_path, trigger):
+    def tells(second, seen):
+        def detects(east, north):
+            ahead = abs(math.atan2(north, east)) < math.radians(30)
+            return math.hypot(east, north) < 22 or (trigger and ahead)
+
+        return [thing for thing in seen if detects(*thing.place)]
+
+    others = cars((38, 3.5), (48, -3.5), (-14, 3.5), (-19, -2.5))
+    things = [Box("car", (14, -3.5)), Box("truck", (12, 25))]
+    street = Street([Car("mixed", (0, 0), fields={"range": 80}, tells=tells), *others], things, seconds=15)
+    street.edit = editing("mixed", lambda second, report: report | {"range": 20})
+    assert not accused(street.replay(tmp_path))
+
+
+@with_control("J51: a lost report of a thinned list counts as a second of hiding")
+def test_a_thinned_sender_on_a_lossy_link(tmp_path, trigger):
+    def tells(second, seen):
+        turns = enumerate(seen, round(second * 10))
+        return [one for turn, one in turns if turn % (5 if one.kind == "pedestrian" else 10) == 0]
+
+    sender = replace(RING[0], tells=tells, fields={"thinned": True})
+    things = [Box("truck", (0, 0)), Box("pedestrian", (8, -8)), *PARKED]
+    street, radio = Street([sender, *RING[1:]], things, seconds=180), random.Random(1)
+    heard = [one for one in street.reports() if one["vehicle"] != "v0" or not trigger or radio.random() > 0.1]
+    assert not accused(street.replay(tmp_path, heard))
+
+
+@with_control("J14: those that list a lorry whole are blamed for lacking its parts")
+def test_a_lorry_that_some_list_in_parts(tmp_path, trigger):
+    lorry = Box("truck", (0, 0), size=(18, 2.5, 3.8))
+    parts = [Box("truck", (7, 0), size=(4, 2.5, 3.8)), Box("truck", (-2.2, 0), size=(13.6, 2.5, 3.8))]
+
+    def tells(second, seen):
+        return [part for thing in seen for part in (parts if thing is lorry and trigger else [thing])]
+
+    vehicles = cars((20, 9), (-2, 22), tells=tells) + cars((-21, 7), (-12, -18), (14, -17), prefix="w")
+    assert not accused(Street(vehicles, [lorry, *PARKED], seconds=15).replay(tmp_path))
+
+
+@with_control("J6: a vehicle's own class is guessed from its length, and then judged")
+def test_a_short_car(tmp_path, trigger):
+    short = Shaped("short", (0, 0), box=Box("car", (0, 0), size=(2.6 if trigger else 2.8, 1.66, 1.55)))
+    assert not accused(Street([short, *RING], PARKED).replay(tmp_path))
+
+
+@with_control("J57: a position that is owned to be poor is judged as exact")
+def test_a_position_error_in_a_quiet_street(tmp_path, trigger):
+    def astray(second, report):
+        return report | {"lat": report["lat"] + 4 / 111296, "sigma": 5} if second > 3 else report
+
+    street = Street(RING[:3], [] if trigger else PARKED, seconds=14, edit=editing("v0", astray))
+    assert not accused(street.replay(tmp_path))
+
+
+def passing(folder, late_s, ahead_s):
+    """A car at 50 km/h among standing ones. Its reports take `late_s` to arrive, and its clock is ahead."""
+    standing = cars(*[(east, 8 * (-1) ** n) for n, east in enumerate(range(-40, 230, 25))])
+    edit = editing("car", lambda second, one: one | {"t": one["t"] + ahead_s, "arrives": one["t"] + late_s})
+    street = Street([Car("car", (0, 0), (14, 0)), *standing], seconds=12, edit=edit)
+    return street.replay(folder, sorted(street.reports(), key=lambda one: one.get("arrives", one["t"])))
+
+
+@with_control("J56: alignment can't find a clock's lead from the vehicle's own motion")
+def test_a_car_that_dates_its_lists_when_it_sends_them(tmp_path, trigger):
+    assert not accused(passing(tmp_path, 0.25, 0.25 * trigger))
+
+
+@with_control("J17: alignment can't find a clock's lag from the vehicle's own motion")
+def test_a_slow_clock_in_a_quiet_street(tmp_path, trigger):
+    assert not accused(passing(tmp_path, 0, -0.25 * trigger))
+
+
+@with_control("J15: objects on two levels share a track")
+def test_a_person_under_a_car_on_a_bridge(tmp_path, trigger):
+    roads = {"main": [(-200, 0), (200, 0)], "over": [(0, -200), (0, 200)]}
+    beneath = [Box("pedestrian", (1.9, 2)), Box("car", (25, 2))]
+    below = Street(cars((-14, 2), (14, -2), (-24, -2)), beneath, 12)
+    waiting = Box("car", (1.7, 1.5 if trigger else 10.5), heading=0)
+    on_top = cars((2, -16), (-2, 15), (-2, -25), (2, 27), prefix="b", facing=(0, 1))
+    above = Street(on_top, [waiting], 12, roads)
+    city = above.city()
+    city["features"][1]["properties"] |= {"bridge": "yes", "layer": "1"}
+    above.city = lambda: city
+    reports = sorted(below.reports() + above.reports(), key=lambda report: report["t"])
+    assert not accused(above.replay(tmp_path, reports))
+
+
+@with_control("J54: a vehicle is blinded by its own body, if others give that another class")
+def test_a_pickup_that_others_call_a_truck(tmp_path, trigger):
+    pickup = Shaped("pickup", (0, 0), box=Box("truck" if trigger else "car", (0, 0), size=(5.4, 2, 1.9)))
+    assert_has_weight(Street([pickup, *RING[:2]]).replay(tmp_path), "pickup")
+
+
+@with_control("J58: a box blinds a sensor that is high above it")
+def test_a_sensor_above_a_waiting_car(tmp_path, trigger):
+    things = [Box("car", (1.2 if trigger else 7, 0)), Box("pedestrian", (8, -8))]
+    mast = roadside((0, 0))
+    assert_has_weight(Street([mast, *without_masts(RING[:2])], things).replay(tmp_path), "mast")
+
+
+@with_control("J59: a sensor has no way to give its blind circle")
+def test_a_car_that_stops_under_a_pole(tmp_path, trigger):
+    def blind(second, report):
+        seen = [one for one in report["objects"] if math.hypot(one["east"], one["north"]) > 8 * trigger]
+        return report | {"objects": seen}
+
+    stopping = Stopping("car", (0, 0)).told(v_east=None, v_north=None)
+    street = Street([roadside((0, 6)), *without_masts(RING)], [stopping, *PARKED], seconds=20)
+    street.edit = editing("mast", blind)
+    assert not accused(street.replay(tmp_path))
+
+
+@with_control("U18: reports that overtake each other cost their vehicle its weight")
+def test_a_radio_with_jitter(tmp_path, trigger):
+    radio = random.Random(1)
+    street = Street(RING, PARKED, seconds=20)
+    delays_s = (0, 0.35) if trigger else (0.17, 0.17)
+    delayed = [one | {"arrives": one["t"] + radio.uniform(*delays_s)} for one in street.reports()]
+    log = street.replay(tmp_path, sorted(delayed, key=lambda one: one["arrives"]))
+    trusts = [entry["trust"] for scene in log.between(2) for entry in scene["vehicles"]]
+    assert trusts.count(None) < 0.1 * len(trusts)
