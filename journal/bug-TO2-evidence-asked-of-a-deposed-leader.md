@@ -17,6 +17,6 @@ The console uses the same code.
 From reading alone, `Desk::ledger` has a like fault. A later round's doubtful answer replaces an earlier round's sure one, while the
 region stays off the list of silent ones, so an export could lack flags and exit with 0.
 
-**Fix.** None yet.
+**Fix.** A doubtful answer names the leader only if no node gave a sure one. The fault in `Desk::ledger` is TO8.
 
-**Test.** `test_a_served_regions_evidence_is_shown_while_its_old_leader_is_cut_off` in `tests/live/test_open_operator_commands.py`.
+**Test.** `test_a_served_regions_evidence_is_shown_while_its_old_leader_is_cut_off` in `tests/live/test_deposed_leader.py`.

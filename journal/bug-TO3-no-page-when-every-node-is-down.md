@@ -12,6 +12,6 @@ three `HarborlineNodeDown` tickets, in 2 runs of 2.
 **Cause.** `HarborlineRegionUnserved` in packaging/prometheus/alerts.yml compares `sum(harborline_regions_led)` with `max(harborline_regions)`.
 With no node to scrape both are empty, and so is the comparison. Every other page also needs a node's own metrics.
 
-**Fix.** None yet.
+**Fix.** The rule also fires when the metric is absent.
 
-**Test.** `tests/live/test_open_operator_alerts.py`.
+**Test.** `tests/live/test_alerts.py`.

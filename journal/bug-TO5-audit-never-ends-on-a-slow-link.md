@@ -15,6 +15,7 @@ The test uses 1,500 long reasons to stand for a long history.
 The next round asks for everything again, behind the answer that is still on its way. `--timeout` only adds rounds. `flags list`,
 `flags show`, every decision and the console read the ledger in the same way.
 
-**Fix.** None yet.
+**Fix.** Each node is first asked for its status, and has 1.5 s for that. One that answers has all that is left of `--timeout` to send its flags,
+or a minute in the console. So a paused node holds a reading up no longer than it did. It costs a round trip.
 
-**Test.** `test_the_audit_is_exported_over_a_slow_link` in `tests/live/test_open_operator_slow_links.py`.
+**Test.** `tests/live/test_long_audit.py`. Its reasons now differ, since a repeated decision is recorded once.

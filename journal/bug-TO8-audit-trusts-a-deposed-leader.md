@@ -14,6 +14,6 @@ The export lacks the confirmation, has no `incomplete` row, and the status is 0,
 replace an earlier round's, even if the only later one is a deposed leader's and `in_doubt`. The region stays off the list of silent ones.
 `flags list`, the console and a clear by filters read the same ledger, so such a clear could miss a confirmation.
 
-**Fix.** None yet.
+**Fix.** A doubtful answer replaces only another doubtful one. Clears no longer rest on the ledger alone: see [W20](bug-w20-decisions-at-the-holder.md).
 
-**Test.** `tests/live/test_open_operator_audit.py`.
+**Test.** `tests/live/test_deposed_leader.py`.

@@ -10,11 +10,11 @@ groups:
           summary: "{{ $labels.instance }} leads regions without a majority, so their scenes carry no trust"
 
       - alert: HarborlineRegionUnserved
-        expr: sum(harborline_regions_led) < max(harborline_regions)
+        expr: sum(harborline_regions_led) < max(harborline_regions) or absent(harborline_regions_led)
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Some regions have no leader"
+          summary: "Some regions have no leader, or no node answers"
 
       - alert: HarborlineScenesLate
         expr: rate(harborline_stale_answers_total[2m]) > 0.01 * rate(harborline_reports_total[2m])

@@ -10,7 +10,9 @@ import tempfile
 from pathlib import Path
 
 import convoy
+import liars
 import pytest
+from liars import states
 from rig import Cluster
 
 HERE = Path(__file__).parent
@@ -38,17 +40,27 @@ def test_a_new_map_does_not_rename_the_segment_of_a_kept_flag(tmp_path, city, ke
         assert {(flag["segment"], flag["hold"]) for flag in flags} == {("road-0", "upgrade")}
 
 
-def states(cluster):
-    flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
-    return {flag["id"]: flag["state"] for flag in flags}
-
-
 def test_a_kept_directory_has_its_operators_decisions_at_every_start(tmp_path, city):
     shutil.copytree(HERE / "format-3", tmp_path / "cluster")
     for _ in range(2):
         with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
             assert states(cluster) == DECIDED
             assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
+
+
+def test_a_confirmation_that_was_kept_as_an_event_still_stops_a_clear(tmp_path, city):
+    shutil.copytree(HERE / "format-3", tmp_path / "cluster")
+    with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
+        liars.catch(cluster, ["inventor"])
+        later = cluster.run("flags clear", "inventor-2", "--reason", "mud", check=False)
+        assert later.returncode == 2 and "inventor-1 was not chosen though it is confirmed" in later.stderr
+        again = cluster.run("flags clear", "hider-1", "--reason", "more mud", check=False)
+        assert again.returncode == 2 and "already cleared" in again.stderr
+        assert cluster.run("flags clear", "--open", "--reason", "fog", check=False).returncode == 1
+        left = {flag: state for flag, state in states(cluster).items() if state != "cleared"}
+        assert left.keys() == {"inventor-1", "inventor-2"} and left["inventor-1"] == "confirmed"
+        cluster.run("flags clear", *left, "--reason", "a new sensor")
+        assert set(states(cluster).values()) == {"cleared"}
 
 
 def decide(cluster):

@@ -1,5 +1,7 @@
 #include "console/desk.h"
 
+#include <future>
+#include <set>
 #include <thread>
 
 #include "base/contains.h"
@@ -26,8 +28,9 @@ bool persist(Duration patience, auto&& attempt) {
 
 }  // namespace
 
-Desk::Desk(const cluster::Directory& directory, Duration patience)
+Desk::Desk(const cluster::Directory& directory, Duration patience, Duration to_send_flags)
     : patience_(patience),
+      to_send_flags_(std::max(to_send_flags, kAttempt)),
       key_(directory.operator_key().secret.public_key()),
       registry_(directory),
       client_(directory) {}
@@ -59,16 +62,29 @@ std::optional<FlagId> Desk::flag_named(std::string_view id) {
   return FlagId{vehicle_named(id.substr(0, dash)), *serial};
 }
 
-Desk::Answered Desk::ask_for_flags() {
+Desk::Answered Desk::ask_for_flags(Instant deadline) {
+  // A short question first tells a node that is silent from one whose long answer is on its way.
+  const auto ask = [&](NodeId node) {
+    if (client_.ask(node, host::AskStatus{}, kAttempt).empty()) return std::vector<link::Reply>{};
+    return client_.ask(node, host::AskFlags{},
+                       std::max<Duration>(deadline - read_clocks().mono, to_send_flags_));
+  };
+  std::map<NodeId, std::future<std::vector<link::Reply>>> asked;
+  const auto cluster = client_.cluster();
+  for (const cluster::Node& node : cluster->nodes) {
+    if (!node.is_revoked()) asked[node.id] = std::async(std::launch::async, ask, node.id);
+  }
   Answered answered;
-  for (auto& [node, replies] : client_.ask_all(host::AskFlags{}, kAttempt)) {
-    for (link::Reply& reply : replies) {
+  std::set<RegionId> sure;
+  for (auto& [node, replies] : asked) {
+    for (link::Reply& reply : replies.get()) {
       auto* lane = std::get_if<host::FlagsReply>(&reply);
       if (lane == nullptr) continue;
       const std::scoped_lock lock(mutex_);
       for (host::RegionFlags& flags : lane->regions) {
         const RegionId region = flags.region;
-        leaders_[region] = node;
+        if (!flags.in_doubt || !sure.contains(region)) leaders_[region] = node;
+        if (!flags.in_doubt) sure.insert(region);
         answered.emplace(region, std::move(flags));
       }
     }
@@ -81,9 +97,15 @@ Ledger Desk::ledger(Wait wait) {
   std::vector<RegionId> silent;
   for (std::size_t region = 0; region < city().region_count(); ++region)
     silent.push_back(static_cast<RegionId>(region));
+  const Instant deadline = read_clocks().mono + patience_;
   persist(wait == Wait::kOneRound ? 0s : patience_, [&] {
-    Answered latest = ask_for_flags();
-    for (const auto& [region, flags] : latest) answered.erase(region);
+    Answered latest = ask_for_flags(deadline);
+    // A deposed leader goes on answering, so what is in doubt never replaces what was sure.
+    for (const auto& [region, flags] : latest) {
+      auto [earlier, end] = answered.equal_range(region);
+      while (earlier != end)
+        earlier = earlier->second.in_doubt || !flags.in_doubt ? answered.erase(earlier) : std::next(earlier);
+    }
     answered.merge(latest);
     for (const auto& [region, flags] : answered) {
       if (!flags.in_doubt) std::erase(silent, region);
@@ -111,6 +133,7 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
     return leaders_.at(flag->region);
   };
   FlagEvidence clip;
+  const Instant deadline = read_clocks().mono + patience_;
   const bool answered = persist(patience_, [&] {
     for (link::Reply& reply :
          client_.ask(leader(), host::AskEvidence{flag->region, id.vehicle, id.serial}, kAttempt)) {
@@ -119,7 +142,7 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
         return true;
       }
     }
-    ask_for_flags();  // The region may have a new leader.
+    ask_for_flags(deadline);  // The region may have a new leader.
     return false;
   });
   if (!answered)

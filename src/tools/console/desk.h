@@ -30,7 +30,8 @@ class Desk {
     using Error::Error;
   };
 
-  Desk(const cluster::Directory& directory, Duration patience);
+  // A node that is sending its flags is given `to_send_flags`, if that is longer than what is left.
+  Desk(const cluster::Directory& directory, Duration patience, Duration to_send_flags = {});
 
   link::OperatorClient& client() { return client_; }
   // With the enrolments of the newest cluster file.
@@ -56,11 +57,12 @@ class Desk {
  private:
   using Answered = std::multimap<RegionId, host::RegionFlags>;
 
-  Answered ask_for_flags();
+  Answered ask_for_flags(Instant deadline);
   std::optional<HeldDossier> inquire(VehicleId vehicle, const link::Question& question,
                                      std::string_view if_unanswered);
 
   const Duration patience_;
+  const Duration to_send_flags_;
   const wire::PublicKey key_;
   cluster::Registry registry_;
   link::OperatorClient client_;

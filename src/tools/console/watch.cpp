@@ -9,6 +9,8 @@ namespace harborline::console {
 namespace {
 
 constexpr Duration kPatience = 3s;
+// Longer suits a slower link, and holds the list up for longer if a node stalls in mid-answer.
+constexpr Duration kToSendFlags = 60s;
 // Between questions to every node. Shorter shows a failure sooner, and costs the nodes more.
 constexpr Duration kStatusGap = 1s;
 // The feed announces flags and their events, but not that a region has gone silent or come back.
@@ -46,7 +48,8 @@ std::jthread repeat(Duration gap, std::function<void()> task) {
 
 }  // namespace
 
-Watch::Watch(const cluster::Directory& directory) : desk_(directory, kPatience), scene_feed_(directory) {
+Watch::Watch(const cluster::Directory& directory)
+    : desk_(directory, kPatience, kToSendFlags), scene_feed_(directory) {
   desk_.client().subscribe({.scenes = false}, [this](NodeId, Record&& record) { hear(std::move(record)); });
   refresh_overview();
   refresh_ledger();

@@ -1,11 +1,10 @@
-"""Open bugs of the example alert rules, as a real Prometheus evaluates them. Each has a page in journal/."""
+"""The packaged alerts, on a real Prometheus."""
 
 import json
 import subprocess
 import time
 from contextlib import contextmanager, suppress
 
-import pytest
 from rig import BASE_PORT, DIRECT, ROOT, eventually
 
 ADDRESS = f"127.0.0.1:{BASE_PORT + 90}"
@@ -38,7 +37,6 @@ def ask(question):
     return {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TO3: with every node down, no rule pages")
 def test_an_outage_of_every_node_pages(trio, tmp_path, spared=0):
     """A page that waits out its 30 s counts too."""
     with prometheus(trio, tmp_path):
