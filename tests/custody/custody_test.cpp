@@ -194,6 +194,46 @@ TEST_F(CustodyTest, AHomeTellsAHolderThatHasLostAFlag) {
   EXPECT_EQ(city.custody(1).take_rollback().value().behind.at(0), std::pair(kVehicle, std::uint64_t{12}));
 }
 
+TEST_F(CustodyTest, AHomeTakesUpAfreshADossierThatNoRegionHasAnyMore) {
+  for (const bool home_heard : {true, false}) {
+    city = Regions(4);
+    settle_at(1);
+    const State old_home = city[kHome].state;
+    const State old = city[2].state;
+    move(1, 2);
+    roll_back(2, old);
+    if (!home_heard) roll_back(kHome, old_home);
+    city.custody(kHome).search_for(kVehicle, city.now);
+    city.run_rounds(20);
+    const Rollback rollback = city.custody(kHome).take_rollback().value_or(Rollback{});
+    ASSERT_EQ(rollback.lost.size(), 1);
+    EXPECT_EQ(rollback.behind.at(0).first, kVehicle);
+    EXPECT_TRUE(city.custody(kHome).hop_of(kVehicle));
+  }
+}
+
+TEST_F(CustodyTest, ADossierThatMovesUnknownToItsHomeIsNeverTakenForLost) {
+  for (int moves_in_round = 0; moves_in_round < 20; ++moves_in_round) {
+    city = Regions(4);
+    settle_at(1);
+    int holder = 2;
+    city.release(1, kVehicle, holder);
+    city.custody(kHome).search_for(kVehicle, city.now);
+    for (int round = 0; round < 80; ++round) {
+      if (round >= moves_in_round && round % 3 == 0 && city[holder].held.contains(kVehicle)) {
+        city.release(holder, kVehicle, 5 - holder);
+        holder = 5 - holder;
+      }
+      city.tick(100ms);
+      for (int region = 0; region < 4; ++region) city.commit(region);
+      std::erase_if(city.post, [](const Regions::Posted& posted) { return posted.letter.body.has_notice(); });
+      city.deliver_all();
+    }
+    EXPECT_FALSE(city.custody(kHome).take_rollback()) << moves_in_round;
+    EXPECT_TRUE(city.custody(kHome).idle());
+  }
+}
+
 TEST_F(CustodyTest, ARegionPointsAfterADossierForAWhileAndThenHome) {
   settle_at(1);
   city.release(1, kVehicle, 2);

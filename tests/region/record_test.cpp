@@ -132,6 +132,20 @@ TEST_F(RecordTest, ANeighbourThatKnowsALaterStampRaisesTheAlarmAndEndsTheWeight)
   EXPECT_TRUE(west.stamp_of("liar"));
 }
 
+TEST_F(RecordTest, DossiersThatARollbackHasLostComeBackWithoutWeightUntilTheyAreRestored) {
+  gather(250, 2s);
+  const State old = west.committed;
+  gather(-250, 3s);
+  ASSERT_EQ(west.region->holdings().all().size(), 4U);
+  roll_back(old);
+  gather(-250, 6s);
+  ASSERT_EQ(west.region->dossiers_behind(), 4U);
+  EXPECT_FALSE(west.stamp_of("liar"));
+  EXPECT_EQ(order(FlagEventKind::kCleared, 0).refusal, "");
+  gather(-250, 3s);
+  EXPECT_TRUE(west.stamp_of("liar"));
+}
+
 TEST_F(RecordTest, AStateThatLacksCommitsGivesNoWeightAndLetsNoDossierLeave) {
   gather(-250, 2s);
   west.committed[{Table::kLoss}] = {1};

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/contains.h"
 #include "base/ids.h"
 #include "base/state.h"
 #include "base/time.h"
@@ -37,6 +38,8 @@ class Channel {
   // Whether the peer remembers a number that this end has lost, as only a rolled-back disk does.
   bool is_forgotten(const pb::Transfer& transfer) const { return transfer.acknowledged() > open_.accepted; }
   bool is_forgotten(Sequence receipt) const { return receipt > open_.issued; }
+
+  bool carries(VehicleId vehicle) const { return contains(outbox_, raw(vehicle), &pb::Parcel::vehicle); }
 
   bool awaits_sync() const { return open_ != pending_; }
   void prepare_sync() { pending_ = open_; }

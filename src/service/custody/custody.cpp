@@ -103,6 +103,8 @@ std::optional<Received> Custody::receive(RegionId from, const pb::Letter& letter
   }
   for (const pb::Claim& claim : letter.noted().claims()) on_homes_word(from, claim, false);
   for (const pb::Claim& claim : letter.reminder().claims()) on_homes_word(from, claim, true);
+  for (const pb::Search::Sought& sought : letter.search().sought()) on_search(from, sought, now);
+  for (const pb::Search::Sought& sought : letter.absent().sought()) on_absent(from, sought, now);
   return std::nullopt;
 }
 
@@ -110,6 +112,7 @@ void Custody::tick(Instant now) {
   absl::erase_if(busy_, [this](RegionId peer) { return channels_.at(peer).idle(); });
   for (const RegionId peer : busy_) channels_.at(peer).tick(now, letters_);
   send_due_notices(now);
+  continue_searches(now);
   departures_.expire(now);
   if (now < next_reminders_) return;
   next_reminders_ = now + kRemindEvery;
@@ -117,7 +120,7 @@ void Custody::tick(Instant now) {
 }
 
 bool Custody::awaits_sync() const {
-  return !open_.notices.empty() || !open_.noted.empty() ||
+  return !open_.notices.empty() || !open_.noted.empty() || !open_.absent.empty() ||
          std::ranges::any_of(busy_, [this](RegionId peer) { return channels_.at(peer).awaits_sync(); });
 }
 
@@ -137,6 +140,8 @@ void Custody::synced(Instant now) {
   }
   send_due_notices(now);
   send_claims(safe.noted, &pb::Letter::mutable_noted);
+  for (const auto& [to, absent] : safe.absent)
+    *letters_.emplace_back(Letter{to}).body.mutable_absent() = absent;
 }
 
 Channel& Custody::channel(RegionId peer) {
@@ -187,6 +192,7 @@ std::optional<Received> Custody::on_transfer(RegionId from, const pb::Transfer& 
   if (!well_formed) return std::nullopt;
   if (channel(from).is_forgotten(transfer)) note_rollback();
   if (!channel(from).accept(transfer, writes_, letters_)) return std::nullopt;
+  if (const auto watch = watches_.find(vehicle); watch != watches_.end()) watch->second.has_come = true;
 
   Received received{vehicle, Bytes(dossier.begin(), dossier.end())};
   if (const auto held = held_.find(vehicle); held != held_.end()) {

@@ -31,6 +31,8 @@ struct Received {
 struct Rollback {
   // Held dossiers of which the home knows a later state, with that state's version where it is known.
   std::vector<std::pair<VehicleId, std::uint64_t>> behind;
+  // Dossiers that no region had any more, which the home now holds afresh. They are among those behind.
+  std::vector<Received> lost;
 };
 
 // Who holds each dossier, for one region under one leader. No I/O. Dossiers are opaque bytes, and the region
@@ -56,11 +58,13 @@ class Custody {
   // Where to pass something meant for the holder of a dossier that is not held here. Nothing when this is the
   // home, and the dossier is parked or has never existed.
   std::optional<RegionId> towards_holder(VehicleId vehicle) const;
+  // A message did not find the dossier where its home points. Nothing unless this is the home.
+  void search_for(VehicleId vehicle, Instant now);
 
   std::optional<Received> receive(RegionId from, const pb::Letter& letter, Instant now);
   // Resends what is unacknowledged. Call it about every 100 ms or, while idle, every second.
   void tick(Instant now);
-  bool idle() const { return busy_.empty() && unanswered_.empty(); }
+  bool idle() const { return busy_.empty() && unanswered_.empty() && searches_.empty(); }
 
   // Whether a letter, or the end of a transfer, is waiting for a sync.
   bool awaits_sync() const;
@@ -81,11 +85,30 @@ class Custody {
   struct Announcements {
     ClaimBook notices;
     ClaimBook noted;
+    std::map<RegionId, pb::Search> absent;
   };
 
   struct Unanswered {
     pb::Claim claim;
     Instant send_at;
+  };
+
+  struct Search {
+    enum Stage : std::uint8_t { kAtHolder, kEverywhere, kConfirming };
+
+    std::uint64_t id = 0;
+    Hop hop = 0;
+    Stage stage = kAtHolder;
+    absl::btree_set<RegionId> awaited;
+    Instant ask_at;
+    Instant ends_at;
+  };
+
+  // A search in which this region has said that it lacks the dossier.
+  struct Watch {
+    std::uint64_t search = 0;
+    Instant since;
+    bool has_come = false;
   };
 
   // custody.cpp: as a holder.
@@ -105,11 +128,18 @@ class Custody {
   static pb::Claim claim_of(VehicleId vehicle, Hop hop, std::uint64_t flagged_version);
 
   // home.cpp: as a home.
+  Received take_up(VehicleId vehicle);
   void point_to(RegionId holder, VehicleId vehicle, Hop hop);
   void keep_parked(VehicleId vehicle, Hop hop, ByteView dossier);
   void store_home(VehicleId vehicle);
   void on_notice(RegionId from, const pb::Claim& claim);
   void send_reminders();
+
+  // search.cpp
+  bool has_any_copy(VehicleId vehicle) const;
+  void continue_searches(Instant now);
+  void on_search(RegionId from, const pb::Search::Sought& sought, Instant now);
+  void on_absent(RegionId from, const pb::Search::Sought& sought, Instant now);
 
   RegionId self_;
   std::size_t region_count_;
@@ -121,6 +151,8 @@ class Custody {
   absl::btree_map<VehicleId, Unanswered> unanswered_;  // Held, synced, and not yet noted by the home.
   Departures departures_;
   Instant next_reminders_;
+  absl::btree_map<VehicleId, Search> searches_;
+  absl::btree_map<VehicleId, Watch> watches_;
 
   Writes writes_;
   Announcements open_;

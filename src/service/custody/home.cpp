@@ -9,6 +9,10 @@ std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
   if (home(vehicle) != self_) return std::nullopt;
   const auto found = homes_.find(vehicle);
   if (found == homes_.end() ? !create : found->second.has_holder()) return std::nullopt;
+  return take_up(vehicle);
+}
+
+Received Custody::take_up(VehicleId vehicle) {
   const pb::Home parked = std::exchange(homes_[vehicle], {});
   hold(vehicle, parked.hop() + 1, true);
   return Received{vehicle, Bytes(parked.dossier().begin(), parked.dossier().end())};

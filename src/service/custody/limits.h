@@ -24,5 +24,10 @@ inline constexpr std::size_t kMaxRemembered = 4096;
 inline constexpr Duration kRenoticeAfter = 1s;
 // Between a home's reminders to the holders of flagged dossiers. Shorter finds a rolled-back holder sooner.
 inline constexpr Duration kRemindEvery = 2s;
+// A home looks for a dossier that a message has missed for this long, and asks again as often. Shorter finds
+// a lost one sooner, and asks about more that were only on their way.
+inline constexpr Duration kSearchAfter = 1s;
+// It gives up a stage of the search after this long, until another message misses the dossier.
+inline constexpr Duration kSearchStageLasts = 2500ms;
 
 }  // namespace harborline::custody

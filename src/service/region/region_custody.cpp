@@ -50,6 +50,9 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   Held* held = holdings_.find(vehicle);
   if (held == nullptr) {
     if (const auto onward = likely_holder ? likely_holder : custody_.towards_holder(vehicle)) {
+      const bool holder_missed =
+          message.hops() > 1 || (message.has_stray() && message.stray().origin() == raw(*onward));
+      if (holder_missed) custody_.search_for(vehicle, now.mono);
       // A report that comes back to its origin has overtaken the dossier, which is on its way.
       const bool came_back =
           message.has_stray() && message.stray().origin() == raw(setup_.id) && message.hops() > 0;
@@ -167,6 +170,9 @@ void Region::fall_behind(Held& held, std::uint64_t later_version) {
 void Region::send_letters(Now now) {
   if (const auto rollback = custody_.take_rollback()) {
     sync_now_ = rollback_noted_ = true;
+    for (const custody::Received& lost : rollback->lost) {
+      if (Held* held = take_in(lost, false, now.mono)) held->doubted = lacks_commits_;
+    }
     for (const auto& [vehicle, version] : rollback->behind) {
       if (Held* held = holdings_.find(vehicle)) fall_behind(*held, version);
     }
