@@ -22,6 +22,7 @@ revoked, nobody tells it of the newer roster, since the region's leader writes o
 any node with a replica, though its own survey shows a leader, as in M11. `Replica::decide_vouch` leaps 1,000 generations, so the five sound
 members take the old copy's roster for the newer one. A node that was merely off while its fellow members were replaced should meet the same.
 
-**Fix.** None yet.
+**Fix.** A member that has had no leader for 400 ms also asks the region's preferred nodes, which show it the newer roster. `vouch`
+[refuses a served region](bug-E10-M11-vouch-takes-an-old-copy.md).
 
-**Test.** `tests/live/test_open_operator_restore.py`.
+**Test.** `tests/live/test_restore.py`, and `AMemberWhoseFellowsAreAllGone...` in `tests/replica/old_copies_test.cpp`.

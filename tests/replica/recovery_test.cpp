@@ -248,7 +248,6 @@ TEST(Recovery, BlankDisksAloneNeverStartARegion) {
     rig.run(5s);
     EXPECT_EQ(rig.leader(), std::nullopt);
     EXPECT_THAT(rig.status(0).trouble, HasSubstr("has no copy"));
-    EXPECT_THROW(vouch(rig, 0), Error);
   }
 }
 

@@ -40,6 +40,7 @@ class Rig::Node final : public Environment {
     synced_at = std::max(synced_at, rig_.now_ + (write.sync ? sync_time : kStep));
     rig_.at_time(synced_at, [this, write = std::move(write), process = life] {
       if (process != life || disk_failed) return;
+      if (write.superseded) apply_changes(*write.superseded->changes, rig_.set_aside[index]);
       if (write.wipe || !disk) disk = {kRegion};
       disk->header = write.header;
       disk->lost_working_state = false;

@@ -72,6 +72,7 @@ class Rig {
   std::uint64_t loss_percent = 0;
   Duration jitter{};  // Reorders messages, and repeats a few.
   Traffic traffic;
+  std::map<int, State> set_aside;  // By node, the copies that it has kept aside.
   Duration longest_leaderless{};
   std::function<void(int from, int to, const Bytes& message)> on_send;
 

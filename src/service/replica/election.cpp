@@ -2,7 +2,6 @@
 // newest state among them. Without that round, a promise could be counted after its disk was rolled back.
 #include "base/contains.h"
 #include "base/error.h"
-#include "replica/lineage.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
 
@@ -17,6 +16,12 @@ std::vector<const Standing::Promise*> promises_in(const Standing& standing,
     if (!round || (promise.since < *round && *round <= promise.through)) promises.push_back(&promise);
   }
   return promises;
+}
+
+std::vector<Vote> votes_of(const Sender& candidate, const std::vector<const Standing::Promise*>& promises) {
+  std::vector votes{candidate.vote()};
+  for (const Standing::Promise* promise : promises) votes.push_back(promise->sender.vote());
+  return votes;
 }
 
 }  // namespace
@@ -156,9 +161,7 @@ Membership Replica::membership_after(const Promises& promises) const {
 }
 
 bool Replica::is_quorum(const Promises& promises) const {
-  std::vector votes{self().vote()};
-  for (const Standing::Promise* promise : promises) votes.push_back(promise->sender.vote());
-  return membership_after(promises).is_quorum(votes);
+  return membership_after(promises).is_quorum(votes_of(self(), promises));
 }
 
 // Whoever promised is admitted with the epoch's first Append. A standby that isn't needed waits for the
@@ -167,13 +170,18 @@ void Replica::win(Standing standing, const Promises& promises) {
   const pb::Patch* newest = newest_patch(promises);
   const Version adopted = newest != nullptr ? read(newest->version()) : copy_.version();
   Changes opening = adopted.round == 0 ? newest_working_state(promises) : Changes{};
+  const bool has_lost = loss_under(newest != nullptr && newest->has_lineage() ? newest->lineage()
+                                                                              : lineage_) == Loss::kAlarming;
   if ((newest != nullptr && !adopt(*newest)) || !membership().may_lead(context_.self)) return withdraw();
 
   std::ranges::move(standing.opening, std::back_inserter(opening));
-  if (lacks(lineage_, committed_) || membership_.roster.generation + 1 < roster_.generation)
+  if (has_lost || membership_.roster.generation + 1 < roster_.generation)
     opening.push_back({{Table::kLoss}, Bytes{}});
-  add_takeover(promise_, standing.nonce, adopted, lineage_);
-  if (contains(opening, Key{Table::kVouch, raw(promise_)}, &Change::key)) forgive_losses(standing.nonce);
+  const bool is_sure = roster_.has_recovered_majority(votes_of(self(), promises));
+  add_takeover(promise_, standing.nonce, adopted, is_sure ? pb::Lineage::RECOVERED : pb::Lineage::RESTARTED,
+               lineage_);
+  if (contains(opening, Key{Table::kVouch, raw(promise_)}, &Change::key))
+    lineage_.set_forgiven_below(raw(promise_));
   Leading& leading = lead(std::move(opening));
   for (Peer& peer : leading.peers) {
     const auto promise = standing.promises.find(peer.node);

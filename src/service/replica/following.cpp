@@ -2,7 +2,6 @@
 // a quorum of replicas that have each given up.
 #include "base/contains.h"
 #include "base/error.h"
-#include "replica/lineage.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
 
@@ -73,29 +72,32 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   ack.set_epoch(raw(epoch));
   ack.set_serial(append.serial());
   ack.set_beat(append.beat());
-  ack.set_knows_lost_commit(!context_.disk.failure() && !accept(append));
-  if (has_copy_ && !ack.knows_lost_commit()) write(copy_.version(), *ack.mutable_version());
+  const Loss loss = context_.disk.failure() ? Loss::kNone : accept(append);
+  ack.set_knows_lost_commit(loss == Loss::kAlarming);
+  if (has_copy_ && loss == Loss::kNone) write(copy_.version(), *ack.mutable_version());
   send_once_synced(from, std::move(reply));
 }
 
-// False if this replica knows of a commit that the leader lacks. It keeps its copy until the leader owns to
-// that.
-bool Replica::accept(const pb::Append& append) {
+// Returns what the leader lacks, while this replica keeps its copy for that. It does until the leader owns to
+// the loss, and sends its whole state.
+Loss Replica::accept(const pb::Append& append) {
   const pb::Patch& patch = append.patch();
-  if (lacks(patch.lineage(), committed_)) {
-    if (patch.has_base() || !contains(patch.changes(), raw(Table::kLoss), &pb::Change::table)) return false;
-    has_copy_ = false;
-    copy_ = {};
+  if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone) {
+    const bool is_owned =
+        loss == Loss::kForgiven || contains(patch.changes(), raw(Table::kLoss), &pb::Change::table);
+    if (patch.has_base() || !is_owned) return loss;
+    give_up_copy(loss);
     committed_.Clear();
   }
-  if (!adopt(patch)) return true;
+  if (is_leaving()) role_ = Out{};
+  if (!adopt(patch)) return Loss::kNone;
   if (version_in(append.committed()) > version_in(committed_)) committed_ = append.committed();
   if (append.has_admits() && append.admits() == life_ && recovery_ != Recovery::kRecovered) {
     note(fmt::format("recovered, at epoch {} and sequence {}", raw(copy_.version().epoch),
                      copy_.version().sequence));
     if (std::exchange(recovery_, Recovery::kRecovered) == Recovery::kBlank) store();
   }
-  return true;
+  return Loss::kNone;
 }
 
 bool Replica::is_active_follower() const {
@@ -163,7 +165,15 @@ void Replica::probe(Following& following, bool tell_others) {
   for (const NodeId member : other_members()) {
     if (tell_others || following.given_up || member == leader_) send_doubt(member, following);
   }
-  if (following.given_up) consider_standing(following);
+  if (!following.given_up) return;
+  // Every other member may have been replaced while this one was away.
+  if (!following.ask_outsiders_at) following.ask_outsiders_at = context_.now + kLongestRetry;
+  if (!roster_.nodes.empty() &&
+      (context_.now >= *following.ask_outsiders_at || !awaited_outsiders().empty())) {
+    following.ask_outsiders_at = context_.now + kLongestRetry;
+    for (const NodeId outsider : outsiders()) send_doubt(outsider, following);
+  }
+  consider_standing(following);
 }
 
 pb::Doubt Replica::own_doubt(const Following& following) const {
@@ -194,7 +204,8 @@ void Replica::consider_standing(Following& following) {
     highest = std::max(highest, Epoch{endorsement.doubt.promise()});
   }
   const pb::Doubt own = own_doubt(following);
-  if (!own.may_stand() || !roster_.is_quorum(votes)) return following.agreed_at.reset();
+  if (!own.may_stand() || !roster_.is_quorum(votes) || !awaited_outsiders().empty())
+    return following.agreed_at.reset();
 
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;

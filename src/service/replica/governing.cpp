@@ -16,6 +16,9 @@ void Replica::retire() {
 // Nothing is pending, so the membership is committed.
 void Replica::govern(Leading& leading) {
   if (!membership_.next.empty()) return commit_membership(leading, membership_.done());
+  // The same members under a newer generation, which the node with the twin will then believe.
+  if (std::exchange(leading.has_twin_roster, false))
+    return commit_membership(leading, {roster_, roster_.nodes});
   const auto has_left = [this](const Peer& peer) { return !roster_.has(peer.node); };
   for (const Peer& peer : leading.peers) {
     if (has_left(peer)) send_roster(peer.node);

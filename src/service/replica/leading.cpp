@@ -177,9 +177,7 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   if (peer == leading.peers.end() || ack.epoch() != raw(promise_) || ack.beat() > leading.beat) return;
   const std::optional<Version> held = version_in(ack);
   if (held > version()) return lose_leader();
-  if (ack.knows_lost_commit() && !state().contains({Table::kLoss}))
-    return stand(promise_, name(sender.node) + " knows of commits that are lost",
-                 {{{Table::kLoss}, Bytes{}}});
+  if (ack.knows_lost_commit() && !state().contains({Table::kLoss})) return own_to_loss(sender.node);
   if (ack.serial() != peer->serial) return;
 
   // A beat counts only with the recovery that was sent beside it.

@@ -1,27 +1,64 @@
 #include "replica/lineage.h"
 
+#include "base/contains.h"
+
 namespace harborline::replica {
 namespace {
 
-// More let a member that returns later still see a loss, at 25 bytes each in every synced write.
-constexpr int kTakeoversKept = 8;
+using Takeover = pb::Lineage::Takeover;
+
+// More let a member that returns later still see a loss, at 25 bytes each in every synced write. Only a
+// takeover that rests on disks in doubt can lose a commit, so the others never push one of those out.
+constexpr int kSureKept = 8;
+constexpr int kDoubtfulKept = 24;
+
+bool is_doubtful(const Takeover& takeover) { return takeover.ground() != pb::Lineage::RECOVERED; }
+
+// The first epoch from which the lineage has every doubtful takeover.
+std::uint32_t complete_from(const pb::Lineage& lineage) {
+  const auto& takeovers = lineage.takeovers();
+  return std::ranges::count_if(takeovers, is_doubtful) < kDoubtfulKept
+             ? 0
+             : std::ranges::find_if(takeovers, is_doubtful)->epoch();
+}
+
+bool loses(const Takeover& takeover, const Knowledge& known) {
+  // No quorum was asked, so whatever the vouched copy lacks may have been committed.
+  if (takeover.ground() == pb::Lineage::VOUCHED && known.held && takeover.epoch() > raw(known.held->epoch) &&
+      read(takeover.adopted()) < known.held->record())
+    return true;
+  if (!known.committed.has_version()) return false;
+  const Version version = read(known.committed.version());
+  if (takeover.epoch() > raw(version.epoch)) return read(takeover.adopted()) < version;
+  if (takeover.epoch() == raw(version.epoch)) return takeover.nonce() != known.committed.nonce();
+  // The commit was made in a history that has no such takeover.
+  return is_doubtful(takeover) && takeover.epoch() >= complete_from(known.lineage) &&
+         !contains(known.lineage.takeovers(), takeover.nonce(), &Takeover::nonce);
+}
 
 }  // namespace
 
-void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage& lineage) {
-  if (lineage.takeovers_size() >= kTakeoversKept) lineage.mutable_takeovers()->DeleteSubrange(0, 1);
-  pb::Lineage::Takeover& takeover = *lineage.add_takeovers();
+void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage::Ground ground,
+                  pb::Lineage& lineage) {
+  Takeover& takeover = *lineage.add_takeovers();
   takeover.set_epoch(raw(epoch));
   takeover.set_nonce(nonce);
+  takeover.set_ground(ground);
   write(adopted.record(), *takeover.mutable_adopted());
+
+  const bool doubtful = is_doubtful(takeover);
+  const auto is_alike = [doubtful](const Takeover& other) { return is_doubtful(other) == doubtful; };
+  auto& takeovers = *lineage.mutable_takeovers();
+  if (std::ranges::count_if(takeovers, is_alike) > (doubtful ? kDoubtfulKept : kSureKept))
+    takeovers.erase(std::ranges::find_if(takeovers, is_alike));
 }
 
-bool lacks(const pb::Lineage& lineage, const pb::Committed& committed) {
-  const Version version = read(committed.version());
-  return committed.has_version() && std::ranges::any_of(lineage.takeovers(), [&](const auto& takeover) {
-           if (takeover.epoch() == raw(version.epoch)) return takeover.nonce() != committed.nonce();
-           return takeover.epoch() > raw(version.epoch) && read(takeover.adopted()) < version;
-         });
+Loss loss_in(const pb::Lineage& lineage, const Knowledge& known) {
+  const std::uint32_t epoch =
+      std::max(known.committed.version().epoch(), known.held ? raw(known.held->epoch) : 0);
+  if (std::ranges::any_of(lineage.takeovers(), [&](const Takeover& each) { return loses(each, known); }))
+    return epoch < lineage.forgiven_below() ? Loss::kForgiven : Loss::kAlarming;
+  return known.held && epoch + 1 < complete_from(lineage) ? Loss::kForgiven : Loss::kNone;
 }
 
 }  // namespace harborline::replica

@@ -1,13 +1,27 @@
-// Every leader's state has every earlier commit, unless two disks were bad at once. A lineage shows when not.
+// Every leader's state has every earlier commit, unless two disks were bad at once or an operator vouched. A
+// lineage shows when not.
 #pragma once
 
 #include "replica/messages.h"
 
 namespace harborline::replica {
 
-void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage& lineage);
+// What a state lacks of that which one replica knows.
+enum class Loss : std::uint8_t {
+  kNone,
+  kForgiven,  // An operator has accepted it, or it is too long ago to tell.
+  kAlarming,
+};
 
-// Whether a state with this lineage is certain to lack that commit.
-bool lacks(const pb::Lineage& lineage, const pb::Committed& committed);
+struct Knowledge {
+  const pb::Lineage& lineage;
+  const pb::Committed& committed;
+  std::optional<Version> held;
+};
+
+void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage::Ground ground,
+                  pb::Lineage& lineage);
+
+Loss loss_in(const pb::Lineage& lineage, const Knowledge& known);
 
 }  // namespace harborline::replica

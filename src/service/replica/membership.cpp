@@ -10,22 +10,29 @@ bool Roster::is_newer_than(const Roster& other) const {
   return !nodes.empty() && (other.nodes.empty() || generation > other.generation);
 }
 
+bool Roster::is_twin_of(const Roster& other) const {
+  return !nodes.empty() && generation == other.generation && !std::ranges::is_permutation(nodes, other.nodes);
+}
+
+bool Roster::has_recovered_majority(std::span<const Vote> votes) const {
+  const auto counts = [this](const Vote& vote) { return has(vote.node) && vote == Vote{vote.node}; };
+  return 2 * std::ranges::count_if(votes, counts) > std::ssize(nodes);
+}
+
 bool Roster::is_quorum(std::span<const Vote> votes) const {
-  std::size_t recovered = 0;
   std::size_t stored = 0;
   std::size_t not_blank = 0;
   bool any_blank = false;
   for (const Vote& vote : votes) {
     if (!has(vote.node)) continue;
     stored += vote.is_stored ? 1 : 0;
-    recovered += vote.is_stored && vote.recovery == Recovery::kRecovered ? 1 : 0;
     not_blank += vote.recovery != Recovery::kBlank ? 1 : 0;
     any_blank |= vote.recovery == Recovery::kBlank;
   }
   const std::size_t majority = nodes.size() / 2 + 1;
   const std::size_t wide = std::min(nodes.size(), nodes.size() - majority + 2);
   // One blank disk may be the one that is allowed to be bad. A second tells nothing.
-  return recovered >= majority || (stored >= majority && not_blank + (any_blank ? 1 : 0) >= wide);
+  return has_recovered_majority(votes) || (stored >= majority && not_blank + (any_blank ? 1 : 0) >= wide);
 }
 
 std::vector<NodeId> Membership::voters() const {

@@ -26,11 +26,13 @@ struct Vote {
 };
 
 struct Roster {
-  std::uint64_t generation = 0;  // One generation never names two rosters.
+  std::uint64_t generation = 0;  // One generation names two rosters only after commits were lost.
   std::vector<NodeId> nodes;     // Empty when a node knows nothing of the region.
 
   bool has(NodeId node) const;
   bool is_newer_than(const Roster& other) const;
+  bool is_twin_of(const Roster& other) const;
+  bool has_recovered_majority(std::span<const Vote> votes) const;
   // A majority that has recovered, or else so many that two of them were in any earlier majority.
   bool is_quorum(std::span<const Vote> votes) const;
 };

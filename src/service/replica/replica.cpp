@@ -17,6 +17,10 @@ Replica::Replica(Context& context, StoredReplica stored)
     roster_ = membership_.roster;
     lineage_ = header->lineage();
     committed_ = header->committed();
+    if (header->has_left_for()) {
+      roster_ = read(header->left_for());
+      role_ = Out{.wake_at = context_.now};
+    }
     const Version version = read(header->version());
     if (has_copy_)
       copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
@@ -44,6 +48,9 @@ void Replica::receive(NodeId from, const pb::Message& message) {
 
   const Roster roster = read(message.roster());
   if (roster.is_newer_than(roster_)) learn(roster);
+  if (sender.fitness != Fitness::kFailedDisk) consulted_.insert(from);
+  if (auto* leading = std::get_if<Leading>(&role_); leading && roster.is_twin_of(roster_))
+    leading->has_twin_roster = true;
   if (!roster_.is_newer_than(roster)) {
     dispatch(sender, message);
   } else if (!message.has_news()) {
@@ -53,27 +60,13 @@ void Replica::receive(NodeId from, const pb::Message& message) {
 
 void Replica::learn(const Roster& roster) {
   roster_ = roster;
+  disown_lone_history();
   if (leader_ && !roster_.has(*leader_)) leader_.reset();
   if (!roster_.has(context_.self)) {
     leave();
   } else if (std::holds_alternative<Out>(role_) || std::holds_alternative<Leading>(role_)) {
     lose_leader();
   }
-}
-
-// The header stays, to send a member that returns even later on to the newer roster.
-void Replica::leave() {
-  role_ = Out{};
-  leader_.reset();
-  vouching_.reset();
-  if (!has_copy_ || context_.disk.failure()) return;
-  note(fmt::format("has moved to {}, so this copy is erased", names(roster_.nodes)));
-  has_copy_ = false;
-  copy_ = {};
-  lineage_.Clear();
-  committed_.Clear();
-  begin_life();
-  store(Write::kWipeAndSync);
 }
 
 // The sender has the same roster. Only a joining node's answers come from outside it.
@@ -90,12 +83,16 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
     leading->accepted->heard(sender, leading->beat);
     return progress(*leading);
   }
+  if (message.has_farewell()) return on_farewell(sender, message.farewell());
+  if (message.has_doubt() && std::holds_alternative<Out>(role_)) return send_roster(from);
   if (!roster_.has(from)) return;
 
   if (message.has_append()) return on_append(from, message.append());
   if (message.has_prepare()) return on_prepare(from, message.prepare());
   if (message.has_invite()) return on_invite(from);
   if (message.has_vouch()) return on_vouch(from, read(message.vouch()));
+  if (message.has_release()) return on_release(message.release());
+  if (message.has_rescue()) return on_rescue(message.rescue());
   if (message.has_served()) return vouching_.reset();
   if (following && message.has_alive()) return hear_leader(from, message.alive(), kRetry);
   if (following && message.has_doubt()) return on_doubt(*following, sender, message.doubt());
@@ -118,7 +115,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
 // The write tries the disk. It also leaves a header, so that the newcomer is not taken for a lost disk.
 void Replica::on_invite(NodeId from) {
   const bool able = self().fitness == Fitness::kFit && context_.now - context_.started >= kSteady;
-  if (!able || !std::holds_alternative<Out>(role_) || !is_synced()) return;
+  if (!able || !std::holds_alternative<Out>(role_) || is_leaving() || !is_synced()) return;
   recovery_ = std::min(recovery_, Recovery::kRecovering);
   store();
   pb::Message reply;
@@ -161,15 +158,15 @@ void Replica::tick() {
     vouching_.reset();
     return decide_vouch(std::move(record));
   }
-  std::visit(Overloaded{[](Out) {}, [this](Following& following) { probe(following, following.probes > 0); },
+  std::visit(Overloaded{[this](Out& out) { tick(out); },
+                        [this](Following& following) { probe(following, following.probes > 0); },
                         [this](Standing& standing) { tick(standing); },
                         [this](Leading& leading) { progress(leading); }},
              role_);
 }
 
 Instant Replica::deadline() const {
-  const Instant of_role = std::visit(Overloaded{[](Out) { return Instant::max(); },
-                                                [this](const Leading& leading) { return deadline(leading); },
+  const Instant of_role = std::visit(Overloaded{[this](const Leading& leading) { return deadline(leading); },
                                                 [](const auto& role) { return role.wake_at; }},
                                      role_);
   return vouching_ ? std::min(of_role, vouching_->decide_at) : of_role;
@@ -184,6 +181,23 @@ std::vector<NodeId> Replica::other_members() const {
   std::vector<NodeId> nodes = roster_.nodes.empty() ? preferred_ : roster_.nodes;
   nodes.resize(std::min(nodes.size(), kMembers + 1));
   std::erase(nodes, context_.self);
+  return nodes;
+}
+
+// The preferred nodes that are not members. They may know a newer roster.
+std::vector<NodeId> Replica::outsiders() const {
+  std::vector<NodeId> nodes = preferred_;
+  std::erase_if(nodes, [this](NodeId node) { return node == context_.self || roster_.has(node); });
+  return nodes;
+}
+
+// In any larger roster another member shows an old disk the newer one. A sole member must ask the nodes that
+// it would have invited.
+std::vector<NodeId> Replica::awaited_outsiders() const {
+  if (recovery_ == Recovery::kRecovered || membership().voters().size() != 1) return {};
+  std::vector<NodeId> nodes = outsiders();
+  nodes.resize(std::min(nodes.size(), kMembers - 1));
+  std::erase_if(nodes, [this](NodeId node) { return consulted_.contains(node); });
   return nodes;
 }
 
@@ -205,6 +219,8 @@ bool Replica::adopt(const pb::Patch& patch) {
   if (version() >= to) return true;
   if (patch.has_base() && read(patch.base()) != version()) return false;
   const bool same_record = patch.has_base() && to.record() == copy_.version().record();
+  if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone && !patch.has_base())
+    give_up_copy(loss);
   Changes changes = read(patch.changes());
   if (patch.has_base()) {
     copy_.advance(to, changes);
@@ -221,7 +237,7 @@ bool Replica::adopt(const pb::Patch& patch) {
   return true;
 }
 
-void Replica::store(Write kind, Changes changes) {
+pb::Header Replica::header() const {
   pb::Header header;
   header.set_promise(raw(promise_));
   header.set_blank(recovery_ == Recovery::kBlank);
@@ -229,10 +245,16 @@ void Replica::store(Write kind, Changes changes) {
   write(has_copy_ ? membership_ : Membership{roster_}, *header.mutable_membership());
   *header.mutable_lineage() = lineage_;
   *header.mutable_committed() = committed_;
+  if (is_leaving()) write(roster_, *header.mutable_left_for());
+  return header;
+}
+
+void Replica::store(Write kind, Changes changes) {
   DiskWrite write{.region = region_,
                   .wipe = kind == Write::kWipeAndSync,
-                  .header = schema::serialize(header),
-                  .sync = kind != Write::kHold};
+                  .header = schema::serialize(header()),
+                  .sync = kind != Write::kHold,
+                  .superseded = std::exchange(superseded_, nullptr)};
   if (!changes.empty()) write.changes = std::make_shared<const Changes>(std::move(changes));
   last_write_ = context_.disk.write(std::move(write), context_.now);
 }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <utility>
 #include <variant>
 
 #include "replica/disk_queue.h"
+#include "replica/lineage.h"
 #include "replica/roles.h"
 #include "replica/status.h"
 #include "replica/tolerance.h"
@@ -84,15 +86,18 @@ class Replica {
   // replica.cpp: rosters, the disk and the wire.
   void learn(const Roster& roster);
   void begin_life();
-  void leave();
   void dispatch(const Sender& sender, const pb::Message& message);
   void on_invite(NodeId from);
   std::optional<Version> version() const;
   Membership membership() const { return membership_.updated(roster_); }
   std::vector<NodeId> other_members() const;
+  bool is_sole_member() const { return membership_.voters() == std::vector{context_.self}; }
+  std::vector<NodeId> outsiders() const;
+  std::vector<NodeId> awaited_outsiders() const;
   void offer_since(std::optional<Version> base, pb::Patch& patch) const;
   bool adopt(const pb::Patch& patch);
   enum class Write : std::uint8_t { kHold, kSync, kWipeAndSync };
+  pb::Header header() const;
   void store(Write kind = Write::kSync, Changes changes = {});
   bool is_synced() const { return context_.disk.is_synced(last_write_); }
   Bytes sign(pb::Message& message) const;
@@ -102,12 +107,25 @@ class Replica {
   void refuse(NodeId to, Epoch epoch);
   Sender self() const;
 
+  // leaving.cpp
+  Loss loss_under(const pb::Lineage& lineage) const {
+    return loss_in(lineage, {lineage_, committed_, version()});
+  }
+  void give_up_copy(Loss loss);
+  void disown_lone_history();
+  void leave();
+  bool is_leaving() const;
+  void tick(Out& out);
+  void on_farewell(const Sender& sender, const pb::Header& left);
+  void own_to_loss(NodeId witness);
+  void on_release(const pb::Release& release);
+
   // following.cpp
   Following& follow(NodeId leader, Epoch epoch);
   void lose_leader(Duration stand_delay = {});
   void hear_leader(NodeId leader, const pb::Alive& alive, Duration silence);
   void on_append(NodeId from, const pb::Append& append);
-  bool accept(const pb::Append& append);
+  Loss accept(const pb::Append& append);
   bool is_active_follower() const;
   void on_doubt(Following& following, const Sender& sender, const pb::Doubt& doubt);
   void probe(Following& following, bool tell_others);
@@ -160,9 +178,11 @@ class Replica {
   // vouching.cpp
   void on_vouch(NodeId from, VouchRecord record);
   void start_vouching(VouchRecord record);
+  void on_rescue(const pb::Patch& patch);
   void decide_vouch(VouchRecord record);
+  std::string found_afresh(VouchRecord record);
+  Leading& lead_on_word(Changes opening);
   Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
-  void forgive_losses(std::uint64_t nonce);
   bool is_served(Instant now) const;
 
   // status.cpp
@@ -184,12 +204,14 @@ class Replica {
   pb::Committed committed_;
   Copy copy_;
   WriteId last_write_{};
-  std::vector<Held> held_;  // At most one of each kind for each node.
+  std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
+  std::vector<Held> held_;                       // At most one of each kind for each node.
 
   std::uint64_t life_ = 0;
   Recovery recovery_ = Recovery::kBlank;
   std::variant<Out, Following, Standing, Leading> role_;
-  Roster roster_;  // The newest heard of, which may be ahead of the copy's.
+  Roster roster_;               // The newest heard of, which may be ahead of the copy's.
+  std::set<NodeId> consulted_;  // They have spoken since this process started, and knew no newer roster.
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
   Instant leader_heard_;

@@ -9,7 +9,9 @@
 namespace harborline::replica {
 
 // It is not in the roster. If it is joining, it answers requests, but watches no leader.
-struct Out {};
+struct Out {
+  Instant wake_at = Instant::max();  // Sooner if it has left, and asks whether its copy may go.
+};
 
 struct Following {
   // Another follower has given up on the leader.
@@ -26,6 +28,7 @@ struct Following {
   std::map<NodeId, Endorsement> endorsements;
   std::optional<Instant> agreed_at;  // When it first found that a quorum had given up.
   Instant stand_after;
+  std::optional<Instant> ask_outsiders_at;
   Instant wake_at;
 };
 
@@ -73,6 +76,7 @@ struct Leading {
   Instant plan_at;
   std::size_t invitations = 0;  // Since the last move, so that each candidate gets its turn.
   std::optional<Peer> accepted;
+  bool has_twin_roster = false;  // A node has another roster of this generation, as old disks can cause.
 };
 
 }  // namespace harborline::replica

@@ -19,7 +19,10 @@ std::optional<Route> Replica::route() const {
 std::optional<ReplicaStatus> Replica::status(Instant now) const {
   std::optional<Route> known = route();
   if (!known) return std::nullopt;
-  ReplicaStatus status{.route = std::move(*known), .sequence = copy_.version().sequence, .blank = !has_copy_};
+  ReplicaStatus status{.route = std::move(*known),
+                       .sequence = copy_.version().sequence,
+                       .blank = !has_copy_,
+                       .copy_epoch = copy_.version().epoch};
   if (const auto& failure = context_.disk.failure()) {
     status.role = Role::kOut;
     status.disk_failed = true;
@@ -53,9 +56,11 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
   if (!following.given_up && !following.tested_disk) return;
   if (roster_.nodes.empty()) {
     status.trouble =
-        "has no copy, and no node that it has asked knows the region: start a member, or restore its data";
+        "has no copy, and no node that it has asked knows the region: start a member, "
+        "restore its data or, if every copy is lost, vouch";
     return;
   }
+  status.waiting_on = awaited_outsiders();
   std::vector<NodeId> blanks;
   if (recovery_ == Recovery::kBlank) blanks.push_back(context_.self);
   for (const NodeId member : other_members()) {

@@ -19,6 +19,7 @@ struct ReplicaStatus {
   std::string trouble;             // Empty, or what is stuck, in an operator's words.
   bool disk_failed = false;
   bool lacks_commits = false;  // A leader's: a member knew of commits that its state lacks.
+  Epoch copy_epoch{};          // With the sequence, the version of its record.
 };
 
 }  // namespace harborline::replica

@@ -1,7 +1,8 @@
 // An operator's vouch restarts a stuck region from the newest copy within reach. It is the one step that can
 // lose a commit: one that only the disks out of reach had.
+#include <functional>
+
 #include "base/error.h"
-#include "replica/lineage.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
 
@@ -16,10 +17,11 @@ using Endorsement = std::pair<const NodeId, Following::Endorsement>;
 
 std::optional<Version> version_at(const Endorsement& entry) { return version_in(entry.second.doubt); }
 
+bool has_sound_disk(const Endorsement& entry) { return entry.second.sender.vote().is_stored; }
+
 }  // namespace
 
 std::string Replica::vouch(VouchRecord record) {
-  if (const auto& failure = context_.disk.failure()) throw Error("this node's disk has failed: {}", *failure);
   if (is_served(context_.now)) {
     if (!serving_epoch() || !state().contains({Table::kLoss}))
       throw Error("the region is being served, so there is nothing to vouch for");
@@ -29,11 +31,13 @@ std::string Replica::vouch(VouchRecord record) {
     return "the region's vehicles have weight again, with the records that are left";
   }
   const auto* following = std::get_if<Following>(&role_);
-  if (!has_copy_ && following && std::ranges::none_of(following->endorsements, [](const Endorsement& entry) {
-        return version_at(entry).has_value();
-      })) {
-    throw Error("no disk within reach has a copy of the region: restore a member's data, however old");
-  }
+  const auto hears = [following](const auto& which) {
+    return following && std::ranges::any_of(following->endorsements, which);
+  };
+  if (const auto& failure = context_.disk.failure(); failure && !hears(has_sound_disk))
+    throw Error("this node's disk has failed ({}), and it reaches no member whose disk works", *failure);
+  if (!has_copy_ && !hears([](const Endorsement& entry) { return version_at(entry).has_value(); }))
+    return found_afresh(std::move(record));
   pb::Message message;
   write(record, *message.mutable_vouch());
   for (const NodeId member : other_members()) send(member, message);
@@ -51,10 +55,21 @@ void Replica::on_vouch(NodeId from, VouchRecord record) {
 
 // Every member within reach gives up, and so tells the others what it has.
 void Replica::start_vouching(VouchRecord record) {
+  if (context_.disk.failure() && has_copy_) {
+    pb::Message message;
+    offer_since(std::nullopt, *message.mutable_rescue());
+    for (const NodeId member : other_members()) send(member, message);
+  }
   if (vouching_ || context_.disk.failure()) return;
   note(fmt::format("{} vouches for the disks within reach: {}", record.by, record.reason));
   vouching_ = {std::move(record), context_.now + kVouchWait};
   lose_leader();
+}
+
+// It may overtake the vouch itself, which comes from another member.
+void Replica::on_rescue(const pb::Patch& patch) {
+  const auto* following = std::get_if<Following>(&role_);
+  if (following && following->given_up && !context_.disk.failure()) adopt(patch);
 }
 
 // The member with the newest copy acts. It goes on with one partner, and the region grows in the usual way.
@@ -62,7 +77,11 @@ void Replica::decide_vouch(VouchRecord record) {
   auto* following = std::get_if<Following>(&role_);
   if (!following || !following->given_up) return note("the vouch is dropped: the region has a leader");
   auto& heard = following->endorsements;
-  std::erase_if(heard, [](const Endorsement& entry) { return !entry.second.sender.vote().is_stored; });
+  for (const Endorsement& entry : heard) {
+    if (!has_sound_disk(entry) && read(entry.second.doubt.version()).record() > copy_.version().record())
+      return note(fmt::format("the vouch is dropped: the newer copy of {} has not come", name(entry.first)));
+  }
+  std::erase_if(heard, std::not_fn(has_sound_disk));
   const auto partner = std::ranges::max_element(heard, {}, version_at);
   if (!has_copy_ || (partner != heard.end() &&
                      std::pair(version_at(*partner), context_.self) > std::pair(version(), partner->first)))
@@ -80,8 +99,7 @@ void Replica::decide_vouch(VouchRecord record) {
   if (second) roster_.nodes.push_back(second->node);
   promise_ = Epoch{raw(highest) + kVouchLeap};
   note(fmt::format("restarts from this disk, on {}'s word", record.by));
-  forgive_losses(context_.environment.random());
-  Leading& leading = lead(vouch_for_own_copy(std::move(record), promise_));
+  Leading& leading = lead_on_word(vouch_for_own_copy(std::move(record), promise_));
   if (second) {
     leading.peers.front().heard(*second, 0);
     leading.peers.front().admit_at_beat = 0;
@@ -90,17 +108,43 @@ void Replica::decide_vouch(VouchRecord record) {
   progress(leading);
 }
 
+// With nothing to go on from, it begins as a region that lacks commits, so nobody has weight until the
+// operator accepts that too.
+std::string Replica::found_afresh(VouchRecord record) {
+  const auto* following = std::get_if<Following>(&role_);
+  std::vector<NodeId> unheard = other_members();
+  std::erase_if(unheard, [&](NodeId node) {
+    return roster_.nodes.empty() ? consulted_.contains(node)
+                                 : following && following->endorsements.contains(node);
+  });
+  if (const auto& failure = context_.disk.failure()) throw Error("this node's disk has failed: {}", *failure);
+  if (!unheard.empty()) {
+    throw Error(
+        "no disk within reach has a copy of the region, but {} may: start them, restore a member's data, "
+        "however old, or replace them",
+        names(unheard));
+  }
+  note(fmt::format("begins again with no records, on {}'s word: {}", record.by, record.reason));
+  record.given_up = other_members();
+  roster_ = {roster_.generation + kVouchLeap, {context_.self}};
+  promise_ = Epoch{raw(promise_) + kVouchLeap};
+  has_copy_ = true;
+  Changes opening = vouch_for_own_copy(std::move(record), promise_);
+  opening.push_back({{Table::kLoss}, Bytes{}});
+  progress(lead_on_word(std::move(opening)));
+  return "every copy is lost, so the region begins with no records. Vouch again to give its vehicles weight";
+}
+
+Leading& Replica::lead_on_word(Changes opening) {
+  add_takeover(promise_, context_.environment.random(), copy_.version(), pb::Lineage::VOUCHED, lineage_);
+  return lead(std::move(opening));
+}
+
 Changes Replica::vouch_for_own_copy(VouchRecord record, Epoch epoch) const {
   record.disk = context_.self;
   record.epoch = copy_.version().epoch;
   record.sequence = copy_.version().sequence;
   return {{{Table::kVouch, raw(epoch)}, stored(record)}, {{Table::kLoss}, std::nullopt}};
-}
-
-// The new epoch's lineage contradicts no commit of an earlier one.
-void Replica::forgive_losses(std::uint64_t nonce) {
-  lineage_.Clear();
-  add_takeover(promise_, nonce, {promise_}, lineage_);
 }
 
 bool Replica::is_served(Instant now) const {

@@ -20,19 +20,40 @@ bool lacks_commits(const Survey& survey, RegionId region) {
   });
 }
 
-// Empty if one of the region's replicas took it.
+struct Copy {
+  const cluster::Node* node;
+  const replica::ReplicaStatus* status;
+};
+
+// Empty if it was taken. One replica alone is asked, since any other may be cut off from those that know
+// better: the leader if the region is served, or else the one with the newest copy.
 std::string offer(link::OperatorClient& client, const Survey& survey, const host::Vouch& order) {
-  std::string refusal = "none of its replicas answers: start one";
+  std::vector<Copy> copies;
   for (const NodeView& view : survey.nodes) {
-    const auto is_of_region = [&](const auto& replica) { return replica.route.region == order.region; };
-    if (!view.status || std::ranges::none_of(view.status->replicas, is_of_region)) continue;
-    const std::vector<link::Reply> replies = client.ask(view.node.id, order, kReplyTimeout);
-    if (replies.empty()) continue;
-    const auto* failed = std::get_if<host::Failed>(&replies.front());
-    if (failed == nullptr) return {};
-    refusal = failed->cause;
+    if (!view.status) continue;
+    for (const replica::ReplicaStatus& replica : view.status->replicas) {
+      if (replica.route.region == order.region) copies.push_back({&view.node, &replica});
+    }
   }
-  return refusal;
+  if (copies.empty()) return "none of its replicas answers: start one";
+  const std::optional<NodeId> leader = survey.regions[raw(order.region)].leader;
+  if (leader && !lacks_commits(survey, order.region))
+    return "the region is being served, so there is nothing to vouch for";
+  for (const auto& [node, status] : copies) {
+    if (!leader && status->disk_failed && status->blank) {
+      return fmt::format("{} can't read its disk, which may have the newest copy: mend it, or stop the node",
+                         node->name);
+    }
+  }
+  const Copy best = std::ranges::max(copies, {}, [&](const Copy& copy) {
+    const replica::ReplicaStatus& status = *copy.status;
+    return std::tuple(copy.node->id == leader, !status.blank, status.copy_epoch, status.sequence,
+                      !status.disk_failed, -std::ssize(status.waiting_on));
+  });
+  const std::vector<link::Reply> replies = client.ask(best.node->id, order, kReplyTimeout);
+  if (replies.empty()) return fmt::format("{}, which has the newest copy, did not answer", best.node->name);
+  const auto* failed = std::get_if<host::Failed>(&replies.front());
+  return failed != nullptr ? failed->cause : "";
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Open bugs of restoring a node from a backup. Each has a page in journal/."""
+"""A node is restored from a backup that is older than all its fellow members."""
 
 import json
 import time
@@ -7,10 +7,6 @@ import convoy
 import pytest
 from rig import Cluster
 from trial import copy_disk, end, flagged_vehicles, swap_disk
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def restart(cluster):
@@ -45,13 +41,11 @@ def restore(cluster, copy):
     time.sleep(8)
 
 
-@open_bug("TO12: a copy whose fellow members were all replaced is never told that its region has moved")
 def test_a_restored_node_recovers_by_itself(grown, from_backup=True):
     restore(grown, from_backup and grown.backup)
     assert grown.node("n0")["state"] == "up"
 
 
-@open_bug("TO12: that copy takes the vouch that `status` asks for, and the served region's flags are lost")
 def test_a_vouch_does_not_put_a_served_region_back_to_a_backup(grown, from_backup=True):
     restore(grown, from_backup and grown.backup)
     grown.run("vouch", "--region", grown.segment("road-0")["region"], "--reason", "as advised", check=False)

@@ -1,0 +1,60 @@
+"""`vouch` goes on from the newest copy that the operator can reach, or refuses."""
+
+import resource
+import shutil
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import convoy
+from network import WiredCluster
+from rig import PROGRAM, Cluster, eventually
+from trial import end, flagged_vehicles
+
+
+@contextmanager
+def started(cluster, nodes):
+    with ExitStack() as running:
+        for node in nodes:
+            command = [PROGRAM, "node", "--dir", cluster.dir, "--name", node]
+            running.callback(running.enter_context(subprocess.Popen(command)).kill)
+        eventually(lambda: all(cluster.node(node)["state"] != "silent" for node in nodes))
+        yield
+
+
+def test_a_vouch_takes_the_newest_copy_from_a_full_disk(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=5) as cluster:
+        cluster.settle()
+        road = cluster.segment("road-0")
+        leader, follower, full, *standbys = road["replicas"]
+        end(cluster, *standbys)
+        convoy.catch_liars(cluster)
+        resource.prlimit(cluster.pid(full), resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+        cluster.run("flags confirm", "hider-1", "--reason", "on camera", check=False)
+        eventually(lambda: cluster.node(full)["state"] == "out")
+        end(cluster, leader, follower)
+        with started(cluster, standbys):
+            cluster.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out")
+            assert flagged_vehicles(cluster) == {"hider", "inventor"}
+
+
+def test_a_node_that_is_cut_off_gets_no_vouch_for_a_served_region(tmp_path, city):
+    with WiredCluster(tmp_path, city, nodes=4) as cluster:
+        with cluster.split(["n3"], cluster.others("n3")):
+            eventually(lambda: "n3: hears no leader" in cluster.run("status", check=False).stdout)
+            eventually(lambda: all(one["leader"] not in (None, "n3") for one in cluster.status()["regions"]))
+            for region in cluster.status()["regions"]:
+                refused = cluster.run("vouch", "--region", region["region"], "--reason", "told", check=False)
+                assert refused.returncode == 1 and "being served" in refused.stdout
+
+
+def test_a_region_with_no_copy_left_begins_again_under_an_alarm(trio):
+    trio.run("down")
+    for node in trio.names:
+        shutil.rmtree(trio.folder(node) / "data")
+    assert trio.run("up", "--timeout", 2, check=False).returncode == 2
+
+    trio.run("vouch", "--all-stuck", "--reason", "every disk is lost")
+    assert all(region["leader"] and region["alarms"] for region in trio.status()["regions"])
+    trio.run("vouch", "--all-stuck", "--reason", "the loss is accepted")
+    trio.settle()
+    convoy.catch_liars(trio)

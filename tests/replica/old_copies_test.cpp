@@ -1,0 +1,250 @@
+// No copy is given up unseen, and no old copy wins.
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Key kFlag{Table::kFlag, 1};
+
+void vouch(Rig& rig, int node) { rig.at(node).vouch(kRegion, "ada", "the cabinet burnt", {rig.now()}); }
+
+// After a loss it may lead a lower epoch than the rig has seen.
+int leader_of(Rig& rig) {
+  for (int node = 0;; ++node) {
+    if (rig.is_up(node) && rig.at(node).leading(kRegion)) return node;
+  }
+}
+
+const State& served(Rig& rig) { return rig.at(leader_of(rig)).state(kRegion); }
+
+bool has_alarm(Rig& rig) { return served(rig).contains({Table::kLoss}); }
+
+void commit_flag(Rig& rig) {
+  rig.put(kFlag, Bytes{1});
+  rig.run(4s);
+}
+
+void renew_epochs(Rig& rig, int count) {
+  for (; count > 0; --count) {
+    rig.at(leader_of(rig)).renew_epoch(kRegion, rig.now());
+    rig.run(500ms);
+  }
+}
+
+// Runs `meanwhile`, and then stops five nodes and starts the last four from their disks of before.
+void restore_all_but_the_first(Rig& rig, const std::function<void()>& meanwhile) {
+  rig.expects_loss = true;
+  const std::array old_disks{rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
+  meanwhile();
+  for (const int node : {0, 1, 2, 3, 4}) rig.kill(node);
+  for (const int node : {1, 2, 3, 4}) {
+    rig.disk(node) = old_disks.at(node - 1);
+    rig.start(node);
+  }
+  rig.run(1s);
+  ASSERT_FALSE(has_alarm(rig));
+}
+
+void expect_alarm_on_return_of_first(Rig& rig) {
+  rig.start(0);
+  rig.run(8s);
+  EXPECT_TRUE(has_alarm(rig));
+  EXPECT_TRUE(rig.set_aside[0].contains(kFlag) || served(rig).contains(kFlag));
+  EXPECT_TRUE(rig.has_replica(0));
+}
+
+TEST(OldCopies, TheOnlyMemberThatKnowsOfALossRaisesTheAlarmHoweverLateItReturns) {
+  for (const Duration absence : {5s, 40s}) {
+    for (const int takeovers_before : {0, 3}) {
+      for (const int takeovers_after : {0, 20}) {
+        SCOPED_TRACE(testing::Message()
+                     << absence.count() << " " << takeovers_before << " " << takeovers_after);
+        Rig rig(5);
+        restore_all_but_the_first(rig, [&] {
+          renew_epochs(rig, takeovers_before);
+          commit_flag(rig);
+        });
+        renew_epochs(rig, takeovers_after);
+        rig.run(absence);
+        expect_alarm_on_return_of_first(rig);
+      }
+    }
+  }
+}
+
+TEST(OldCopies, AMemberWithAnotherRosterOfTheSameGenerationIsHeard) {
+  Rig rig(5);
+  restore_all_but_the_first(rig, [&] {
+    rig.prefer({0, 1, 2, 3});
+    commit_flag(rig);
+    ASSERT_EQ(rig.members(), (std::set{0, 1, 2, 3}));
+    rig.prefer({0, 1, 2, 3, 4});
+  });
+  rig.run(40s);
+  expect_alarm_on_return_of_first(rig);
+}
+
+TEST(OldCopies, AMemberThatHasLeftKeepsItsCopyThroughARestartUntilALeaderHasSeenIt) {
+  Rig rig(5);
+  restore_all_but_the_first(rig, [&] { commit_flag(rig); });
+  rig.run(40s);
+  rig.block(0, leader_of(rig));
+  rig.start(0);
+  rig.run(2s);
+  EXPECT_FALSE(rig.has_replica(0));
+  rig.cut_power(0);
+  EXPECT_TRUE(rig.disk(0).value().state.contains(kFlag));
+  rig.heal();
+  expect_alarm_on_return_of_first(rig);
+}
+
+TEST(OldCopies, AMemberThatOnlyFellBehindRaisesNoAlarmAndKeepsNothing) {
+  Rig rig(5);
+  rig.kill(0);
+  commit_flag(rig);
+  renew_epochs(rig, 20);
+  rig.run(30s);
+  rig.start(0);
+  EXPECT_LT(rig.run_until_led_by(0), 10s);
+  EXPECT_FALSE(has_alarm(rig));
+  EXPECT_TRUE(rig.set_aside.empty());
+}
+
+// Returns the first node's disk from when it was the only member.
+std::optional<StoredReplica> grow_from_one_node(Rig& rig) {
+  std::optional<StoredReplica> alone = rig.disk(0);
+  rig.run(6s);
+  EXPECT_EQ(rig.members().size(), 5);
+  commit_flag(rig);
+  return alone;
+}
+
+TEST(OldCopies, ADiskFromWhenItWasTheOnlyMemberNeverLeadsAlone) {
+  for (const bool all_stop : {false, true}) {
+    Rig rig(5, 1, 1);
+    const auto alone = grow_from_one_node(rig);
+    for (int node = 0; node < (all_stop ? 5 : 1); ++node) rig.kill(node);
+    rig.disk(0) = alone;
+    rig.isolate(0);
+    rig.start(0);
+    rig.run(5s);
+    EXPECT_EQ(rig.at(0).leading(kRegion), std::nullopt);
+    EXPECT_THAT(rig.status(0).trouble, HasSubstr("until it hears from node 1"));
+    rig.heal();
+    for (int node = 1; all_stop && node < 5; ++node) rig.start(node);
+    ASSERT_LT(rig.run_until_led_by(0), 10s);
+    EXPECT_TRUE(served(rig).contains(kFlag));
+    EXPECT_FALSE(has_alarm(rig));
+  }
+}
+
+TEST(OldCopies, WhatSuchADiskLedUnderAnOldClusterFileNeverWins) {
+  Rig rig(5, 1, 1);
+  const auto alone = grow_from_one_node(rig);
+  rig.expects_loss = true;
+  for (int node = 0; node < 5; ++node) rig.kill(node);
+  rig.disk(0) = alone;
+  rig.prefer({0});
+  rig.start(0);
+  rig.run(2s);
+  ASSERT_EQ(rig.leader(), 0);
+  rig.prefer({0, 1, 2, 3, 4});
+  for (int node = 1; node < 5; ++node) rig.start(node);
+  rig.run(8s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+  EXPECT_TRUE(has_alarm(rig));
+  EXPECT_TRUE(rig.set_aside.contains(0));
+}
+
+TEST(OldCopies, ASoleMemberRestartsOnceTheOtherNodesSayThatTheyKnowNoMore) {
+  Rig rig(3, 1, 1);
+  ASSERT_EQ(rig.members(), std::set{0});
+  rig.kill(0);
+  rig.start(0);
+  EXPECT_LT(rig.run_until_led_by(0), 100ms);
+}
+
+TEST(OldCopies, AMemberWhoseFellowsAreAllGoneLearnsFromThePreferredNodesThatItHasLeft) {
+  Rig rig(6, 1, 3);
+  rig.kill(2);
+  rig.prefer({3, 4, 5});
+  rig.run(20s);
+  ASSERT_EQ(rig.members(), (std::set{3, 4, 5}));
+  for (const int node : {0, 1}) rig.kill(node);
+  rig.start(2);
+  rig.run(1s);
+  EXPECT_THROW(vouch(rig, 2), Error);
+}
+
+// Only the three active members have the flag, and the first two of them are dead.
+void strand_a_flag(Rig& rig) {
+  for (const int node : {3, 4}) rig.kill(node);
+  commit_flag(rig);
+  for (const int node : {0, 1}) rig.kill(node);
+}
+
+TEST(OldCopies, AVouchTakesTheNewestCopyThoughItsDiskHasFailed) {
+  for (const int asked : {2, 3}) {
+    Rig rig(5);
+    strand_a_flag(rig);
+    rig.fail_disk(2);
+    for (const int node : {3, 4}) rig.start(node);
+    rig.run(2s);
+    vouch(rig, asked);
+    rig.run(3s);
+    EXPECT_TRUE(served(rig).contains(kFlag));
+    rig.kill(2);
+    rig.start(2);
+    rig.run(5s);
+    EXPECT_FALSE(has_alarm(rig));
+  }
+}
+
+TEST(OldCopies, ACopyThatAVouchPassedOverRaisesTheAlarmOnceAndIsKept) {
+  Rig rig(5);
+  rig.expects_loss = true;
+  strand_a_flag(rig);
+  rig.kill(2);
+  for (const int node : {3, 4}) rig.start(node);
+  rig.run(2s);
+  vouch(rig, 3);
+  rig.run(3s);
+  expect_alarm_on_return_of_first(rig);
+
+  vouch(rig, leader_of(rig));
+  rig.run(1s);
+  rig.start(1);
+  rig.run(5s);
+  EXPECT_FALSE(has_alarm(rig));
+  EXPECT_TRUE(rig.set_aside[1].contains(kFlag));
+}
+
+TEST(OldCopies, AVouchFoundsARegionAgainOnlyOnceEveryNodeSaysThatItHasNoCopy) {
+  Rig rig(3);
+  rig.expects_loss = true;
+  for (const int node : {0, 1, 2}) {
+    rig.cut_power(node);
+    rig.disk(node).reset();
+  }
+  for (const int node : {0, 1}) rig.start(node);
+  rig.run(3s);
+  EXPECT_THROW(vouch(rig, 0), Error);
+  rig.start(2);
+  rig.run(3s);
+  vouch(rig, 0);
+  rig.run(5s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
+  EXPECT_TRUE(has_alarm(rig));
+  vouch(rig, 0);
+  rig.run(1s);
+  EXPECT_EQ(rig.leader(), 0);
+  EXPECT_FALSE(has_alarm(rig));
+}
+
+}  // namespace
+}  // namespace harborline::replica
