@@ -75,6 +75,7 @@ void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
   out->set_trouble(replica.trouble);
   out->set_disk_failed(replica.disk_failed);
   out->set_lacks_commits(replica.lacks_commits);
+  out->set_copy_epoch(raw(replica.copy_epoch));
 }
 
 replica::ReplicaStatus replica_in(const operators::Replica& message) {
@@ -88,7 +89,8 @@ replica::ReplicaStatus replica_in(const operators::Replica& message) {
           .waiting_on = ids_in<NodeId>(message.waiting_on()),
           .trouble = message.trouble(),
           .disk_failed = message.disk_failed(),
-          .lacks_commits = message.lacks_commits()};
+          .lacks_commits = message.lacks_commits(),
+          .copy_epoch = Epoch{message.copy_epoch()}};
 }
 
 void put(const StatusReply& status, operators::Status* out) {
