@@ -185,6 +185,25 @@ TEST_P(TimeOnTheMove, ANodeThatIsAsSlowAsTheUplinkDatesAndPlacesNothingWronglyIn
   EXPECT_LT(testbed.referee.take_worst_misplacement_m(), 1);
 }
 
+// The referee follows the truck's belief through each takeover.
+TEST_P(TimeOnTheMove, ARegionThatIsHandedBetweenTwoWrongClocksKeepsItsBeliefs) {
+  constexpr std::array<Duration, 4> kErrors{350ms, -350ms, 120ms, -2s};
+  world.run_for(3s);
+  const RegionId region = testbed.ledger.find(testbed.liar)->place;
+  const std::vector<NodeId> members = testbed.cluster->preferred_nodes(region);
+  for (const int rank : {1, 0}) {
+    Machine& machine = testbed.machines.at(raw(members.at(rank)));
+    machine.retire();
+    world.run_for(300ms);
+    machine.crash(Machine::Crash::kKill, 100ms);
+    machine.set_clock_error(kErrors.at((rank == 0 ? GetParam() : GetParam() / 4) % kErrors.size()));
+    world.run_for(200ms + GetParam() / 16 * 2s);
+  }
+  world.run_for(4s);
+  EXPECT_GT(world.tally.events.at(raw(Event::kBeliefInherited)), 0);
+  EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
+}
+
 // Two groups are too few to move a clock.
 class TimeOfASmallFleet : public Time {
  protected:

@@ -1,5 +1,6 @@
 #include "host/fleet_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harborline::host {
@@ -198,6 +199,27 @@ TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
   run(400ms, honest);
   EXPECT_FALSE(clock.in_doubt(mono));
   EXPECT_EQ(read().wall, truth());
+}
+
+// Its vehicles report twice a second, so their echoes say nothing of the uplink's delay.
+class SlowSendersTest : public FleetClockTest {
+ protected:
+  SlowSendersTest() {
+    node_error = -350ms;
+    for (int report = 0; report < 4; ++report, run(500ms, {}))
+      clock.observe(GroupId{}, truth() - 400ms, mono - 750ms, read().mono, true);
+  }
+};
+
+TEST_F(SlowSendersTest, ARequestThatComesQuicklyDisputesAClockThatOnlyLookedRight) {
+  EXPECT_TRUE(clock.is_disputed_by(truth() - 20ms, mono));
+  run(1s, honest);
+  EXPECT_FALSE(clock.is_disputed_by(truth() + 1s, mono)) << "one vehicle's clock is wrong";
+}
+
+// Expected to fail: journal/bug-G1-a-slow-clock-behind-a-slow-uplink.md.
+TEST_F(SlowSendersTest, TheyConfirmNoClockThatIsAsSlowAsTheUplink) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clock.confirmed(mono)), "confirmed");
 }
 
 TEST_F(FleetClockTest, TooFewVehiclesToMoveItLeaveItInDoubt) {

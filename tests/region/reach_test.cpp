@@ -1,4 +1,5 @@
 // A region marks its scenes while it is cut off from any region whose sensors may see into them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -61,6 +62,14 @@ TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
   EXPECT_FALSE(roads.is_marked_after(1s, 80, 80));
   roads.cut = true;
   EXPECT_TRUE(roads.is_marked_after(500ms, 80, 300));
+}
+
+// Expected to fail: journal/bug-G2-a-far-sighting-across-a-cut.md.
+TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAllowedFor) {
+  Roads roads(800);
+  EXPECT_FALSE(roads.is_marked_after(1s, 80, 80));
+  roads.cut = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(roads.is_marked_after(500ms, 80, 500)), "is_marked_after");
 }
 
 TEST(Reach, ARegionOutOfEverySensorsReachMarksNothing) {

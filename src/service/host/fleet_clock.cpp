@@ -88,7 +88,7 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
       if (bounds.most - bounds.least < vote.most - vote.least) vote = bounds;
     }
     if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
-    if (!group && confirms(bounds)) last_confirmed_ = last_borne_out_ = arrived;
+    if (!group && confirms(bounds)) bear_out(bounds.narrow(), arrived);
   }
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
@@ -121,7 +121,7 @@ bool FleetClock::in_doubt(Instant now) const {
 }
 
 bool FleetClock::is_disputed_by(WallTime sent, Instant arrived) const {
-  return !confirmed(arrived) && offset_if(sent, arrived) > offset_ + kLeaveBeyond;
+  return arrived - last_proved_ > kConfirmedFor && offset_if(sent, arrived) > offset_ + kLeaveBeyond;
 }
 
 std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {
@@ -139,7 +139,12 @@ std::optional<Instant> FleetClock::challenged_at(std::uint32_t echo) const {
 
 void FleetClock::move_to(Duration offset) {
   if (std::chrono::abs(std::exchange(offset_, offset) - offset) > kLeaveBeyond)
-    last_confirmed_ = last_borne_out_ = Instant{-1h};
+    last_proved_ = last_confirmed_ = last_borne_out_ = Instant{-1h};
+}
+
+void FleetClock::bear_out(bool narrowly, Instant now) {
+  last_confirmed_ = last_borne_out_ = now;
+  if (narrowly) last_proved_ = now;
 }
 
 void FleetClock::decide(Instant now) {
@@ -181,7 +186,7 @@ void FleetClock::follow_vehicles(Instant now) {
   if (enough([&](const Bounds& bounds) {
         return confirms(bounds) && (!disputed || bounds.most <= bounds.least + kPromptWithin);
       }))
-    last_confirmed_ = last_borne_out_ = now;
+    bear_out(enough([this](const Bounds& bounds) { return bounds.narrow() && confirms(bounds); }), now);
 }
 
 void FleetClock::follow_leaders(Bounds bounds, Instant now) {
@@ -203,7 +208,9 @@ void FleetClock::follow_leaders(Bounds bounds, Instant now) {
   // was taken from it.
   const bool independent =
       confirmed(now) || bounds.most <= bounds.least + (offset_ == 0s ? kNarrowWithin : kPromptWithin);
-  if (independent && bounds.look_prompt(offset_)) last_confirmed_ = now;
+  if (!independent || !bounds.look_prompt(offset_)) return;
+  last_confirmed_ = now;
+  if (bounds.narrow()) last_proved_ = now;
 }
 
 }  // namespace harborline::host

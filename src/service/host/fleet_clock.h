@@ -41,7 +41,7 @@ class FleetClock {
   bool confirmed(Instant now) const;
   // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
   bool in_doubt(Instant now) const;
-  // Whether a request was dated after it arrived, by a clock that nothing has confirmed.
+  // Whether a request was dated after it arrived, by a clock that no quick round trip has confirmed.
   bool is_disputed_by(WallTime sent, Instant arrived) const;
 
   // A number for a vehicle to echo, if its reports seem too old to be given a frame. It is never zero.
@@ -71,6 +71,7 @@ class FleetClock {
   // They leave no room for the corrected time to be far wrong.
   bool confirms(const Bounds& bounds) const;
   void move_to(Duration offset);
+  void bear_out(bool narrowly, Instant now);
   void decide(Instant now);
   void follow_vehicles(Instant now);
   void follow_leaders(Bounds bounds, Instant now);
@@ -86,6 +87,7 @@ class FleetClock {
   Instant last_verdict_{-1h};
   Instant last_borne_out_{-1h};  // By this lane's own vehicles.
   Instant last_confirmed_{-1h};  // By those, or by another leader.
+  Instant last_proved_{-1h};     // By narrow bounds.
   int requests_ = 0;             // Of the latest window that had any.
   int prompt_requests_ = 0;
   int early_requests_ = 0;  // Dated after they arrived, which no delay explains.
