@@ -26,6 +26,14 @@ std::optional<RegionId> region_at(const City& city, const Report& report, Region
   return segment ? std::optional(city.segment(*segment).region) : std::nullopt;
 }
 
+// The node that took the inquiry may have missed a revocation, and so may this one while a peer's file is
+// newer.
+bool may_inquire(const Context& context, const peer::Mail& mail) {
+  const auto asker = asker_in(mail);
+  return asker && context.cluster->operator_with(asker->key) != nullptr &&
+         !context.driver.awaits_cluster_file();
+}
+
 }  // namespace
 
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
@@ -44,7 +52,9 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
 
   const wire::Request& request = *std::get<const wire::Request*>(opened);
   PendingReport report{
-      request, request.region, {{context_.self, context_.lane.address(), from}, now.mono - waited}};
+      request,
+      request.region,
+      {{context_.self, context_.lane.address(), from, door_.gateway().sender_key()}, now.mono - waited}};
   if (has_replica(request.region) || relay_.fronts_for(request.region, now.mono)) {
     enqueue(std::move(report), now.mono);
   } else {
@@ -233,6 +243,8 @@ void Host::take_report(const peer::Report& message, RegionId region, Now now) {
     ++context_.counters.malformed_messages;
     return;
   }
+  if (context_.cluster->is_revoked(report->request.sender.vehicle, report->caller.path.key))
+    return refuse(region, Refusal::kRevoked);
   enqueue(std::move(*report), now.mono);
 }
 
@@ -242,6 +254,7 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
   const bool from_leader = !mail.forwarded() && context_.has_region(origin);
   if (from_leader) router_.heard(origin, Epoch{mail.epoch()}, from);
   if (Leadership* leadership = leadership_of(region)) {
+    if ((origin == kNoRegion || mail.passes_inquiry()) && !may_inquire(context_, mail)) return;
     // An operator's inquiry comes from no region, and starts as the receiver's own.
     const region::Departure departure = leadership->region().receive(origin == kNoRegion ? region : origin,
                                                                      schema::bytes_in(mail.body()), now);
