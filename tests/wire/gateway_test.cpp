@@ -226,6 +226,14 @@ TEST_F(GatewayTest, ANewKeyKeepsTheIdentity) {
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "unauthenticated");
 }
 
+TEST_F(GatewayTest, TheLargestReportsPassAtFiftyASecond) {
+  for (int count = 0; count < 500; ++count, now_ += 20ms) {
+    std::string_view last;
+    for (const Bytes& piece : request(vehicle_, kMaxDetections)) last = outcome(piece);
+    ASSERT_EQ(last, "accepted") << count;
+  }
+}
+
 TEST_F(GatewayTest, AFlooderIsCutToItsRateAndOthersAreNot) {
   client::Sealer honest = start_vehicle(samples::credentials("v2"));
   int accepted = 0;

@@ -43,6 +43,18 @@ TEST(ReportCodec, KeepsEveryFieldToItsStep) {
   }
 }
 
+TEST(ReportCodec, KeepsEverySideUpToTheLargestThatIsAccepted) {
+  for (const float side : {25.55F, 25.5625F, 25.575F, 25.6F, 30.0F, 100.0F}) {
+    Report sent = samples::report(3);
+    sent.size.height = sent.objects[1].size.width = side;
+    sent.objects[2].size.height = 50;
+    const Report read = round_trip(sent);
+    EXPECT_NEAR(read.size.height, side, 0.013);
+    EXPECT_NEAR(read.objects[1].size.width, side, 0.013);
+    EXPECT_EQ(read.objects[2].size.height, 50);
+  }
+}
+
 TEST(ReportCodec, LeavesAbsentFieldsAbsent) {
   Report sent;
   sent.objects = {{.offset = {3, -4}}, {.id = 0}};

@@ -8,10 +8,10 @@
 namespace harborline::wire {
 namespace {
 
-// A datagram costs one token, and the report that it completes four more. That lets through 60 reports a
-// second, or 33 of the largest. More would let one vehicle take more of a node.
+// A datagram costs one token, and a report is made up to what the largest costs. That lets through 60 reports
+// a second, of any size. More would let one vehicle take more of a node.
 constexpr Rate kSenderRate{.per_second = 300, .burst = 200};
-constexpr int kReportTokens = 4;
+constexpr int kReportTokens = 5;
 constexpr std::size_t kMaxReportPieces = 8;
 
 // Longer spares a returning vehicle its key agreement and recognises older replays, for 400 bytes a vehicle.
@@ -147,7 +147,7 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   const std::optional<ByteView> message = sender.reassembler.add(raw(run.id), piece, joined_);
   if (!message || message->empty()) return Incomplete{.introduction = message.has_value()};
 
-  sender.allowance.charge(now, kReportTokens);
+  sender.allowance.charge(now, std::max(0, kReportTokens - piece.count));
   Reader reader(*message);
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;

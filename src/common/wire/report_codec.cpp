@@ -25,7 +25,8 @@ constexpr std::uint8_t kHasSize = 0x80;
 static_assert(kObjectClassCount <= kClassMask + 1);
 static_assert(kMaxDetections == UINT8_MAX);
 
-// A box is 32 bits: 12 of length, and 10 each of width and height, which saturate at 25 m.
+// A box is 32 bits: 12 of length, and 10 each of width and height. Those saturate at 25 m, and
+// are then given in full after the objects.
 constexpr int kSideBits = 10;
 constexpr std::uint32_t kLongestSide = (1 << kSideBits) - 1;
 
@@ -46,12 +47,22 @@ Steps heading_steps(float degrees) {
   return static_cast<Steps>(std::llrint(degrees * kStepsPerDegree<Steps>));
 }
 std::uint16_t hundredths(float value) { return quantise<std::uint16_t>(value, kHundredths); }
+std::uint16_t size_steps(float metres) { return quantise<std::uint16_t>(metres, kSizeStepsPerM); }
 std::uint32_t box_of(Size size) {
-  const auto steps = [](float metres) -> std::uint32_t {
-    return quantise<std::uint16_t>(metres, kSizeStepsPerM);
-  };
+  const auto steps = [](float metres) -> std::uint32_t { return size_steps(metres); };
   return steps(size.length) << 2 * kSideBits | std::min(steps(size.width), kLongestSide) << kSideBits |
          std::min(steps(size.height), kLongestSide);
+}
+// The widths and heights that fill their ten bits, in the order of the wire.
+void for_each_long_side(auto& report, const auto& visit) {
+  const auto visit_box = [&](auto& size) {
+    for (auto* side : {&size.width, &size.height}) {
+      // What rounds to kLongestSide.
+      if (*side * kSizeStepsPerM > kLongestSide - 0.5F) visit(*side);
+    }
+  };
+  visit_box(report.size);
+  for (auto& object : report.objects) visit_box(object.size);
 }
 Pair pair_of(Vec2 value, float steps) {
   return {quantise<std::int16_t>(value.x, steps), quantise<std::int16_t>(value.y, steps)};
@@ -124,7 +135,11 @@ void write_report(const Report& report, Bytes& out) {
   for (const Detection& object : report.objects) write_object(object, writer);
   bool heading_unknown = !report.heading();
   bool speed_unknown = !report.speed();
-  if (heading_unknown || speed_unknown) flag_byte(writer, heading_unknown, speed_unknown);
+  bool has_long_sides = false;
+  for_each_long_side(report, [&](float /*side*/) { has_long_sides = true; });
+  if (heading_unknown || speed_unknown || has_long_sides)
+    flag_byte(writer, heading_unknown, speed_unknown, has_long_sides);
+  if (has_long_sides) for_each_long_side(report, [&](float side) { writer(size_steps(side)); });
 }
 
 // Flattened so that the reader stays in registers across some 500 fields.
@@ -144,10 +159,13 @@ void write_report(const Report& report, Bytes& out) {
   if (!reader.rest().empty()) {
     bool heading_unknown = false;
     bool speed_unknown = false;
-    flag_byte(reader, heading_unknown, speed_unknown);
+    bool has_long_sides = false;
+    flag_byte(reader, heading_unknown, speed_unknown, has_long_sides);
+    if (has_long_sides)
+      for_each_long_side(report, [&](float& side) { side = read<std::uint16_t>(reader) / kSizeStepsPerM; });
     if (heading_unknown) report.heading_deg = kUnknownHeadingDeg;
     if (speed_unknown) report.speed_mps = kUnknownSpeedMps;
-    if (!heading_unknown && !speed_unknown) reader.fail();
+    if (!heading_unknown && !speed_unknown && !has_long_sides) reader.fail();
   }
   return reader.ok() && reader.rest().empty() && !fault_in(report);
 }
