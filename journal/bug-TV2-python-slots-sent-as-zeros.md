@@ -7,5 +7,5 @@ Found by a tester of 0.4.0.
 - **How often:** 3 runs of 3.
 - **Control:** the same subclass without `slots=True` is shown in its place.
 - **Cause:** `_filled` in src/vehicle/bindings/python/harborline/__init__.py copies `vars(given)`. That is empty when the values are in slots, so the object is sent as of unknown class, at the vehicle's own position.
-- Fix: none yet.
-- **Test:** `test_a_subclass_of_detection_is_sent_as_it_is` in tests/live/test_open_clients_library.py.
+- **Fix:** the fields are read by name.
+- **Test:** `test_a_subclass_of_detection_is_sent_as_it_is` in tests/live/test_client_library.py.

@@ -7,5 +7,5 @@ Found by a tester of 0.4.0.
 - **How often:** 3 runs of 3.
 - **Control:** with the second program open and silent, the same faults and restarts give only rising frames.
 - **Cause:** `FrameFile` in src/vehicle/client/frame_file.cpp reads the file only as it opens, and `keep` overwrites a slot without comparing it with what is there now.
-- Fix: none yet.
-- **Test:** `test_a_second_program_does_not_lower_the_frame_file` in tests/live/test_open_clients_library.py.
+- **Fix:** `keep` reads the slot, and leaves a higher frame there.
+- **Test:** `test_a_second_program_does_not_lower_the_frame_file` in tests/live/test_client_library.py.

@@ -7,5 +7,5 @@ Found by a tester of 0.4.0.
 - **How often:** 3 runs of 3.
 - **Control:** the same function, called just before the exit, gives over a second.
 - **Cause:** `Scene.__init__` in src/vehicle/bindings/python/harborline/__init__.py leaves `atexit` on for its `weakref.finalize`, as `Client` does not. So living scenes are freed before earlier handlers run, and new scenes reuse the memory. By reading, daemon threads are exposed too.
-- Fix: none yet.
-- **Test:** `test_a_kept_scene_stays_old_while_the_program_ends` in tests/live/test_open_clients_library.py.
+- **Fix:** nothing is freed at exit.
+- **Test:** `test_a_kept_scene_stays_old_while_the_program_ends` in tests/live/test_client_library.py.

@@ -7,5 +7,5 @@ Found by a tester of 0.4.0.
 - **How often:** 3 runs of 3.
 - **Control:** the same program compiles with `std::exception`, which does catch it.
 - **Cause:** src/vehicle/bindings/CMakeLists.txt does not install base/error.h, and client/client.h does not include it.
-- Fix: none yet.
-- **Test:** `test_the_installed_cxx_headers_declare_what_the_client_throws` in tests/live/test_open_clients_library.py.
+- **Fix:** the header names `std::runtime_error`, which it includes. Installing `Error` would make every user need the formatting library. The test now catches whatever type the installed header names.
+- **Test:** `test_the_installed_cxx_headers_declare_what_the_client_throws` in tests/live/test_client_library.py.

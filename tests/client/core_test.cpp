@@ -54,6 +54,16 @@ TEST_F(ClientCore, SendsEachReportOnceAndAcknowledgesTheLastScene) {
   EXPECT_EQ(rig_.core.next_deadline(), Instant::max());
 }
 
+TEST_F(ClientCore, ASlowSenderTellsHowLongItHasHadTheSceneThatItEchoes) {
+  rig_.drive();
+  rig_.wait(400ms);
+  rig_.drive();
+  const wire::Request& request = rig_.nodes[0].requests.at(1);
+  EXPECT_EQ(request.echo_delay, 490ms);
+  EXPECT_FALSE(request.may_have_waited_longer());
+  EXPECT_EQ(request.acknowledged.value_or(wire::Acknowledged{}).frame, rig_.records[0].frame);
+}
+
 TEST_F(ClientCore, FallbacksKnowTheVehicleBeforeTheyAreNeeded) {
   EXPECT_EQ(rig_.nodes[1].gateway->known_senders(), 1);
   EXPECT_EQ(rig_.nodes[2].gateway->known_senders(), 1);

@@ -91,6 +91,49 @@ TEST_F(FrameFileTest, ADamagedEntryNeverBlocksScenes) {
   EXPECT_EQ(FrameFile(path_).last(quay_), FrameNumber{6});
 }
 
+TEST_F(FrameFileTest, ASecondProgramNeverLowersAnEntry) {
+  FrameFile(path_).keep(quay_, FrameNumber{1});
+  FrameFile first(path_);
+  FrameFile second(path_);
+  first.keep(quay_, FrameNumber{9});
+  second.keep(quay_, FrameNumber{4});
+  EXPECT_EQ(FrameFile(path_).last(quay_), FrameNumber{9});
+}
+
+TEST_F(FrameFileTest, AGapLeavesEachSeriesInDoubtUntilItIsKeptAgain) {
+  FrameFile(path_).keep(quay_, FrameNumber{5});
+  EXPECT_FALSE(FrameFile(path_).may_lack(quay_) || FrameFile(path_).may_lack(pier_));
+  std::filesystem::resize_file(path_, 64);
+  EXPECT_TRUE(FrameFile(path_).may_lack(quay_) && FrameFile(path_).may_lack(pier_));
+  EXPECT_EQ(FrameFile(path_).last(quay_), FrameNumber{5});
+  FrameFile(path_).keep(quay_, FrameNumber{6});
+  EXPECT_FALSE(FrameFile(path_).may_lack(quay_));
+  EXPECT_TRUE(FrameFile(path_).may_lack(pier_));
+}
+
+TEST_F(FrameFileTest, KnowsWhatAnEarlierRunKeptElsewhere) {
+  FrameFile(scratch_.path() / "other").keep(quay_, FrameNumber{5});
+  FrameFile file(path_);
+  file.consult(scratch_.path() / "other");
+  file.consult(scratch_.path() / "missing");
+  EXPECT_EQ(file.last(quay_), FrameNumber{5});
+  EXPECT_FALSE(file.has_gaps());
+}
+
+TEST_F(FrameFileTest, AfterAGapAClientBeginsWithASceneThatIsNotDegraded) {
+  std::ofstream(path_) << "torn";
+  const auto scenes_of_a_run = [&](bool degraded) {
+    FrameFile file(path_);
+    Rig rig(20, {.memory = &file});
+    for (Rig::Node& node : rig.nodes) node.degraded = degraded;
+    rig.drive(3);
+    return rig.scenes.size();
+  };
+  EXPECT_EQ(scenes_of_a_run(true), 0);
+  EXPECT_GT(scenes_of_a_run(false), 0);
+  EXPECT_GT(scenes_of_a_run(true), 0);
+}
+
 TEST_F(FrameFileTest, APlaceThatWasAskedForMustBeWritable) {
   EXPECT_THROW(FrameFile(path_ / "missing"), Error);
 }

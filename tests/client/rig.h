@@ -18,14 +18,17 @@ class Rig final : Driver {
     bool degraded = false;
     bool stale = false;
     std::optional<bool> held;
+    std::optional<wire::Steering> steering;  // In place of the region's.
+    std::optional<wire::Succession> succession;
     std::optional<Refusal> refusal;
     std::optional<FrameNumber> stuck_at;  // Answers with this frame number, as a deposed leader would.
     std::vector<wire::Request> requests;
   };
 
   // Nodes 0, 1 and 2 serve the region, in that order, and node 3 is the vehicle's seed.
-  explicit Rig(std::size_t objects = 20, CoreOptions options = {})
-      : street_(objects, 1), core(samples::credentials("v1", {samples::contact(3)}), *this, options) {
+  explicit Rig(std::size_t objects = 20, CoreOptions options = {},
+               std::vector<wire::Contact> seeds = {samples::contact(3)})
+      : street_(objects, 1), core(samples::credentials("v1", std::move(seeds)), *this, options) {
     for (std::size_t node = 0; node < nodes.size(); ++node) restart(node);
     route_to({0, 1, 2});
   }
@@ -91,6 +94,10 @@ class Rig final : Driver {
     if (!node.alive) return;
     const auto opened = node.gateway->open(datagram, {}, now);
     const auto* request = std::get_if<const wire::Request*>(&opened);
+    if (node.succession && std::holds_alternative<Refusal>(opened)) {
+      fly(wire::datagram_of({core.run(), samples::authority().public_key(), *node.succession}),
+          [this](ByteView landed) { core.on_datagram(landed, now); });
+    }
     if (request == nullptr) return;
     node.requests.push_back(**request);
     const Duration wait =
@@ -101,7 +108,8 @@ class Rig final : Driver {
   void answer(Node& node, const wire::Request& request) {
     wire::Answer answer{request.sequence, node.stale, node.refusal};
     answer.held = node.held;
-    if (request.route_digest != steering_.digest) answer.steering = steering_;
+    const wire::Steering steering = node.steering.value_or(steering_);
+    if (request.route_digest != steering.digest) answer.steering = steering;
     Scene scene = street_.advance(now - std::exchange(last_frame_, now));
     scene.degraded = node.degraded;
     scene.frame = node.stuck_at.value_or(scene.frame);

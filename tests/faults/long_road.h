@@ -258,7 +258,8 @@ class LongRoad {
   float spacing_m = 0;  // Between cars, which stand in rows.
   Duration radio_delay = 2ms;
   double radio_loss = 0;
-  Duration dial{};  // What the first message between two nodes waits.
+  bool every_node_is_a_seed = false;  // Otherwise each car has a few at random.
+  Duration dial{};                    // What the first message between two nodes waits.
   std::shared_ptr<const cluster::Cluster> cluster;
   std::deque<Node> nodes;
   std::deque<Car> cars;
@@ -295,6 +296,10 @@ class LongRoad {
   wire::Credentials credentials(int car) {
     std::vector<wire::Contact> seeds(kSeeds);
     for (wire::Contact& seed : seeds) seed = cluster->nodes.at(world.below(nodes.size())).contact();
+    if (every_node_is_a_seed) {
+      seeds.clear();
+      for (const cluster::Node& node : cluster->nodes) seeds.push_back(node.contact());
+    }
     const std::string name = std::to_string(car);
     return wire::make_credentials(samples::authority(), {vehicle_id(name), group_id("", name)},
                                   key_of(1, car), std::move(seeds));

@@ -1,5 +1,6 @@
 #include "wire/keys.h"
 
+#include <pthread.h>
 #include <sodium.h>
 
 #include "base/codec.h"
@@ -16,6 +17,12 @@ Bytes signed_text(std::string_view purpose, ByteView message) {
 // Until it is initialised, libsodium uses its portable code, at a fraction of the speed.
 [[maybe_unused]] const int kSodiumStarted = sodium_init();
 
+// A system call for each random number would cost more than sealing a datagram does.
+thread_local std::array<std::uint64_t, 128> pool{};
+thread_local std::size_t left = 0;
+// A child that drew from its copy of the pool would repeat its parent's nonces.
+[[maybe_unused]] const int kPoolGuarded = pthread_atfork(nullptr, nullptr, [] { left = 0; });
+
 }  // namespace
 
 Seed random_seed() {
@@ -25,9 +32,6 @@ Seed random_seed() {
 }
 
 std::uint64_t random_number() {
-  // A system call for each number would cost more than sealing a datagram does.
-  thread_local std::array<std::uint64_t, 128> pool{};
-  thread_local std::size_t left = 0;
   if (left == 0) {
     randombytes_buf_deterministic(pool.data(), sizeof pool, random_seed().data());
     left = pool.size();

@@ -35,13 +35,20 @@ struct Acknowledged {
   FrameNumber frame{};
   // Sent as the frame's top bit.
   bool reads_runs = true;
+  // Of a request's echo delay, beyond those that its flags hold. Sent as the frame's next ten bits.
+  std::uint16_t further_steps = 0;
+
+  static constexpr int kMostFurtherSteps = 1023;
 
   void fields(auto& io) {
     constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63;
-    std::uint64_t marked = raw(frame) | (reads_runs ? kTopBit : 0);
+    constexpr int kFrameBits = 53;
+    std::uint64_t marked =
+        raw(frame) | std::uint64_t{further_steps} << kFrameBits | (reads_runs ? kTopBit : 0);
     io(segment, marked);
     if constexpr (std::is_same_v<decltype(io), Reader&>)
-      *this = {segment, FrameNumber{marked & ~kTopBit}, marked >= kTopBit};
+      *this = {segment, FrameNumber{marked % (std::uint64_t{1} << kFrameBits)}, marked >= kTopBit,
+               static_cast<std::uint16_t>(marked >> kFrameBits & kMostFurtherSteps)};
   }
 };
 
@@ -61,7 +68,13 @@ struct Request {
   Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
 
   static constexpr Duration kEchoStep = 10ms;
-  static constexpr Duration kLongestEchoDelay = 15 * kEchoStep;  // Stands for any that is longer, too.
+  static constexpr int kStepsInFlags = 15;
+  static constexpr Duration kLongestEchoDelay = (kStepsInFlags + Acknowledged::kMostFurtherSteps) * kEchoStep;
+
+  // A client need not give the further steps.
+  bool may_have_waited_longer() const {
+    return echo_delay == kStepsInFlags * kEchoStep || echo_delay >= kLongestEchoDelay;
+  }
 
   void fields(auto& io) {
     head_fields(io);
@@ -69,14 +82,18 @@ struct Request {
   }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
   void head_fields(auto& io) {
-    const auto steps = static_cast<int>(std::clamp(echo_delay, {}, kLongestEchoDelay) / kEchoStep);
+    const auto all_steps = static_cast<int>(std::clamp(echo_delay, {}, kLongestEchoDelay) / kEchoStep);
+    const int steps = std::min(all_steps, kStepsInFlags);
+    auto echoed = acknowledged;
+    if (echoed) echoed->further_steps = static_cast<std::uint16_t>(all_steps - steps);
     auto flags = static_cast<std::uint8_t>(resent | wants_held << 1 | wants_uncertainty << 2 |
                                            wants_city << 3 | steps << 4);
-    io(sequence, sent, route_digest, flags, acknowledged);
+    io(sequence, sent, route_digest, flags, echoed);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);
-      echo_delay = (flags >> 4) * kEchoStep;
+      acknowledged = echoed;
+      echo_delay = ((flags >> 4) + (echoed ? echoed->further_steps : 0)) * kEchoStep;
     }
   }
 };

@@ -32,6 +32,7 @@ struct Node {
   std::string host;
   std::uint16_t metrics_port = 0;
   Standing standing = Standing::kActive;
+  wire::Signature succession{};  // The authority's, if it replaced another. See succession.h.
 
   bool is_revoked() const { return standing == Standing::kRevoked; }
   bool is_resolved() const { return endpoint.address != Endpoint{}.address; }

@@ -25,6 +25,7 @@ void write(const Node& node, pb::Node& entry) {
   entry.set_metrics_port(node.metrics_port);
   entry.set_key(field_of(node.key));
   entry.set_standing(raw(node.standing));
+  if (node.succession != wire::Signature{}) entry.set_succession(field_of(node.succession));
 }
 
 Node read(const pb::Node& entry) {
@@ -34,7 +35,8 @@ Node read(const pb::Node& entry) {
           .key = key_in(entry.key()),
           .host = entry.host(),
           .metrics_port = static_cast<std::uint16_t>(entry.metrics_port()),
-          .standing = static_cast<Standing>(entry.standing())};
+          .standing = static_cast<Standing>(entry.standing()),
+          .succession = key_in<wire::Signature>(entry.succession())};
 }
 
 void write(const Enrolment& enrolment, pb::Enrolment& entry) {

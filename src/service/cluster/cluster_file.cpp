@@ -10,6 +10,7 @@
 #include "base/socket_address.h"
 #include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
+#include "cluster/succession.h"
 #include "trust/sensor_model_file.h"
 
 namespace harborline::cluster {
@@ -127,8 +128,10 @@ void give_known_addresses(Cluster& cluster, const Cluster* previous) {
 }  // namespace
 
 Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
-  for (const Node& node : cluster.nodes) {
+  for (Node& node : cluster.nodes) {
     if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
+    const auto succession = succession_of(cluster, node);
+    node.succession = succession ? wire::sign(authority, *succession) : wire::Signature{};
   }
   for (auto& [key, signature] : cluster.dismissals) signature = authority.sign(kDismissalPurpose, key);
   Envelope envelope{.content = encode_content(cluster)};

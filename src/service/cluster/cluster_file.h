@@ -28,7 +28,7 @@ struct ClusterFile {
   Edition edition;
 };
 
-// Signs each dismissal too, and adds one for each revoked node.
+// Signs each dismissal and succession too, and adds a dismissal for each revoked node.
 Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority);
 
 // Whether this is the authority's word that the key is revoked.

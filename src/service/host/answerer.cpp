@@ -13,7 +13,9 @@ constexpr Duration kReintroduceFor = 300ms;
 
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
                                         const Caller& caller, Now now) {
-  const Now dated = observe_time(region, request, caller.arrived, now);
+  const WallTime arrival = now.wall - (now.mono - caller.arrived);
+  const Testimony testimony = testimony_of(request.sent, request.report.measured, arrival);
+  const Now dated = observe_time(region, request, testimony, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Reception reception = region.accept(
       request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, dated);
@@ -21,7 +23,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
   if (accepted != nullptr || std::get<Refusal>(reception) == Refusal::kLate)
-    services_.feed.tap(id_, request.sender, request.report, now.wall - (now.mono - caller.arrived));
+    services_.feed.tap(id_, request.sender, request.report, arrival);
   const Pending pending{request.sender.vehicle,
                         caller,
                         request.sequence,
@@ -30,7 +32,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.acknowledged,
                         accepted != nullptr ? accepted->held : std::nullopt,
                         request.wants_uncertainty,
-                        services_.clock.is_disputed_by(request.sent, caller.arrived)};
+                        services_.clock.is_disputed_by(testimony.sent, caller.arrived)};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     crowd_.count(pending.vehicle);
@@ -50,16 +52,18 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
 // Only a request that echoes a frame or a challenge of this node's is known to be fresh. Returns the time
 // by which to take its report's age. A replay is late by the clock, so doubt of the clock lets a late report
 // in only with an echo.
-Now Answerer::observe_time(const region::Region& region, const wire::Request& request, Instant arrived,
-                           Now now) {
+Now Answerer::observe_time(const region::Region& region, const wire::Request& request,
+                           const Testimony& testimony, Instant arrived, Now now) {
   const auto& frame = request.acknowledged;
   const auto cut = frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt;
   const auto after = std::max(cut ? std::optional(*cut + request.echo_delay) : std::nullopt,
                               services_.clock.challenged_at(request.route_digest));
-  const bool in_good_standing = !request.sender.on_trial && !region.is_down_weighted(request.sender.vehicle);
-  const Duration younger = services_.clock.observe(
-      in_good_standing ? std::optional(request.sender.group) : std::nullopt, request.sent, after, arrived,
-      !cut || request.echo_delay >= wire::Request::kLongestEchoDelay);
+  const bool votes = testimony.weight == Testimony::Weight::kVote && !request.sender.on_trial &&
+                     !region.is_down_weighted(request.sender.vehicle);
+  const Duration younger =
+      services_.clock.observe(votes ? std::optional(request.sender.group) : std::nullopt, testimony.sent,
+                              testimony.weight == Testimony::Weight::kHint ? std::nullopt : after, arrived,
+                              !cut || request.may_have_waited_longer());
   const bool may_be_replayed = !after && now.wall - request.report.measured > region::kOldestReport;
   return may_be_replayed ? now : Now{now.mono, now.wall - younger};
 }

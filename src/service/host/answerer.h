@@ -6,6 +6,7 @@
 #include "host/door.h"
 #include "host/feed.h"
 #include "host/fleet_clock.h"
+#include "host/testimony.h"
 #include "region/region.h"
 
 namespace harborline::host {
@@ -64,7 +65,8 @@ class Answerer {
     Instant sent;
   };
 
-  Now observe_time(const region::Region& region, const wire::Request& request, Instant arrived, Now now);
+  Now observe_time(const region::Region& region, const wire::Request& request, const Testimony& testimony,
+                   Instant arrived, Now now);
   std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);

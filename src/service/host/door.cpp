@@ -1,5 +1,6 @@
 #include "host/door.h"
 
+#include "cluster/succession.h"
 #include "schema/message.h"
 
 namespace harborline::host {
@@ -46,6 +47,18 @@ void Door::answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer&
 }
 
 void Door::nod(const Endpoint& to) { context_.driver.send_datagrams(to, std::array<std::uint8_t, 1>{}); }
+
+void Door::give_notice(const Endpoint& to, ByteView datagram) {
+  const cluster::Cluster& cluster = *context_.cluster;
+  const cluster::Node* self = cluster.find(context_.self);
+  if (self == nullptr || self->succession == wire::Signature{}) return;
+  const auto sealed = wire::parse_datagram(datagram);
+  const auto* header = sealed ? std::get_if<wire::CertifiedHeader>(&sealed->header) : nullptr;
+  if (header == nullptr) return;
+  if (auto succession = cluster::succession_of(cluster, *self))
+    context_.driver.send_datagrams(
+        to, wire::datagram_of({header->run, cluster.authority, std::move(*succession)}));
+}
 
 bool Door::pass_on(const peer::Answers& answers, Instant now) {
   const ByteView scene = schema::bytes_in(answers.scene());

@@ -19,6 +19,9 @@ class Door {
   // One byte, which no client reads. A network may hold up the first packet to an address, and that should
   // not be the first answer after a takeover.
   void nod(const Endpoint& to);
+  // For a datagram that could not be opened, which may be sealed for a node that this one replaced. The
+  // notice is shorter than what draws it.
+  void give_notice(const Endpoint& to, ByteView datagram);
   // Seals the answers that another node made. False if their frame can't be read.
   bool pass_on(const peer::Answers& answers, Instant now);
 

@@ -44,7 +44,10 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
     return refuse_unopened(datagram, Refusal::kOverloaded);
   }
   const auto opened = door_.gateway().open(datagram, from, now.mono);
-  if (const auto* refusal = std::get_if<Refusal>(&opened)) return refuse_unopened(datagram, *refusal);
+  if (const auto* refusal = std::get_if<Refusal>(&opened)) {
+    if (*refusal == Refusal::kUnauthenticated) door_.give_notice(from, datagram);
+    return refuse_unopened(datagram, *refusal);
+  }
   if (const auto* incomplete = std::get_if<wire::Incomplete>(&opened)) {
     if (incomplete->introduction) door_.nod(from);
     return;
@@ -55,7 +58,10 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
       request,
       request.region,
       {{context_.self, context_.lane.address(), from, door_.gateway().sender_key()}, now.mono - waited}};
-  if (has_replica(request.region) || relay_.fronts_for(request.region, now.mono)) {
+  // Only a leader is sure to notice that the vehicle has left its region, and that region may have none.
+  if (leaderships_.contains(request.region) || relay_.fronts_for(request.region, now.mono) ||
+      (has_replica(request.region) &&
+       region_at(*context_.cluster->city, request.report, request.region) == request.region)) {
     enqueue(std::move(report), now.mono);
   } else {
     direct(std::move(report), now.mono);

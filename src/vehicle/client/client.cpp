@@ -1,12 +1,17 @@
 #include "client/client.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <utility>
 
+#include "base/contains.h"
 #include "base/error.h"
+#include "client/contact_file.h"
 #include "client/core.h"
 #include "client/frame_file.h"
 #include "client/udp_socket.h"
@@ -18,6 +23,14 @@ namespace {
 constexpr Duration kLongestSleep = 25ms;
 // After this, a leader that was deposed before the client started marks all its scenes degraded.
 constexpr Duration kLongestLease = 300ms;
+// Between writes of the contacts. Shorter keeps them newer, and wears the vehicle's disk more.
+constexpr Duration kKeepContactsEvery = 1min;
+// Keeps the deadline of a wait from overflowing.
+constexpr Duration kLongestTimeout = std::chrono::years{30};
+
+std::filesystem::path contacts_beside(const FrameFile& frames) {
+  return frames.path().string() + ".contacts";
+}
 
 PlacedObject place_object(const SceneObject& object, const Plane& plane) {
   const float north_heading_deg = plane.north_heading_deg(object.position);
@@ -50,22 +63,29 @@ PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
 
 }  // namespace
 
+const int layout_3::kLayout = 0;
+
 Duration PlacedScene::age() const { return BootClock::now() - freshness.due; }
 bool PlacedScene::stale() const { return freshness.stale(BootClock::now()); }
 
-class Client::Connection final : Driver {
+class Client::Connection final : Driver, FrameMemory {
  public:
   Connection(const wire::Credentials& credentials, std::unique_ptr<FrameFile> frames, const Options& options)
       : frames_(std::move(frames)),
+        certificate_(credentials.certificate),
+        kept_contacts_(credentials.seeds),
         core_(credentials, *this,
               {.wants_held = true,
                .wants_uncertainty = options.uncertainty,
-               .memory = frames_.get(),
+               .memory = frames_ ? static_cast<FrameMemory*>(this) : nullptr,
                .earlier_frames_unknown = !frames_}),
-        socket_(credentials.seeds.front().endpoint),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
+  // A forked child has none of the threads, and its copies of their locks may be held for good.
+  bool is_inherited() const { return getpid() != owner_; }
+
   void submit(const Report& report) {
+    require_owner();
     const Instant now = BootClock::now();
     const std::lock_guard lock(mutex_);
     if (const auto fault = core_.submit(report, now, {now, read_clocks().wall}))
@@ -74,6 +94,8 @@ class Client::Connection final : Driver {
   }
 
   std::optional<PlacedScene> read(Duration timeout) {
+    require_owner();
+    timeout = std::clamp(timeout, {}, kLongestTimeout);
     std::unique_lock lock(mutex_);
     if (!arrival_.wait_for(lock, timeout, [&] { return unread_.held != nullptr; })) return std::nullopt;
     const Delivered scene = std::exchange(unread_, {});
@@ -84,6 +106,7 @@ class Client::Connection final : Driver {
   }
 
   std::optional<Refusal> refusal() const {
+    if (is_inherited()) return std::nullopt;
     const std::lock_guard lock(mutex_);
     return refusal_;
   }
@@ -91,32 +114,84 @@ class Client::Connection final : Driver {
   bool held() const { return held_; }
 
  private:
+  struct Unkept {
+    wire::CityId city{};
+    VehicleId vehicle{};
+    std::string segment;
+    FrameNumber frame{};
+  };
+
+  void require_owner() const {
+    if (is_inherited()) throw Error("the client was opened before a fork: open another in this process");
+  }
+
   void send(const Endpoint& to, ByteView datagram) override { socket_.send(to, datagram); }
   std::uint64_t random() override { return wire::random_number(); }
   void refused(Refusal cause) override { refusal_ = cause; }
   void told_held(bool held) override { held_ = held; }
   void deliver(const Delivered& scene) override {
-    unread_ = scene;
+    arrived_ = scene;
     refusal_.reset();
+  }
+
+  std::optional<FrameNumber> last(const FrameSeries& series) const override { return frames_->last(series); }
+  bool may_lack(const FrameSeries& series) const override { return frames_->may_lack(series); }
+  void keep(const FrameSeries& series, FrameNumber frame) override {
+    unkept_.push_back({series.city, series.vehicle, std::string(series.segment), frame});
+  }
+
+  // A scene waits for its frame to be written, but no caller waits for the disk.
+  void publish(std::unique_lock<std::mutex>& lock) {
+    if (!unkept_.empty()) {
+      lock.unlock();
+      for (const Unkept& one : std::exchange(unkept_, {}))
+        frames_->keep({one.city, one.vehicle, one.segment}, one.frame);
+      lock.lock();
+    }
+    unread_ = std::exchange(arrived_, {});
     arrival_.notify_one();
+  }
+
+  // Another thread writes them, since that takes two syncs.
+  void keep_contacts(Instant now) {
+    const std::vector<wire::Contact>& contacts = core_.steering().contacts;
+    const auto is_kept = [this](const wire::Contact& one) {
+      return contains(kept_contacts_, one.node, &wire::Contact::node);
+    };
+    if (!frames_ || now < keep_contacts_at_ || std::ranges::all_of(contacts, is_kept)) return;
+    if (writing_contacts_.valid() && writing_contacts_.wait_for(0s) != std::future_status::ready) return;
+    keep_contacts_at_ = now + kKeepContactsEvery;
+    kept_contacts_ = contacts;
+    writing_contacts_ =
+        std::async(std::launch::async, write_contacts, contacts_beside(*frames_), certificate_, contacts);
   }
 
   void run(const std::stop_token& stop) {
     for (Duration sleep{}; !stop.stop_requested(); socket_.await_input(sleep)) {
-      const std::lock_guard lock(mutex_);
+      std::unique_lock lock(mutex_);
       const Instant now = BootClock::now();
       socket_.receive([&](ByteView datagram) { core_.on_datagram(datagram, now); });
       core_.tick(now);
       socket_.flush();
       sleep = std::min(core_.next_deadline(), now + kLongestSleep) - now;
+      if (!arrived_.held) continue;
+      keep_contacts(now);
+      publish(lock);
     }
   }
 
+  const pid_t owner_ = getpid();
   mutable std::mutex mutex_;
   std::condition_variable arrival_;
   std::unique_ptr<FrameFile> frames_;
+  wire::Certificate certificate_;
+  std::vector<wire::Contact> kept_contacts_;
+  Instant keep_contacts_at_;
+  std::future<bool> writing_contacts_;
   Core core_;
   UdpSocket socket_;
+  std::vector<Unkept> unkept_;  // This, `arrived_` and `frames_` are the thread's alone.
+  Delivered arrived_;
   Delivered unread_;
   Plane plane_{LatLon{}};
   std::optional<Refusal> refusal_;
@@ -127,14 +202,21 @@ class Client::Connection final : Driver {
 Client::Client(const std::filesystem::path& credentials) : Client(credentials, {}) {}
 
 Client::Client(const std::filesystem::path& credentials, const Options& options) {
-  const wire::Credentials read = wire::read_credentials(credentials);
+  wire::Credentials read = wire::read_credentials(credentials);
   auto frames = options.frame_file.empty() ? default_frame_file(credentials)
                                            : std::make_unique<FrameFile>(options.frame_file);
-  if (!frames) std::this_thread::sleep_for(kLongestLease);
+  if (!frames || frames->has_gaps()) std::this_thread::sleep_for(kLongestLease);
+  if (frames) {
+    for (const wire::Contact& contact : read_contacts(contacts_beside(*frames), read.certificate)) {
+      if (!contains(read.seeds, contact.node, &wire::Contact::node)) read.seeds.push_back(contact);
+    }
+  }
   connection_ = std::make_unique<Connection>(read, std::move(frames), options);
 }
 
-Client::~Client() = default;
+Client::~Client() {
+  if (connection_->is_inherited()) std::ignore = connection_.release();
+}
 
 void Client::submit(const Report& report) { connection_->submit(report); }
 std::optional<PlacedScene> Client::read(Duration timeout) { return connection_->read(timeout); }

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <stdexcept>
 
 #include "client/freshness.h"
 #include "model/refusal.h"
@@ -26,8 +27,14 @@ struct PlacedObject {
   float sigma_m = 0;  // Of the position, on each axis. Zero unless Options::uncertainty asks for it.
 };
 
-// The tag keeps a program that was built against an earlier layout from loading.
-struct [[gnu::abi_tag("v2")]] PlacedScene {
+// Its name changes with the layout of any type here. Functions are bound at their first call, but this is
+// bound as a program loads, so one that was built against another layout does not start.
+inline namespace layout_3 {
+
+extern const int kLayout;
+[[gnu::used]] inline const int* const kRequiredLayout = &kLayout;
+
+struct PlacedScene {
   std::string segment;
   FrameNumber frame{};
   WallTime time;           // The instant that the positions describe.
@@ -48,15 +55,16 @@ struct Options {
   std::filesystem::path frame_file;
 };
 
-// A thread of its own receives and resends. Safe across threads.
+// A thread of its own receives and resends. Safe across threads. It belongs to the process that opened it:
+// in a forked child it can only be destroyed, and submit and read throw.
 class Client {
  public:
-  // The file that enrolment wrote for this vehicle. Throws Error.
+  // The file that enrolment wrote for this vehicle. Throws std::runtime_error.
   explicit Client(const std::filesystem::path& credentials);
   Client(const std::filesystem::path& credentials, const Options& options);
   ~Client();
 
-  // Sends at once. Throws Error, naming the fault, for a report that no node would accept.
+  // Sends at once. Throws std::runtime_error, naming the fault, for a report that no node would accept.
   void submit(const Report& report);
   // The newest scene that hasn't been read, waiting up to `timeout` for one.
   std::optional<PlacedScene> read(Duration timeout);
@@ -71,4 +79,5 @@ class Client {
   std::unique_ptr<Connection> connection_;
 };
 
+}  // namespace layout_3
 }  // namespace harborline::client

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "base/error.h"
 
 namespace harborline::client {
@@ -22,12 +23,49 @@ bool ContactList::steer(wire::Steering steering) {
   return true;
 }
 
+bool ContactList::is_outdated_by(const wire::Succession& succession) const {
+  return std::ranges::any_of(succession.predecessors, [this](NodeId node) {
+    return is_contact(node) || contains(seeds_, node, &wire::Contact::node);
+  });
+}
+
+void ContactList::replace(const wire::Succession& succession) {
+  for (std::vector<wire::Contact>* list : {&seeds_, &steering_.contacts}) {
+    for (wire::Contact& contact : *list) {
+      if (contains(succession.predecessors, contact.node))
+        contact = {succession.heir, contact.endpoint, succession.key};
+    }
+  }
+}
+
 const wire::Contact& ContactList::next_fallback() {
   const std::size_t others = steering_.contacts.size() - 1;
   return others == 0 ? first() : steering_.contacts[1 + fallback_turn_++ % others];
 }
 
-const wire::Contact& ContactList::next_seed() { return seeds_[seed_turn_++ % seeds_.size()]; }
+wire::Contact ContactList::next_seed() {
+  if (!leads_.empty()) {
+    const wire::Contact lead = leads_.back();
+    leads_.pop_back();
+    return lead;
+  }
+  const bool all_contacts =
+      std::ranges::all_of(seeds_, [this](const wire::Contact& seed) { return is_contact(seed.node); });
+  for (std::size_t passed = 1;; ++passed) {
+    const wire::Contact& seed = seeds_[seed_turn_++ % seeds_.size()];
+    if (passed == seeds_.size() || (all_contacts ? seed.node != first().node : !is_contact(seed.node)))
+      return seed;
+  }
+}
+
+void ContactList::note_leads(std::span<const wire::Contact> leads) {
+  leads_.assign(leads.rbegin(), leads.rend());
+  std::erase_if(leads_, [this](const wire::Contact& lead) { return is_contact(lead.node); });
+}
+
+bool ContactList::is_contact(NodeId node) const {
+  return contains(steering_.contacts, node, &wire::Contact::node);
+}
 
 const wire::Contact& ContactList::likeliest(std::optional<NodeId> answered_by) {
   const auto& contacts = steering_.contacts;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "wire/messages.h"
+#include "wire/succession.h"
 
 namespace harborline::client {
 
@@ -14,10 +15,18 @@ class ContactList {
   bool steer(wire::Steering steering);
   const wire::Steering& steering() const { return steering_; }
 
+  // Whether a seed or a contact has been replaced, by its word.
+  bool is_outdated_by(const wire::Succession& succession) const;
+  // Takes the heir to be at the address of each.
+  void replace(const wire::Succession& succession);
+
   const wire::Contact& first() const { return steering_.contacts.front(); }
   // The other contacts in turn, or the first if there is no other.
   const wire::Contact& next_fallback();
-  const wire::Contact& next_seed();
+  // A lead, or else each seed in turn, passing over those that are being asked anyway.
+  wire::Contact next_seed();
+  // Nodes that may know the region, each to be asked once in a seed's place.
+  void note_leads(std::span<const wire::Contact> leads);
   // For a report that can go to only one: the contact that has just answered, or else each in turn.
   const wire::Contact& likeliest(std::optional<NodeId> answered_by);
 
@@ -28,7 +37,10 @@ class ContactList {
   void served_by(NodeId node);
 
  private:
+  bool is_contact(NodeId node) const;
+
   std::vector<wire::Contact> seeds_;
+  std::vector<wire::Contact> leads_;  // The next is last.
   wire::Steering steering_;
   std::size_t fallback_turn_ = 0;
   std::size_t seed_turn_ = 0;

@@ -72,6 +72,7 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
 }
 
 void Core::on_datagram(ByteView datagram, Instant now) {
+  if (const auto notice = wire::parse_notice(datagram)) return on_notice(*notice);
   std::optional<Sealer::Opened> opened = sealer_.open(datagram);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
@@ -110,30 +111,34 @@ Instant Core::next_deadline() const {
 
 void Core::send_new(Pending& pending, Instant now) {
   const bool in_doubt = contacts_.first_in_doubt();
-  const bool seed_due = take_seed_turn(now);
+  const bool seed_due = seed_is_due(now);
   const std::optional<NodeId> answered_by = std::exchange(answered_by_, std::nullopt);
   // A fallback's answers may settle every report before any timer finds that the ticket is dead.
   if (in_doubt) sealer_.drop_ticket(contacts_.first().node);
 
-  if (seed_due && !answered_by && !budget_.can_pay()) return send(pending, contacts_.next_seed(), now);
+  if (seed_due && !answered_by && !budget_.can_pay()) return ask_seed(pending, now);
   const wire::Contact& likeliest =
       in_doubt && !budget_.can_pay() ? contacts_.likeliest(answered_by) : contacts_.first();
   send(pending, likeliest, now);
+  // The seed has the first call on the budget, and keeps its turn until that can pay.
+  if (seed_due && budget_.can_pay()) ask_seed(pending, now);
   if (in_doubt && budget_.can_pay() && contacts_.steering().contacts.size() > 1)
     send(pending, contacts_.next_fallback(), now);
-  if (seed_due) send(pending, contacts_.next_seed(), now);
 }
 
-// The waits are random, so that vehicles that lost service together don't ask together.
-bool Core::take_seed_turn(Instant now) {
+bool Core::seed_is_due(Instant now) {
   if (ask_seed_at_ == Instant::max()) {
     seed_gap_ = kAskSeedAfter;
     ask_seed_at_ = now + seed_gap_;
   }
-  if (now < ask_seed_at_) return false;
+  return now >= ask_seed_at_;
+}
+
+// The waits are random, so that vehicles that lost service together don't ask together.
+void Core::ask_seed(Pending& pending, Instant now) {
   seed_gap_ = std::min(2 * seed_gap_, kLongestSeedGap);
   ask_seed_at_ = now + seed_gap_ - random_within(seed_gap_ / 2);
-  return true;
+  send(pending, contacts_.next_seed(), now);
 }
 
 Duration Core::random_within(Duration span) {
@@ -203,6 +208,12 @@ bool Core::follow(std::optional<wire::Steering>& steering, Instant now) {
   return true;
 }
 
+void Core::on_notice(const wire::Notice& notice) {
+  if (notice.run == run() && contacts_.is_outdated_by(notice.succession) &&
+      notice.is_genuine(sealer_.certificate()))
+    contacts_.replace(notice.succession);
+}
+
 void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now) {
   // With two tries at one node there is no telling which was answered.
   if (std::ranges::count(pending.attempts, opened.node, &Attempt::node) != 1) return;
@@ -220,14 +231,17 @@ void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, I
   std::optional<wire::Steering>& steering = opened.answer.steering;
   const bool only_directed = cause == Refusal::kUnserved && steering;
   if (!only_directed) driver_.refused(cause);
-  // A seed knows only where the region was placed, which is no news while one of its nodes gives scenes.
+  // A seed knows only where the region was placed, which is no reason to leave a node that gives scenes.
+  // But those may be the degraded ones of a node that is cut off, so the others that it names get a turn.
   if (only_directed && steering->region == contacts_.steering().region && now < seeds_ignored_until_ &&
       !contains(contacts_.steering().contacts, opened.node, &wire::Contact::node))
-    return;
+    return contacts_.note_leads(steering->contacts);
   const bool steered = follow(steering, now);
   if (cause != Refusal::kUnserved) {
-    // Any other node would say the same. The report stays open, since another copy may yet be answered.
+    // The report stays open, since another copy may yet be answered.
     pending.resend_at = Instant::max();
+    // These rest on the node's own map or clock, so seeds are still asked.
+    if (cause == Refusal::kOffMap || cause == Refusal::kLate) return contacts_.served_by(opened.node);
     served_by(opened.node);
   } else if (steered || pending.attempts.size() == 1) {
     resend(pending, now);
@@ -241,8 +255,8 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
     return resend(pending, now);
   }
   const wire::FrameHead head = decoded->frame.head;
-  std::optional<FrameNumber>& last = last_frame_of(decoded->setting.segment_name);
-  const bool deposed = last ? head.number < *last : head.degraded && options_.earlier_frames_unknown;
+  Order& order = order_of(decoded->setting.segment_name);
+  const bool deposed = head.number < order.last || (head.degraded && order.uncertain);
   if (deposed || head.degraded) {
     if (opened.node == contacts_.first().node) contacts_.doubt_first();
   } else {
@@ -257,9 +271,9 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
-  if (head.number > last) {
+  if (head.number > order.last) {
     base_arrived_ = now;
-    deliver(std::move(*decoded), freshness, last);
+    deliver(std::move(*decoded), freshness, order);
   }
   if (!pending.record.latency || !head.degraded) {
     pending.record = {sealer_.vehicle(),    pending.record.time, now - pending.due,
@@ -273,25 +287,30 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   settle_oldest(&pending - pending_.data() + (head.degraded ? 0 : 1));
 }
 
-std::optional<FrameNumber>& Core::last_frame_of(const std::string& segment) {
-  const auto [entry, is_new] = last_frames_.try_emplace(segment);
-  if (is_new && options_.memory != nullptr && city_)
-    entry->second = options_.memory->last({*city_, sealer_.vehicle(), segment});
+Core::Order& Core::order_of(const std::string& segment) {
+  const auto [entry, is_new] =
+      orders_.try_emplace(segment, Order{.uncertain = options_.earlier_frames_unknown});
+  if (is_new && options_.memory != nullptr && city_) {
+    const FrameSeries series{*city_, sealer_.vehicle(), segment};
+    entry->second = {options_.memory->last(series), options_.memory->may_lack(series)};
+  }
   return entry->second;
 }
 
-void Core::deliver(wire::HeldFrame frame, Freshness freshness, std::optional<FrameNumber>& last) {
+void Core::deliver(wire::HeldFrame frame, Freshness freshness, Order& order) {
   const FrameNumber number = frame.frame.head.number;
-  const bool new_source = !last || raw(*last) >> kBitsOfOneSource != raw(number) >> kBitsOfOneSource;
+  const bool new_source = order.uncertain || !order.last ||
+                          raw(*order.last) >> kBitsOfOneSource != raw(number) >> kBitsOfOneSource;
   if (new_source && options_.memory != nullptr && city_)
     options_.memory->keep({*city_, sealer_.vehicle(), frame.setting.segment_name}, number);
-  last = number;
+  order = {number};
   base_ = std::make_shared<const wire::HeldFrame>(std::move(frame));
   driver_.deliver({base_, freshness});
 }
 
 void Core::served_by(NodeId node) {
   contacts_.served_by(node);
+  contacts_.note_leads({});
   ask_seed_at_ = Instant::max();
 }
 

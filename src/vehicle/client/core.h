@@ -40,8 +40,8 @@ struct CoreOptions {
   bool wants_held = false;
   bool wants_uncertainty = false;
   FrameMemory* memory = nullptr;
-  // An earlier run may have delivered frames of which nothing is known. Only a leader that has its majority
-  // is sure to be past those, so each segment starts with a scene that is not degraded.
+  // An earlier run may have delivered frames of which nothing is known. Each segment then starts with a scene
+  // that is not degraded.
   bool earlier_frames_unknown = false;
 };
 
@@ -62,6 +62,7 @@ class Core {
   void tick(Instant now);
   Instant next_deadline() const;
 
+  const wire::Steering& steering() const { return contacts_.steering(); }
   // Every answer has it in the clear, so that many cores can share a socket.
   wire::RunId run() const { return sealer_.run(); }
 
@@ -85,8 +86,16 @@ class Core {
     Instant expiry() const { return due + (record.latency ? kDeadline : kGiveUpAfter); }
   };
 
+  // What is known of one segment's frames.
+  struct Order {
+    std::optional<FrameNumber> last;
+    // An earlier run may have had a later one. Only a leader that has its majority is sure to be past that.
+    bool uncertain = false;
+  };
+
   void send_new(Pending& pending, Instant now);
-  bool take_seed_turn(Instant now);
+  bool seed_is_due(Instant now);
+  void ask_seed(Pending& pending, Instant now);
   Duration random_within(Duration span);
   // Nothing, if it is a copy that the budget can't pay for.
   void send(Pending& pending, const wire::Contact& to, Instant now);
@@ -94,11 +103,12 @@ class Core {
   void transmit(const wire::Contact& to, ByteView message);
   void introduce(std::size_t first_contact, Instant now);
   bool follow(std::optional<wire::Steering>& steering, Instant now);
+  void on_notice(const wire::Notice& notice);
   void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
   void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
-  std::optional<FrameNumber>& last_frame_of(const std::string& segment);
-  void deliver(wire::HeldFrame frame, Freshness freshness, std::optional<FrameNumber>& last);
+  Order& order_of(const std::string& segment);
+  void deliver(wire::HeldFrame frame, Freshness freshness, Order& order);
   void served_by(NodeId node);
   void settle_oldest(std::size_t count);
 
@@ -115,7 +125,7 @@ class Core {
   Instant base_arrived_;
   std::optional<wire::CityId> city_;  // Asked for only by a client with a memory.
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
-  absl::flat_hash_map<std::string, std::optional<FrameNumber>> last_frames_;
+  absl::flat_hash_map<std::string, Order> orders_;
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
   Instant ask_seed_at_ = Instant::max();

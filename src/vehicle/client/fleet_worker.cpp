@@ -29,7 +29,7 @@ FleetWorker::FleetWorker(const Radio& radio, const std::filesystem::path& frame_
 void FleetWorker::enrol(Enrolment enrolment) {
   if (enrolment.credentials.seeds.empty()) throw Error("a vehicle has no node to report to");
   const std::lock_guard lock(mutex_);
-  if (!opened_) opened_ = std::make_unique<UdpSocket>(enrolment.credentials.seeds.front().endpoint);
+  if (!opened_) opened_ = std::make_unique<UdpSocket>();
   ++unfinished_;
   new_enrolments_.push_back(std::move(enrolment));
 }
@@ -136,7 +136,8 @@ void FleetWorker::land(const std::optional<Endpoint>& to, ByteView datagram) {
   if (to) return socket_->send(*to, datagram);
   const auto sealed = wire::parse_datagram(datagram);
   const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
-  const auto known = header != nullptr ? by_run_.find(header->run) : by_run_.end();
+  auto known = header != nullptr ? by_run_.find(header->run) : by_run_.end();
+  if (const auto notice = wire::parse_notice(datagram)) known = by_run_.find(notice->run);
   if (known == by_run_.end()) return;
   vehicles_[known->second].core->on_datagram(datagram, now_);
   set_alarm(known->second);

@@ -2,7 +2,8 @@
 
 #include <fcntl.h>
 #include <sodium.h>
-#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "base/codec.h"
@@ -34,42 +35,105 @@ struct Entry {
 };
 constexpr off_t kEntryBytes = sizeof(Entry);
 
+int close_file(std::FILE* file) { return std::fclose(file); }
+
 FileHandle open_or_create(const std::filesystem::path& path) {
-  FileHandle file(fdopen(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "r+"),
-                  [](std::FILE* opened) { return std::fclose(opened); });
+  FileHandle file(fdopen(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "r+"), close_file);
   if (!file) throw Error("{}: can't be opened to write", path.string());
   return file;
 }
 
+// Nothing if it is a gap.
+std::optional<Entry> entry_at(int file, off_t offset) {
+  Entry entry;
+  const bool whole = pread(file, &entry, sizeof entry, offset) == kEntryBytes && entry.is_whole();
+  return whole ? std::optional(entry) : std::nullopt;
+}
+
+off_t size_of(int file) {
+  struct stat status {};
+  fstat(file, &status);
+  return status.st_size;
+}
+
+void for_each_entry(int file, const auto& visit) {
+  for (off_t offset = 0, size = size_of(file); offset < size; offset += kEntryBytes)
+    visit(entry_at(file, offset), offset);
+}
+
+// False if the disk takes not even that.
+bool end_with_gap(int file) {
+  const off_t size = size_of(file);
+  const off_t whole = size / kEntryBytes * kEntryBytes;
+  const bool has_one = size > 0 && size == whole && !entry_at(file, size - kEntryBytes);
+  return has_one || ftruncate(file, whole + kEntryBytes) == 0;
+}
+
+// Where it went. The kernel picks the place, so programs that share the file need no lock.
+std::optional<off_t> append(int file, Entry entry) {
+  if (size_of(file) % kEntryBytes != 0 && !end_with_gap(file)) return std::nullopt;
+  const iovec bytes{&entry, sizeof entry};
+  if (pwritev2(file, &bytes, 1, -1, RWF_APPEND) != kEntryBytes) return std::nullopt;
+  return lseek(file, 0, SEEK_CUR) - kEntryBytes;
+}
+
+// Another program may have put a higher frame there.
+bool raise_entry(int file, off_t offset, const Entry& entry) {
+  const std::optional<Entry> there = entry_at(file, offset);
+  return (there && there->frame >= entry.frame) || pwrite(file, &entry, sizeof entry, offset) == kEntryBytes;
+}
+
 }  // namespace
 
-FrameFile::FrameFile(const std::filesystem::path& path, Outlasts outlasts) : file_(open_or_create(path)) {
-  Entry entry;
-  for (off_t offset = 0; std::fread(&entry, sizeof entry, 1, file_.get()) == 1; offset += kEntryBytes) {
-    if (entry.is_whole() && entry.frame >= slots_[entry.key].frame) slots_[entry.key] = {entry.frame, offset};
-  }
+FrameFile::FrameFile(const std::filesystem::path& path, Outlasts outlasts)
+    : path_(std::filesystem::absolute(path)), file_(open_or_create(path)) {
+  for_each_entry(fileno(file_.get()), [this](const std::optional<Entry>& entry, off_t offset) {
+    if (entry) {
+      frames_[entry->key] = std::max(frames_[entry->key], entry->frame);
+      slots_[entry->key] = offset;
+    } else {
+      has_gap_ = true;
+      slots_.clear();
+    }
+  });
   if (outlasts == Outlasts::kPowerCut)
     syncer_ = std::jthread([this](const std::stop_token& stop) { sync_when_asked(stop); });
 }
 
-std::optional<FrameNumber> FrameFile::last(const FrameSeries& series) const {
-  const auto slot = slots_.find(key_of(series));
-  return slot == slots_.end() ? std::nullopt : std::optional(slot->second.frame);
+// One that can't be written now may have stopped taking frames, and marks too, while its run went on.
+void FrameFile::consult(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) != 0) return;
+  others_have_gaps_ |= access(path.c_str(), R_OK | W_OK) != 0;
+  const FileHandle other(std::fopen(path.c_str(), "re"), close_file);
+  if (!other) return;
+  for_each_entry(fileno(other.get()), [this](const std::optional<Entry>& entry, off_t /*offset*/) {
+    others_have_gaps_ |= !entry;
+    if (entry) frames_[entry->key] = std::max(frames_[entry->key], entry->frame);
+  });
 }
 
-// A full disk is no reason to withhold a scene, so a write that fails is left for the next to mend.
+std::optional<FrameNumber> FrameFile::last(const FrameSeries& series) const {
+  const auto frame = frames_.find(key_of(series));
+  return frame == frames_.end() ? std::nullopt : std::optional(frame->second);
+}
+
+bool FrameFile::may_lack(const FrameSeries& series) const {
+  return others_have_gaps_ || (has_gap_ && !slots_.contains(key_of(series)));
+}
+
+// A full disk is no reason to withhold a scene, so a write that fails leaves a gap for later runs to find.
 void FrameFile::keep(const FrameSeries& series, FrameNumber frame) {
   const Entry entry{.key = key_of(series), .frame = frame};
   const int file = fileno(file_.get());
-  const auto [slot, is_new] = slots_.try_emplace(entry.key);
-  if (is_new) {
-    flock(file, LOCK_EX);  // Another program may have the same credentials.
-    slot->second.offset = lseek(file, 0, SEEK_END) / kEntryBytes * kEntryBytes;
+  frames_[entry.key] = frame;
+  const auto slot = slots_.find(entry.key);
+  if (slot == slots_.end() || !raise_entry(file, slot->second, entry)) {
+    if (const std::optional<off_t> offset = append(file, entry)) {
+      slots_[entry.key] = *offset;
+    } else {
+      end_with_gap(file);
+    }
   }
-  const bool written = pwrite(file, &entry, sizeof entry, slot->second.offset) == kEntryBytes;
-  if (is_new) flock(file, LOCK_UN);
-  slot->second.frame = frame;
-  if (is_new && !written) slots_.erase(slot);
   const std::lock_guard lock(mutex_);
   sync_due_ = true;
   asked_.notify_one();
@@ -80,7 +144,7 @@ void FrameFile::sync_when_asked(const std::stop_token& stop) {
   while (asked_.wait(lock, stop, [this] { return sync_due_; })) {
     sync_due_ = false;
     lock.unlock();
-    fsync(fileno(file_.get()));
+    if (fsync(fileno(file_.get())) != 0) end_with_gap(fileno(file_.get()));
     lock.lock();
   }
 }
@@ -96,7 +160,11 @@ std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& crede
   for (const std::filesystem::path& folder : folders) {
     try {
       std::filesystem::create_directories(folder);
-      return std::make_unique<FrameFile>(folder / name);
+      auto file = std::make_unique<FrameFile>(folder / name);
+      for (const std::filesystem::path& other : folders) {
+        if (other != folder) file->consult(other / name);
+      }
+      return file;
     } catch (const std::runtime_error&) {
       continue;
     }

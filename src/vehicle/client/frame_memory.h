@@ -21,6 +21,8 @@ class FrameMemory {
   virtual ~FrameMemory() = default;
 
   virtual std::optional<FrameNumber> last(const FrameSeries& series) const = 0;
+  // Whether a frame above `last` may have been delivered and not kept.
+  virtual bool may_lack(const FrameSeries& series) const = 0;
   virtual void keep(const FrameSeries& series, FrameNumber frame) = 0;
 };
 

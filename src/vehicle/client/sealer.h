@@ -17,6 +17,7 @@ class Sealer {
   Sealer(const wire::SecretKey& key, const wire::Certificate& certificate, wire::Random random);
 
   wire::RunId run() const { return run_; }
+  const wire::Certificate& certificate() const { return certificate_; }
   VehicleId vehicle() const { return certificate_.identity.vehicle; }
 
   // Appends the message's datagrams. They carry the certificate unless a ticket is held for this node and

@@ -11,6 +11,16 @@ namespace {
 // The kernel grants no more than net.core.rmem_max.
 constexpr int kBufferBytes = 4 << 20;
 
+// Linux sends to IPv4 addresses from an IPv6 socket too. A kernel may be built without IPv6.
+int open_socket() {
+  constexpr int kType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+  const int descriptor = socket(AF_INET6, kType, 0);
+  if (descriptor < 0) return socket(AF_INET, kType, 0);
+  const int only = 0;
+  setsockopt(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, &only, sizeof only);
+  return descriptor;
+}
+
 }  // namespace
 
 UdpSocket::Batch::Batch() {
@@ -20,8 +30,7 @@ UdpSocket::Batch::Batch() {
   }
 }
 
-UdpSocket::UdpSocket(const Endpoint& peer)
-    : descriptor_(socket(is_ipv4(peer) ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+UdpSocket::UdpSocket() : descriptor_(open_socket()) {
   if (descriptor_ < 0) throw Error("can't open a UDP socket: {}", std::strerror(errno));
   for (const int buffer : {SO_RCVBUF, SO_SNDBUF})
     setsockopt(descriptor_, SOL_SOCKET, buffer, &kBufferBytes, sizeof kBufferBytes);

@@ -12,8 +12,8 @@ namespace harborline::client {
 // A non-blocking UDP socket that sends and receives in batches. What can't be sent is lost, as on the air.
 class UdpSocket {
  public:
-  // Of the IP version that reaches `peer`.
-  explicit UdpSocket(const Endpoint& peer);
+  // For both IP versions, where the system has both.
+  UdpSocket();
   ~UdpSocket();
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;

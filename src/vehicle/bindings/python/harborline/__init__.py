@@ -5,10 +5,11 @@ Units are metres, seconds and degrees. Positions are WGS84, and headings run clo
 
 import enum
 import os
+import time
 import weakref
 import zlib
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, fields
 from typing import Any
 
 from . import _c
@@ -98,12 +99,23 @@ class SceneObject:
     sigma: float | None = None  # Of the position, on each axis, if the client asked for uncertainty.
 
 
+class _Handle:
+    """Owns one of the library's pointers, for as long as any copy of its Scene or Client lives."""
+
+    def __init__(self, pointer: Any, free: Callable[[Any], None]) -> None:
+        self.pointer = pointer
+        self.free = weakref.finalize(self, free, pointer)
+        self.free.atexit = False  # A daemon thread or an exit handler may still be using it.
+
+    def __deepcopy__(self, _: object) -> "_Handle":
+        return self
+
+
 class Scene:
     """One frame of one road segment."""
 
     def __init__(self, pointer: Any) -> None:
-        self._pointer = pointer
-        weakref.finalize(self, library.hl_free, pointer)
+        self._handle = _Handle(pointer, library.hl_free)
         scene = pointer.contents
         self.segment: str = scene.segment.decode(errors="replace")
         self.frame: int = scene.frame
@@ -118,27 +130,26 @@ class Scene:
     @property
     def age(self) -> float:
         """How long ago, as of now, the report that it answers was submitted."""
-        return float(library.hl_age(self._pointer))
+        return float(library.hl_age(self._handle.pointer))
 
     @property
     def stale(self) -> bool:
         """Whether it is too old to act on, as of now."""
-        return bool(library.hl_stale(self._pointer))
+        return bool(library.hl_stale(self._handle.pointer))
 
 
 class Client:
     """One vehicle's connection. Threads may share it, but none may be using it when it closes.
 
     With `uncertainty`, scenes give each object's. `frame_file` keeps frames rising across restarts, and is
-    beside the credentials by default.
+    beside the credentials by default. A forked child may only close its parent's client.
     """
 
     def __init__(self, credentials: str | os.PathLike[str], *, uncertainty: bool = False,
                  frame_file: str | os.PathLike[str] | None = None) -> None:
         options = _c.Options(uncertainty, os.fsencode(frame_file or ""))
-        self._pointer = _checked(library.hl_open_with(os.fsencode(credentials), options))
-        self._close = weakref.finalize(self, library.hl_close, self._pointer)
-        self._close.atexit = False  # A daemon thread may still be reading.
+        pointer = _checked(library.hl_open_with(os.fsencode(credentials), options))
+        self._handle = _Handle(pointer, library.hl_close)
 
     def submit(self, report: Report) -> None:
         """Sends at once. Raises Error for a report that no node would accept."""
@@ -147,26 +158,29 @@ class Client:
         _filled(struct, report)
         struct.objects = (_c.Detection * len(report.objects))(*map(_struct_of, report.objects))
         struct.object_count = len(report.objects)
-        _checked(library.hl_submit(self._handle(), struct))
+        _checked(library.hl_submit(self._pointer(), struct))
 
     def read(self, timeout: float = 0) -> Scene | None:
         """The newest scene that hasn't been read, waiting up to `timeout` for one."""
-        pointer = library.hl_read(self._handle(), timeout)
-        return Scene(pointer) if pointer else None
+        end = time.monotonic() + timeout
+        while not (pointer := library.hl_read(self._pointer(), min(timeout, _LONGEST_WAIT))):
+            if not (timeout := end - time.monotonic()) > 0:
+                return None
+        return Scene(pointer)
 
     @property
     def refusal(self) -> str | None:
         """Why a node refused a report, if one has since the last scene."""
-        cause: bytes | None = library.hl_refusal(self._handle())
+        cause: bytes | None = library.hl_refusal(self._pointer())
         return cause.decode() if cause else None
 
     @property
     def held(self) -> bool:
         """Whether this vehicle has a flag that waits for an operator, as a node last said."""
-        return bool(library.hl_held(self._handle()))
+        return bool(library.hl_held(self._pointer()))
 
     def close(self) -> None:
-        self._close()
+        self._handle.free()
 
     def __enter__(self) -> "Client":
         return self
@@ -174,10 +188,15 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _handle(self) -> Any:
-        if not self._close.alive:
+    def _pointer(self) -> Any:
+        if not self._handle.free.alive:
             raise Error("the client is closed")
-        return self._pointer
+        return self._handle.pointer
+
+
+_DETECTION_FIELDS = [field.name for field in fields(Detection)]
+_REPORT_FIELDS = [field.name for field in fields(Report) if field.name != "objects"]
+_LONGEST_WAIT = 0.1  # Python handles a signal, such as Ctrl-C, only between two calls of the library.
 
 
 def _checked(result: Any) -> Any:
@@ -187,8 +206,8 @@ def _checked(result: Any) -> Any:
 
 
 def _filled(struct: Any, given: Detection | Report) -> Any:
-    for name, value in vars(given).items():
-        if value is not None and name != "objects":
+    for name in _DETECTION_FIELDS if isinstance(struct, _c.Detection) else _REPORT_FIELDS:
+        if (value := getattr(given, name)) is not None:
             setattr(struct, name, value)
     return struct
 

@@ -1,10 +1,8 @@
-"""Open bugs of the vehicle's library. Each has a control, which passes."""
+"""The vehicle's library, in the hands of unusual programs."""
 
-import importlib
-import os
+import re
 import signal
 import subprocess
-import sys
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -12,29 +10,18 @@ from itertools import islice
 
 import convoy
 import pytest
+from client_kit import enrol, kit, start_python
 from rig import ROOT
 
 PLACE = convoy.lat_lon(1250, 0)
-PACKAGE = ROOT / "build" / "python"
-
-
-def open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.fixture
-def kit(monkeypatch):
-    monkeypatch.syspath_prepend(PACKAGE)
-    return importlib.import_module("harborline")
 
 
 @pytest.fixture
 def key(trio, tmp_path):
-    trio.run("enrol", "car", "--out", tmp_path)
-    return tmp_path / "car.key"
+    return enrol(trio, tmp_path)
 
 
-def scenes_of(kit, client, reports, objects=()):
+def scenes_of(client, reports, objects=()):
     scenes = []
     for _ in range(reports):
         client.submit(kit.Report(time.time(), *PLACE, heading=90, speed=0, objects=objects))
@@ -43,27 +30,22 @@ def scenes_of(kit, client, reports, objects=()):
     return scenes
 
 
-def start_python(program, *arguments):
-    return subprocess.Popen([sys.executable, "-c", program, *map(str, arguments)], text=True,
-                            stdout=subprocess.PIPE, env=os.environ | {"PYTHONPATH": str(PACKAGE)})
-
-
-@pytest.mark.parametrize("slots", [False, open_bug(True, "TV2: fields in slots are sent as zeros")])
-def test_a_subclass_of_detection_is_sent_as_it_is(kit, key, slots):
+@pytest.mark.parametrize("slots", [False, True])
+def test_a_subclass_of_detection_is_sent_as_it_is(key, slots):
     @dataclass(frozen=True, slots=slots)
     class Track(kit.Detection):
         sensor: str = "lidar"
 
     with kit.Client(key) as client:
-        scene = scenes_of(kit, client, 15, [Track(east=20, north=5, kind=kit.Kind.PEDESTRIAN)])[-1]
+        scene = scenes_of(client, 15, [Track(east=20, north=5, kind=kit.Kind.PEDESTRIAN)])[-1]
     assert [one for one in scene.objects if convoy.distance(vars(one), (1270, 5)) < 3.6]
 
 
-@pytest.mark.parametrize("second_program", [False, open_bug(True, "TV5: a lower frame overwrites a higher")])
-def test_a_second_program_does_not_lower_the_frame_file(kit, trio, key, second_program):
+@pytest.mark.parametrize("second_program", [False, True])
+def test_a_second_program_does_not_lower_the_frame_file(trio, key, second_program):
     # Runs are short, since a follower answers alone for only a few seconds.
     def first_frame(client, tries):
-        scenes = (scene for _ in range(tries) for scene in scenes_of(kit, client, 1))
+        scenes = (scene for _ in range(tries) for scene in scenes_of(client, 1))
         return [scene.frame for scene in islice(scenes, 1)]
 
     def run(tries=15):
@@ -115,7 +97,7 @@ if sys.argv[4] == "before_exit":
 """
 
 
-@pytest.mark.parametrize("when", ["before_exit", open_bug("at_exit", "TV6: scenes are freed at exit")])
+@pytest.mark.parametrize("when", ["before_exit", "at_exit"])
 def test_a_kept_scene_stays_old_while_the_program_ends(key, when):
     with start_python(LAST_LOOK, key, *PLACE, when) as program:
         age = program.communicate(timeout=30)[0]
@@ -134,7 +116,7 @@ with Client(sys.argv[1]) as client:
 """
 
 
-@pytest.mark.parametrize("timeout", [0.1, open_bug(60, "TV8: read ignores signals until its time-out")])
+@pytest.mark.parametrize("timeout", [0.1, 60])
 def test_ctrl_c_ends_a_read(key, timeout):
     with start_python(WAITING, key, timeout) as program:
         program.stdout.readline()
@@ -146,10 +128,11 @@ def test_ctrl_c_ends_a_read(key, timeout):
     assert ended
 
 
-@pytest.mark.parametrize("caught", ["std::exception", open_bug("harborline::Error", "TV9: not installed")])
-def test_the_installed_cxx_headers_declare_what_the_client_throws(tmp_path, caught):
+def test_the_installed_cxx_headers_declare_what_the_client_throws(tmp_path):
     install = ["cmake", "--install", ROOT / "build", "--prefix", tmp_path, "--component", "client"]
     subprocess.run(install, check=True, capture_output=True)
+    header = (tmp_path / "include/harborline/cxx/client/client.h").read_text()
+    [caught] = set(re.findall(r"Throws ([\w:]+\w)", header))
     source = f"""#include <client/client.h>
         int main() try {{ harborline::client::Client client("car.key"); }} catch (const {caught}&) {{}}"""
     command = ["c++", "-std=c++20", "-fsyntax-only", f"-I{tmp_path}/include/harborline/cxx", "-xc++", "-"]

@@ -1,0 +1,8 @@
+# V13: the library of 0.3.0 gets only stale scenes on a slow radio
+
+Found by a tester of 0.4.0.
+
+- **How it showed:** with 63 ms each way and only vehicles of that library, 0 of 240 scenes were fresh.
+- **Cause:** that library says nothing of how long it has had the frame that it echoes. Its bounds are 200 ms wide, and can't confirm a node's clock.
+- **Fix:** none in the nodes, which would have to call scenes fresh by a clock that may be over 100 ms out. The upgrade steps now say to upgrade that library.
+  Its C interface is unchanged, so that takes no rebuild. The present library's share of the cause is [V23](bug-V23-slow-senders-always-stale.md).

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace harborline::host {
+
+// What a request says of the time of day. A vehicle may date its reports by one clock, such as GNSS, and
+// stamp its requests by another. Only the first is promised to be right, and only the second is exact.
+struct Testimony {
+  enum class Weight : std::uint8_t {
+    kVote,     // The two agree, so it may move the node's clock.
+    kWitness,  // It may bear the node's clock out or put it in doubt.
+    kHint,     // It is a guess from the report's date, and proves nothing.
+  };
+
+  WallTime sent;
+  Weight weight = Weight::kVote;
+};
+
+// `arrived` is by the node's corrected clock.
+Testimony testimony_of(WallTime sent, WallTime measured, WallTime arrived);
+
+}  // namespace harborline::host
