@@ -154,9 +154,9 @@ void night(Testbed& testbed, Nemesis& nemesis) {
 }
 
 // With the vehicles' clocks right, and whatever the nodes' have said.
-void check_times_and_places(Referee& referee, bool had_bad_weather) {
+void check_times_and_places(Referee& referee, bool had_slow_radio) {
   const Duration misdating = referee.take_worst_fresh_misdating();
-  require(misdating <= kFreshDatedWithin + (had_bad_weather ? kSlowestRadio : 0s),
+  require(misdating <= kFreshDatedWithin + (had_slow_radio ? kSlowestRadio : 0s),
           "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
   const float misplacement_m = referee.worst_unexcused_misplacement_m();
   require(misplacement_m <= kPlacedWithinM, "places: a fresh scene had the truck {:.1f} m out",
@@ -227,7 +227,8 @@ void play(World& world, const Town& town) {
               faults.at(raw(Fault::kClockJump)) + faults.at(raw(Fault::kVehicleClockJump)) > 0,
           "time: a scene was dated {} ms wrong, though every clock was right", misdating / 1ms);
   if (faults.at(raw(Fault::kVehicleClockJump)) == 0)
-    check_times_and_places(testbed.referee, faults.at(raw(Fault::kBadWeather)) > 0);
+    check_times_and_places(testbed.referee,
+                           faults.at(raw(Fault::kBadWeather)) + faults.at(raw(Fault::kSlowUplink)) > 0);
   if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();
