@@ -75,6 +75,22 @@ TEST_F(Vanished, NeitherTheNodesClockNorOneVehiclesMakesAShortOutageLong) {
   }
 }
 
+// Behind a slow uplink every sighting is old, and only its vehicle's vote kept the truck in the scenes.
+TEST_F(Vanished, NothingDoesInAQuickTakeoverBehindASlowUplink) {
+  start();
+  street.wait(450ms);
+  Report late = street.report_at(kPlace + Vec2{15, 6});
+  late.objects.push_back({.kind = ObjectClass::kTruck, .offset = {-15, -6}, .velocity = Vec2{}});
+  for (int round = 0; round < 5; ++round, street.wait(100ms)) {
+    late.measured = street.now.wall - 450ms;
+    street.send(0, "c", late);
+  }
+  go_down_for(150ms);
+  street.send(0, "passer", street.report_at({-400, 0}));
+  street.wait(15ms);
+  EXPECT_EQ(truck().id, before.id);
+}
+
 // The outage, and then the time until the lie begins, in milliseconds.
 class VanishedFor : public Vanished, public testing::WithParamInterface<std::pair<int, int>> {};
 

@@ -57,26 +57,24 @@ class Roads {
   std::array<Street::Site, 2> sites_;
 };
 
-TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
-  Roads roads(560);
+bool is_marked_when_one_sets_out_beyond_a_cut(float apart_m, float range_m) {
+  Roads roads(apart_m);
   EXPECT_FALSE(roads.is_marked_after(1s, 80, 80));
   roads.cut = true;
-  EXPECT_TRUE(roads.is_marked_after(500ms, 80, 300));
+  return roads.is_marked_after(500ms, 80, range_m);
+}
+
+TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
+  EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(560, 300));
 }
 
 // Expected to fail: journal/bug-G2-a-far-sighting-across-a-cut.md.
 TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAllowedFor) {
-  Roads roads(800);
-  EXPECT_FALSE(roads.is_marked_after(1s, 80, 80));
-  roads.cut = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(roads.is_marked_after(500ms, 80, 500)), "is_marked_after");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(800, 500)), "is_marked");
 }
 
 TEST(Reach, ARegionOutOfEverySensorsReachMarksNothing) {
-  Roads roads(800);
-  EXPECT_FALSE(roads.is_marked_after(1s, 300, 300));
-  roads.cut = true;
-  EXPECT_FALSE(roads.is_marked_after(500ms, 300, 300));
+  EXPECT_FALSE(is_marked_when_one_sets_out_beyond_a_cut(800, 300));
 }
 
 TEST(Reach, ARegionListensAsFarAsItsVehiclesSee) {

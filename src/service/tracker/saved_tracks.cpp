@@ -63,6 +63,9 @@ void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant
   track.restored = track.shared = true;
   track.misdated = misdated || !plausible;
   track.rounds = kRoundsToBeHeard;
+  // Votes kept it in the scenes however late its sightings came, and they are not saved.
+  if (plausible && age <= kTimeToReturn && row.age * kAgeStep <= kBelievedLinger)
+    track.rounds_to_show = kRoundsToShow;
   track.rounds_apart = trait(7) ? kRoundsApart : 0;
   if (trait(6)) {
     track.rounds_corroborated = kRoundsToBeHeard;
