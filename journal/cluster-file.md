@@ -14,8 +14,9 @@ point here say how. This is the mechanism that replaced it.
   don't count, or adding machines that are still switched off would block every change.
 - **A node uses a file first, and stores it on another thread, with retries** (`node/keeper.h`). It tells operators when it has.
   `revoke` and `rekey` succeed only once no region has a majority of replicas that has not.
-- **Files cross a link in pieces of 128 KiB, each asked for**, so other messages wait for one piece at most.
-- **Leaders check keys themselves.** A relayed report and an operator's inquiry carry the key. A holder also takes no inquiry
+- **Files cross a link in pieces of 128 KiB, each asked for**, so other messages wait for one piece at most. A sender has
+  two in flight, to those who have most of the file. Sent to every node at once, it never left a slow uplink.
+- **Leaders check keys themselves.** A relayed report and an operator's inquiry carry the key. A leader also takes no inquiry
   while a peer's newer file is on its way to it, which is how a quorum that has the revocation stops a leader that lacks it.
 - **The holder of a revoked key is sent a dismissal**: the authority's signature on that key alone. A node stops for good, and an
   operator's client stays shut.
