@@ -2,8 +2,8 @@
  * The fenced register of src/service/replica: commits, takeover, recovery and changes of membership.
  *
  * Claims: an epoch has at most one leader, and once a value has been served no later epoch serves a state
- * without it. One write, the mark, stands for any value. With WORKING it is working state, which is never
- * synced, and must outlast any crashes and one power cut.
+ * without it. One write, the mark, stands for any value. With WORKING it is working state, which a disk may
+ * have lost, as one of format 3 does in a power cut. It must outlast any crashes and one such loss.
  *
  * Any replica may stand at any time, so no claim rests on a time-out. A request and its answer are one step,
  * but an answer stays counted when its sender restarts, which is what one in flight does. With DELAYED, an
@@ -13,7 +13,8 @@
  * A candidate's second round of Prepares shows that all its promises stood at one moment. Here it wins at that
  * moment, and a restart strikes out a promise until then.
  *
- * Left out: patches (an Append has the whole state), vouching, and the alarm for lost commits.
+ * Left out: patches (an Append has the whole state), vouching, the alarm for lost commits, and rosters of one
+ * member, which asks other nodes before it stands.
  */
 
 /* verify: -DEPOCHS=2 */
@@ -122,7 +123,8 @@ typedef Stored {
   bit joint; /* It also needs a quorum of the next roster. */
   bit present; /* It has a copy of the state. */
   bit marked;
-  bit blank
+  bit blank;
+  bit left /* It is out of the roster, and has yet to erase its copy. */
 }
 
 /* `disk` outlasts a crash. A power cut takes its working state. */
@@ -152,7 +154,8 @@ inline copy_state(target, source) {
 }
 
 inline copy_all(target, source) {
-  copy_state(target, source); target.promise = source.promise; target.blank = source.blank
+  copy_state(target, source); target.promise = source.promise; target.blank = source.blank;
+  target.left = source.left
 }
 
 #define RAISE(target, value) target = (value > target -> value : target)
@@ -278,20 +281,26 @@ inline end_life(node) {
 inline learn(node, newer) {
   if
   :: newer > known[node] ->
-    known[node] = newer;
+    known[node] = newer; memory[node].left = 0;
     WHEN(role[node] == Leading, become(node, Following));
     if
     :: !HAS(ROSTER(newer), node) && !HAS(failed, node) ->
       printf("%d leaves\n", node);
-      end_life(node); copy_state(memory[node], nothing);
-#ifdef NO_TOMBSTONE
-      known[node] = 0;
-#endif
-      memory[node].generation = known[node]; sync(node)
+      end_life(node); memory[node].left = 1; memory[node].joint = 0; memory[node].generation = newer; sync(node)
     :: else
     fi
   :: else
   fi
+}
+
+/* Replica::on_release, which here may come at any time. */
+inline erase(node) {
+  printf("%d erases its copy\n", node);
+  end_life(node); copy_state(memory[node], nothing); memory[node].left = 0;
+#ifdef NO_TOMBSTONE
+  known[node] = 0;
+#endif
+  memory[node].generation = known[node]; sync(node)
 }
 
 inline recover(node) {
@@ -318,7 +327,7 @@ inline recover(node) {
 /* Replica::on_append */
 inline accept(state, admits) {
   become(p, Following);
-  revoke_promises(p);
+  revoke_promises(p); memory[p].left = 0;
   if
   :: IS_NEWER(state) ->
     copy_state(memory[p], state); RAISE(memory[p].promise, state.epoch)
@@ -439,6 +448,7 @@ inline restart(node) {
 proctype node(byte me) {
   do
   STEPS_TOWARDS(0) STEPS_TOWARDS(1) STEPS_TOWARDS(2) STEPS_TOWARDS(3) STEPS_TOWARDS(4) STEPS_TOWARDS(5)
+  STEP(memory[me].left && !HAS(failed, me)) erase(n) }
   STEP(MAY_STAND(1)) stand(1) }
   STEP(MAY_STAND(2)) stand(2) }
   STEP(MAY_STAND(3)) stand(3) }
