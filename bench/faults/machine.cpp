@@ -7,7 +7,6 @@ namespace harborline::faults {
 namespace {
 
 constexpr host::SessionId kSession{1};
-constexpr Duration kHoldDelay = 50us;
 
 }  // namespace
 
@@ -79,7 +78,7 @@ void Machine::start() {
 }
 
 void Machine::crash(Crash crash, std::optional<Duration> downtime) {
-  if (!std::exchange(running_, false)) return crash == Crash::kPowerLoss ? lose_working_state() : void();
+  if (!std::exchange(running_, false)) return;
   ties_.world.trace("n{} {}", number_, crash == Crash::kKill ? "is killed" : "loses power");
   ++life_;
   trap_.reset();
@@ -89,18 +88,9 @@ void Machine::crash(Crash crash, std::optional<Duration> downtime) {
     const bool keeps_some = !disk_failed_ && (crash == Crash::kKill || ties_.world.chance(0.3));
     if (keeps_some) store(*lane, ties_.world.below(lane->unsynced.size() + 1));
   }
-  if (crash == Crash::kPowerLoss) lose_working_state();
   ties_.network.set_power(number_,
                           crash == Crash::kKill ? Network::Power::kRefusing : Network::Power::kSilent);
   if (downtime) ties_.world.after(*downtime, [this] { start(); });
-}
-
-void Machine::lose_working_state() {
-  ties_.ledger.lost_working_state(number_);
-  for (auto& [region, replica] : disk_) {
-    std::erase_if(replica.state, [](const auto& entry) { return entry.first.table == Table::kWorking; });
-    replica.lost_working_state = true;
-  }
 }
 
 void Machine::replace_disk(Disk disk) {
@@ -244,15 +234,14 @@ void Machine::write(Lane& lane, replica::DiskWrite write) {
 }
 
 void Machine::begin_sync(Lane& lane) {
-  const Duration delay =
-      std::ranges::any_of(lane.unsynced, &replica::DiskWrite::sync) ? disk_delay_ : kHoldDelay;
-  while_running(ties_.world.between(delay, 2 * delay), [this, &lane, writes = lane.unsynced.size()] {
-    if (disk_failed_) return;
-    const replica::WriteId through = lane.unsynced[writes - 1].id;
-    store(lane, writes);
-    if (!lane.unsynced.empty()) begin_sync(lane);
-    give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
-  });
+  while_running(ties_.world.between(disk_delay_, 2 * disk_delay_),
+                [this, &lane, writes = lane.unsynced.size()] {
+                  if (disk_failed_) return;
+                  const replica::WriteId through = lane.unsynced[writes - 1].id;
+                  store(lane, writes);
+                  if (!lane.unsynced.empty()) begin_sync(lane);
+                  give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
+                });
 }
 
 void Machine::store(Lane& lane, std::size_t writes) {
@@ -263,7 +252,6 @@ void Machine::store(Lane& lane, std::size_t writes) {
     replica::StoredReplica& stored = disk_[write.region];
     stored.region = write.region;
     stored.header = std::move(write.header);
-    stored.lost_working_state = false;
     if (!write.changes) continue;
     apply_changes(*write.changes, stored.state);
     if (write.sync) ties_.ledger.synced(number_, write.region, stored.state);

@@ -32,8 +32,7 @@ class Machine final : public Station {
   ~Machine() override;
 
   void start();
-  // A kill keeps the working state and some unfinished writes. A power loss takes the working state, even if
-  // the process is down already, and may keep no unfinished write.
+  // A kill keeps some unfinished writes, and a power loss may keep none.
   void crash(Crash crash, std::optional<Duration> downtime);
   void set_trap(const Trap& trap) { trap_ = trap; }
   void pause(Duration span);
@@ -73,7 +72,6 @@ class Machine final : public Station {
   // False if the process is dead, perhaps by a trap that this output springs.
   bool may_output();
   void write(Lane& lane, replica::DiskWrite write);
-  void lose_working_state();
   void begin_sync(Lane& lane);
   void store(Lane& lane, std::size_t writes);
 

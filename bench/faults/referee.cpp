@@ -146,7 +146,7 @@ void Referee::check_objects(const Scene& scene, Stream& stream) {
 
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
   if (last && truck.frame < last->frame) return;
-  // Beliefs are working state, which a power cut to a quorum may lose.
+  // Beliefs are working state, which a disk that is replaced may take with it.
   if (last && ledger_.lost_working_state_since(city_.segment(segment).region, last->seen)) last.reset();
   if (last && last->existence >= kStrongBelief &&
       (world_.now() - last->seen <= kInheritWithin || world_.now() - last->shown <= kInheritShownWithin) &&

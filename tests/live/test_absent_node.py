@@ -57,8 +57,6 @@ def test_a_power_cut_leaves_one_node_off_and_another_with_an_old_disk(tmp_path, 
             trial.at(7)
             end(cluster, *cluster.names)
             swap_disk(cluster, restored, copy)
-            for working_state in cluster.dir.glob("nodes/*/data/working-*"):
-                working_state.unlink()
             restarted = start(cluster, *(node for node in cluster.names if node != absent))
             began = trial.drive.elapsed()
             time.sleep(SERVED_WITHIN_S - 2)

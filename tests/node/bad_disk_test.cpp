@@ -102,12 +102,15 @@ TEST_F(BadDisk, ALogWithABadSectorIsSetAsideSoThatTheNodeCanRecover) {
   EXPECT_TRUE(disk.counters().set_aside);
 }
 
-TEST_F(BadDisk, OneFailedReadOrABadWorkingFileCostsNoRecord) {
-  for (const char* name : {"record.0", "working-r0.0"}) {
-    faults = {.unreadable = name, .failing_reads = std::string_view(name) == "record.0" ? 1 : 100};
-    DiskThread disk(folder, kOwner);
-    EXPECT_EQ(disk.take_replicas().size(), 1) << name;
-  }
+TEST_F(BadDisk, OneFailedReadCostsNoRecord) {
+  faults = {.unreadable = "record.0", .failing_reads = 1};
+  EXPECT_EQ(DiskThread(folder, kOwner).take_replicas().size(), 1);
+}
+
+TEST_F(BadDisk, ARoundOfWorkingStateIsNotDoneUntilItIsSynced) {
+  Store store(folder, kOwner);
+  faults = {.fails_syncs = true};
+  EXPECT_THROW(store.commit({{{.header = {2}, .sync = false}}}), Error);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "node/disk_thread.h"
 #include "node/released_store.h"
+#include "replica/messages.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::node {
@@ -130,7 +131,7 @@ TEST_F(StoreTest, DropsATornLastEntryAndNoticesDamageToAnyOther) {
   EXPECT_THROW(contents_of(folder), Corruption);
 }
 
-// Damage may cost the last entry, as an old disk does, or working state, if the store says so.
+// Damage may cost the last entry, as an old disk does.
 TEST_F(StoreTest, NeverGivesOtherStateThanWasWrittenWhateverByteIsDamaged) {
   commit({write_of(0, {1}, {{kFirst, Bytes(9000, 7)}, {kSecond, Bytes{3}}, {kWorking, Bytes(300, 4)}})});
   commit({write_of(1, {2}, {})});
@@ -147,11 +148,8 @@ TEST_F(StoreTest, NeverGivesOtherStateThanWasWrittenWhateverByteIsDamaged) {
       try {
         const std::vector<replica::StoredReplica> read = Store(folder, kOwner).take_replicas();
         EXPECT_TRUE(!read.empty() || file.path().filename() == "replicas.db");
-        for (const replica::StoredReplica& replica : read) {
-          auto expected = written.at(replica.region);
-          if (replica.lost_working_state) expected.second.erase(kWorking);
-          EXPECT_TRUE(std::pair(replica.header, replica.state) == expected);
-        }
+        for (const replica::StoredReplica& replica : read)
+          EXPECT_TRUE(std::pair(replica.header, replica.state) == written.at(replica.region));
       } catch (const Corruption&) {
         continue;
       }
@@ -159,13 +157,12 @@ TEST_F(StoreTest, NeverGivesOtherStateThanWasWrittenWhateverByteIsDamaged) {
   }
 }
 
-TEST_F(StoreTest, HoldsWorkingStateThroughACrashWithoutTouchingTheLog) {
+TEST_F(StoreTest, KeepsEachRoundOfWorkingStateInItsSyncedLog) {
   commit({write_of(0, {1}, {{kFirst, Bytes{2}}, {kWorking, Bytes{3}}})});
-  const Bytes log = DataFile(folder / "record.0").read_all();
   for (const std::uint8_t round : {4, 5, 6}) commit({held({round}, Bytes(9000, round))});
-  EXPECT_EQ(contents_of(folder),
-            (Contents{{RegionId{0}, {{6}, {{kFirst, {2}}, {kWorking, Bytes(9000, 6)}}}}}));
-  EXPECT_EQ(DataFile(folder / "record.0").read_all(), log);
+  const replica::StoredReplica logged = RecordLog(folder).replicas().at(RegionId{0});
+  EXPECT_EQ(logged.header, Bytes{6});
+  EXPECT_EQ(logged.state, (State{{kFirst, {2}}, {kWorking, Bytes(9000, 6)}}));
 }
 
 TEST_F(StoreTest, ErasesWorkingKeysInAnyOrder) {
@@ -178,19 +175,16 @@ TEST_F(StoreTest, ErasesWorkingKeysInAnyOrder) {
             (Contents{{RegionId{0}, {{3}, {{key(1), {5}}, {key(2), {2}}, {key(4), {}}}}}}));
 }
 
-TEST_F(StoreTest, GivesTheWorkingStateThatGoesWithTheRecordOrSaysThatItIsLost) {
-  commit({write_of(0, {1}, {{kWorking, Bytes{2}}})});
-  commit({held({3}, {4})});
-  const Bytes log = DataFile(folder / "record.0").read_all();
-  commit({write_of(0, {5}, {{kFirst, Bytes{6}}, {kWorking, Bytes{7}}})});
-  DataFile(folder / "record.0").write_at(0, log);  // As if it had crashed between the two files.
-  EXPECT_EQ(contents_of(folder), (Contents{{RegionId{0}, {{3}, {{kWorking, {4}}}}}}));
-
-  flip_byte(folder / "working-r0.0", 20);
-  const replica::StoredReplica after_power_cut = Store(folder, kOwner).take_replicas().at(0);
-  EXPECT_TRUE(after_power_cut.lost_working_state);
-  EXPECT_EQ(after_power_cut.header, Bytes{1});
-  EXPECT_TRUE(after_power_cut.state.empty());
+TEST_F(StoreTest, TakesTheThirdFormatsWorkingStateIfItGoesWithTheRecordOrSaysThatItIsLost) {
+  const wire::PublicKey owner = copy_released("format-3");
+  for (const char* name : {"working-r0.0", "working-r0.1"}) flip_byte(folder / name, 20);
+  const Contents opened = contents_of(folder, owner);
+  for (const RegionId region : {RegionId{0}, RegionId{1}}) {
+    const auto& [header, state] = opened.at(region);
+    EXPECT_EQ(replica::read_header(header).value_or(replica::pb::Header{}).version().round() > 0,
+              region == RegionId{1});
+    EXPECT_EQ(state.contains({Table::kWorking, 2}), region == RegionId{1});
+  }
 }
 
 TEST_F(StoreTest, NoticesDamageToAReleasedFormatBeforeItMigratesIt) {

@@ -127,8 +127,7 @@ bool DiskThread::commit_next(const std::stop_token& stop) {
 
   lock.lock();
   watches_of_this_sync_.reset();
-  if (std::ranges::any_of(batch.writes, &replica::DiskWrite::sync))
-    counters_.sync_time.add(read_clocks().mono - began);
+  counters_.sync_time.add(read_clocks().mono - began);
   counters_.bytes_written += batch.bytes;
   if (!counters_.failure.empty()) return false;
   // Under the lock, so that no lane hears of a sync after it has heard of a failure.

@@ -16,8 +16,6 @@ constexpr std::size_t kFileToRecords = 8;
 // A sync stops copying records at this much. More ends a turn sooner, and delays that sync.
 constexpr std::size_t kCopyBytes = 256 << 10;
 
-bool is_of_record(const Change& change) { return change.key.table != Table::kWorking; }
-
 std::size_t whole_pages(std::size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 std::size_t bytes_in(const replica::StoredReplica& replica) {
@@ -113,13 +111,10 @@ void RecordLog::append(std::span<const replica::DiskWrite> writes) {
   turn_if_full();
   pb::LogEntry entry;
   for (const replica::DiskWrite& write : writes) {
-    if (!write.sync) continue;
     pb::LogEntry::Write& logged = add_write(write.region, write.wipe, write.header, entry);
     const auto changes = write.changes ? std::span(*write.changes) : std::span<const Change>{};
-    for (const Change& change : changes) {
-      if (is_of_record(change))
-        replica::write(change.key, change.value ? &*change.value : nullptr, *logged.mutable_changes());
-    }
+    for (const Change& change : changes)
+      replica::write(change.key, change.value ? &*change.value : nullptr, *logged.mutable_changes());
     apply(write.region, write.wipe, write.header, changes);
   }
   const std::uint64_t needed_before = oldest_needed_;
@@ -157,9 +152,7 @@ void RecordLog::apply(RegionId region, bool wipe, ByteView header, std::span<con
   replica::StoredReplica& replica = replicas_[region];
   replica.region = region;
   replica.header.assign(header.begin(), header.end());
-  for (const Change& change : changes) {
-    if (is_of_record(change)) replica::apply_change(change, replica.state);
-  }
+  for (const Change& change : changes) replica::apply_change(change, replica.state);
 }
 
 void RecordLog::turn_if_full() {

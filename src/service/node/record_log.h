@@ -13,7 +13,7 @@ namespace pb {
 class LogEntry;
 }
 
-// The headers and records of a node's replicas, in an append-only log. A sync writes whole pages of its own
+// The headers and states of a node's replicas, in an append-only log. A sync writes whole pages of its own
 // over space that is allocated already, so it costs the device those pages and no metadata. Two files take
 // turns: when one is full the log goes on in the other, and copies each record there, a few with each sync.
 class RecordLog {
@@ -24,7 +24,7 @@ class RecordLog {
   explicit RecordLog(const std::filesystem::path& folder);
 
   const std::map<RegionId, replica::StoredReplica>& replicas() const { return replicas_; }
-  // All or none of those that need a sync.
+  // All or none.
   void append(std::span<const replica::DiskWrite> writes);
 
  private:

@@ -2,6 +2,8 @@
 
 #include "base/codec.h"
 #include "node/data_file.h"
+#include "node/store.pb.h"
+#include "replica/messages.h"
 
 namespace harborline::node {
 namespace {
@@ -51,6 +53,30 @@ std::vector<replica::DiskWrite> read_released_store(const Database& database, st
   }
   if (writes.size() != regions.size()) throw Corruption("a region has entries and no header");
   return writes;
+}
+
+// Two files took turns, and neither was synced.
+replica::DiskWrite read_working_files(const std::filesystem::path& folder,
+                                      const replica::StoredReplica& replica) {
+  std::optional<pb::WorkingState> newest;
+  for (const int file : {0, 1}) {
+    pb::WorkingState read;
+    const DataFile working(folder / fmt::format("working-r{}.{}", raw(replica.region), file));
+    if (unwrap(working.read_all(), read) > 0 && read.synced_header_hash() == hash_of(replica.header) &&
+        (!newest || read.serial() > newest->serial()))
+      newest = std::move(read);
+  }
+  replica::DiskWrite write{.region = replica.region, .header = replica.header};
+  const auto is_working = [](const auto& entry) { return entry.first.table == Table::kWorking; };
+  if (newest) {
+    write.header.assign(newest->header().begin(), newest->header().end());
+    write.changes = std::make_shared<Changes>(replica::read(newest->values()));
+  } else if (auto header = replica::read_header(replica.header);
+             header && header->has_version() && std::ranges::none_of(replica.state, is_working)) {
+    header->mutable_version()->set_round(0);
+    write.header = schema::serialize(*header);
+  }
+  return write;
 }
 
 }  // namespace harborline::node

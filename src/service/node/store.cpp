@@ -8,7 +8,7 @@ namespace harborline::node {
 namespace {
 
 constexpr std::int64_t kFormat = 4;
-constexpr std::int64_t kFirstFormatWithALog = 3;
+constexpr std::int64_t kFormatWithWorkingFiles = 3;
 constexpr const char* kLabelName = "replicas.db";
 
 // Locking comes first, or SQLite makes a shared-memory file.
@@ -39,6 +39,19 @@ std::optional<std::int64_t> read_format(const Database& database, const wire::Pu
   return format;
 }
 
+void log_working_files(const std::filesystem::path& folder) {
+  RecordLog log(folder);
+  std::vector<replica::DiskWrite> writes;
+  for (const auto& [region, replica] : log.replicas()) writes.push_back(read_working_files(folder, replica));
+  log.append(writes);
+}
+
+std::vector<std::filesystem::path> files_named(const std::filesystem::path& folder, std::string_view prefix) {
+  std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(folder), {});
+  std::erase_if(files, [prefix](const auto& file) { return !file.filename().string().starts_with(prefix); });
+  return files;
+}
+
 // The label changes last, so a crash leaves an older format whole.
 Database open_in_current_format(const std::filesystem::path& folder, const wire::PublicKey& owner) {
   if (std::filesystem::create_directories(folder)) {
@@ -52,13 +65,16 @@ Database open_in_current_format(const std::filesystem::path& folder, const wire:
   if (const std::optional<std::int64_t> format = read_format(database, owner); format != kFormat) {
     if (!format) {
       RecordLog::create(folder, {});
-    } else if (*format < kFirstFormatWithALog) {
+    } else if (*format < kFormatWithWorkingFiles) {
       RecordLog::create(folder, read_released_store(database, *format));
+    } else {
+      log_working_files(folder);
     }
     database.execute("BEGIN; DROP TABLE IF EXISTS replica; DROP TABLE IF EXISTS entry; DELETE FROM label");
     Statement(database, "INSERT INTO label VALUES(?, ?, ?)")
         .run(kFormat, ByteView(owner), checksum_of(owner, kFormat));
     database.execute(format ? "COMMIT; VACUUM" : "COMMIT");
+    for (const std::filesystem::path& file : files_named(folder, "working-")) std::filesystem::remove(file);
   }
   database.execute("PRAGMA wal_checkpoint(TRUNCATE)");
   sync_path(folder);
@@ -72,12 +88,8 @@ std::filesystem::path dated(const std::filesystem::path& folder, std::string_vie
 }  // namespace
 
 Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
-    : folder_(folder),
-      owner_(owner),
-      label_(open_in_current_format(folder, owner)),
-      log_(folder),
-      working_(folder) {
-  for (const auto& [region, replica] : log_.replicas()) working_.restore(loaded_.emplace_back(replica));
+    : folder_(folder), owner_(owner), label_(open_in_current_format(folder, owner)), log_(folder) {
+  for (const auto& [region, replica] : log_.replicas()) loaded_.push_back(replica);
 }
 
 void Store::commit(std::span<const replica::DiskWrite> writes) {
@@ -85,24 +97,16 @@ void Store::commit(std::span<const replica::DiskWrite> writes) {
   for (const replica::DiskWrite& write : writes) {
     if (write.superseded) superseded.push_back(*write.superseded);
   }
-  if (!superseded.empty()) Store(dated(folder_, "superseded"), owner_).write(superseded);
-  write(writes);
-}
-
-void Store::write(std::span<const replica::DiskWrite> writes) {
-  working_.hold(writes);
-  if (std::ranges::any_of(writes, &replica::DiskWrite::sync)) log_.append(writes);
+  if (!superseded.empty()) Store(dated(folder_, "superseded"), owner_).log_.append(superseded);
+  log_.append(writes);
 }
 
 std::filesystem::path Store::set_aside(const std::filesystem::path& folder) {
-  const std::vector<std::filesystem::directory_entry> entries(std::filesystem::directory_iterator(folder),
-                                                              {});
   std::filesystem::path aside = dated(folder, "damaged");
   std::filesystem::create_directory(aside);
-  for (const auto& entry : entries) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(kLabelName) || name.starts_with("record.") || name.starts_with("working-"))
-      std::filesystem::rename(entry, aside / name);
+  for (const char* prefix : {kLabelName, "record.", "working-"}) {
+    for (const std::filesystem::path& file : files_named(folder, prefix))
+      std::filesystem::rename(file, aside / file.filename());
   }
   sync_path(folder);
   return aside;

@@ -2,7 +2,6 @@
 
 #include "node/database.h"
 #include "node/record_log.h"
-#include "node/working_files.h"
 #include "wire/keys.h"
 
 namespace harborline::node {
@@ -12,8 +11,8 @@ class LaterFormat : public Error {
   using Error::Error;
 };
 
-// A node's replicas: their records in a log, and their working state beside it. The label, which says whose
-// they are and in what format, is in SQLite, where every release looks for it.
+// A node's replicas: a log of all their state. The label, which says whose they are and in what format, is in
+// SQLite, where every release looks for it.
 class Store {
  public:
   // Opens the store in `folder`, or makes an empty one, and reads it whole. Throws Corruption if it is
@@ -22,7 +21,7 @@ class Store {
 
   // What it held when it was opened.
   std::vector<replica::StoredReplica> take_replicas() { return std::move(loaded_); }
-  // All or none, as a rule with one sync at most. After it throws, the store must be opened afresh. Copies
+  // All or none, as a rule with one sync. After it throws, the store must be opened afresh. Copies
   // that the writes supersede go first to a store of their own, in a new folder inside this one.
   void commit(std::span<const replica::DiskWrite> writes);
 
@@ -30,13 +29,10 @@ class Store {
   static std::filesystem::path set_aside(const std::filesystem::path& folder);
 
  private:
-  void write(std::span<const replica::DiskWrite> writes);
-
   std::filesystem::path folder_;
   wire::PublicKey owner_;
   Database label_;  // It locks the store while it is open.
   RecordLog log_;
-  WorkingFiles working_;
   std::vector<replica::StoredReplica> loaded_;
 };
 

@@ -24,7 +24,7 @@ struct DiskWrite {
   bool wipe = false;                       // First erase all that the region has.
   Bytes header;                            // Empty, with `wipe`, leaves no trace of the region.
   std::shared_ptr<const Changes> changes;  // May be null.
-  // If not, it changes working state alone, and need only outlast the process. Working state is never synced.
+  // If not, it changes working state alone, whose loss the register would survive. The store syncs both.
   bool sync = true;
   // A whole copy that this write replaces, and that had more than its region has now. It is kept aside.
   std::shared_ptr<const DiskWrite> superseded;

@@ -62,7 +62,7 @@ class Registers {
   const State& state(RegionId region) const;
   // While leading: whether propose may be called now.
   bool can_propose(RegionId region) const;
-  // Starts a commit, which waits for syncs only if it touches the record. Empty changes are a heartbeat: a
+  // Starts a commit, which waits for a quorum to store it. Empty changes are a heartbeat: a
   // sole member commits one at once. A host with nothing to do need not propose at all.
   void propose(RegionId region, Changes changes, Instant now);
   // While leading: the last proposal is not yet committed. If the epoch ends first, its fate is
