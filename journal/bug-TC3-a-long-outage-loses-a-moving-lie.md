@@ -15,6 +15,9 @@ The test stops the nodes 0.3 s sooner, so that a busy machine can't let the catc
 `kLongestReckoningS`. Both are 5 s. The pair is carried on for only that long, so it ends up far behind its object and outside its gate.
 Any spell of over 5 s with `null` trust should do the same.
 
-**Fix:** none yet.
+**Fix.** A report still counts for at most 5 s, but vehicles and objects move on through the whole absence (`JudgeClock::travel`). An object slower than
+0.5 m/s is carried on for only 5 s, or the error in its velocity would lose the pair of a parked truck.
 
-**Test.** tests/live/test_open_core_outage.py.
+**Left open.** The pair is carried in a straight line. If its object turns or brakes by more than the gate during the outage, the run starts again.
+
+**Tests.** tests/fusion/absence_test.cpp and tests/live/test_long_outage.py.

@@ -44,7 +44,7 @@ float JudgeClock::count(const Arrival& arrival, trust::Dossier& dossier, Instant
 float JudgeClock::travel(VehicleId vehicle, Instant instant) {
   const Duration span = instant - std::exchange(marks_.at(vehicle).described, instant);
   // No report that is accepted describes a much earlier instant than the last. That is a clock set back.
-  return span < -1s ? 0 : seconds_within(span, -1s, kLongestAbsence);
+  return span < -1s ? 0 : seconds_within(span, -1s, kLongestTravel);
 }
 
 void JudgeClock::forget_absent(Instant now) {

@@ -14,8 +14,10 @@ class JudgeClock {
  public:
   // More evens out a worse radio, and lets a liar put off its catch by as much.
   static constexpr Duration kDateSlack = 200ms;
-  // No report counts for a longer absence, and no pair's object is carried on for longer.
+  // No report counts for a longer absence.
   static constexpr Duration kLongestAbsence = 5s;
+  // Vehicles and objects move on through all of one. In this time they could be anywhere on the map.
+  static constexpr Duration kLongestTravel = 1h;
 
   // The seconds since the vehicle's last judged report, here or elsewhere. Moves the dossier's times on.
   float count(const Arrival& arrival, trust::Dossier& dossier, Instant now);

@@ -25,6 +25,14 @@ float update_broad(const Findings& findings, const Scales& scales, BroadBeta& br
   return share < kGrossShare ? witnessed_s : 0;
 }
 
+// The error in a standing object's velocity must not take its pair away during a long absence.
+void limit_creep(float moved_s, std::span<Pair> pairs) {
+  if (moved_s <= kLongestCreepS) return;
+  for (Pair& pair : pairs) {
+    if (norm(pair.velocity) < kCreepMps) pair.velocity = pair.velocity * (kLongestCreepS / moved_s);
+  }
+}
+
 // Trust falls at once, and rises only with witnessed agreement.
 void update_trust(float agreed_s, Method method, Dossier& dossier) {
   float most = dossier.broad.mean();
@@ -51,6 +59,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
+    limit_creep(examination.moved_s, dossier.pairs);
     update_bearings(examination, scales, dossier);
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) {

@@ -125,6 +125,8 @@ inline constexpr float kFlashGateShare = 0.3F;  // within this share of its gate
 inline constexpr float kLongestBlipS = 0.35F;   // The pause that an alteration or an echo goes on through.
 inline constexpr float kFloodStepS =
     0.04F;  // Reports this close get the longer pause, so that true ones between false ones end nothing.
+inline constexpr float kCreepMps = 0.5F;      // A slower object's velocity may be all error,
+inline constexpr float kLongestCreepS = 5;    // so it is carried on through no more of an absence than this.
 inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.
 inline constexpr float kFlaggedMemoryS = 30;  //
 

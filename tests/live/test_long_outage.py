@@ -1,8 +1,7 @@
-"""Open bug: an outage of over 5 s makes the judge forget a lie that moves with the traffic."""
+"""A long outage does not make the judge forget a lie that moves with the traffic."""
 
 import json
 
-import pytest
 from rig import Cluster
 from sketch import Log, Sketch, Thing, lying, ring
 from trial import end
@@ -11,8 +10,6 @@ SPEED = (14, 0)
 LIE_FROM_S, OUTAGE_FROM_S = 4, 5.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC3-a-long-outage-loses-a-moving-lie.md")
 def test_an_outage_in_the_middle_of_a_lie_adds_at_most_half_a_second(tmp_path, outage_s=7):
     """With no outage the lie is caught in 2.2 s, as it is with `outage_s=2`."""
     liar, *others = ring(5, centre=(-200, 0), velocity=SPEED)

@@ -1,0 +1,58 @@
+// Vehicles and objects move on through a long outage or silence.
+#include <gtest/gtest.h>
+
+#include "tests/fusion/junction.h"
+
+namespace harborline::fusion {
+namespace {
+
+class Absence : public testing::TestWithParam<Duration>, protected Junction {};
+
+TEST_P(Absence, ARunOnAMovingPhantomGoesOn) {
+  const auto outage_s = static_cast<float>(seconds(GetParam()));
+  const Vec2 velocity{20 / outage_s, 0};
+  Vec2 place = kEmptyPlace - Vec2{12, 0};
+  run(1s);
+  liar().tamper = [&](Report& report, int) {
+    report.objects.push_back(
+        {.kind = ObjectClass::kPedestrian, .offset = place - liar().place, .velocity = velocity});
+    place += velocity * kReportS;
+  };
+  run(1800ms);
+  ASSERT_TRUE(flags.empty());
+  fail_over(GetParam(), GetParam());
+  place += velocity * outage_s;
+  EXPECT_TRUE(time_to_catch(1500ms));
+}
+
+TEST_P(Absence, SoDoesOneOnAHiddenTruckWhoseVelocityIsAllError) {
+  for (auto& [name, driver] : drivers)
+    driver.tamper = [](Report& report, int) { report.objects.front().velocity = Vec2{0.4F, 0}; };
+  run(1s);
+  liar().tamper = [this](Report& report, int) { hide(report, kTruck); };
+  run(1500ms);
+  ASSERT_TRUE(flags.empty());
+  fail_over(GetParam(), GetParam());
+  EXPECT_TRUE(time_to_catch(1500ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, Absence, testing::Values(8s, 15s, 40s));
+
+TEST(Silence, DrivingOnThroughOneIsNoLeap) {
+  const City city({53.54, 9.98}, {{"quay", {{0, 0}, {7000, 0}}}}, {});
+  const trust::SensorModel model;
+  Engine engine(city, RegionId{0}, model);
+  const Identity sender{VehicleId{1}, GroupId{1}};
+  trust::Dossier dossier;
+  for (Duration time{}; time < 450s; time += 50s) {
+    const Vec2 place{14 * static_cast<float>(seconds(time)), 0};
+    const Report report{.measured = from_unix_seconds(1'800'000'000) + time,
+                        .position = city.plane().to_lat_lon(place)};
+    engine.end_round(Instant{time});
+    engine.judge({sender, report, place, Instant{time}}, dossier.stamp(), dossier, Instant{time});
+  }
+  EXPECT_EQ(dossier.trust, trust::kNewcomerTrust);
+}
+
+}  // namespace
+}  // namespace harborline::fusion
