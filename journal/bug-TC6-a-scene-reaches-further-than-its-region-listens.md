@@ -15,6 +15,10 @@ lasts, and those of her own segment are not marked. It showed in 4 runs of 4. Wi
 end `kSceneMarginM` from them. A scene also holds all that is nearest to its segment, up to 1 km away. This is not the documented limit for a sensor that
 sees further than those around it, since every sensor here has the same range.
 
-**Fix:** none yet.
+**Fix.** Listening for [sensors of 300 m](bug-G2-a-far-sighting-across-a-cut.md) mended this case, but not one with roads 800 m apart. A region now also
+listens to each whose ground adjoins its own, however far off the roads are (`regions_adjoining`).
 
-**Test.** `test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off` in tests/live/test_open_core_cuts.py.
+**Cost.** A fault's marks reach across a park or a harbour basin of up to 2 km.
+
+**Tests.** `AVehicleThatSetsOutFarFromAnyRoadBeyondACutIsAllowedFor` in tests/region/reach_test.cpp, and
+`test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off` in tests/live/test_cut_neighbours.py.

@@ -63,8 +63,6 @@ def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
     assert "honest" not in log.caught()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC6-a-scene-reaches-further-than-its-region-listens.md")
 def test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off(tmp_path, cut=True):
     """Two roads lie 300 m apart. The seer is in a yard of `next`, and the walker is nearer to `main`."""
     walker = Thing("pedestrian", (0, 125))

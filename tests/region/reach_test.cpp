@@ -7,13 +7,20 @@
 namespace harborline::region {
 namespace {
 
-// Two parallel roads, each a region whose scenes reach half way to the other.
+constexpr bool kRoadBetween = true;
+
+City parallel_roads(float apart_m, bool road_between) {
+  std::vector<Segment> roads{{"near", {{0, 0}, {500, 0}}}, {"far", {{0, apart_m}, {500, apart_m}}}};
+  if (road_between) roads.push_back({"between", {{0, apart_m / 2}, {500, apart_m / 2}}});
+  return {{53.54, 9.97}, std::move(roads)};
+}
+
+// Parallel roads, each a region whose scenes reach half way to the next. Only the far one is ever cut off.
 class Roads {
  public:
-  explicit Roads(float apart_m)
-      : city_({53.54, 9.97}, {{"near", {{0, 0}, {500, 0}}}, {"far", {{0, apart_m}, {500, apart_m}}}}, {}),
-        apart_m_(apart_m) {
-    for (std::size_t site = 0; site < 2; ++site) take_over(site);
+  explicit Roads(float apart_m, bool road_between = false)
+      : city_(parallel_roads(apart_m, road_between)), sites_(city_.segments().size()) {
+    for (std::size_t site = 0; site < sites_.size(); ++site) take_over(site);
   }
 
   void take_over(std::size_t index) {
@@ -27,6 +34,7 @@ class Roads {
     for (const Instant end = now_.mono + span; now_.mono < end; now_ = {now_.mono + 20ms, now_.wall + 20ms}) {
       step(0, near_range_m);
       step(1, far_range_m);
+      if (sites_.size() > 2) step(2, 80);
     }
     return sites_[0].answers.back().second.truncated;
   }
@@ -38,7 +46,7 @@ class Roads {
 
   void step(std::size_t index, float range_m) {
     Region& region = *sites_.at(index).region;
-    const Vec2 place{250, apart_m_ * static_cast<float>(index)};
+    const Vec2 place{250, city_.segment(static_cast<SegmentId>(index)).line[0].y};
     const Report report{
         .measured = now_.wall, .position = city_.plane().to_lat_lon(place), .range_m = range_m};
     region.accept({static_cast<VehicleId>(index)}, report, Waiter{{}, now_.mono}, now_);
@@ -46,46 +54,53 @@ class Roads {
     region.committed(now_);
     region.work(now_);
     for (const auto& [to, message] : std::exchange(sites_.at(index).outbox, {})) {
-      if (!cut && to == id_of(1 - index)) sites_.at(1 - index).region->receive(id_of(index), message, now_);
+      for (std::size_t other = 0; other < sites_.size(); ++other) {
+        if (to == id_of(other) && !(cut && (index == 1 || other == 1)))
+          sites_[other].region->receive(id_of(index), message, now_);
+      }
     }
   }
 
   City city_;
-  float apart_m_;
   trust::SensorModel model_;
   Now now_{Instant{1h}, from_unix_seconds(1799150000)};
-  std::array<Street::Site, 2> sites_;
+  std::deque<Street::Site> sites_;
 };
 
-bool is_marked_when_one_sets_out_beyond_a_cut(float apart_m, float range_m) {
-  Roads roads(apart_m);
+bool is_marked_when_one_sets_out_beyond_a_cut(Roads roads, float range_m) {
   EXPECT_FALSE(roads.is_marked_after(1s, 80, 80));
   roads.cut = true;
   return roads.is_marked_after(500ms, 80, range_m);
 }
 
 TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
-  EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(560, 300));
+  EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(413, kRoadBetween), 300));
 }
 
 // Expected to fail: journal/bug-G2-a-far-sighting-across-a-cut.md.
 TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAllowedFor) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(800, 500)), "is_marked");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(560, kRoadBetween), 500)), "is_marked");
+}
+
+TEST(Reach, AVehicleThatSetsOutFarFromAnyRoadBeyondACutIsAllowedFor) {
+  for (const float apart_m : {300.0F, 800.0F, 1900.0F})
+    EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(apart_m), 80)) << apart_m;
 }
 
 TEST(Reach, ARegionOutOfEverySensorsReachMarksNothing) {
-  EXPECT_FALSE(is_marked_when_one_sets_out_beyond_a_cut(800, 300));
+  EXPECT_FALSE(is_marked_when_one_sets_out_beyond_a_cut(Roads(560, kRoadBetween), 300));
 }
 
 TEST(Reach, ARegionListensAsFarAsItsVehiclesSee) {
-  Roads roads(800);
+  Roads roads(560, kRoadBetween);
   roads.cut = true;
   EXPECT_TRUE(roads.is_marked_after(200ms, 500, 80));
 }
 
 TEST(Reach, ARegionIsToldOfALongerSensorBeforeItSeesAnythingAndSoIsItsNextLeader) {
   for (const bool taken_over : {false, true}) {
-    Roads roads(800);
+    Roads roads(560, kRoadBetween);
     EXPECT_FALSE(roads.is_marked_after(15s, 80, 500));
     if (taken_over) roads.take_over(0);
     EXPECT_FALSE(roads.is_marked_after(1s, 80, 500));

@@ -63,6 +63,29 @@ std::vector<RegionId> regions_that_see_into(const City& city, RegionId region, f
   return near;
 }
 
+// The other regions in whose yards and open ground a vehicle may stand and see into this one's tracked area,
+// however far off their roads are.
+std::vector<RegionId> regions_adjoining(const City& city, RegionId region) {
+  constexpr int kRays = 24;
+  constexpr std::size_t kSamplesApart = 4;
+  const Area& tracked = city.tracked_area(region);
+  const std::vector<Vec2> samples = road_samples(city, region);
+  std::vector<RegionId> found;
+  for (std::size_t index = 0; index < samples.size(); index += kSamplesApart) {
+    for (int ray = 0; ray < kRays; ++ray) {
+      const Vec2 way = direction_of(360 * static_cast<float>(ray) / kRays);
+      Vec2 edge = samples[index];
+      while (tracked.contains(edge)) edge += way * kRoadSampleM;
+      for (const Vec2 place : {edge, edge + way * kTrackingMarginM}) {
+        const auto segment = city.segment_at(place);
+        const RegionId owner = segment ? city.segment(*segment).region : region;
+        if (owner != region && std::ranges::count(found, owner) == 0) found.push_back(owner);
+      }
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m) {
@@ -77,6 +100,8 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
 
 Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
   listen_as_far_as(kExpectedRangeM);
+  for (const RegionId region : regions_adjoining(city_, self_))
+    expect_views(neighbours_[region], Instant::max());
 }
 
 void Neighbours::listen_as_far_as(float range_m) {
