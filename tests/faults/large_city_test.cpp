@@ -86,9 +86,9 @@ TEST(LargeCity, ACarFindsARegionThatHasLeftAllItsMembersForItsSpares) {
 
 // The regions stay where they are, though the cluster file prefers none of the nodes that hold some of them.
 TEST(LargeCity, NodesThatAreListedAndNotRunningHideNoRegion) {
-  LongRoad road(kNodes);
+  LongRoad road(kNodes, 1, kNodes / 2);
   road.list_nodes(200);
-  for (int car = 0; car < 3 * kNodes; ++car) road.add_car(car % kNodes);
+  for (int car = 0; car < 3 * kNodes; ++car) road.add_car(car / 2);
   road.world.run_for(20s);
   const auto unweighed = [&] {
     std::uint64_t reports = 0;

@@ -229,7 +229,8 @@ class LongRoad {
   };
 
   // Every region has its leader by the time that this returns.
-  explicit LongRoad(int size, std::uint64_t seed = 1) : world(seed, false), cluster(found(size)) {
+  explicit LongRoad(int size, std::uint64_t seed = 1, int extra_regions = 0)
+      : world(seed, false), cluster(found(size, size + extra_regions)) {
     for (int number = 0; number < size; ++number) nodes.emplace_back(*this, number);
     world.run_for(1s);
   }
@@ -279,14 +280,14 @@ class LongRoad {
     return {static_cast<NodeId>(number), std::to_string(number), endpoint_of(number),
             key_of(0, number).public_key()};
   }
-  static std::shared_ptr<const cluster::Cluster> found(int size) {
-    CityPlan plan{.origin = samples::kOrigin, .region_count = static_cast<std::uint16_t>(size)};
+  static std::shared_ptr<const cluster::Cluster> found(int size, int regions) {
+    CityPlan plan{.origin = samples::kOrigin, .region_count = static_cast<std::uint16_t>(regions)};
     cluster::Cluster founded{.authority = samples::authority().public_key()};
-    for (int number = 0; number < size; ++number) {
+    for (int number = 0; number < size; ++number) founded.nodes.push_back(listing_of(number));
+    for (int number = 0; number < regions; ++number) {
       const float west = static_cast<float>(number) * kRegionM;
       const std::string name = std::to_string(number);
       plan.segments.push_back({name, {{west, 0}, {west + kRegionM, 0}}, static_cast<RegionId>(number)});
-      founded.nodes.push_back(listing_of(number));
     }
     founded.city = std::make_shared<const City>(std::move(plan));
     founded.place_regions();
