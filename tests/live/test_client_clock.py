@@ -1,9 +1,12 @@
-"""A vehicle's system clock need not be right, so long as its reports' dates are."""
+"""Vehicles that date their reports rightly get fresh scenes, whatever their system clocks and rates."""
 
+import os
 import subprocess
+from pathlib import Path
 
 import pytest
-from client_kit import enrol, output_of, start_python
+from client_kit import PACKAGE, enrol, output_of, start_python
+from rig import harborline
 
 SHIFTED_CLOCK = """
 #include <stdlib.h>
@@ -31,13 +34,59 @@ with kit.Client(sys.argv[1]) as client:
 """
 
 
+def preloadable(folder, source):
+    library = folder / "preload.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True, check=True)
+    return library
+
+
 @pytest.mark.parametrize("shift", [2, -2])
 def test_wrong_system_clocks_misdate_no_scene_and_stop_none(trio, tmp_path, shift):
-    library = tmp_path / "clock.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SHIFTED_CLOCK, text=True,
-                   check=True)
+    library = preloadable(tmp_path, SHIFTED_CLOCK)
     keys = [enrol(trio, tmp_path, f"car-{n}") for n in range(5)]
     cars = [start_python(VEHICLE, key, 1050 + 90 * n, LD_PRELOAD=library, SHIFT=str(shift if n else 0))
             for n, key in enumerate(keys)]
     for errors in [output_of(car) for car in cars]:
         assert len(errors) > 20 and max(abs(float(error)) for error in errors) < 0.5
+
+
+SLOW_UPLINK = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int sendmmsg(int socket, void* messages, unsigned count, int flags) {
+  usleep(70000);
+  return syscall(SYS_sendmmsg, socket, messages, count, flags);
+}
+"""
+
+SLOW_SENDER = """
+import sys, time
+from harborline import Client, Report
+
+with Client(sys.argv[1]) as client:
+    for _ in range(20):
+        client.submit(Report(time.time(), 53.54, 9.971, heading=90, speed=0))
+        if scene := client.read(timeout=0.2):
+            print(scene.stale)
+        time.sleep(0.4)
+"""
+
+
+def package_of(release):
+    if release == "present":
+        return PACKAGE
+    for program in filter(None, os.environ.get("HARBORLINE_RELEASED", "").split(":")):
+        if release in harborline("--version", program=program).stdout:
+            return Path(program).parent / "python"
+    pytest.skip("HARBORLINE_RELEASED does not name that release")
+
+
+OLD_LIBRARY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="V13: its echoes confirm no clock")
+
+
+@pytest.mark.parametrize("release", ["present", pytest.param("0.3.0", marks=OLD_LIBRARY)])
+def test_a_slow_sender_on_a_slow_uplink_gets_fresh_scenes(release, tmp_path, request):
+    package = package_of(release)
+    key = enrol(request.getfixturevalue("trio"), tmp_path)
+    car = start_python(SLOW_SENDER, key, LD_PRELOAD=preloadable(tmp_path, SLOW_UPLINK), PYTHONPATH=package)
+    assert "False" in output_of(car)

@@ -77,17 +77,18 @@ with kit.Client(sys.argv[1]) as client:
     assert next_scene(client)
     if os.fork() == 0:
         signal.alarm(20)
-        try:
-            next_scene(client, tries=1)
-        except kit.Error as error:
-            print("fork" in str(error))
+        for call in (lambda: next_scene(client, tries=1), lambda: client.read(timeout=60)):
+            try:
+                call()
+            except kit.Error as error:
+                print("fork" in str(error))
         sys.exit(0)
     print(os.wait()[1], bool(next_scene(client)))
 """
 
 
 def test_a_forked_child_is_refused_its_parents_client_and_can_close_it(key):
-    assert output_of(start_python(FORKED_CHILD, key)) == ["True", "0", "True"]
+    assert output_of(start_python(FORKED_CHILD, key)) == ["True", "True", "0", "True"]
 
 
 def test_a_lock_on_the_frame_file_holds_up_nothing(key):

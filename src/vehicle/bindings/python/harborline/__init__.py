@@ -150,6 +150,7 @@ class Client:
         options = _c.Options(uncertainty, os.fsencode(frame_file or ""))
         pointer = _checked(library.hl_open_with(os.fsencode(credentials), options))
         self._handle = _Handle(pointer, library.hl_close)
+        self._owner = os.getpid()
 
     def submit(self, report: Report) -> None:
         """Sends at once. Raises Error for a report that no node would accept."""
@@ -191,6 +192,8 @@ class Client:
     def _pointer(self) -> Any:
         if not self._handle.free.alive:
             raise Error("the client is closed")
+        if os.getpid() != self._owner:
+            raise Error("the client was opened before a fork: open another in this process")
         return self._handle.pointer
 
 
