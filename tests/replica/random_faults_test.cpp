@@ -145,6 +145,8 @@ void run_seed(std::uint64_t seed) {
   nemesis.relent();
   expect_healing(rig);
   EXPECT_LT(rig.epoch(), 100);
+  EXPECT_FALSE(rig.status(4).lacks_commits) << "a false alarm";
+  EXPECT_TRUE(rig.set_aside.empty());
 }
 
 TEST(RandomFaults, LoseNoCommitAndHealOnceTheyStop) {
