@@ -229,5 +229,24 @@ TEST(Takeover, ARetiringLeaderPassesOverASuccessorThatHasJustDied) {
   EXPECT_LT(rig.longest_leaderless, 10ms);
 }
 
+TEST(Takeover, ALargePatchIsNotSentAgainWhileItMayStillBeOnItsWay) {
+  constexpr std::size_t kLarge = 8'000'000;
+  Rig rig;
+  rig.isolate(1);
+  rig.put({Table::kFlag, 1}, Bytes(kLarge));
+  rig.run(300ms);
+  rig.kill(0);
+  rig.heal();
+  int sent = 0;
+  rig.on_send = [&](int from, int to, const Bytes& message) {
+    if (message.size() > kLarge && sent++ == 0) rig.block(from, to);
+  };
+  rig.run_until([&] { return sent > 0; }, 2s);
+  rig.run(600ms);
+  EXPECT_EQ(sent, 1);
+  rig.heal();
+  EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 2s), 500ms);
+}
+
 }  // namespace
 }  // namespace harborline::replica

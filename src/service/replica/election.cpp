@@ -89,10 +89,8 @@ void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
     if (!std::holds_alternative<Out>(role_)) follow(from, epoch);
   }
   // Repeats that piled up during a pause mustn't each draw a copy of the state.
-  if (granted_ && prepare.has_version()) {
-    if (context_.now < granted_->patch_again_at) return;
-    granted_->patch_again_at = context_.now + kRetry / 2;
-  }
+  const bool is_paced = granted_ && prepare.has_version();
+  if (is_paced && context_.now < granted_->patch_again_at) return;
   pb::Message reply;
   pb::Promise& promise = *reply.mutable_promise();
   promise.set_nonce(prepare.nonce());
@@ -106,6 +104,10 @@ void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
     pb::Absence& absence = *promise.add_since_appends();
     absence.set_node(raw(member));
     absence.set_silent_ms(since / 1ms);
+  }
+  if (is_paced) {
+    granted_->patch_again_at =
+        context_.now + kRetry / 2 + static_cast<int>(reply.ByteSizeLong() / 1000) * kLatePerKilobyte;
   }
   send_once_synced(from, std::move(reply));
 }
