@@ -9,10 +9,6 @@ from rig import harborline
 from sketch import Ground
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def location(east=565_000, north=5_933_000):
     projection = "+proj=utm +zone=32 +ellps=WGS84 +datum=WGS84 +units=m +no_defs"
     return f'<location netOffset="{-east},{-north}" projParameter="{projection}"/>'
@@ -32,7 +28,7 @@ def offset(start, end):
     return Ground(start[1], start[0]).place({"lon": end[0], "lat": end[1]})
 
 
-@pytest.mark.parametrize("shift", [0, pytest.param(100, marks=open_bug("U6"))])
+@pytest.mark.parametrize("shift", [0, 100])
 def test_polygons_are_placed_by_their_own_location(tmp_path, shift):
     shape = " ".join(f"{x},{y + shift}" for x, y in [(0, 0), (20, 0), (20, 20), (0, 20), (0, 0)])
     shed = f'<poly id="shed" type="building" shape="{shape}"/>'
@@ -46,17 +42,22 @@ def test_polygons_are_placed_by_their_own_location(tmp_path, shift):
 BRIDGE = '<param key="bridge" value="yes"/>'
 
 
-@pytest.mark.parametrize("tags", [BRIDGE, pytest.param("", marks=open_bug("U19"))])
+@pytest.mark.parametrize("tags", [BRIDGE, ""])
 def test_a_road_that_crosses_high_over_another_is_off_the_ground(tmp_path, tags):
     roads = edge("quay", "0,100,0 200,100,0") + edge("flyover", "100,0,8 100,200,8", tags)
     ways = imported(tmp_path, location() + roads).get("harborline_ways", [])
     assert sorted(int(way["properties"].get("layer", 0)) for way in ways) == [0, 1]
 
 
+def test_roads_that_meet_on_a_hill_are_on_the_ground(tmp_path):
+    roads = edge("up", "0,100,0 100,100,20 200,100,40") + edge("along", "100,0,12 100,200,28")
+    assert "harborline_ways" not in imported(tmp_path, location() + roads)
+
+
 HANOVER, BERLIN = (550_000, 5_803_000), (798_000, 5_828_000)  # In zone 32, though Berlin lies in 33.
 
 
-@pytest.mark.parametrize("place", [HANOVER, pytest.param(BERLIN, marks=open_bug("U10"))])
+@pytest.mark.parametrize("place", [HANOVER, BERLIN])
 def test_a_floating_car_heads_the_way_that_it_moves(tmp_path, place):
     road = imported(tmp_path, location(*place) + edge("up", "0,0 0,250"))["features"][0]["geometry"]
     (lon, lat), (end_lon, end_lat) = sorted(road["coordinates"], key=lambda point: point[1])

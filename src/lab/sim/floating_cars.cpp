@@ -69,13 +69,14 @@ double number_in(pugi::xml_node node, const char* attribute) {
 
 class FloatingCars final : public Traffic {
  public:
-  FloatingCars(const TraceSpec& spec, Plane plane, std::uint64_t seed)
+  FloatingCars(const TraceSpec& spec, Plane plane, std::uint64_t seed, double meridian_deg)
       : lines_(spec.floating_cars),
         types_(read_types(spec.vehicle_types)),
         plane_(std::move(plane)),
         connected_share_(spec.connected_share),
         truck_share_(spec.truck_share),
-        seed_(seed) {}
+        seed_(seed),
+        meridian_deg_(meridian_deg) {}
 
   bool advance(std::vector<Body>& bodies) override {
     const std::optional<records::Line> first = read_step();
@@ -161,8 +162,7 @@ class FloatingCars final : public Traffic {
 
   // The true heading of north on the network's UTM grid, from which SUMO measures its angles.
   float grid_north_deg(LatLon place) const {
-    const double meridian_deg = std::floor(plane_.origin().lon / 6) * 6 + 3;
-    return static_cast<float>((place.lon - meridian_deg) * std::sin(place.lat * kRadiansPerDegree));
+    return static_cast<float>((place.lon - meridian_deg_) * std::sin(place.lat * kRadiansPerDegree));
   }
 
   records::LineReader lines_;
@@ -171,15 +171,57 @@ class FloatingCars final : public Traffic {
   float connected_share_;
   float truck_share_;
   std::uint64_t seed_;
+  double meridian_deg_;  // The middle of the network's UTM zone.
   std::string text_;
   std::optional<double> last_time_s_;
   absl::flat_hash_map<std::string, BodyId> ids_;
 };
 
+// How far clockwise of their facing vehicles move, where they keep it for a stretch.
+std::vector<float> drifts_deg(FloatingCars cars) {
+  constexpr float kStretchM = 20;
+  constexpr float kSameFacing = 0.001F;
+  constexpr std::size_t kEnough = 200;
+  std::vector<float> drifts;
+  absl::flat_hash_map<BodyId, Body> starts;
+  try {
+    for (std::vector<Body> bodies; drifts.size() < kEnough && cars.advance(bodies);) {
+      for (const Body& body : bodies) {
+        Body& start = starts.try_emplace(body.id, body).first->second;
+        const Vec2 moved = body.position - start.position;
+        const bool is_straight = norm(body.facing - start.facing) < kSameFacing;
+        if (is_straight && norm(moved) < kStretchM) continue;
+        if (is_straight)
+          drifts.push_back(std::remainder(heading_of(moved) - heading_of(body.facing), 360.0F));
+        start = body;
+      }
+    }
+  } catch (const Error&) {
+    return drifts;  // The simulation names the fault, if it gets that far.
+  }
+  return drifts;
+}
+
+// A network may be in a neighbouring UTM zone, and neither the city nor the trace says so. Its vehicles then
+// move at an angle to their headings, which grows by a fixed step with each zone.
+double meridian_of(const TraceSpec& spec, const Plane& plane) {
+  constexpr double kZoneDeg = 6;
+  constexpr double kLeastStepDeg = 1;  // Near the equator the zones can't be told apart, and needn't be.
+  const double own_deg = (std::floor(plane.origin().lon / kZoneDeg) + 0.5) * kZoneDeg;
+  const double step_deg = kZoneDeg * std::sin(plane.origin().lat * kRadiansPerDegree);
+  if (std::abs(step_deg) < kLeastStepDeg || !std::filesystem::is_regular_file(spec.floating_cars))
+    return own_deg;
+  std::vector<float> drifts = drifts_deg(FloatingCars(spec, plane, 0, own_deg));
+  if (drifts.empty()) return own_deg;
+  std::ranges::sort(drifts);
+  const double zones = std::round(drifts[drifts.size() / 2] / step_deg);
+  return std::abs(zones) <= 2 ? own_deg - zones * kZoneDeg : own_deg;
+}
+
 }  // namespace
 
 std::unique_ptr<Traffic> floating_cars(const TraceSpec& spec, const Plane& plane, std::uint64_t seed) {
-  return std::make_unique<FloatingCars>(spec, plane, seed);
+  return std::make_unique<FloatingCars>(spec, plane, seed, meridian_of(spec, plane));
 }
 
 }  // namespace harborline::sim

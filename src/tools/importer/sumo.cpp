@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/wgs84.h"
 #include "city/tags.h"
+#include "importer/heights.h"
 
 namespace harborline::importer {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 struct Point {
   double x = 0;
   double y = 0;
+  double z = 0;
 };
 
 std::vector<std::string> words_of(const char* text) { return absl::StrSplit(text, ' ', absl::SkipEmpty()); }
@@ -40,7 +42,9 @@ class XmlFile {
     const std::vector<std::string> parts = absl::StrSplit(text, ',');
     Point result;
     if (parts.size() < 2 || !absl::SimpleAtod(parts[0], &result.x) ||
-        !absl::SimpleAtod(parts[1], &result.y) || !std::isfinite(result.x + result.y)) {
+        !absl::SimpleAtod(parts[1], &result.y) ||
+        (parts.size() > 2 && !absl::SimpleAtod(parts[2], &result.z)) ||
+        !std::isfinite(result.x + result.y + result.z)) {
       throw fault(node, fmt::format("'{:.40}' is not a position", text));
     }
     return result;
@@ -82,7 +86,22 @@ class Location {
                        "the network is not in UTM. Say where its point (0, 0) is, with --origin LAT,LON");
     }
     north_ = !contains(words, "+south");
-    offset_ = file.point(node, node.attribute("netOffset").value());
+    offset_ = offset_of(file);
+  }
+
+  // That of a polygon file. One with no projection of its own is in the network's coordinates.
+  Location of_polygons(const XmlFile& polygons, const XmlFile& network) const {
+    const std::string_view projection = polygons.root().child("location").attribute("projParameter").value();
+    if (projection.empty() || projection == "!") return *this;
+    if (!plane_) return {polygons, std::nullopt};
+    if (projection != network.root().child("location").attribute("projParameter").value()) {
+      throw polygons.fault(polygons.root().child("location"),
+                           "with --origin, its projection must be the network's");
+    }
+    Location shifted = *this;
+    shifted.offset_ = {offset_of(polygons).x - offset_of(network).x,
+                       offset_of(polygons).y - offset_of(network).y};
+    return shifted;
   }
 
   // The points are those of `node`, which a fault names.
@@ -97,8 +116,15 @@ class Location {
   }
 
  private:
+  static Point offset_of(const XmlFile& file) {
+    const pugi::xml_node node = file.root().child("location");
+    return file.point(node, node.attribute("netOffset").value());
+  }
+
   LatLon on_earth(Point point) const {
-    if (plane_) return plane_->to_lat_lon({static_cast<float>(point.x), static_cast<float>(point.y)});
+    if (plane_)
+      return plane_->to_lat_lon(
+          {static_cast<float>(point.x - offset_.x), static_cast<float>(point.y - offset_.y)});
     LatLon place;
     GeographicLib::UTMUPS::Reverse(zone_, north_, point.x - offset_.x, point.y - offset_.y, place.lat,
                                    place.lon);
@@ -140,7 +166,8 @@ std::vector<Point> line_of(pugi::xml_node edge, const Junctions& junctions, cons
       throw file.fault(edge, fmt::format("the edge's '{}' junction is not in the file", end));
     const pugi::xml_node junction = found->second;
     line.push_back(file.point(
-        junction, fmt::format("{},{}", junction.attribute("x").value(), junction.attribute("y").value())));
+        junction, fmt::format("{},{},{}", junction.attribute("x").value(), junction.attribute("y").value(),
+                              junction.attribute("z").as_string("0"))));
   }
   return line;
 }
@@ -154,7 +181,8 @@ Feature with_tags_of(pugi::xml_node node) {
 }
 
 // A polygon's type is a tag too, as in "building" or "barrier.wall".
-void append_polygons(const XmlFile& file, const Location& location, CityPlan& plan) {
+void append_polygons(const XmlFile& file, const XmlFile& network, const Location& networks, CityPlan& plan) {
+  std::optional<Location> location;  // Shapes in longitude and latitude need none.
   const Plane plane(plan.origin);
   for (const pugi::xml_node polygon : file.root().children("poly")) {
     const std::pair<std::string, std::string> type = absl::StrSplit(polygon.attribute("type").value(), '.');
@@ -164,7 +192,8 @@ void append_polygons(const XmlFile& file, const Location& location, CityPlan& pl
     if (polygon.attribute("geo").as_bool()) {
       for (const Point point : file.shape(polygon)) outline.push_back({point.y, point.x});
     } else {
-      outline = location.on_earth(file.shape(polygon), file, polygon);
+      if (!location) location = networks.of_polygons(file, network);
+      outline = location->on_earth(file.shape(polygon), file, polygon);
     }
     if (!std::ranges::all_of(outline, is_wgs84))
       throw file.fault(polygon, "its shape is not in longitude and latitude");
@@ -191,12 +220,16 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
 
   StreetMap map;
   std::vector<Feature> roads;
+  std::vector<std::vector<float>> heights_m;
   for (const pugi::xml_node edge : file.root().children("edge")) {
     if (!is_road(edge)) continue;
     map.streets.push_back(
         {edge.attribute("id").value(), {}, edge.attribute("from").value(), edge.attribute("to").value()});
     roads.push_back(with_tags_of(edge));
-    roads.back().lines = {location.on_earth(line_of(edge, junctions, file), file, edge)};
+    const std::vector<Point> line = line_of(edge, junctions, file);
+    roads.back().lines = {location.on_earth(line, file, edge)};
+    heights_m.emplace_back();
+    for (const Point point : line) heights_m.back().push_back(static_cast<float>(point.z));
   }
   map.plan.origin = centre_of(roads);
   const Plane plane(map.plan.origin);
@@ -204,7 +237,8 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
     map.streets[index].line = on_plane(roads[index].lines.front(), plane);
     append_ways(roads[index], plane, map.plan.ways);
   }
-  if (polygons) append_polygons(XmlFile(*polygons), location, map.plan);
+  level_by_heights(map.plan.ways, heights_m);
+  if (polygons) append_polygons(XmlFile(*polygons), file, location, map.plan);
   return map;
 }
 
