@@ -77,7 +77,8 @@ def test_the_emulated_radio_adds_its_round_trip(cluster):
 
 def test_a_vehicle_keeps_the_group_of_its_first_report(cluster):
     piped(cluster, [line("bus", 0, group="first"), line("bus", 0.1, group="second")])
-    piped(cluster, [line("bus", 0, group="third")])
+    records, said = piped(cluster, [line("bus", 0, group="third"), line("tram", 0)])
+    assert [one["vehicle"] for one in of_type(records, "delivery")] == ["tram"] and '"group"' in said
     enrolments = map(json.loads, filter(None, (cluster.dir / "vehicles.jsonl").read_text().splitlines()))
     assert [entry["group"] for entry in enrolments if "bus" in entry.values()] == ["first"]
 

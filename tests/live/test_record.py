@@ -53,7 +53,7 @@ def test_a_recording_is_in_order_through_a_failover_and_replays_to_the_same_flag
 
 
 def test_a_recording_is_bounded_by_region_make_size_and_time(trio, sent, tmp_path):
-    trio.run("enrol", "w1", "--make", "acme", "--out", tmp_path / "keys")
+    trio.run("enrol", "w1", "--make", "acme", "--group", "buses", "--out", tmp_path / "keys")
     by_place = Recorder(trio, tmp_path / "place.jsonl", "--region", "road-3")
     by_make = Recorder(trio, tmp_path / "make.jsonl", "--make", "ACME")
     small = Recorder(trio, tmp_path / "small.jsonl", "--max-size", "50kB")

@@ -5,18 +5,14 @@ from recordings import Desk
 from sketch import Sketch, Thing, ring
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize("kind", ["1", pytest.param(1, marks=open_bug("U8"))])
+@pytest.mark.parametrize("kind", ["1", 1])
 def test_a_class_that_is_none_gets_a_warning(tmp_path, kind):
     desk = Desk(tmp_path)
     said = desk.replay(desk.sketch(Sketch(ring(3), [Thing(kind, (0, 0))]))).stderr
     assert "is no class" in said
 
 
-@pytest.mark.parametrize("heading", [90, 3601, pytest.param(900, marks=open_bug("U14"))])
+@pytest.mark.parametrize("heading", [90, 3601, 900])
 def test_a_heading_in_tenths_of_a_degree_is_named(tmp_path, heading):
     desk = Desk(tmp_path)
     said = desk.replay(desk.sketch(Sketch(ring(3, fields={"heading": heading})))).stderr

@@ -75,7 +75,7 @@ std::vector<WallTime> arrivals_in(std::string_view text) {
   ReportReader reader(file_with(text));
   BrokenLines broken;
   std::vector<WallTime> arrivals;
-  for (RecordedReport recorded; reader.next(recorded, broken);) arrivals.push_back(recorded.arrives);
+  for (RecordedReport recorded; reader.next(recorded, broken);) arrivals.push_back(recorded.report.measured);
   return arrivals;
 }
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "model/report.h"
+#include "records/stray_headings.h"
 
 namespace harborline::records {
 
@@ -46,6 +46,7 @@ struct GivenDetection {
     out.kind = kind;
     out.offset = {numbers[kEast], numbers[kNorth]};
     if (has(kVEast) && has(kVNorth)) out.velocity = Vec2{numbers[kVEast], numbers[kVNorth]};
+    if (has(kHeading)) warn_if_no_heading(numbers[kHeading]);
     if (has(kHeading) && is_heading(numbers[kHeading])) out.heading_deg = numbers[kHeading];
     take(kLength, out.size.length);
     take(kWidth, out.size.width);

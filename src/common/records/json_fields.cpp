@@ -13,8 +13,8 @@ constexpr double kLatestTimeS = 1e11;
 
 }  // namespace
 
-JsonElement parse_json(std::string_view line) {
-  if (line.size() > kMaxLineBytes) throw Error("the line is over {} MiB long", kMaxLineBytes >> 20);
+JsonElement parse_json(std::string_view line, std::size_t most_bytes) {
+  if (line.size() > most_bytes) throw Error("the line is over {} MiB long", most_bytes >> 20);
   thread_local simdjson::dom::parser parser;
   thread_local std::string padded;
   padded.reserve(line.size() + simdjson::SIMDJSON_PADDING);
@@ -50,6 +50,7 @@ WallTime Field::time() const {
 }
 
 ObjectClass Field::object_class() const {
+  if (value_ && !value_->is_string()) return class_named(simdjson::minify(*value_));
   const std::string_view given = if_it_is<std::string_view>().value_or("");
   const absl::string_view word = absl::StripAsciiWhitespace({given.data(), given.size()});
   return class_named({word.data(), word.size()});

@@ -16,7 +16,7 @@ namespace harborline::records {
 using JsonElement = simdjson::dom::element;
 
 // Valid until this thread parses another.
-JsonElement parse_json(std::string_view line);
+JsonElement parse_json(std::string_view line, std::size_t most_bytes = kMaxLineBytes);
 
 // The value of one field. Null is the same as absent. The typed reads throw if it is absent.
 class Field {

@@ -19,7 +19,7 @@ std::size_t LineReader::fill(std::vector<char>& storage, std::size_t bytes) {
       storage.resize(size + count);
       return ended_ ? size : size + ending + 1;
     }
-    size = std::min(size + count, kMaxLineBytes + bytes);
+    size = std::min(size + count, most_bytes_ + bytes);
   }
 }
 

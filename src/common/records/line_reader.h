@@ -22,7 +22,7 @@ class BrokenLine : public Error {
 
 // Never blank, and without its line ending or byte-order mark.
 struct Line {
-  std::string_view text;  // Cut short, but still over kMaxLineBytes, if it was too long.
+  std::string_view text;  // Cut short, but still over its reader's limit, if it was too long.
   std::string_view file;  // Lives as long as the reader.
   std::uint64_t number = 0;
   std::uint64_t offset = 0;  // Of its text in the file.
@@ -41,8 +41,9 @@ class LineReader {
  public:
   // "-" is standard input. Throws Error, as do the reads, if the file can't be read. Messages about
   // its lines use `name`, if one is given.
-  explicit LineReader(const std::filesystem::path& path, const std::string& name = "")
-      : file_(path), name_(name.empty() ? file_.name() : name) {}
+  explicit LineReader(const std::filesystem::path& path, const std::string& name = "",
+                      std::size_t most_bytes = kMaxLineBytes)
+      : file_(path), name_(name.empty() ? file_.name() : name), most_bytes_(most_bytes) {}
 
   // Replaces the block with one line or more: about `bytes`, or what a pipe has ready. False at the end.
   bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
@@ -58,6 +59,7 @@ class LineReader {
 
   InputFile file_;
   std::string name_;
+  std::size_t most_bytes_;  // In a line.
   std::vector<char> unfinished_;
   std::uint64_t lines_read_ = 0;
   std::uint64_t bytes_read_ = 0;

@@ -2,16 +2,23 @@
 
 #include <algorithm>
 
+#include "records/arrival_order.h"
 #include "records/report_reader.h"
 
 namespace harborline::records {
 namespace {
 
-// A file is read twice only if these few lines are out of order. ArrivalOrder refuses what they miss.
-constexpr std::uint64_t kSamples = 256;
-
-bool parses(const Line& line, RecordedReport& out) try {
-  parse_report(line, out);
+// Reads only the sender's fields where it can, since the objects take nine tenths of the time.
+bool has_sender(const Line& line, RecordedReport& out) try {
+  const std::size_t open = line.text.find('[');
+  const std::size_t close = line.text.rfind(']');
+  if (open >= close || close == std::string_view::npos ||
+      line.text.find('[', open + 1) != std::string_view::npos) {
+    parse_report(line, out);
+    return true;
+  }
+  thread_local std::string text;
+  parse_report({text.assign(line.text.substr(0, open + 1)).append(line.text.substr(close))}, out);
   return true;
 } catch (const BrokenLine&) {
   return false;
@@ -23,23 +30,17 @@ RecordingLines::RecordingLines(const std::filesystem::path& path, const std::str
     : stream_(path, name) {
   if (path == "-" || !std::filesystem::is_regular_file(path)) return;
   file_.open(path, std::ios::binary);
-  if (may_go_back(std::filesystem::file_size(path))) index_ = index_of(path);
+  if (goes_back(path)) index_ = index_of(path);
   if (!index_.empty())
     fmt::print(stderr, "{}: it is not in order of arrival, so it is read in that order\n", stream_.name());
 }
 
-bool RecordingLines::may_go_back(std::uint64_t file_bytes) {
-  constexpr std::streamsize kLongestSample = 1 << 17;
-  std::string text(kLongestSample, '\0');
+bool RecordingLines::goes_back(const std::filesystem::path& path) const {
+  LineReader lines(path, name());
+  ArrivalOrder order(name());
   RecordedReport recorded;
-  WallTime latest;
-  for (std::uint64_t sample = 0; sample < kSamples; ++sample) {
-    file_.clear();
-    file_.seekg(static_cast<std::streamoff>(file_bytes * sample / kSamples)).ignore(kLongestSample, '\n');
-    if (!(file_ >> std::ws).getline(text.data(), kLongestSample) || !parses({text.c_str()}, recorded))
-      continue;
-    if (recorded.arrives < latest - ArrivalOrder::kSlack) return true;
-    latest = std::max(latest, recorded.arrives);
+  while (const std::optional<Line> line = lines.next()) {
+    if (has_sender(*line, recorded) && order.goes_back(recorded, line->number)) return true;
   }
   return false;
 }
@@ -47,20 +48,13 @@ bool RecordingLines::may_go_back(std::uint64_t file_bytes) {
 // A broken line stays after the line before it.
 std::vector<RecordingLines::Entry> RecordingLines::index_of(const std::filesystem::path& path) const {
   LineReader lines(path, name());
-  ArrivalOrder order(lines.name());
   std::vector<Entry> index;
-  bool goes_back = false;
   RecordedReport recorded;
   WallTime arrives;
   while (const std::optional<Line> line = lines.next()) {
-    if (line->text.size() > kMaxLineBytes) return {};  // It was cut short, so later offsets are unknown.
-    if (parses(*line, recorded)) {
-      arrives = recorded.arrives;
-      goes_back = goes_back || order.goes_back(recorded, line->number);
-    }
+    if (has_sender(*line, recorded)) arrives = recorded.arrives;
     index.push_back({arrives, line->offset, line->text.size(), line->number});
   }
-  if (!goes_back) return {};
   std::ranges::stable_sort(index, {}, &Entry::arrives);
   return index;
 }

@@ -17,6 +17,8 @@ class RecordingLines {
   // As LineReader's. Each line keeps its number in the file.
   bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
 
+  // False for a pipe, which can't be read twice.
+  bool is_known_in_order() const { return file_.is_open(); }
   const std::string& name() const { return stream_.name(); }
   std::uint64_t bytes_read() const { return stream_.bytes_read() + indexed_bytes_read_; }
 
@@ -28,7 +30,7 @@ class RecordingLines {
     std::uint64_t number = 0;
   };
 
-  bool may_go_back(std::uint64_t file_bytes);
+  bool goes_back(const std::filesystem::path& path) const;
   std::vector<Entry> index_of(const std::filesystem::path& path) const;
 
   LineReader stream_;

@@ -61,6 +61,7 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   out.thinned = thinned.is_true();
   report.position = {lat.number(), lon.number()};
   report.heading_deg = heading.real();
+  warn_if_no_heading(report.heading_deg);
   report.speed_mps = speed.real();
   report.sigma_m = sigma.real_or(defaults.sigma_m);
   report.size = {length.real_or(0), width.real_or(0), height.real_or(0)};
@@ -101,15 +102,24 @@ void parse_report(const Line& line, RecordedReport& out) {
   if (const auto fault = fault_in(out.report)) throw line.broken(*fault);
 }
 
-bool ReportReader::next(RecordedReport& out) {
+void ReportReader::read_line() {
   if (next_in_block_ == block_.lines.size()) {
     next_in_block_ = 0;
-    if (!lines_.next_block(block_)) return false;
+    if (!lines_.next_block(block_)) return intake_.end();
   }
   const Line& line = block_.lines[next_in_block_++];
-  parse_report(line, out);
-  senders_.identify(out);
-  order_.check(out, line.number);
+  RecordedReport recorded;
+  parse_report(line, recorded);
+  intake_.add(std::move(recorded), line.number);
+}
+
+bool ReportReader::next(RecordedReport& out) {
+  while (intake_.wants_more()) read_line();
+  std::optional<Arrival> arrival = intake_.take();
+  if (!arrival) return false;
+  out = std::move(arrival->recorded);
+  line_ = arrival->line;
+  is_arrival_given_ = arrival->is_given;
   return true;
 }
 

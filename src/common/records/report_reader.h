@@ -2,10 +2,8 @@
 #pragma once
 
 #include "model/report.h"
-#include "records/arrival_order.h"
 #include "records/broken_lines.h"
-#include "records/recording_lines.h"
-#include "records/senders.h"
+#include "records/intake.h"
 
 namespace harborline::records {
 
@@ -16,23 +14,27 @@ void parse_report(const Line& line, RecordedReport& out);
 class ReportReader {
  public:
   // "-" is standard input.
-  explicit ReportReader(const std::filesystem::path& path) : lines_(path), order_(lines_.name()) {}
+  explicit ReportReader(const std::filesystem::path& path) : lines_(path), intake_(lines_) {}
 
   // False at the end. Throws BrokenLine, after which the caller may count it and call again, or Error.
   bool next(RecordedReport& out);
   // The same, but it passes over broken lines, and adds them to `broken`.
   bool next(RecordedReport& out, BrokenLines& broken);
 
-  // The line of the last report.
-  const Line& line() const { return block_.lines.at(next_in_block_ - 1); }
+  // Of the last report: where it stood, without its text, and whether it had an `arrives` of its own.
+  Line line() const { return {.file = lines_.name(), .number = line_}; }
+  bool is_arrival_given() const { return is_arrival_given_; }
   std::uint64_t bytes_read() const { return lines_.bytes_read(); }
 
  private:
+  void read_line();
+
   RecordingLines lines_;
-  ArrivalOrder order_;
-  Senders senders_;
+  Intake intake_;
   LineBlock block_;
   std::size_t next_in_block_ = 0;
+  std::uint64_t line_ = 0;
+  bool is_arrival_given_ = false;
 };
 
 }  // namespace harborline::records

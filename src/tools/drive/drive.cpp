@@ -19,6 +19,8 @@ constexpr std::size_t kMaxOpeningReports = 40'000;
 // Also lets the nodes finish checking the opening vehicles' certificates.
 constexpr Duration kCountdown = 300ms;
 constexpr Duration kLogEvery = 20ms;
+// A longer wait would look like a hang.
+constexpr Duration kLongSilence = 10s;
 
 struct Tally {
   std::uint64_t deliveries = 0;
@@ -54,23 +56,13 @@ class Run {
   }
 
  private:
-  std::optional<RecordedReport> read_line() {
+  std::optional<RecordedReport> read() {
     for (RecordedReport report; reader_.next(report, broken_lines_);) {
       const auto fault = garage_.fault_in(report);
       if (!fault) return report;
       broken_lines_.add(reader_.line().broken(*fault).what());
     }
     return std::nullopt;
-  }
-
-  // A report dated far ahead of both its neighbours leaves with the next, or it would hold up all the rest.
-  std::optional<RecordedReport> read() {
-    std::optional<RecordedReport> report = peeked_ ? std::exchange(peeked_, std::nullopt) : read_line();
-    if (!report) return std::nullopt;
-    if (!last_arrival_ || report->arrives > *last_arrival_ + kReadAhead) peeked_ = read_line();
-    if (peeked_ && report->arrives > peeked_->arrives + kReadAhead) report->arrives = peeked_->arrives;
-    last_arrival_ = report->arrives;
-    return report;
   }
 
   std::vector<RecordedReport> read_opening() {
@@ -111,6 +103,8 @@ class Run {
     // Sleeping a little longer than it must lets one wake-up serve many reports.
     if (due - kReadAhead > read_clocks().mono) {
       log_.flush();
+      if (const Duration wait = due - read_clocks().mono; wait > kLongSilence)
+        fmt::print(stderr, "the recording has no report for the next {:.0f} s\n", seconds(wait));
       std::this_thread::sleep_until(due - kReadAhead + kLogEvery);
     }
     const VehicleId vehicle = garage_.enrol(recorded);
@@ -148,8 +142,6 @@ class Run {
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry registry_;
   records::ReportReader reader_;
-  std::optional<RecordedReport> peeked_;
-  std::optional<WallTime> last_arrival_;
   FeedLog log_;
   client::Fleet fleet_;
   Garage garage_;

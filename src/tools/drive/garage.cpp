@@ -19,8 +19,22 @@ Garage::Garage(const cluster::Directory& directory, std::shared_ptr<const cluste
 }
 
 std::optional<std::string> Garage::fault_in(const RecordedReport& report) {
-  if (vehicles_.contains(report.vehicle) || registry_.find(vehicle_id(report.vehicle))) return std::nullopt;
-  return fault_in_names(report.vehicle, report.group, report.make);
+  if (vehicles_.contains(report.vehicle)) return std::nullopt;
+  const auto enrolled = registry_.find(vehicle_id(registry_.name_as_enrolled(report.vehicle)));
+  if (!enrolled) return fault_in_names(report.vehicle, report.group, report.make);
+  const std::string_view field = field_against(*enrolled, report);
+  if (field.empty()) return std::nullopt;
+  return fmt::format(
+      "{} is enrolled already, and not with this \"{}\". Change its enrolment, or rename it here",
+      enrolled->name, field);
+}
+
+// Nodes go by the enrolment, which a recording may leave unsaid but must not contradict.
+std::string_view Garage::field_against(const cluster::Enrolment& enrolled, const RecordedReport& report) {
+  if (!report.group.empty() && registry_.group_as_enrolled(report.group) != enrolled.group) return "group";
+  if (!report.make.empty() && registry_.make_as_enrolled(report.make) != enrolled.make) return "make";
+  if (report.station != Station::kVehicle && report.station != enrolled.station) return "station";
+  return report.thinned && !enrolled.thinned ? "thinned" : "";
 }
 
 VehicleId Garage::enrol(const RecordedReport& report) {

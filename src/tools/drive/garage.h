@@ -13,7 +13,7 @@ class Garage {
   Garage(const cluster::Directory& directory, std::shared_ptr<const cluster::Cluster> cluster,
          cluster::Registry& registry, client::Fleet& fleet);
 
-  // Why the report's vehicle can't be enrolled, if it can't.
+  // Why the report's vehicle can't be enrolled as it says, if it can't.
   std::optional<std::string> fault_in(const RecordedReport& report);
   // A new vehicle is pointed at the nodes of the region where it stands, as if it had driven there.
   VehicleId enrol(const RecordedReport& report);
@@ -23,6 +23,8 @@ class Garage {
   std::size_t size() const { return vehicles_.size(); }
 
  private:
+  std::string_view field_against(const cluster::Enrolment& enrolled, const RecordedReport& report);
+
   const cluster::Directory& directory_;
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry& registry_;

@@ -12,9 +12,6 @@ constexpr Duration kStep = 10ms;
 constexpr Duration kSettled = region::kParkAfter + 2s;
 // Long enough for the last report to reach its neighbours, a commit and a frame.
 constexpr Duration kRunOut = 2 * region::kRound;
-// A report that arrives this long after the one that follows it has a wrong date, and must not move the
-// clock.
-constexpr Duration kMisdated = region::kOldestReport / 2;
 // A step with fewer reports and regions than this takes less time than handing it round would.
 constexpr std::size_t kLeastToShare = 6;
 // Bounds memory when a recording puts very many reports in one step.
@@ -34,21 +31,10 @@ Replay::Replay(const City& city, const trust::SensorModel& model, trust::Observe
                WorkerPool* pool)
     : city_(city), model_(model), make_observer_(std::move(make_observer)), pool_(pool) {}
 
-void Replay::feed(RecordedReport report) {
-  if (ahead_) {
-    const bool misdated = ahead_->arrives > report.arrives + kMisdated;
-    if (runners_.empty()) start(misdated ? report.arrives : ahead_->arrives);
-    place(std::move(*ahead_), misdated);
-  }
-  ahead_ = std::move(report);
-}
-
 void Replay::count_malformed() { ++malformed_; }
 
 void Replay::finish() {
-  if (!ahead_) return;
-  if (runners_.empty()) start(ahead_->arrives);
-  place(*std::exchange(ahead_, std::nullopt), false);
+  if (runners_.empty()) return;
   advance_to(last_arrival_ + kRunOut);
   for (const auto& runner : runners_) {
     runner->region().publish_load(runner->now());
@@ -67,8 +53,9 @@ void Replay::start(WallTime time) {
         std::make_unique<RegionRunner>(city_, model_, static_cast<RegionId>(id), time, make_observer_));
 }
 
-void Replay::place(RecordedReport report, bool misdated) {
-  if (!misdated && report.arrives > last_arrival_) {
+void Replay::feed(RecordedReport report) {
+  if (runners_.empty()) start(report.arrives);
+  if (report.arrives > last_arrival_) {
     advance_to(report.arrives);
     last_arrival_ = report.arrives;
   }

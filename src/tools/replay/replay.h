@@ -21,7 +21,8 @@ class Replay {
   Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer = {},
          WorkerPool* pool = nullptr);
 
-  // In order of arrival. A vehicle is enrolled with the default profile and the group of its first report.
+  // In order of arrival, as records::Timeline gives it. A vehicle is enrolled with the default profile and
+  // the group of its first report.
   void feed(RecordedReport report);
   // A line that was no report, for the count of refusals.
   void count_malformed();
@@ -34,7 +35,6 @@ class Replay {
   std::array<std::uint64_t, kRefusalNames.size()> refusals() const;
 
  private:
-  void place(RecordedReport report, bool misdated);
   void start(WallTime time);
   void advance_to(WallTime time);
   void step(WallTime until);
@@ -48,7 +48,6 @@ class Replay {
   std::vector<std::unique_ptr<RegionRunner>> runners_;
   absl::flat_hash_map<std::string, Identity> enrolled_;
   absl::flat_hash_map<VehicleId, RegionId> steering_;
-  std::optional<RecordedReport> ahead_;  // Held back one report, to tell a gap in time from one wrong date.
   WallTime step_ends_;
   WallTime last_arrival_;
   std::size_t queued_ = 0;

@@ -13,11 +13,7 @@ constexpr std::size_t kPiecesAhead = 128;
 }  // namespace
 
 ReportPipeline::ReportPipeline(records::RecordingLines lines, records::VehicleNames& names, Voice voice)
-    : reader_(std::move(lines)),
-      order_(reader_.name()),
-      names_(names),
-      pieces_(kPiecesAhead),
-      voice_(voice) {}
+    : reader_(std::move(lines)), intake_(reader_), names_(names), pieces_(kPiecesAhead), voice_(voice) {}
 
 bool ReportPipeline::parse_some() {
   if (ended_ || pieces_.full()) return false;
@@ -47,16 +43,20 @@ bool ReportPipeline::parse_some() {
 
 void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedReport&)> on_report,
                            absl::FunctionRef<void()> on_broken_line) {
+  const auto pass_on = [&] {
+    while (std::optional<records::Arrival> arrival = intake_.take()) {
+      ++reports_;
+      on_report(arrival->recorded);
+    }
+  };
   while (true) {
     pool.help_until([this] { return pieces_.front() != nullptr || (ended_ && pieces_.empty()); });
     Piece* piece = pieces_.front();
-    if (piece == nullptr) return;
+    if (piece == nullptr) break;
     for (auto& line : *piece) {
       if (auto* parsed = std::get_if<Parsed>(&line)) {
-        senders_.identify(parsed->report);
-        order_.check(parsed->report, parsed->line);
-        ++reports_;
-        on_report(parsed->report);
+        intake_.add(std::move(parsed->report), parsed->line);
+        pass_on();
       } else {
         if (voice_ == kAloud) broken_lines_.add(std::get<std::string>(line));
         on_broken_line();
@@ -65,6 +65,8 @@ void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedRepo
     pieces_.pop();
     pool.nudge();
   }
+  intake_.end();
+  pass_on();
 }
 
 }  // namespace harborline::replay

@@ -4,10 +4,8 @@
 #include <variant>
 
 #include "model/report.h"
-#include "records/arrival_order.h"
 #include "records/broken_lines.h"
-#include "records/recording_lines.h"
-#include "records/senders.h"
+#include "records/intake.h"
 #include "records/vehicle_names.h"
 #include "replay/ordered_queue.h"
 #include "replay/worker_pool.h"
@@ -41,8 +39,7 @@ class ReportPipeline {
 
   std::mutex reading_;
   records::RecordingLines reader_;
-  records::ArrivalOrder order_;
-  records::Senders senders_;
+  records::Intake intake_;
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;
   std::atomic<bool> ended_ = false;
