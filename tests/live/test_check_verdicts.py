@@ -5,11 +5,7 @@ from recordings import Desk, read, write
 from sketch import START, Sketch, Thing, Vehicle, lying, ring
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize("played", [8, pytest.param(2, marks=open_bug("U2a"))])
+@pytest.mark.parametrize("played", [8, 2])
 def test_a_log_that_lacks_most_vehicles_fails(tmp_path, played):
     desk = Desk(tmp_path)
     reports = desk.sketch(Sketch(ring(8)))
@@ -17,7 +13,7 @@ def test_a_log_that_lacks_most_vehicles_fails(tmp_path, played):
     assert desk.check(reports).returncode == (played < 8)
 
 
-@pytest.mark.parametrize("unit, status", [(1, 0), pytest.param(1000, 2, marks=open_bug("U2b"))])
+@pytest.mark.parametrize("unit, status", [(1, 0), (1000, 2)])
 def test_a_recording_with_no_readable_line_is_an_error(tmp_path, unit, status):
     desk = Desk(tmp_path)
     reports = desk.sketch(Sketch(ring(3)))
@@ -33,7 +29,7 @@ def test_a_first_report_makes_a_roadside_sensor_for_good(tmp_path):
     assert desk.check(reports).returncode == 0
 
 
-@pytest.mark.parametrize("slow_s", [0, pytest.param(0.28, marks=open_bug("U17"))])
+@pytest.mark.parametrize("slow_s", [0, 0.28])
 def test_a_slow_clock_with_no_arrivals_breaks_no_promise(tmp_path, slow_s):
     person = Thing("pedestrian", (0, 0))
     slow, *others = ring(3)
@@ -64,8 +60,20 @@ def live_log_of_a_fast_node(desk, ahead_s, stale):
     return reports
 
 
-@pytest.mark.parametrize("ahead_s", [0, pytest.param(0.4, marks=open_bug("G3"))])
+@pytest.mark.parametrize("ahead_s", [0, 0.4])
 def test_the_date_of_a_stale_scene_is_not_held_against_it(tmp_path, ahead_s):
     desk = Desk(tmp_path)
     checked = desk.check(live_log_of_a_fast_node(desk, ahead_s, stale=True))
     assert checked.returncode == 0, checked.stdout + checked.stderr
+
+
+def test_a_fresh_scene_is_held_to_its_date(tmp_path):
+    desk = Desk(tmp_path)
+    assert desk.check(live_log_of_a_fast_node(desk, 0.4, stale=False)).returncode == 1
+
+
+def test_a_live_log_that_knows_nothing_of_a_vehicle_fails(tmp_path):
+    desk = Desk(tmp_path)
+    reports = live_log_of_a_fast_node(desk, 0, stale=False)
+    both = [one | {"vehicle": name} for one in reports for name in ("car", "absent")]
+    assert (desk.check(reports).returncode, desk.check(both).returncode) == (0, 1)

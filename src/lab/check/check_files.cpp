@@ -28,20 +28,24 @@ class Companions {
 
   // Each step gives the earlier of the two. False once both are past `time`.
   bool feed_one(WallTime time, Checker& checker) {
-    while (waiting_.size() < 2 && reports_.front() != nullptr) waiting_.push_back(reports_.pop());
     const TruthFrame* frame = frames_.front();
+    const RecordedReport* report = reports_.front();
     const bool frame_due = frame != nullptr && frame->time <= time;
-    // Going by the earlier of two, one report dated far ahead can't hold up those behind it.
-    const WallTime arrives =
-        waiting_.empty() ? time : std::min(waiting_.front().arrives, waiting_.back().arrives);
-    const bool report_due = !waiting_.empty() && arrives <= time;
-    if (frame_due && (!report_due || frame->time <= arrives)) {
+    const bool report_due = report != nullptr && report->arrives <= time;
+    if (frame_due && (!report_due || frame->time <= report->arrives)) {
       checker.add(frames_.pop());
     } else if (report_due) {
-      checker.add(waiting_.front());
-      waiting_.pop_front();
+      checker.add(reports_.pop());
+      ++reports_fed_;
     }
     return frame_due || report_due;
+  }
+
+  // Call it once all is fed.
+  void require_mostly_reports(const std::string& file) const {
+    const std::uint64_t broken = broken_lines_.count();
+    if (recording_ && reports_fed_ <= broken)
+      throw Error("{}: {} of its {} lines are reports", file, reports_fed_, reports_fed_ + broken);
   }
 
  private:
@@ -64,7 +68,7 @@ class Companions {
   records::BrokenLines broken_lines_;
   ReadAhead<TruthFrame> frames_{[this] { return read_frame(); }, kFramesInBatch};
   ReadAhead<RecordedReport> reports_{[this] { return read_report(); }, kReportsInBatch};
-  std::deque<RecordedReport> waiting_;
+  std::uint64_t reports_fed_ = 0;
 };
 
 // Parses blocks of the log side by side, and hands over their records in the file's order.
@@ -117,6 +121,7 @@ Summary check_files(const City& city, const Files& files, Options options) {
   }
   while (companions.feed_one(WallTime::max(), checker)) {
   }
+  companions.require_mostly_reports(files.reports);
   Summary summary = checker.finish();
   summary.names.clear();
   for (const auto& [vehicle, unused] : summary.vehicles)

@@ -104,6 +104,7 @@ void Checker::take(Claims&& claims) {
 
 Summary Checker::finish() {
   while (!held_.empty()) release_first();
+  cover_.finish();
   trust_.finish();
   deliveries_.finish();
   truth_.finish();

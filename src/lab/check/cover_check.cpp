@@ -52,7 +52,7 @@ bool stands_for(const SceneObject& object, Vec2 centre, Vec2 place, float gate_m
 void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects) {
   check_thin_cover(record);
   if (standpoints_.empty()) return;
-  Shown shown{std::move(objects), {}, record.scene.truncated, record.scene.frame};
+  Shown shown{std::move(objects), {}, record.scene.truncated, record.stale, record.scene.frame};
   for (const Contributor& contributor : record.vehicles) {
     shown.vehicles.push_back(contributor.vehicle);
     last_listed_[contributor.vehicle] = record.scene.time;
@@ -108,6 +108,7 @@ void CoverCheck::check_thin_cover(const SceneRecord& record) {
 }
 
 void CoverCheck::add(Claims claims) {
+  ++summary_.accuracy.reports_examined.total;
   const auto [entry, first] = standpoints_.try_emplace(claims.vehicle, Standpoint{claims.group});
   Standpoint& last = entry->second;
   const bool spaced = first || (claims.measured >= last.measured + kSurelySpaced &&
@@ -130,6 +131,7 @@ void CoverCheck::add(Claims claims) {
 }
 
 void CoverCheck::add(const DeliveryRecord& delivery) {
+  delivered_.insert(delivery.vehicle);
   if (standpoints_.empty() || delivery.latency.value_or(Duration::max()) > kDeadline) return;
   auto& answers = answers_[delivery.vehicle];
   if (answers.size() == kMaxRecentAnswers) answers.pop_front();
@@ -162,7 +164,8 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
       listed_throughout &= std::ranges::binary_search(shown.vehicles, claims.vehicle);
       owed |= answer->segment == *segment
                   ? shown.frame >= answer->frame
-                  : shown.objects->time() - claims.arrives >= kListedForEarlierReport && listed_throughout;
+                  : !shown.stale && shown.objects->time() - claims.arrives >= kListedForEarlierReport &&
+                        listed_throughout;
     }
   }
   return owed ? std::optional(false) : std::nullopt;
@@ -195,14 +198,31 @@ void CoverCheck::check_scene_followed(const Claims& claims) {
 void CoverCheck::advance_to(WallTime time) {
   for (; !awaited_.empty() && awaited_.front().arrives + kShownWithin <= time; awaited_.pop_front()) {
     const Claims& claims = awaited_.front();
-    // A vehicle that no scene lists had its report refused.
     const auto listed = last_listed_.find(claims.vehicle);
-    if (listed == last_listed_.end() || listed->second < claims.arrives) continue;
+    if (listed == last_listed_.end() || listed->second < claims.arrives) {
+      ++unlisted_.try_emplace(claims.vehicle, Unlisted{claims.measured}).first->second.reports;
+      continue;
+    }
+    ++summary_.accuracy.reports_examined.hits;
     if (!summary_.options.live) check_scene_followed(claims);
     const DeliveryRecord* answer = answer_to(claims);
     if (claims.is_object) check_shown(claims, answer, claims.position, ObjectClass::kUnknown);
     for (std::size_t index = 0; index < claims.objects.size(); ++index)
       check_shown(claims, answer, claims.objects[index], claims.classes[index]);
+  }
+}
+
+// A replay counts each report that it doesn't use as refused. A live one may be lost, but has a delivery.
+void CoverCheck::finish() {
+  std::uint64_t unlisted = 0;
+  for (const auto& [vehicle, own] : unlisted_) unlisted += own.reports;
+  if (!summary_.options.live && unlisted <= summary_.load.refused) return;
+  for (const auto& [vehicle, own] : unlisted_) {
+    if (delivered_.contains(vehicle) || (summary_.options.live && last_listed_.contains(vehicle))) continue;
+    summary_.breaches.add(
+        Breach::kObjectMissing,
+        {own.first, vehicle,
+         fmt::format("the log has neither scenes nor refusals for {} of its reports", own.reports)});
   }
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "check/claims.h"
@@ -35,12 +37,15 @@ class CoverCheck {
   void add(const DeliveryRecord& delivery);
   // Looks for the objects of each report whose scenes should all have come by `time`.
   void advance_to(WallTime time);
+  // Call it last. It blames the log for the reports that it doesn't account for.
+  void finish();
 
  private:
   struct Shown {
     std::shared_ptr<const SceneObjects> objects;
     std::vector<VehicleId> vehicles;  // Sorted.
     bool truncated = false;
+    bool stale = false;  // Its clock may be wrong, so its date doesn't show that it followed a report.
     FrameNumber frame{};
   };
   struct Standpoint {
@@ -55,6 +60,11 @@ class CoverCheck {
     WallTime leapt_at;
 
     bool reaches(Vec2 place) const;
+  };
+  // A vehicle's timely reports that no scene listed it for.
+  struct Unlisted {
+    WallTime first;
+    std::uint64_t reports = 0;
   };
   struct Listed {
     GroupId group{};
@@ -77,6 +87,8 @@ class CoverCheck {
   absl::flat_hash_map<VehicleId, Standpoint> standpoints_;
   absl::flat_hash_map<VehicleId, WallTime> last_listed_;
   absl::flat_hash_map<VehicleId, std::deque<DeliveryRecord>> answers_;  // The latest that came in time.
+  absl::flat_hash_set<VehicleId> delivered_;
+  std::map<VehicleId, Unlisted> unlisted_;
   std::deque<Claims> awaited_;
 };
 

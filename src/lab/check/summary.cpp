@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 6;
+  static constexpr std::uint32_t kVersion = 7;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -81,6 +81,7 @@ void Accuracy::merge(const Accuracy& other) {
   surplus.merge(other.surplus);
   real_refuted.merge(other.real_refuted);
   reported_shown.merge(other.reported_shown);
+  reports_examined.merge(other.reports_examined);
   colluders_phantoms_verified += other.colluders_phantoms_verified;
 }
 

@@ -101,6 +101,7 @@ Json json_of(const Accuracy& accuracy) {
           {"surplus", json_of(accuracy.surplus)},
           {"real_refuted", json_of(accuracy.real_refuted)},
           {"reported_shown", json_of(accuracy.reported_shown)},
+          {"reports_examined", json_of(accuracy.reports_examined)},
           {"colluders_phantoms_verified", accuracy.colluders_phantoms_verified}};
 }
 

@@ -73,7 +73,8 @@ std::string scenes_text(const Summary& summary) {
     text += row("position error, fused", fmt::format("{:.2f} m", accuracy.fused.root_mean_square()));
   if (accuracy.single.count > 0)
     text += row("position error, one vehicle's", fmt::format("{:.2f} m", accuracy.single.root_mean_square()));
-  return text + row_if_counted("reported objects shown", accuracy.reported_shown) +
+  return text + row_if_counted("reports examined", accuracy.reports_examined) +
+         row_if_counted("reported objects shown", accuracy.reported_shown) +
          row_if_counted("well-covered objects verified", accuracy.covered_verified) +
          row_if_counted("verified, but not there", accuracy.verified_unreal) +
          row_if_counted("verified on one vehicle's word", accuracy.verified_lone) +
@@ -101,6 +102,8 @@ std::string_view unchecked(int promise, const Summary& summary, const Score& sco
   if (summary.scenes == 0) return "not checked: the log has no scenes";
   if (promise == 3 && summary.accuracy.reported_shown.total == 0)
     return "kept, as far as shows without the reports";
+  if (promise == 3 && summary.accuracy.reports_examined.value() < 0.5)
+    return "kept, but most reports could not be examined";
   if (promise == 5 && score.falsely_flagged.total == 0 && score.by_script.empty())
     return "not checked: it needs the truth";
   if (promise == 5 && score.plain_lies_caught.total == 0 && score.left_out.total() > 0)
