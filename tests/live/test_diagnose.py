@@ -6,10 +6,6 @@ import pytest
 from recordings import Desk
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture(scope="module")
 def town(tmp_path_factory):
     return Desk(tmp_path_factory.mktemp("town")).town(seconds=60, vehicles=30)
@@ -43,14 +39,14 @@ def test_a_sound_fleet_has_no_fault(town, desk):
     assert desk.diagnose(town).returncode == 0
 
 
-@pytest.mark.parametrize("no_fix", [False, pytest.param(True, marks=open_bug("U3"))])
+@pytest.mark.parametrize("no_fix", [False, True])
 def test_a_first_report_without_a_fix_hides_no_fault(town, desk, no_fix):
     reports = with_objects(town, ["v7"], lambda one: one | {"east": one["north"], "north": one["east"]})
     first = [town[0] | {"vehicle": "cold", "lat": 0, "lon": 0}] * no_fix
     assert desk.faults(first + reports).get("v7") == "axes"
 
 
-@pytest.mark.parametrize("count", [3, pytest.param(30, marks=open_bug("U13"))])
+@pytest.mark.parametrize("count", [3, 30])
 @pytest.mark.parametrize(
     "change, check",
     [*((scaled(factor, "east", "north"), "ranges") for factor in (3.28, 1.05)), (lambda _: None, "reach")],
@@ -61,22 +57,33 @@ def test_a_fault_is_named_however_many_share_it(town, desk, count, change, check
     assert Counter(faults.values())[check] >= count / 2
 
 
-@pytest.mark.parametrize("factor", [1, *(pytest.param(one, marks=open_bug("U12")) for one in (3.6, 0))])
+@pytest.mark.parametrize("factor", [1, 3.6, 0])
 def test_objects_velocities_must_fit_their_motion(town, desk, factor):
     faulty = most_travelled(town, 3)
     faults = desk.faults(with_objects(town, faulty, scaled(factor, "v_east", "v_north")))
     assert faults == dict.fromkeys(faulty if factor != 1 else [], "object velocities")
 
 
-@pytest.mark.parametrize("kind", ["car", pytest.param(None, marks=open_bug("U15"))])
+@pytest.mark.parametrize("kind", ["car", None])
 def test_a_vehicle_that_gives_everything_one_class_is_named(town, desk, kind):
     faulty = most_travelled(town, 3)
     faults = desk.faults(with_objects(town, faulty, lambda one: one | {"class": kind}))
     assert faults == dict.fromkeys(faulty, "classes")
 
 
-@pytest.mark.parametrize("slow_s", [1, *(pytest.param(one, marks=open_bug("U16")) for one in (18, -3600))])
+@pytest.mark.parametrize("slow_s", [1, 18, -3600])
 def test_a_wrong_clock_is_found_with_no_arrivals(town, desk, slow_s):
     [faulty] = most_travelled(town, 1)
     reports = [one | {"t": one["t"] - slow_s * (one["vehicle"] == faulty), "arrives": None} for one in town]
     assert desk.faults(reports) == {faulty: "clock"}
+
+
+def test_a_recording_with_too_little_in_it_does_not_pass(town, desk):
+    said = desk.diagnose([one | {"arrives": None} for one in town[:60]])
+    assert said.returncode == 2 and "too little" in said.stderr
+
+
+def test_a_heading_in_tenths_of_a_degree_is_named(town, desk):
+    [faulty] = most_travelled(town, 1)
+    reports = [one | {"heading": 10 * one["heading"]} if one["vehicle"] == faulty else one for one in town]
+    assert desk.faults(reports) == {faulty: "heading"}

@@ -17,7 +17,7 @@ std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path) 
   Progress progress;
   records::BrokenLines broken;
   for (RecordedReport recorded; reader.next(recorded, broken);) {
-    diagnosis.add(recorded);
+    diagnosis.add(recorded, reader.is_arrival_given());
     progress.show("read {} MiB", reader.bytes_read() >> 20);
   }
   return broken.count();
@@ -31,12 +31,20 @@ int diagnose(const std::string& path, bool as_json) {
 
   Json faults = Json::array();
   std::map<std::string, std::size_t> checked;
+  std::size_t unexamined = 0;
   for (const auto& [vehicle, checks] : results) {
+    unexamined +=
+        std::ranges::none_of(checks, [](const auto& check) { return check.verdict.checked; }) ? 1 : 0;
     for (const auto& [name, verdict] : checks) {
       checked[name] += verdict.checked ? 1 : 0;
       if (verdict.is_fault())
         faults.push_back({{"vehicle", vehicle}, {"check", name}, {"fault", verdict.fault}});
     }
+  }
+  if (faults.empty() && broken == 0 && 2 * unexamined > results.size()) {
+    throw Error(
+        "{}: it has too little to check anything of {} of its {} vehicles. Record a minute of driving", path,
+        unexamined, results.size());
   }
   const Json answer{
       {"vehicles", results.size()}, {"broken_lines", broken}, {"checked", checked}, {"faults", faults}};

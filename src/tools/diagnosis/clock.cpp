@@ -10,6 +10,8 @@ namespace {
 // No link delivers before the first, and a report after the second can't be answered in time.
 constexpr Duration kEarliest = -50ms;
 constexpr Duration kLatest = 2 * kDeadline;
+// A line may stand a second from its place, among senders that report once a second.
+constexpr Duration kLeastByOrder = 1500ms;
 constexpr std::size_t kMostDelays = 512;
 // The farthest that the votes reach, and the steps that honest sightings scatter over.
 constexpr float kLongestLeadS = 2;
@@ -31,13 +33,25 @@ Verdict offset_of(double ahead_s, const char* of_what) {
 
 }  // namespace
 
-void ClockCheck::add_delay(Duration arrival_less_measured) {
-  if (delays_seen_++ % stride_ != 0) return;
-  delays_.push_back(arrival_less_measured);
-  if (delays_.size() < kMostDelays) return;
-  for (std::size_t index = 0; index < kMostDelays / 2; ++index) delays_[index] = delays_[2 * index];
-  delays_.resize(kMostDelays / 2);
-  stride_ *= 2;
+void ClockCheck::Delays::add(Duration delay) {
+  if (seen++ % stride != 0) return;
+  kept.push_back(delay);
+  if (kept.size() < kMostDelays) return;
+  for (std::size_t index = 0; index < kMostDelays / 2; ++index) kept[index] = kept[2 * index];
+  kept.resize(kMostDelays / 2);
+  stride *= 2;
+}
+
+std::optional<Duration> ClockCheck::Delays::median() const {
+  if (kept.empty()) return std::nullopt;
+  std::vector<Duration> delays = kept;
+  const auto middle = delays.begin() + std::ssize(delays) / 2;
+  std::ranges::nth_element(delays, middle);
+  return *middle;
+}
+
+void ClockCheck::add_delay(Duration arrival_less_measured, bool is_given) {
+  (is_given && arrival_less_measured != 0s ? given_ : implied_).add(arrival_less_measured);
 }
 
 void ClockCheck::add_sighting(float lead_s) {
@@ -54,12 +68,16 @@ Verdict ClockCheck::by_sightings() const {
 }
 
 Verdict ClockCheck::by_arrivals() const {
-  if (delays_.empty()) return Verdict::unknown();
-  std::vector<Duration> delays = delays_;
-  const auto median = delays.begin() + std::ssize(delays) / 2;
-  std::ranges::nth_element(delays, median);
+  const std::optional<Duration> median = given_.median();
+  if (!median) return Verdict::unknown();
   if (*median < kEarliest || *median > kLatest) return offset_of(-seconds(*median), "their arrival");
   return Verdict::sound();
+}
+
+Verdict ClockCheck::by_order() const {
+  const Duration median = implied_.median().value_or(0s);
+  if (implied_.seen < given_.seen || abs(median) < kLeastByOrder) return Verdict::unknown();
+  return offset_of(-seconds(median), "the other vehicles'");
 }
 
 }  // namespace harborline::diagnosis

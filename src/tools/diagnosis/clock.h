@@ -11,17 +11,27 @@ namespace harborline::diagnosis {
 // Finds how far a vehicle's clock is off, from when its reports arrive or from where others see it.
 class ClockCheck {
  public:
-  void add_delay(Duration arrival_less_measured);
+  void add_delay(Duration arrival_less_measured, bool is_given = true);
   // Another vehicle reported something at the place that this one says it will reach in `lead_s`.
   void add_sighting(float lead_s);
 
   Verdict by_arrivals() const;
+  // With no arrivals given, from where its lines stand among the others'. It finds only a large offset.
+  Verdict by_order() const;
   Verdict by_sightings() const;
 
  private:
-  std::vector<Duration> delays_;  // Every `stride_`th, so that they span the drive in bounded memory.
-  std::uint64_t stride_ = 1;
-  std::uint64_t delays_seen_ = 0;
+  struct Delays {
+    void add(Duration delay);
+    std::optional<Duration> median() const;
+
+    std::vector<Duration> kept;  // Every `stride`th, so that they span the drive in bounded memory.
+    std::uint64_t stride = 1;
+    std::uint64_t seen = 0;
+  };
+
+  Delays given_;
+  Delays implied_;
   Votes leads_s_{0.02F};
 };
 

@@ -83,9 +83,9 @@ void CoverageCheck::add(const Sender& sender, std::span<const Reference> referen
     const bool is_in_view =
         report.fov_deg >= 360 ||
         std::abs(bearing_of(place, report.heading().value_or(0))) < report.fov_deg / 2 - kViewMarginDeg;
-    if (!is_in_view || norm(place) < own_half_m || norm(place) > 0.8F * report.range_m ||
-        std::popcount((reference.listed_by | reference.body_of) & in_sight) < 2)
-      continue;
+    if (!is_in_view || norm(place) < own_half_m || norm(place) > 0.8F * report.range_m) continue;
+    near_senders_ += reference.body_of != 0 && norm(place) < kNearM ? 1 : 0;
+    if (std::popcount((reference.listed_by | reference.body_of) & in_sight) < 2) continue;
     const auto hides = [&](const Detection& other) {
       return norm(other.offset) > own_half_m && may_hide(other, place);
     };
@@ -117,12 +117,18 @@ void CoverageCheck::look_for(const Detection& object, const Sender& sender,
   in_latest_.hits += is_hit ? 1 : 0;
 }
 
-// Over the classes that it lists at all.
+// Over the classes that it lists at all. No look is for an unknown object, so if it lists only those, over
+// all.
 CoverageCheck::Tally CoverageCheck::outside(Arc arc) const {
+  const Tally listed = outside(arc, false);
+  return listed.looks == 0 && listed_as_[raw(ObjectClass::kUnknown)] > 0 ? outside(arc, true) : listed;
+}
+
+CoverageCheck::Tally CoverageCheck::outside(Arc arc, bool is_of_all_classes) const {
   Tally tally;
   for (std::size_t sector = 0; sector < near_.size(); ++sector) {
     for (std::size_t kind = 0; kind < kObjectClassCount; ++kind) {
-      if (arc.has(sector) || listed_as_[kind] == 0) continue;
+      if (arc.has(sector) || (listed_as_[kind] == 0 && !is_of_all_classes)) continue;
       tally.looks += static_cast<float>(near_[sector][kind][0]);
       tally.hits += static_cast<float>(near_[sector][kind][1]);
     }
@@ -198,6 +204,8 @@ Verdict CoverageCheck::reach() const {
         std::min(static_cast<std::ptrdiff_t>(range_m / kRangeStepM) + 1, std::ssize(looks_by_range_));
     return std::accumulate(looks_by_range_.begin() + first, looks_by_range_.end(), 0.0F);
   };
+  if (farthest_m_ == 0 && near_senders_ >= kLeastLooks)
+    return Verdict::faulty(fmt::format("it lists nothing at all, with other senders within {} m", kNearM));
   if (looks_beyond(0) < kLeastLooks) return Verdict::unknown();
   if (looks_beyond(farthest_m_ + kRangeStepM) < kLeastLooks) return Verdict::sound();
   return Verdict::faulty(fmt::format("it lists nothing beyond {:.0f} m, and declares a range of {:.0f} m",

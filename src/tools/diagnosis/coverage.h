@@ -33,6 +33,7 @@ class CoverageCheck {
   };
 
   void look_for(const Detection& object, const Sender& sender, std::span<const Detection> listed);
+  Tally outside(Arc arc, bool is_of_all_classes) const;
   Tally outside(Arc arc) const;
   Arc blind_arc() const;
 
@@ -42,6 +43,7 @@ class CoverageCheck {
   std::array<float, kObjectClassCount> listed_as_{};
   std::array<float, 12> looks_by_range_{};  // At vehicles, in steps of 5 m.
   float farthest_m_ = 0;
+  float near_senders_ = 0;  // Looks at neighbours that say they are near and in its view.
   float declared_range_m_ = 0;
   Tally in_latest_;  // Of the objects that it has listed lately, those in its latest report.
 };

@@ -9,26 +9,33 @@ namespace {
 constexpr float kNeighbourM = 70;
 constexpr std::size_t kLeastReportsASweep = 1024;
 
-std::pair<int, int> cell_of(Vec2 place) {
-  return {static_cast<int>(std::floor(place.x / kNeighbourM)),
-          static_cast<int>(std::floor(place.y / kNeighbourM))};
+auto cell_of(const Fix& fix) {
+  return std::tuple(fix.plane, static_cast<int>(std::floor(fix.position.x / kNeighbourM)),
+                    static_cast<int>(std::floor(fix.position.y / kNeighbourM)));
 }
 
 }  // namespace
 
-void Diagnosis::add(const RecordedReport& recorded) {
-  const Plane& plane = plane_ ? *plane_ : plane_.emplace(recorded.report.position);
+Fix Diagnosis::placed(const Report& report) {
+  for (std::size_t index = 0; index < planes_.size(); ++index) {
+    const Vec2 position = planes_[index].to_plane(report.position);
+    if (norm(position) <= kPlaneReachM)
+      return {report, position, planes_[index].north_heading_deg(position), index};
+  }
+  planes_.emplace_back(report.position);
+  return {.report = report, .plane = planes_.size() - 1};
+}
+
+void Diagnosis::add(const RecordedReport& recorded, bool is_arrival_given) {
   Examination*& known = by_name_[recorded.vehicle];
   if (known == nullptr) known = &examinations_.emplace_back(recorded.station, recorded.thinned);
   Examination& examination = *known;
-  const Vec2 position = plane.to_plane(recorded.report.position);
-  if (!(norm(position) <= kPlaneReachM)) return;
   if (until_sweep_-- == 0) forget_the_silent(recorded.arrives);
 
   const Sender& sender = examination.sender();
-  const auto before = sender.recent.empty() ? std::nullopt : std::optional(cell_of(sender.latest().position));
-  const bool is_due = examination.add(recorded, position, plane.north_heading_deg(position));
-  if (const Cell cell = cell_of(sender.latest().position); cell != before) {
+  const auto before = sender.recent.empty() ? std::nullopt : std::optional(cell_of(sender.latest()));
+  const bool is_due = examination.add(placed(recorded.report), recorded.arrives, is_arrival_given);
+  if (const Cell cell = cell_of(sender.latest()); cell != before) {
     if (before) std::erase(by_place_[*before], &examination);
     by_place_[cell].push_back(&examination);
   }
@@ -39,9 +46,9 @@ std::vector<const Sender*> Diagnosis::neighbours_of(const Sender& sender) const 
   const Fix& own = sender.latest();
   const auto distance = [&](const Sender* other) { return norm(other->latest().position - own.position); };
   std::vector<const Sender*> neighbours;
-  const auto [column, row] = cell_of(own.position);
+  const auto [plane, column, row] = cell_of(own);
   for (int around = 0; around < 9; ++around) {
-    const auto cell = by_place_.find(Cell{column + around % 3 - 1, row + around / 3 - 1});
+    const auto cell = by_place_.find(Cell{plane, column + around % 3 - 1, row + around / 3 - 1});
     if (cell == by_place_.end()) continue;
     for (const Examination* examination : cell->second) {
       const Sender* other = &examination->sender();
@@ -67,7 +74,12 @@ void Diagnosis::forget_the_silent(WallTime now) {
 
 std::map<std::string, std::vector<Check>> Diagnosis::results() const {
   std::map<std::string, std::vector<Check>> results;
-  for (const auto& [vehicle, examination] : by_name_) results[vehicle] = examination->checks();
+  std::vector<float> scales;
+  for (const Examination& examination : examinations_) {
+    if (const auto scale = examination.ranges().scale()) scales.push_back(*scale);
+  }
+  const std::optional<float> shared = RangeCheck::shared_fault(std::move(scales));
+  for (const auto& [vehicle, examination] : by_name_) results[vehicle] = examination->checks(shared);
   return results;
 }
 

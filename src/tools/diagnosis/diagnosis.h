@@ -14,19 +14,20 @@ namespace harborline::diagnosis {
 // A report costs the same however many vehicles the recording has, since it meets only those near it now.
 class Diagnosis {
  public:
-  // In the recording's order.
-  void add(const RecordedReport& recorded);
+  // In the recording's order. An arrival that is not given is one that the order of the lines implies.
+  void add(const RecordedReport& recorded, bool is_arrival_given = true);
 
   // By vehicle. Each has the same checks, in the same order.
   std::map<std::string, std::vector<Check>> results() const;
 
  private:
-  using Cell = std::pair<int, int>;
+  using Cell = std::tuple<std::size_t, int, int>;  // Its plane, column and row.
 
+  Fix placed(const Report& report);
   std::vector<const Sender*> neighbours_of(const Sender& sender) const;
   void forget_the_silent(WallTime now);
 
-  std::optional<Plane> plane_;  // About the first report.
+  std::vector<Plane> planes_;  // One about each report that no earlier one reached.
   std::deque<Examination> examinations_;
   absl::flat_hash_map<std::string, Examination*> by_name_;
   absl::flat_hash_map<Cell, std::vector<Examination*>> by_place_;  // Those with a recent report.

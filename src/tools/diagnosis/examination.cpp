@@ -26,18 +26,19 @@ Verdict unless(bool is_spoilt, Verdict verdict) {
 
 }  // namespace
 
-bool Examination::add(const RecordedReport& recorded, Vec2 position, float north_deg) {
-  const Report& report = recorded.report;
-  if (recorded.arrives != report.measured) clock_.add_delay(recorded.arrives - report.measured);
-  sender_.arrived = recorded.arrives;
+bool Examination::add(Fix fix, WallTime arrives, bool is_arrival_given) {
+  const Report& report = fix.report;
+  clock_.add_delay(arrives - report.measured, is_arrival_given);
+  sender_.arrived = arrives;
   if (!sender_.recent.empty()) {
     const Duration gap = report.measured - sender_.latest().report.measured;
     if (gap < kLeastGap && gap > -kMemory) return false;
   }
-  std::erase_if(sender_.recent, [&](const Fix& fix) {
-    return fix.report.measured > report.measured || report.measured - fix.report.measured > kMemory;
+  std::erase_if(sender_.recent, [&](const Fix& old) {
+    return old.plane != fix.plane || old.report.measured > report.measured ||
+           report.measured - old.report.measured > kMemory;
   });
-  sender_.recent.push_back({report, position, north_deg});
+  sender_.recent.push_back(std::move(fix));
   return motion_.add(sender_);
 }
 
@@ -51,6 +52,7 @@ void Examination::compare_with(std::span<const Sender* const> neighbours) {
   const std::vector<Reference> references = surroundings_of(sender_, neighbours);
   body_.add(sender_, references, clock_);
   placement_.add(sender_, references);
+  ranges_.add(sender_, neighbours);
   coverage_.add(sender_, references);
   // At a standstill, a few chance matches would be counted again at every report.
   if (norm(sender_.velocity) < kAtRestMps && sender_.latest().report.objects.size() < kLeastObjectsAtRest)
@@ -71,22 +73,27 @@ void Examination::compare_with(std::span<const Sender* const> neighbours) {
   }
 }
 
-std::vector<Check> Examination::checks() const {
-  const PlacementCheck::Verdicts placement = placement_.verdicts();
+std::vector<Check> Examination::checks(std::optional<float> shared_scale) const {
+  // Neighbours that share a fault of scale agree on wrong places, or on none.
+  const PlacementCheck::Verdicts placement =
+      shared_scale ? PlacementCheck::Verdicts{.ranges = ranges_.verdict(*shared_scale)}
+                   : placement_.verdicts();
   // A moving vehicle is seen away from its stated position if either its clock or its reference point is
   // wrong. Only a clock misplaces moving objects too, and shows in arrivals.
   const Verdict arrivals = clock_.by_arrivals();
-  const bool is_clock_cleared = placement_.is_timely() || placement.shift.is_fault() ||
+  const bool is_clock_cleared = shared_scale || placement_.is_timely() || placement.shift.is_fault() ||
                                 (body_.reference_point().is_fault() && !placement.lag.is_fault() &&
                                  (arrivals.checked || body_.is_at_a_bumper()));
   const Verdict clock =
-      first_of({arrivals, is_clock_cleared ? Verdict::sound() : clock_.by_sightings(), placement.lag});
+      first_of({arrivals, clock_.by_order(), is_clock_cleared ? Verdict::sound() : clock_.by_sightings(),
+                placement.lag});
   const Verdict reference_point =
-      unless(clock.is_fault(), first_of({body_.reference_point(), placement.shift, placement.anchors}));
+      unless(clock.is_fault() || shared_scale,
+             first_of({body_.reference_point(), placement.shift, placement.anchors}));
 
   // Neighbours tell more mistakes of axes apart than its own motion does, if nothing else misplaces them.
-  const bool is_distorted = clock.is_fault() || placement.ranges.is_fault() || placement.shift.is_fault() ||
-                            placement.anchors.is_fault();
+  const bool is_distorted = shared_scale || clock.is_fault() || placement.ranges.is_fault() ||
+                            placement.shift.is_fault() || placement.anchors.is_fault();
   const Verdict by_neighbours =
       placement.fits_as_it_is ? Verdict::sound() : unless(is_distorted, axes_.verdict());
   const Verdict axes = by_neighbours.checked ? by_neighbours : motion_.axes();
@@ -94,19 +101,22 @@ std::vector<Check> Examination::checks() const {
   const bool is_misplaced = is_distorted || axes.is_fault();
   const Verdict sectors = unless(is_misplaced || heading.is_fault(), coverage_.sectors());
   const Verdict classes = unless(is_misplaced, coverage_.classes());
-  return {{"axes", axes},
-          {"heading", heading},
-          {"clock", clock},
-          {"speed", motion_.speed()},
-          {"reference point", reference_point},
-          {"ranges", placement.ranges},
-          {"blind sector", sectors},
-          {"classes", classes},
-          {"reach", unless(is_misplaced || sectors.is_fault() || classes.is_fault(), coverage_.reach())},
-          {"enrolment", unless(is_misplaced || reference_point.is_fault(),
-                               first_of({body_.station(), coverage_.thinning()}))},
-          {"object headings", unless(axes.is_fault(), motion_.object_headings())},
-          {"object velocities", unless(placement.ranges.is_fault(), motion_.object_velocities())}};
+  return {
+      {"axes", axes},
+      {"heading", heading},
+      {"clock", clock},
+      {"speed", motion_.speed()},
+      {"reference point", reference_point},
+      {"ranges", placement.ranges},
+      {"blind sector", sectors},
+      {"classes", classes},
+      {"reach", unless(is_misplaced || sectors.is_fault() || classes.is_fault(), coverage_.reach())},
+      {"enrolment",
+       unless(is_misplaced || reference_point.is_fault(), first_of({body_.station(), coverage_.thinning()}))},
+      {"object headings", unless(axes.is_fault(), motion_.object_headings())},
+      {"object velocities",
+       unless(shared_scale || placement.ranges.is_fault(),
+              first_of({motion_.object_velocities(), unless(axes.is_fault(), motion_.object_speeds())}))}};
 }
 
 }  // namespace harborline::diagnosis

@@ -4,6 +4,7 @@
 #include "diagnosis/coverage.h"
 #include "diagnosis/motion.h"
 #include "diagnosis/placement.h"
+#include "diagnosis/ranges.h"
 
 namespace harborline::diagnosis {
 
@@ -18,14 +19,15 @@ class Examination {
   Examination(Station station, bool thinned) : sender_{.station = station, .thinned = thinned} {}
 
   // Returns true about twice a second, when it is worth comparing with its neighbours.
-  bool add(const RecordedReport& recorded, Vec2 position, float north_deg);
+  bool add(Fix fix, WallTime arrives, bool is_arrival_given);
   void compare_with(std::span<const Sender* const> neighbours);
   // Frees its recent reports, and returns true, if none has arrived lately.
   bool forget_if_silent(WallTime now);
 
   const Sender& sender() const { return sender_; }
+  const RangeCheck& ranges() const { return ranges_; }
   // One fault shows in several checks. Only the one that names its cause reports it.
-  std::vector<Check> checks() const;
+  std::vector<Check> checks(std::optional<float> shared_scale) const;
 
  private:
   Sender sender_;
@@ -34,6 +36,7 @@ class Examination {
   ClockCheck clock_;
   BodyCheck body_;
   PlacementCheck placement_;
+  RangeCheck ranges_;
   CoverageCheck coverage_;
 };
 

@@ -19,11 +19,14 @@ constexpr float kSameObjectM = 3;
 constexpr Duration kClose = 350ms;
 constexpr int kRatioSteps = 4;
 constexpr float kLargestRatio = 8.5F;
+constexpr float kSmallestRatio = 0.04F;
 constexpr float kLeastRatios = 4;
+constexpr float kLeastObjectRatios = 12;
 // No vehicle's turn changes by this from one report to the next.
 constexpr float kJumpDeg = 12;
 constexpr float kLeastTurns = 10;
 constexpr float kMostJumps = 0.3F;
+constexpr float kMostStray = 0.1F;
 
 const Detection* same_object(const Detection& object, const Report& earlier) {
   const auto distance = [&](const Detection& other) {
@@ -40,11 +43,24 @@ float median_of(std::vector<float>& values) {
   return *middle;
 }
 
+// A stated speed over the one that positions show.
+Verdict judge_speed(float ratio, const char* subject) {
+  const auto is_near = [&](float known) { return std::abs(ratio / known - 1) < 0.1F; };
+  if (ratio > 0.7F && ratio < 1.4F) return Verdict::sound();
+  return Verdict::faulty(fmt::format("{} {:.1f} times what the positions show{}. Send metres a second",
+                                     subject, ratio,
+                                     is_near(3.6F)    ? ", as in km/h"
+                                     : is_near(2.24F) ? ", as in mph"
+                                                      : ""));
+}
+
 }  // namespace
 
 bool MotionCheck::add(Sender& sender) {
   const Fix& fix = sender.latest();
   const bool is_first = sender.recent.size() == 1;
+  ++headings_;
+  stray_headings_ += !fix.report.heading() && fix.report.heading_deg != kUnknownHeadingDeg ? 1 : 0;
   if (is_first) {
     sender.course_deg = fix.report.heading();
     sender.velocity = direction_of(sender.course_deg.value_or(0)) *
@@ -98,7 +114,34 @@ void MotionCheck::follow_heading(const Sender& sender) {
   jumps_[is_at_rest ? 1 : 0] += std::abs(jump_deg) > kJumpDeg ? 1 : 0;
 }
 
+// Follows each object back through the recent reports, to see how fast it really moves.
+void MotionCheck::time_objects(const Sender& sender) {
+  const Fix& now = sender.latest();
+  for (const Detection& object : now.report.objects) {
+    if (!object.velocity) continue;
+    const Detection* first = &object;
+    const Fix* then = &now;
+    for (std::size_t index = sender.recent.size() - 1; index-- > 0;) {
+      const Fix& fix = sender.recent[index];
+      if (!object.id && then->report.measured - fix.report.measured > kClose) break;
+      if (const Detection* earlier = same_object(*first, fix.report)) {
+        first = earlier;
+        then = &fix;
+      }
+    }
+    const Duration span = now.report.measured - then->report.measured;
+    if (span < kStretch) continue;
+    const Vec2 moved =
+        turned_clockwise(now.position - then->position, -now.north_deg) + object.offset - first->offset;
+    const float speed_mps = norm(moved) / static_cast<float>(seconds(span));
+    const float stated_mps = norm(*object.velocity + first->velocity.value_or(*object.velocity)) / 2;
+    if (speed_mps > kMovingMps)
+      object_speeds_.add(std::log(std::clamp(stated_mps / speed_mps, kSmallestRatio, kLargestRatio)));
+  }
+}
+
 void MotionCheck::close_stretch(Sender& sender) {
+  time_objects(sender);
   const Fix& fix = sender.latest();
   const Report& report = fix.report;
   for (const Detection& object : report.objects) {
@@ -121,6 +164,9 @@ void MotionCheck::close_stretch(Sender& sender) {
 }
 
 Verdict MotionCheck::heading() const {
+  if (stray_headings_ >= std::max(kLeastTurns, kMostStray * headings_))
+    return Verdict::faulty(
+        "it is often over 360, as in tenths of a degree. Send degrees, or 3601 when it is unknown");
   if (without_heading_ > 0.5F)
     return Verdict::faulty("it is unknown, so its fov under 360 degrees points nowhere");
   for (const std::size_t at_rest : {0, 1}) {
@@ -134,14 +180,12 @@ Verdict MotionCheck::heading() const {
 
 Verdict MotionCheck::speed() const {
   const std::optional<float> ratio = speed_ratios_.agreed(kRatioSteps, kLeastRatios);
-  if (!ratio) return Verdict::unknown();
-  const auto is_near = [&](float known) { return std::abs(*ratio / known - 1) < 0.1F; };
-  if (*ratio > 0.7F && *ratio < 1.4F) return Verdict::sound();
-  return Verdict::faulty(fmt::format("it is {:.1f} times what the positions show{}. Send metres a second",
-                                     *ratio,
-                                     is_near(3.6F)    ? ", as in km/h"
-                                     : is_near(2.24F) ? ", as in mph"
-                                                      : ""));
+  return ratio ? judge_speed(*ratio, "it is") : Verdict::unknown();
+}
+
+Verdict MotionCheck::object_speeds() const {
+  const std::optional<float> log_ratio = object_speeds_.agreed(kRatioSteps, kLeastObjectRatios);
+  return log_ratio ? judge_speed(std::exp(*log_ratio), "they are") : Verdict::unknown();
 }
 
 Verdict MotionCheck::object_velocities() const {

@@ -18,6 +18,7 @@ class MotionCheck {
   Verdict axes() const { return axes_.verdict(); }
   Verdict object_headings() const { return object_headings_.verdict(); }
   Verdict object_velocities() const;
+  Verdict object_speeds() const;
 
  private:
   // What has gathered since the velocity was last renewed.
@@ -30,6 +31,7 @@ class MotionCheck {
 
   void follow_objects(const Report& before, const Report& next);
   void follow_heading(const Sender& sender);
+  void time_objects(const Sender& sender);
   void close_stretch(Sender& sender);
 
   Stretch stretch_;
@@ -38,6 +40,9 @@ class MotionCheck {
   AxesCheck axes_;
   Votes speed_ratios_{0.05F};
   Votes seen_speed_ratios_{0.05F};
+  Votes object_speeds_{0.05F};  // The logarithm of a moving object's stated speed over that of its places.
+  float headings_ = 0;
+  float stray_headings_ = 0;  // Outside the circle, and not the number for unknown.
   // Changes of heading, and those that no vehicle could make: while moving, and at rest.
   std::array<float, 2> turns_{};
   std::array<float, 2> jumps_{};

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "diagnosis/ranges.h"
+
 namespace harborline::diagnosis {
 namespace {
 
@@ -17,7 +19,6 @@ constexpr float kLeastReports = 6;
 constexpr float kLongestShiftM = 15;
 constexpr float kLeastShiftM = 1.5F;  // Along the vehicle.
 constexpr float kLeastDriftM = 3;     // In any other direction.
-constexpr float kLeastScale = 0.03F;
 constexpr float kLongestLagS = 2;
 constexpr float kLeastLagS = 0.15F;
 constexpr float kLeastAnchor = 0.6F;
@@ -199,12 +200,7 @@ PlacementCheck::Verdicts PlacementCheck::verdicts() const {
             two_ways({x.value, y.value}, words) + cure);
   };
   const Votes::Peak scale = scales_.peak(2);
-  const float ratio = std::exp(scale.value);
-  propose(
-      verdicts.ranges, scale.votes, std::abs(scale.value) >= kLeastScale,
-      std::abs(ratio / 3.28F - 1) < 0.05F
-          ? "they are in feet. Send metres"
-          : fmt::format("they are {:.0f}% too {}", std::abs(ratio - 1) * 100, ratio > 1 ? "long" : "short"));
+  propose(verdicts.ranges, scale.votes, std::abs(scale.value) >= kLeastScale, scale_fault(scale.value));
   propose_shift(forward_m_, right_m_, {"forward", "back", "right", "left"},
                 ". Give the vehicle's centre as its position, and measure its objects from there");
   propose_shift(east_m_, north_m_, {"east", "west", "north", "south"}, ", so its position is off by as much");

@@ -9,11 +9,12 @@ namespace harborline::diagnosis {
 // A sender at 1 Hz is still followed, and a thinned list names each object again within this.
 inline constexpr Duration kMemory = 1250ms;
 
-// One report, placed on the plane.
+// One report, placed on a plane.
 struct Fix {
   Report report;
   Vec2 position;
   float north_deg = 0;  // True north on the plane.
+  std::size_t plane = 0;
 };
 
 // What a vehicle or a roadside sensor has said lately.

@@ -35,6 +35,10 @@ void merge(const Reference& next, std::vector<Reference>& references) {
 
 }  // namespace
 
+Vec2 place_of(const Sender& neighbour, const Fix& now) {
+  return offset_of(neighbour.latest(), now) + neighbour.velocity * seconds_between(neighbour.latest(), now);
+}
+
 void append_as_seen_from(const Fix& now, const Fix& then, std::vector<Detection>& out) {
   const float age_s = seconds_between(then, now);
   const Vec2 origin = offset_of(then, now);
@@ -53,8 +57,7 @@ std::vector<Reference> surroundings_of(const Sender& sender, std::span<const Sen
     const Sender& neighbour = *neighbours[index];
     const Fix& fix = neighbour.latest();
     if (neighbour.station == Station::kVehicle) {
-      const Vec2 offset = offset_of(fix, now) + neighbour.velocity * seconds_between(fix, now);
-      merge({{.offset = offset,
+      merge({{.offset = place_of(neighbour, now),
               .velocity = neighbour.velocity,
               .heading_deg = neighbour.course_deg,
               .size = size_or_typical(fix.report.size, ObjectClass::kCar)},

@@ -25,6 +25,9 @@ struct Reference {
 // The neighbours come nearest first.
 std::vector<Reference> surroundings_of(const Sender& sender, std::span<const Sender* const> neighbours);
 
+// Where a neighbour says that it is itself, as it would be listed in `now`.
+Vec2 place_of(const Sender& neighbour, const Fix& now);
+
 // The objects of an earlier report, or another sender's, as they would be listed in `now`.
 void append_as_seen_from(const Fix& now, const Fix& then, std::vector<Detection>& out);
 
