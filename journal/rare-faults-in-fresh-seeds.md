@@ -1,7 +1,8 @@
 # Rare faults in fresh seeds
 
 The 1,200 fixed seeds passed after the tracker, the register and the judge were rewritten. About 150,000 fresh ones, and live runs, found more.
-A seed's number holds only for the commit named beside it.
+A seed's number holds only for the commit named beside it. Since d945a29 the simulator also draws refusing cuts, slow uplinks and marooned nodes, so every
+earlier seed, 42082685 included, now plays another run. That it passes shows nothing about the fault that it once found.
 
 | found by | broken rule | cause | mend |
 | --- | --- | --- | --- |
