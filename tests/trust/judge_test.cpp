@@ -36,6 +36,18 @@ TEST(Judge, CatchesEachHarmfulLieInThreeSecondsAtAnyRate) {
   }
 }
 
+TEST(Judge, AMissInTheNextLaneTakesNothingFromTheRunOfAHiddenTruck) {
+  Bench bench;
+  const Look car = agreed(ObjectClass::kCar, {3.5F, 20}, 102);
+  Look lorry = truck();
+  lorry.reference.axis = lorry.claim.axis = {0, 1};
+  bench.play(2, {car, lorry});
+  const auto looks_at = [&](int report) {
+    return std::vector{report % 10 == 9 ? hidden(car) : car, hidden(lorry)};
+  };
+  EXPECT_LE(bench.seconds_to_catch(looks_at), 3);
+}
+
 TEST(Judge, CatchesAWrongBoxClassOrHeadingInTime) {
   for (const Look& lie :
        {altered([](Figure& claim) { claim.size.length *= 2; }),

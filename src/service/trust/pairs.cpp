@@ -84,6 +84,15 @@ class Update {
     return apart_m2 / (gate_m * gate_m);
   }
 
+  // A long vehicle's gate takes in the next lane, so a pair keeps to the object that is right in its place.
+  bool is_of_another(const Pair& pair, const Finding& finding) const {
+    const Vec2 place = pair.position + pair.velocity * moved_s_;
+    const float nearer_m2 = std::min(norm_squared(finding.position - place), square(kCrowdM));
+    return std::ranges::any_of(looks_, [&](const Look& look) {
+      return norm_squared(look.reference.position - place) < nearer_m2 && look.others.seen >= 2;
+    });
+  }
+
   // The finding's own pair, or a new one, in place of the weakest if need be. Negative if it gets none.
   int pair_for(const Finding& finding) {
     int nearest = -1;
@@ -100,7 +109,7 @@ class Update {
       // A phantom goes to a long run that it fits, so that two pairs never share its evidence.
       const float rank =
           pair.lie == Lie::kPhantom && apart < 1 && pair.length_s > pair.limit_s / 2 ? -pair.length_s : apart;
-      if (!tracks_[index] && rank < least)
+      if (!tracks_[index] && rank < least && (pair.lie == Lie::kPhantom || !is_of_another(pair, finding)))
         std::tie(nearest, least) = std::pair(static_cast<int>(index), rank);
     }
     // A sighting that was charged in its own report is not charged again.
