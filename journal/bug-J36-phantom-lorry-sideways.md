@@ -6,6 +6,6 @@ Found by a tester of 0.4.0.
 
 **Cause, from reading.** An object of unknown class was clutter by its length alone.
 
-**Fix.** None yet.
+**Fix.** Such a box is turned as the report is placed, as for J52.
 
-**Test.** `test_a_phantom_lorry_given_sideways` in `tests/live/test_open_excuses.py`, expected to fail.
+**Test.** `test_a_phantom_lorry_given_sideways` in `tests/live/test_open_excuses.py`.

@@ -6,6 +6,6 @@ Found by a tester of 0.4.0.
 
 **Cause, from reading.** A low truck's size is replaced by a usual one, which is then long enough to count as another vehicle over its sensor.
 
-**Fix.** None yet.
+**Fix.** Its own body covers its sensor only if two witnesses give that over twice its length, and a low box keeps its length for this.
 
-**Test.** `test_a_pickup_that_others_call_a_truck` in `tests/live/test_open_honest.py`, expected to fail.
+**Test.** `test_a_pickup_that_others_call_a_truck` in `tests/live/test_open_honest.py`.

@@ -265,6 +265,17 @@ TEST_F(EngineTest, OneLeapOfPositionAndBackCostsNoTrust) {
   EXPECT_GE(liar().dossier.trust, before);
 }
 
+TEST_F(EngineTest, AVehicleThatWitnessesSeeInsideAnotherHasNoWeightAndNoBlame) {
+  run(1s);
+  const Vec2 offset{2.5F, 0.5F};
+  things.push_back({ObjectClass::kBus, liar().place + offset});
+  liar().tamper = [&](Report& report, int) {
+    report.objects = {{.kind = ObjectClass::kBus, .offset = offset}};
+  };
+  EXPECT_EQ(time_to_catch(20s), std::nullopt);
+  EXPECT_EQ(liar().weight, std::nullopt);
+}
+
 TEST_F(EngineTest, AVehicleThatSeesOnlyAnotherOnItsOwnSpotHasNoWeightAndNoBlame) {
   run(1s);
   liar().tamper = [](Report& report, int) {

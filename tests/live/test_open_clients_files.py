@@ -26,7 +26,7 @@ def test_check_reads_the_truth_that_simulate_wrote(tmp_path, districts):
     assert checked.returncode != 2, checked.stderr
 
 
-@pytest.mark.parametrize("length", [1, open_bug(None, "TV1: a box with no length is thrown away")])
+@pytest.mark.parametrize("length", [1, None])
 def test_a_box_keeps_the_width_and_height_that_every_witness_gives(tmp_path, length):
     load = Thing("unknown", (0, 0), fields={"length": length, "width": 4, "height": 2.5, "heading": 90})
     log = Sketch(ring(3), [load]).replay(tmp_path)

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 
+import pytest
 from open_bug import with_control
 from street import SIZE, Box, Car, Street, accused, cars
 
@@ -82,7 +83,7 @@ def test_a_hider_that_stretches_a_bystander(tmp_path, trigger):
     assert_caught(tmp_path, lying([PERSON, other], [told]), [PERSON, other])
 
 
-@with_control("J36: an object of unknown class is clutter by its length alone")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_phantom_lorry_given_sideways(tmp_path, trigger):
     heading, size = (90, (2.5, 12, 3.5)) if trigger else (0, (12, 2.5, 3.5))
     assert_caught(tmp_path, lying(adds=[Box("unknown", (0, 0), heading=heading, size=size)]), [])

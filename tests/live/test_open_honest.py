@@ -4,6 +4,7 @@ import math
 import random
 from dataclasses import dataclass, replace
 
+import pytest
 from open_bug import with_control
 from street import Box, Car, Street, accused, cars
 
@@ -135,7 +136,7 @@ def test_a_person_under_a_car_on_a_bridge(tmp_path, trigger):
     assert not accused(above.replay(tmp_path, reports))
 
 
-@with_control("J54: a vehicle is blinded by its own body, if others give that another class")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_pickup_that_others_call_a_truck(tmp_path, trigger):
     pickup = Shaped("pickup", (0, 0), box=Box("truck" if trigger else "car", (0, 0), size=(5.4, 2, 1.9)))
     assert_has_weight(Street([pickup, *RING[:2]]).replay(tmp_path), "pickup")

@@ -105,7 +105,7 @@ TEST_P(VanishedFor, APhantomInItsPlaceIsCaughtAsAnyOther) {
 
 INSTANTIATE_TEST_SUITE_P(Ms, VanishedFor,
                          testing::Values(std::pair(6000, 1000), std::pair(3000, 0), std::pair(2000, 0),
-                                         std::pair(0, 3000)));
+                                         std::pair(0, 3000), std::pair(500, 1500)));
 
 }  // namespace
 }  // namespace harborline::region

@@ -33,8 +33,8 @@ struct Onlooker {
 
 void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
   using Counts [[gnu::vector_size(4 * sizeof(std::int16_t))]] = std::int16_t;
-  const Counts counts =
-      lesser(Counts{ballot.seen, ballot.sure, ballot.sized, ballot.missed}, Counts{} + UINT8_MAX);
+  const Counts counts = lesser(
+      Counts{ballot.seen, ballot.sure, ballot.agreeing[tracker::kSize], ballot.missed}, Counts{} + UINT8_MAX);
   const Floats sums =
       floats_of(Ints{ballot.seen_trust, ballot.missed_trust, ballot.nats, ballot.covered_trust}) *
       Floats{1 / tracker::kTrustSteps, 1 / tracker::kTrustSteps, 1 / tracker::kStepsPerNat};
@@ -48,7 +48,31 @@ void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
 // A track's class and box are as of the last round, so they may owe something to this vehicle or its group.
 void take_shape(const tracker::Tally& others, Look& look) {
   if (others.names.namers > 0) look.reference.kind = others.names.likeliest(look.reference.kind);
-  if (others.has(tracker::kSize)) look.reference.size = size_of(others.mean_size());
+  if (others.shapers().sized > 0) look.reference.size = size_of(others.mean_size());
+}
+
+// The class, if two witnesses name its family. Failing that, the least that their box or their names show.
+ObjectClass class_borne_out(const trust::Figure& figure, const tracker::Ballot& ballot) {
+  const auto naming = [&](Family family) { return ballot.naming[raw(family)]; };
+  if (figure.kind == ObjectClass::kUnknown || naming(family_of(figure.kind)) >= 2) return figure.kind;
+  if (const ObjectClass by_box = apparent_class(ObjectClass::kUnknown, figure.size.length);
+      by_box != ObjectClass::kUnknown)
+    return by_box;
+  if (naming(Family::kCar) + naming(Family::kLarge) >= 2) return ObjectClass::kCar;
+  return naming(Family::kPedestrian) + naming(Family::kTwoWheeler) >= 2 ? ObjectClass::kPedestrian
+                                                                        : ObjectClass::kUnknown;
+}
+
+// One vehicle's field is no reference. What only one lists stays as it said, for it to be judged by.
+void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& look) {
+  trust::Figure& reference = look.reference;
+  look.hearsay = {};
+  if (!track.axis_borne_out) look.hearsay.axis = std::exchange(reference.axis, {});
+  if (ballot.seen < 2) return;
+  reference.has_velocity &= ballot.bears_out(tracker::kVelocity);
+  if (!ballot.bears_out(tracker::kSize)) look.hearsay.size = std::exchange(reference.size, {});
+  if (const ObjectClass kind = class_borne_out(reference, ballot); kind != reference.kind)
+    look.hearsay.kind = std::exchange(reference.kind, kind);
 }
 
 // Writes all but the listing, the claim and its confidence. It has no branches, since no processor could
@@ -87,21 +111,24 @@ void take_shape(const tracker::Tally& others, Look& look) {
   const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
   tracker::Ballot ballot = others.ballot;
   if (voter.sender.on_trial) {
-    for (const auto count :
-         {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::sized, &tracker::Ballot::missed})
+    for (const auto count : {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::missed})
       ballot.*count += others.on_trial.*count;
     for (const auto sum :
          {&tracker::Ballot::seen_trust, &tracker::Ballot::missed_trust, &tracker::Ballot::nats})
       ballot.*sum += others.on_trial.*sum;
+    for (const auto counts : {&tracker::Ballot::agreeing, &tracker::Ballot::naming})
+      std::ranges::transform(ballot.*counts, others.on_trial.*counts, (ballot.*counts).begin(), std::plus{});
   }
   take_ballot(ballot, look.others);
-  if (&others == &track.tally && ballot.seen < 2) return;
-  look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_three);
-  if (&others == &track.tally || ballot.seen == 0) return;
-  take_shape(others, look);
-  const Floats motion = others.motion_at(onlooker.instant);
-  look.reference.position = low_of(motion);
-  look.reference.velocity = high_of(motion);
+  if (&others != &track.tally || ballot.seen >= 2)
+    look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_three);
+  if (&others != &track.tally && ballot.seen > 0) {
+    take_shape(others, look);
+    const Floats motion = others.motion_at(onlooker.instant);
+    look.reference.position = low_of(motion);
+    look.reference.velocity = high_of(motion);
+  }
+  set_hearsay_apart(track, ballot, look);
 }
 
 // With no axis, the box may lie any way.
@@ -130,6 +157,10 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
   Look* end = room_.data();
   const bool plain = !voter.grouped && !voter.sender.on_trial;
+  const auto settle = [&](Slot slot, Look& look) {
+    const Track& track = onlooker.forecast.tracks[slot];
+    return plain ? set_hearsay_apart(track, track.tally.ballot, look) : mend_ballot(onlooker, slot, look);
+  };
   bool has_groups = !plain;
 
   // The other tracks are fetched a few at a time, while the claims are looked at.
@@ -147,7 +178,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look_at(onlooker, claim.slot, matches.was_listed(claim.slot), look);
     // With fewer witnesses nothing is judged by the shape.
     if (look.others.seen >= 2) take_shape(onlooker.forecast.tracks[claim.slot].tally, look);
-    if (!plain) mend_ballot(onlooker, claim.slot, look);
+    settle(claim.slot, look);
     look.listing = claim.age_s > 0  ? Listing::kExcused
                    : claim.own_body ? Listing::kOwnBody
                                     : Listing::kListed;
@@ -156,7 +187,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.claim.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
     look.claim.size = claim.size;
     look.claim.kind = claim.kind;
-    look.claim.has_velocity = claim.has_velocity;
+    look.claim.has_velocity = claim.has_velocity && !claim.followed;
     look.confidence = claim.confidence;
   }
 
@@ -179,9 +210,8 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.listing = may_stand || matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
     look.claim = {};
     look.confidence = 1;
+    settle(slot, look);
   }
-  for (std::size_t index = 0; !plain && index < slots_.size(); ++index)
-    mend_ballot(onlooker, slots_[index], unlisted_[index]);
   if (has_groups) excuse_groups(view);
   return {room_.data(), end};
 }
@@ -200,7 +230,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     }
   }
   for (Look& look : unlisted_) {
-    const trust::Figure& group = look.reference;
+    const trust::Figure group = look.likeliest();
     if (!is_group(group.kind, group.size)) continue;
     const auto is_member = [&](const Claim& claim) {
       return claim.kind == ObjectClass::kPedestrian &&

@@ -205,9 +205,9 @@ void shade(const Block& block, int count, const Target target, float sensor_heig
   for (std::size_t rule = 0; rule < hidden.size(); ++rule) total[rule] |= hidden[rule];
 }
 
-HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, float sensor_height_m,
-                                      const Optics& optics, std::uint64_t* found, Block& in_the_way,
-                                      Exposure& exposure) {
+HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, std::size_t twin,
+                                      float sensor_height_m, const Optics& optics, std::uint64_t* found,
+                                      Block& in_the_way, Exposure& exposure) {
   const Block& own = blocks[box / kLanes];
   const std::size_t lane = box % kLanes;
   const Target target{{own.right_x[lane], own.right_y[lane]},
@@ -225,7 +225,7 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
     const std::size_t first = word * kBlocksAWord;
     found[word] = candidates(blocks.subspan(first, std::min(kBlocksAWord, blocks.size() - first)), target);
   }
-  found[box / 64] &= ~(std::uint64_t{1} << box % 64);
+  for (const std::size_t same : {box, twin}) found[same / 64] &= ~(std::uint64_t{1} << same % 64);
   int count = 0;
   for (std::size_t word = 0; word < words; ++word) {
     for (std::uint64_t bits = found[word]; bits != 0; bits &= bits - 1) {
@@ -286,9 +286,10 @@ void Shadows::project() {
   project_all(std::span(blocks_).first(count_ / kLanes));
 }
 
-bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure) {
-  return expose_one(std::span(blocks_).first(count_ / kLanes), box, sensor_height_m_, optics,
-                    candidates_.data(), in_the_way_, exposure);
+bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure,
+                     std::optional<std::size_t> twin) {
+  return expose_one(std::span(blocks_).first(count_ / kLanes), box, twin.value_or(box), sensor_height_m_,
+                    optics, candidates_.data(), in_the_way_, exposure);
 }
 
 }  // namespace harborline::sight

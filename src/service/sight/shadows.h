@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -102,14 +103,16 @@ class Shadows {
     if (count_ == blocks_.size() * kLanes) blocks_.emplace_back();
     return blocks_[std::exchange(count_, count_ + count) / kLanes];
   }
+  std::size_t count() const { return count_; }
   // The box casts no shadow.
   void remove_matter(std::size_t box) { blocks_[box / kLanes].matter[box % kLanes] = 0; }
   void add_wall(Vec2 from, Vec2 to, float height_m);
   // Works out the bearings. Call it once, after the last box is added.
   void project();
 
-  // False if next to nothing of the box shows by any rule.
-  bool expose(std::size_t box, const Optics& optics, Exposure& exposure);
+  // False if next to nothing of the box shows by any rule. `twin` is another box of the same object.
+  bool expose(std::size_t box, const Optics& optics, Exposure& exposure,
+              std::optional<std::size_t> twin = {});
 
  private:
   float sensor_height_m_ = 0;

@@ -96,8 +96,10 @@ void Associator::begin(const Voter& voter, Instant now) {
     if (track.generation != vote.generation) continue;
     last_vote_on[vote.slot] = index;
     if (vote.claim.own_body) holds_a_spot_ |= track.occupant == voter.sender.vehicle;
-    if (choose(mask_if(track.tally.reporters == 0), norm_squared(vote.claim.velocity * since_s), 0.0F) >
-        square(kBeliedAfterM))
+    const Vec2 velocity = vote.borrowed ? tracks_.velocity(vote.slot) : vote.claim.velocity;
+    const bool unproved =
+        (track.tally.reporters == 0) | (vote.borrowed & !track.tally.ballot.bears_out(kVelocity));
+    if (choose(mask_if(unproved), norm_squared(velocity * since_s), 0.0F) > square(kBeliedAfterM))
       lone_movers_.push_back(&vote);
   }
 }
@@ -203,7 +205,7 @@ HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const 
     }
   }
   candidates_.resize(end - candidates_.data());
-  // Only this vehicle says that they move, so they may still be where they were.
+  // Only one vehicle says that they move, so they may still be where they were.
   for (const SeenVote* vote : lone_movers_) {
     const Vec2 was = vote->claim.position;
     std::uint64_t claims = strips.overlapping(was, kUnlikeGateM);

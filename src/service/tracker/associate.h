@@ -87,7 +87,8 @@ class Associator {
   bool holds_a_spot_ = false;
   bool has_parts_ = false;
   int long_ones_ = 0;
-  std::vector<const SeenVote*> lone_movers_;  // Last sightings of fast objects that nobody else lists.
+  std::vector<const SeenVote*>
+      lone_movers_;  // Last sightings of objects that are fast on one vehicle's word.
   // These four are by slot.
   std::vector<std::int16_t> last_vote_on_;
   std::vector<std::int16_t> claim_on_;

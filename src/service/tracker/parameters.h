@@ -32,8 +32,10 @@ inline constexpr float kSigmaFloorPerM = 0.004F;
 inline constexpr float kVelocitySigmaMps = 0.5F;
 // The share of a sighting's variance that differs between two reports. More smooths derived velocities.
 inline constexpr float kJitterShare = 0.3F;
-// A velocity is not believed if its object should have moved this far between reports, and moved under half.
+// A velocity is not believed if its object should have moved this far within about the second, and moved
+// under half.
 inline constexpr float kBeliedAfterM = 1.2F;
+inline constexpr float kBeliedMemoryS = 1;
 
 // ---- Association. Costs are in square metres, and add to the squared distance.
 
@@ -72,6 +74,14 @@ inline constexpr float kExcuseM = 1;
 inline constexpr float kShortestGroupM = 1.4F;
 inline constexpr float kLongestGroupM = 8;
 
+// A vehicle that is listed with no velocity is followed out of its gate at up to this speed, and with no id
+// to go by, only this far. More follows faster ones, and joins more that are different.
+inline constexpr float kFastestFollowedMps = 60;
+inline constexpr float kFarthestUnnamedStepM = 8;
+// A pedestrian is followed so up to this speed, and only by a sender so slow that the step is not all noise.
+inline constexpr float kFastestFollowedWalkMps = 2;
+inline constexpr float kShortestFollowedWalkS = 0.4F;
+
 // ---- Update. A sighting's weight is its precision over 1 + (residual / scale)^2.
 
 // scale^2 = kScaleVariances * (its variance + the others'). Less bounds a liar's pull more tightly, and
@@ -79,6 +89,16 @@ inline constexpr float kLongestGroupM = 8;
 inline constexpr float kScaleVariances = 4;
 inline constexpr float kSizeScale = 0.3F;     // As a share of each dimension.
 inline constexpr float kHeadingScale = 0.4F;  // As twice the sine of the angle: about 12 degrees.
+// A vote agrees on a size, a heading or a velocity if it keeps this share of its weight for it. Less lets a
+// liar go farther from the only other giver, and more leaves more honest pairs in doubt.
+inline constexpr float kLeastAgreement = 0.25F;
+// Headings this many 256ths of a turn apart are the same, for an axis that two witnesses have borne out.
+inline constexpr int kSameHeadingSteps = 10;
+// A box is wider than it is long if its width is over this many times its class's, and over kShortestGroupM.
+// Less turns the boxes of cars that are seen only from behind.
+inline constexpr float kSidewaysWidths = 1.4F;
+// The weight of a box whose length is only its class's, so that it shapes an object when no whole box does.
+inline constexpr float kLengthlessShare = 0.02F;
 // A box suits a class within this factor of its typical one.
 inline constexpr float kSizeSpread = 2.1F;
 // Beside two witnesses or more, no sighting has more than this share of their precision.
@@ -193,6 +213,8 @@ inline constexpr std::uint8_t kRoundsUnwitnessed = 30;
 inline constexpr float kUnwitnessedKept = 0.8F;
 inline constexpr float kVerifiedAbove = 0.65F;
 inline constexpr float kRefutedBelow = 0.4F;
+// What is faster than this on one vehicle's word is not verified, since that word carries the others' votes.
+inline constexpr float kUnprovedMps = 0.4F;
 // How surprising it must be that all who miss a real object do so. More refutes fewer real people.
 inline constexpr float kRefutingNats = 4.5F;
 // By this many rounds from its birth, each vehicle in view has had a report in which to deny a track. What

@@ -14,7 +14,7 @@ struct Evidence {
   int seen_otherwise, reporters, seconders;
   int rounds, rounds_corroborated, rounds_to_show;
   int since_seen_us, since_three_us;
-  int is_committed;
+  int is_committed, is_adrift;
   float committed, affirmed;
   float position_variance, velocity_variance;
   float acceleration_mps2;
@@ -31,7 +31,7 @@ constexpr int microseconds(Duration span) {
   return static_cast<int>(std::min<Duration>(span, 30min).count());
 }
 
-Evidence evidence_of(const Track& track, Instant now) {
+Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
   const Tally& tally = track.tally;
   return {tally.ballot.seen,
           tally.ballot.missed,
@@ -46,6 +46,7 @@ Evidence evidence_of(const Track& track, Instant now) {
           microseconds(now - track.seen),
           microseconds(now - track.seen_by_three),
           track.belief.is_committed,
+          !tally.ballot.bears_out(kVelocity) && norm_squared(velocity) > square(kUnprovedMps),
           track.belief.committed,
           track.belief.working.affirmed,
           track.covariance.position,
@@ -75,7 +76,7 @@ Mask is_borne_out(const Evidence& track, int witnesses) {
       mask_if(track.missed == 0) | mask_if(track.rounds_corroborated >= kRoundsToBeHeard);
   return mask_if(witnesses - track.seen_otherwise >= 2) & mask_if(seen >= needed) &
          mask_if(seen > track.missed) & outlasts_doubt & mask_if(track.rounds >= kRoundsToBeHeard) &
-         mask_if(track.committed > kVerifiedAbove);
+         mask_if(track.committed > kVerifiedAbove) & mask_if(track.is_adrift == 0);
 }
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
@@ -102,7 +103,7 @@ Showing showing_of(const Evidence& track, Mask trusted) {
 
 }  // namespace
 
-bool shows(const Track& track, Instant now) { return is_shown(evidence_of(track, now)) != 0; }
+bool shows(const Track& track, Instant now) { return is_shown(evidence_of(track, {}, now)) != 0; }
 
 HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                                      std::vector<SceneObject>& objects) {
@@ -120,7 +121,8 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
     const std::span<const Slot> batch = rest.first(std::min(rest.size(), kBatchLanes));
     rest = rest.subspan(batch.size());
     for (std::size_t lane = 0; lane < batch.size(); ++lane)
-      evidence.set(lane, evidence_of(forecast.tracks[batch[lane]], now));
+      evidence.set(lane,
+                   evidence_of(forecast.tracks[batch[lane]], high_of(forecast.at_epoch(batch[lane])), now));
     showings.map(evidence, [trusted = mask_if(!degraded)](const Evidence& track) {
       return showing_of(track, trusted);
     });

@@ -46,8 +46,11 @@ struct SeenVote : Vote {
   Claim claim;     // Its velocity is derived if none was given.
   Ints weights{};  // By aspect. Zero where the claim doesn't give it.
   Vec2 correction;
+  Vec2 way_claimed, way_made;  // Lately, by its sender's velocities and by its places.
   float velocity_variance = 0;
   std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
+  std::uint8_t agrees = 0;     // A bit for each aspect that it gives, and no other vote gainsays.
+  bool borrowed = false;       // Its sender has yet to show a velocity, so it has the track's, or none.
 };
 
 // What independent witnesses say of whether an object is there.
@@ -63,6 +66,13 @@ struct Ballot {
   std::int32_t nats = 0;
   std::int32_t covered_trust = 0;
   std::int32_t precision = 0;
+  std::int16_t headed = 0;
+  // Those of `seen` that agree on each aspect, and that name a class of each family. It takes two to bear
+  // one out, since a field that the rest leave out is one vehicle's word.
+  std::array<std::int16_t, kHeading + 1> agreeing{};
+  std::array<std::int16_t, kFamilyCount> naming{};
+
+  bool bears_out(Aspect aspect) const { return agreeing[aspect] >= 2; }
 
   // `sign` is 1 to add the vote and -1 to take it out.
   void count(const SeenVote& vote, int trust, int sign) {
@@ -72,6 +82,10 @@ struct Ballot {
     in_parts += sign * vote.claim.in_parts;
     seen_trust += sign * trust;
     precision += sign * vote.precision;
+    headed += sign * vote.claim.has_heading;
+    for (const Aspect aspect : {kVelocity, kSize, kHeading})
+      agreeing[aspect] += sign * (vote.agrees >> aspect & 1);
+    naming[raw(family_of(vote.claim.kind))] += sign * (vote.claim.kind != ObjectClass::kUnknown);
   }
   void count(const Vote& vote, int trust, int sign) {
     missed += sign;
@@ -166,7 +180,8 @@ struct Tally {
     weights += shares;
     motions += __builtin_shufflevector(by, by, kPlace, kPlace, kVelocity, kVelocity) *
                __builtin_convertvector(steps(lanes_of(claim.position, claim.velocity)), Doubles);
-    sizes += by[kSize] * __builtin_convertvector(steps(lanes_of(claim.size)), Doubles);
+    sizes += by[kSize] *
+             __builtin_convertvector(steps(lanes_of(size_or_typical(claim.size, claim.kind))), Doubles);
     headings += by[kHeading] * __builtin_convertvector(steps(terms_of(claim.heading)), Doubles);
     corrections +=
         by[kPlace] * __builtin_convertvector(__builtin_shufflevector(correction, correction, 0, 1), Halves);
@@ -177,6 +192,9 @@ struct Tally {
   int seen_with_trials() const {
     return reporters == ballot.seen ? ballot.seen : ballot.seen + on_trial.seen;
   }
+
+  // The ballot that shapes the object.
+  const Ballot& shapers() const { return ballot.seen > 0 || reporters == 0 ? ballot : on_trial; }
 
   bool has(Aspect aspect) const { return weights[aspect] > 0; }
   // Of the mean, by aspect. It is vast where there is no weight, and the mean is then zero.

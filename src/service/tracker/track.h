@@ -67,9 +67,13 @@ struct alignas(kCacheLineBytes) Track {
   bool restored = false;    // From the last leader, and not seen since.
   bool named : 1 = false;   // Its class is a detector's.
   bool shared : 1 = false;  // Two vehicles have listed it at once.
-  bool surplus : 1 = false;      // It is beyond its one sender's share.
-  bool group : 1 = false;        // Its box holds several people.
-  bool misdated : 1 = false;     // If it is restored: some leader carried it on by a clock that may be wrong.
+  bool surplus : 1 = false;   // It is beyond its one sender's share.
+  bool group : 1 = false;     // Its box holds several people.
+  bool misdated : 1 = false;  // If it is restored: some leader carried it on by a clock that may be wrong.
+  bool axis_borne_out : 1 = false;  // By two witnesses' headings, or by the way that they saw it move.
+  // These two came from vehicles without weight, and go once a witness sees the object.
+  bool rumoured_box : 1 = false;
+  bool rumoured_axis : 1 = false;
   Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
 
   std::uint8_t rounds = 0;  // Since birth. It saturates, as the next does.
@@ -83,8 +87,8 @@ struct alignas(kCacheLineBytes) Track {
   VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
 
-  // A look or a scene reads the first two cache lines, and a vote five.
-  static constexpr std::size_t kStandingBytes = 2 * kCacheLineBytes;
+  // A look or a scene reads the first three cache lines, and a vote five.
+  static constexpr std::size_t kStandingBytes = 3 * kCacheLineBytes;
   void hint_standing() const { hint(this, kStandingBytes); }
   void hint_sums() const { hint(this, offsetof(Track, tally.on_trial)); }
   const FamilyParameters& parameters() const { return kByFamily[raw(family)]; }

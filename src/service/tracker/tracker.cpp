@@ -1,5 +1,6 @@
 #include "tracker/tracker.h"
 
+#include "tracker/follow.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
 #include "tracker/update.h"
@@ -55,6 +56,7 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
+  follow_strays(view, voter, tracks_, associator_);
   spawn_unmatched(view, now);
   note_rivals(view);
   associator_.join_parts(view);
@@ -213,6 +215,11 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
     const Instant seen = claim.age_s > 0 ? instant - Duration{static_cast<int>(claim.age_s * 1e6F)} : instant;
     track.seen = track.restored | (seen > track.seen) ? seen : track.seen;
     track.restored = track.denied = false;
+    if (track.rumoured_axis && casting.witness) {
+      track.heading = claim.has_heading ? claim.heading : view.ahead;
+      track.has_heading = claim.has_heading;
+      track.rumoured_axis = track.axis_borne_out = false;
+    }
     tracks_.adopt(claim.slot, claim.object);
     claim.object = track.id;
     claim.apart = track.rounds_apart > kRoundsToShow + 1;

@@ -49,6 +49,8 @@ void count_up(std::uint8_t& rounds) { rounds += rounds < UINT8_MAX; }
 void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 
 void age(Track& track, Instant now) {
+  // It is kept through an outage, but what turns up in its place may be another thing.
+  if (now - track.seen > kTrackLifetime && !track.denied) track.seen_by_two = track.seen_by_three = kLongAgo;
   const Ballot& ballot = track.tally.ballot;
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
@@ -84,24 +86,35 @@ bool suits(Size size, ObjectClass kind) {
 
 void update_heading(Track& track, Vec2 velocity) {
   const Tally& tally = track.tally;
+  const Ballot& shapers = tally.shapers();
+  const auto steps_to = [&](Heading heading) {
+    return std::abs(static_cast<std::int8_t>(heading - track.heading));
+  };
+  const auto turn_to = [&](Heading heading, bool borne_out) {
+    if (track.axis_borne_out && !borne_out && steps_to(heading) <= kSameHeadingSteps) return;
+    track.heading = heading;
+    track.has_heading = true;
+    track.axis_borne_out = borne_out;
+    track.rumoured_axis = tally.ballot.seen == 0;
+  };
   const float doubt =
       track.has_heading ? square(kLoneSpeedErrorMps) / static_cast<float>(tally.reporters) : 0;
-  if (norm_squared(velocity) >
-      square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity)) {
-    track.heading = heading_along(velocity);
-    track.has_heading = true;
+  if ((shapers.seen < 2 || shapers.bears_out(kVelocity)) &&
+      norm_squared(velocity) > square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity))
+    return turn_to(heading_along(velocity), shapers.bears_out(kVelocity));
+  // Nobody without weight turns what a witness sees, and no one vehicle turns what three others see.
+  const bool borne_out = shapers.bears_out(kHeading);
+  if (!tally.has(kHeading) || (shapers.seen > 0 && shapers.headed == 0) || (shapers.seen > 3 && !borne_out))
     return;
-  }
-  if (!tally.has(kHeading)) return;
   // Detectors flip boxes end for end, so the axis comes first, and the direction only picks its end.
   const Floats terms = tally.mean_heading();
   const Heading axis = heading_from_turns(turns_of(terms[0], terms[1]) / 2);
   const float forwards = dot(kDirections[axis], high_of(terms) + track.axis() * 0.2F);
   const auto heading = static_cast<Heading>(forwards < 0 ? axis + 128 : axis);
   // The way that a standing pedestrian faces is mostly noise, and following it would only cost scenes bytes.
-  const bool slight = std::abs(static_cast<std::int8_t>(heading - track.heading)) < 48;
-  if (!(track.has_heading && track.kind == ObjectClass::kPedestrian && slight)) track.heading = heading;
-  track.has_heading = true;
+  const bool slight =
+      track.has_heading && track.kind == ObjectClass::kPedestrian && !track.group && steps_to(heading) < 48;
+  turn_to(slight ? track.heading : heading, borne_out);
 }
 
 }  // namespace
@@ -154,7 +167,9 @@ void Tracks::update_shape(Slot slot, Instant now) {
     if (tally.has(kSize) && (tally.ballot.sized > 0 || tally.ballot.seen == 0)) {
       track.size = size_of(tally.mean_size());
       track.measured = true;
+      track.rumoured_box = tally.ballot.seen == 0;
     }
+    track.measured &= !track.rumoured_box || tally.ballot.seen == 0;
     // Nor does a box that two don't give outweigh a class that three do, or outlast its giver against one.
     if (tally.ballot.sized < 2 && (tally.ballot.seen >= 3 || !tally.has(kSize)))
       track.measured &= suits(track.size, kind);

@@ -11,28 +11,46 @@ constexpr float kShortestStepS = 0.02F;
 // Others that know less than this still say what is far off, or a dissenter would take long to lose weight.
 constexpr float kMostOthersVariance = 1;
 
+// A first sighting with no velocity takes the track's, unless that is one vehicle's word. It is then unknown.
+void borrow_velocity(const Track& track, Vec2 fused, SeenVote& vote) {
+  const bool known = track.tally.reporters == 0 || track.tally.shapers().bears_out(kVelocity);
+  vote.borrowed = true;
+  vote.claim.velocity = known ? fused : Vec2{};
+  vote.velocity_variance =
+      known ? track.covariance.velocity + square(kVelocitySigmaMps) : square(track.parameters().speed_mps);
+}
+
 // The given velocity, unless the vehicle's own sightings belie it. Otherwise a Kalman filter on the steps
 // between those sightings, in which the vehicle's lasting errors cancel.
 void find_velocity(const SeenVote* last, const Casting& casting, const Track& track, Vec2 fused,
                    SeenVote& vote) {
   Claim& claim = vote.claim;
   vote.velocity_variance = square(kVelocitySigmaMps);
+  vote.borrowed = false;
+  vote.way_claimed = vote.way_made = {};
   if (last == nullptr || casting.step_s < kShortestStepS || claim.age_s > 0) {
     if (claim.has_velocity) return;
-    claim.velocity = last != nullptr ? last->claim.velocity : fused;
-    vote.velocity_variance =
-        last != nullptr ? last->velocity_variance : track.covariance.velocity + square(kVelocitySigmaMps);
+    if (last == nullptr) return borrow_velocity(track, fused, vote);
+    claim.velocity = last->claim.velocity;
+    vote.velocity_variance = last->velocity_variance;
+    vote.borrowed = last->borrowed;
     return;
   }
   const float step_s = casting.step_s + last->claim.age_s;
   const Vec2 step = claim.position - last->claim.position + last->claim.velocity * last->claim.age_s;
-  if (claim.has_velocity) {
-    const float claimed = norm_squared(claim.velocity * step_s);
-    if (claimed < std::max(square(kBeliedAfterM), 4 * norm_squared(step))) return;
+  const bool given = claim.has_velocity;
+  if (given) {
+    const float kept = std::max(1 - step_s / kBeliedMemoryS, 0.0F);
+    vote.way_claimed = last->way_claimed * kept + claim.velocity * step_s;
+    vote.way_made = last->way_made * kept + step;
+    if (norm_squared(vote.way_claimed) < std::max(square(kBeliedAfterM), 4 * norm_squared(vote.way_made)))
+      return;
     claim.has_velocity = false;
   }
   const float noise = kJitterShare * claim.variance / square(step_s);
-  const bool belied = last->claim.has_velocity && norm_squared(last->claim.velocity * step_s - step) > 1;
+  const float strayed_m2 = norm_squared(last->claim.velocity * step_s - step);
+  const bool belied = last->borrowed ? strayed_m2 > std::max(norm_squared(step), square(kBeliedAfterM) / 4)
+                                     : last->claim.has_velocity && (given || strayed_m2 > 1);
   const Vec2 prior = belied ? Vec2{} : last->claim.velocity;
   const float variance =
       belied ? square(track.parameters().speed_mps)
@@ -49,15 +67,15 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
 struct Comparison {
   float x, y, vx, vy, length, width, height, axis_x, axis_y;  // The axis is at twice its angle.
   float variance, velocity_variance, age_s;
-  int has_heading;
+  int has_heading, has_length, has_girth;
   float track_x, track_y, track_vx, track_vy, track_variance, track_velocity_variance, acceleration_mps2;
   float lengths, widths, heights, axes_x, axes_y;  // These are sums, with the next two weights.
   int size_weight, heading_weight;
-  int seen, sized, precision, reporters;
+  int seen, sized, headed, precision, reporters;
 };
 
 struct Weights {
-  int place, velocity, size, heading, precision;
+  int place, velocity, size, heading, precision, agrees;
   float correction_x, correction_y;
 };
 
@@ -66,20 +84,23 @@ Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epo
   const Tally& others = track.tally;
   const Floats sizes = __builtin_convertvector(others.sizes, Floats);
   const Floats axes = __builtin_convertvector(others.headings, Floats);
+  const Size size = size_or_typical(claim.size, claim.kind);
   const Vec2 axis = kHeadingTerms[claim.heading][0];
   return {claim.position.x,
           claim.position.y,
           claim.velocity.x,
           claim.velocity.y,
-          claim.size.length,
-          claim.size.width,
-          claim.size.height,
+          size.length,
+          size.width,
+          size.height,
           axis.x,
           axis.y,
           claim.variance,
           vote.velocity_variance,
           claim.age_s,
           claim.has_heading,
+          claim.size.length > 0,
+          claim.size.width + claim.size.height > 0,
           at_epoch[0],
           at_epoch[1],
           at_epoch[2],
@@ -96,6 +117,7 @@ Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epo
           others.weights[kHeading],
           others.ballot.seen,
           others.ballot.sized,
+          others.ballot.headed,
           others.ballot.precision,
           others.reporters};
 }
@@ -145,13 +167,20 @@ Weights weights_of(const Comparison& one, const Casting& casting, float time_s) 
       square(kSizeScale));
   const Vec2 turn = Vec2{one.axis_x, one.axis_y} - Vec2{one.axes_x, one.axes_y} * per(one.heading_weight);
   const float heading =
-      agreement(compared & mask_if(one.heading_weight > 0), norm_squared(turn), square(kHeadingScale));
+      agreement(compared & mask_if(one.heading_weight > 0) & (mask_if(one.headed > 0) | outsider),
+                norm_squared(turn), square(kHeadingScale));
+  const auto bit = [](Aspect aspect, Mask given, float share) {
+    return 1 << aspect & given & mask_if(share >= kLeastAgreement);
+  };
   const Vec2 correction = casting.view.bounded_correction({one.x, one.y}, track_velocity);
   return {steps_of(std::min(precision, most) * place * casting.view.weight),
           steps_of(velocity / std::max(velocity_variance, 1 / kMostWeight)),
-          steps_of(size) & mask_if(one.length > 0),
+          steps_of(size * choose(mask_if(one.has_length != 0), 1.0F, kLengthlessShare)) &
+              mask_if(one.has_girth != 0),
           steps_of(heading) & mask_if(one.has_heading != 0),
           static_cast<int>(256 * precision + 1),
+          bit(kVelocity, mask_if(true), velocity) | bit(kSize, mask_if(one.has_length != 0), size) |
+              bit(kHeading, mask_if(one.has_heading != 0), heading),
           correction.x,
           correction.y};
 }
@@ -184,6 +213,7 @@ HARBORLINE_VECTORISED SeenVote* weigh(const Casting& casting, const Associator& 
       votes->weights = Ints{found.place, found.velocity, found.size, found.heading};
       votes->correction = {found.correction_x, found.correction_y};
       votes->precision = found.precision;
+      votes->agrees = found.agrees & ~(votes->borrowed << kVelocity);
     }
   }
   return votes;

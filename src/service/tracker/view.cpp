@@ -7,13 +7,28 @@
 namespace harborline::tracker {
 namespace {
 
+constexpr int kQuarterTurn = kDirections.size() / 4;
+
 float variance_of(float sigma_m, float squared_range_m, const SensorProfile& profile) {
   const float sigma = std::min(std::max(sigma_m, profile.min_sigma_m), profile.max_sigma_m);
   return square(sigma) + square(kSigmaFloorM) + square(kSigmaFloorPerM) * squared_range_m;
 }
 
-// A box with a length is whole.
-Size box_of(Size given, ObjectClass kind) { return given.length > 0 ? size_or_typical(given, kind) : Size{}; }
+// A box with a length is whole. One without counts as unmeasured, and keeps what it has for the scene.
+Size box_of(Size given, ObjectClass kind) { return given.length > 0 ? size_or_typical(given, kind) : given; }
+
+// A box is the ground that it covers, however its sides are named.
+void put_length_first(Claim& claim) {
+  const float widest_m = std::max(kSidewaysWidths * typical_size(claim.kind).width, kShortestGroupM);
+  // With no class, only what could be a vehicle is turned. A barrier may well be wider than it is long.
+  const bool sideways = claim.kind == ObjectClass::kUnknown
+                            ? claim.size.length > kShortestGroupM && claim.size.width > kShortestCarM
+                            : claim.size.length > 0 && claim.size.width > widest_m;
+  if (!sideways || claim.size.width <= claim.size.length) return;
+  std::swap(claim.size.length, claim.size.width);
+  const bool turns_left = cross(kDirections[claim.heading], claim.velocity) > 0;
+  claim.heading += turns_left ? -kQuarterTurn : kQuarterTurn;
+}
 
 // A report doesn't name its sender's class.
 ObjectClass class_by_length(float length_m) {
@@ -87,6 +102,8 @@ HARBORLINE_VECTORISED void place_report(const Identity& sender, const Report& re
     claim.has_heading = object.heading_deg.has_value();
     claim.heading = heading_from_degrees(object.heading_deg.value_or(0) + north_deg);
     claim.sure = object.confidence >= sender.profile.min_confidence;
+    claim.senders_id = object.id;
+    put_length_first(claim);
   }
   if (view.claims.size() > kLongReport) drop_heaps(view.claims, position);
 }

@@ -31,15 +31,17 @@ struct Alignment {
 struct Claim {
   Vec2 position;
   Vec2 velocity;
-  Size size;             // Zero if not given.
+  Size size;             // Its length is zero if that was not given.
   float variance = 0;    // Of the position, on each axis.
   float confidence = 1;  // As given. It doesn't reach neighbours.
   float age_s = 0;       // Above zero, a thinned list gave it this long ago and may leave it out now.
   ObjectId object{};     // Of its track, in the holder's region.
+  std::optional<std::uint32_t> senders_id;  // A hint. It doesn't reach neighbours.
   Slot slot = kNoSlot;
   ObjectClass kind{};
   Heading heading = 0;
   bool has_velocity = false;
+  bool followed = false;  // Its velocity is from two sightings, and is not its sender's word.
   bool has_heading = false;
   bool own_body = false;
   bool sure = false;       // Its confidence is at least its profile's least.

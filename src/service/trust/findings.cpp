@@ -7,6 +7,8 @@ namespace {
 
 // A late look is at a sighting no older than this.
 constexpr float kLatestLookS = 0.6F;
+// No hearsay makes an object longer than this, to excuse an error.
+constexpr float kLongestHearsayM = 19;
 
 float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
@@ -18,10 +20,25 @@ bool claims(const Look& look) {
 
 bool is_small(const Figure& figure) { return is_small(family_of(figure).value_or(Family::kPedestrian)); }
 
+// Whether it is a vehicle's box that may touch the judged vehicle's own.
+bool is_on_the_sensor(const Look& look, Vec2 sensor) {
+  const Figure& figure = claims(look) ? look.claim : look.reference;
+  const float half_m = size_or_typical(figure.size, figure.kind).length / 2;
+  return !is_small(figure) &&
+         norm(figure.position - sensor) < std::min(half_m, kLongestCarM) + kLongestCarM / 2;
+}
+
 // Whether a detector could give both classes to one object.
 bool confusable(const Figure& one, const Figure& other) {
   return one.kind == ObjectClass::kUnknown || other.kind == ObjectClass::kUnknown ||
          is_small(one) == is_small(other);
+}
+
+// A longer object is harder to place, so hearsay may excuse an error.
+float longest_m(const Look& look) {
+  const Figure likeliest = look.likeliest();
+  return std::max(size_or_typical(look.reference.size, look.reference.kind).length,
+                  std::min(size_or_typical(likeliest.size, likeliest.kind).length, kLongestHearsayM));
 }
 
 // How far a claim lies from the reference. A box that shares an end with it, as when only that end is seen,
@@ -29,7 +46,7 @@ bool confusable(const Figure& one, const Figure& other) {
 Vec2 error_of(const Figure& claim, const Look& look) {
   const Figure& reference = look.reference;
   const Vec2 error = claim.position - reference.position;
-  const float length_m = size_or_typical(reference.size, reference.kind).length;
+  const float length_m = longest_m(look);
   const bool sized = claim.size.length > 0 && reference.size.length > 0;
   const float slack_m = look.listing == Listing::kOwnBody ? length_m / 2
                         : sized                           ? std::abs(length_m - claim.size.length) / 2
@@ -136,7 +153,7 @@ Surroundings surroundings_of(std::span<const Look> looks, const Look& look, cons
       continue;
     if (confusable(real, claim)) near.like_m = std::min(near.like_m, norm(apart));
     if (is_small(real)) continue;
-    const Size size = size_or_typical(real.size, real.kind);
+    const Size size{longest_m(other), size_or_typical(real.size, real.kind).width};
     const float along_m = real.axis == Vec2{} ? norm(apart) : std::abs(dot(apart, real.axis));
     near.vehicle_m =
         std::min(near.vehicle_m, norm({std::max(along_m - size.length / 2, 0.0F),
@@ -164,6 +181,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   const std::span<const Look> looks = examination.looks;
   for (std::size_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
+    if (survey_.entangled() && is_on_the_sensor(look, examination.position)) continue;
     if (is_witnessed(look.others)) {
       if (look.listing == Listing::kNone) missed_.push_back(index);
       if (claims(look)) find_alterations(examination, look, look.claim, rates, tallies, false);
@@ -315,7 +333,7 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   };
 
   const float length_m = size_or_typical(reference.size, reference.kind).length;
-  const float growth = error_growth(range_m, length_m);
+  const float growth = error_growth(range_m, longest_m(look));
   const float error_m2 = norm_squared(error_of(claim, look));
   // A box that is fitted to a sliver of a car lies well off it. The view is known only if the two didn't
   // match.

@@ -16,17 +16,25 @@ inline constexpr float kLookRangeM = 56;
 struct Figure {
   Vec2 position;
   Vec2 velocity;
-  Vec2 axis;  // A unit vector along its length, or zero if nobody gave a heading and it has never moved.
+  Vec2 axis;  // A unit vector along its length, or zero if that is not known.
   Size size;  // Zero where nobody measured it.
   ObjectClass kind{};
   bool has_velocity = false;
+};
+
+// What is said of an object's shape that no two witnesses bear out. Zero where nothing is. It may cast a
+// shadow, and is never held against a vehicle.
+struct Hearsay {
+  Vec2 axis;
+  Size size;
+  ObjectClass kind{};
 };
 
 // What independent witnesses now say of an object, without the judged vehicle's own group.
 struct Ballot {
   std::uint8_t seen = 0;    // A connected vehicle sees itself.
   std::uint8_t sure = 0;    // Those of `seen` whose confidence was at least their profile's least.
-  std::uint8_t sized = 0;   // Those of `seen` that measured its box.
+  std::uint8_t sized = 0;   // Those of `seen` that measured its box, and agree on it.
   std::uint8_t missed = 0;  // They cast a miss: the judge gave their look some `miss_nats`.
   float seen_weight = 0;    // Sums of trust.
   float missed_weight = 0;
@@ -49,8 +57,10 @@ struct Look {
   Listing listing{};
   Before before{};
   Ballot others;
-  // From the others' sightings. Where they have none, it is the track as it stands.
+  // From the others' sightings. Where they have none, it is the track as it stands. Of an object that two
+  // witnesses see, it has only what two of them give.
   Figure reference;
+  Hearsay hearsay;
   float sigma_m = 0;  // Of the reference's position, on each axis.
   float age_s = 0;    // Since any vehicle listed it.
   bool awaited =
@@ -64,6 +74,15 @@ struct Look {
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
   float miss_nats = 0;   // How surprising the miss of a real object would be. Zero casts no vote.
   bool covered = false;  // Its view was good enough to count it among the scene's witnesses.
+
+  // The reference, with the hearsay.
+  Figure likeliest() const {
+    Figure figure = reference;
+    if (hearsay.axis != Vec2{}) figure.axis = hearsay.axis;
+    if (hearsay.size.length > 0) figure.size = hearsay.size;
+    if (hearsay.kind != ObjectClass::kUnknown) figure.kind = hearsay.kind;
+    return figure;
+  }
 };
 
 // How a whole report fitted the witnesses' objects, after alignment.

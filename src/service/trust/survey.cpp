@@ -11,7 +11,7 @@ namespace {
 
 // A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
 constexpr int kSightingsOfTheSighted = 12;
-constexpr int kSightingsOfTheBlind = 4;  // The same for a box that only it sees.
+constexpr int kSightingsOfTheBlind = 4;  // The same on its own word.
 
 // How long a view stands: one of an object that is hidden, and one of an object that shows. A truck's stands
 // half as long. Longer casts fewer rays, and is later to notice that a view has opened or closed.
@@ -122,12 +122,21 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
 
   const Size own = size_or_typical(examination.report.size, ObjectClass::kCar);
   shadows_.stand(own.height + kMastM);
-  const Overlap overlap = add_occluders(examination, own.length, shadows_);
-  overlapped_ = overlap.witnessed;
-  blinded_ = (overlap.witnessed && shared < kSightingsOfTheSighted) ||
-             (overlap.other && shared < kSightingsOfTheBlind);
-  for (std::size_t index = 0; levels_ && index < examination.looks.size(); ++index) {
-    if (!levels_->meets(levels_of(examination.looks[index].reference))) shadows_.remove_matter(index);
+  const Overlap overlap = add_occluders(examination, shadows_);
+  overlapped_ = overlap.likely;
+  const auto covers = [&](const Look& look) { return is_covered(examination, look, own.length); };
+  blinded_ = shared < (overlap.likely ? kSightingsOfTheSighted : kSightingsOfTheBlind) &&
+             (overlap.sure || std::ranges::any_of(examination.looks, covers));
+  entangled_ = blinded_ || (overlap.likely && shared < kSightingsOfTheSighted);
+  twins_.assign(examination.looks.size(), std::nullopt);
+  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
+    const Look& look = examination.looks[index];
+    if (levels_ && !levels_->meets(levels_of(look.likeliest()))) {
+      shadows_.remove_matter(index);
+    } else if (const std::optional<sight::Box> box = largest_box(examination, look)) {
+      twins_[index] = shadows_.count();
+      shadows_.add(*box);
+    }
   }
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
@@ -151,11 +160,11 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const float inside_deg = reach_.inside_deg(offset);
   Exposure exposure;
   if (inside_deg <= kFieldMarginDeg) return false;
-  if (!shadows_.expose(index, optics_, exposure)) {
+  if (!shadows_.expose(index, optics_, exposure, twins_[index])) {
     let_stand(examination.looks[index], family, {.hidden = true});
     return false;
   }
-  if (levels_ && !levels_->is_surely(levels_of(figure))) return false;
+  if (levels_ && !levels_->is_surely(levels_of(examination.looks[index].likeliest()))) return false;
   std::ranges::copy(exposure.shares, view.begin());
   view[kExpected] = exposure.expected;
   view[kExpectedWider] = exposure.expected_wider;

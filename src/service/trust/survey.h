@@ -35,8 +35,10 @@ class Survey {
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
   const Miss& miss(std::size_t look) const { return misses_[look]; }
-  // Another vehicle's box overlaps its own, so nobody can say what it sees.
+  // Two witnesses, or the vehicle itself, put a box over its sensor, so nobody can say what it sees.
   bool blinded() const { return blinded_; }
+  // That may be so, and then nobody can say which box is whose.
+  bool entangled() const { return entangled_; }
 
  private:
   // An object in range that two others are sure of, and the vehicle didn't list.
@@ -65,11 +67,13 @@ class Survey {
   static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
   bool blinded_ = false;
+  bool entangled_ = false;
   bool overlapped_ = false;  // By a box that others see, so nobody can say what it ought to see.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   StandingIndex standing_;
-  StandingViews unkept_;  // For a report that comes with none.
+  StandingViews unkept_;                           // For a report that comes with none.
+  std::vector<std::optional<std::size_t>> twins_;  // By look: its largest box, if it has one.
   std::vector<Miss> misses_;
   std::vector<Unlisted> unlisted_;
   std::vector<std::uint32_t> chosen_;  // The looks in range whose misses matter, or that may be sampled.
