@@ -14,6 +14,7 @@ says nothing of the rest, and exits with 0. It showed in every run.
 **Cause.** `survey` (src/tools/console/recorder.cpp) leaves revoked nodes out of the silent ones. The recorder learns of the revocation as it wakes, so
 the node is never doubted, though it served during the stall and will never give its count. From reading, `nodes replace` does the same.
 
-**Fix:** none yet.
+**Fix.** A node that was revoked since every region was last heard is doubted as a silent one is. With that alone the test still failed once, for a cause that was not traced. Two races that could do it
+are closed: a survey now counts from when it was asked, and only a whole answer ends a doubt.
 
-**Test.** `test_a_stalled_recorder_owns_up_to_its_loss` in `tests/live/test_open_guards_and_feeds.py`.
+**Test.** `test_a_stalled_recorder_owns_up_to_its_loss` in `tests/live/test_lost_feed.py`.

@@ -14,6 +14,6 @@ and neither of the two flags that the cluster raised. `drive` prints "0 flags" a
 **Cause.** `FeedGaps::on_delivery` (src/tools/drive/feed_gaps.cpp) notes only fresh answers. A stale one names a leader's frame just as well. From reading,
 the same holds for `fleet`, and when answers are late because the network or the machine is overloaded, which is when a feed is likeliest to be lost.
 
-**Fix:** none yet.
+**Fix.** Every answer that is not degraded counts, fresh or stale.
 
-**Test.** `test_drive_owns_up_to_a_lost_feed_however_late_the_answers` in `tests/live/test_open_guards_and_feeds.py`.
+**Test.** `test_drive_owns_up_to_a_lost_feed_however_late_the_answers` in `tests/live/test_lost_feed.py`.

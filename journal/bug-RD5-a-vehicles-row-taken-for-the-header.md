@@ -16,6 +16,6 @@ A sound list is also refused, with "both look like the header", if a quoted note
 **Cause.** In src/tools/admin/fleet_list.cpp, a header whose only known heading has a colon is a label. `header_in` lets any later row with a cell "vehicle" or "name"
 replace a label, however many rows lie between, and though it has no more known headings. `Candidate::in` also splits lines with no regard for quotes.
 
-**Fix:** none yet.
+**Fix.** A label is never the header, and is known by a colon on its first cell and not on all. A header is replaced only by a row with more known headings that follows it directly. Quotes count.
 
-**Test.** `test_a_row_that_says_vehicle_does_not_replace_the_header` in `tests/live/test_open_guards_and_feeds.py`.
+**Test.** `FleetList.NoVehiclesRowIsTakenForTheHeader`, which has the lists of the tester's live test.

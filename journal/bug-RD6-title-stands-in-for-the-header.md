@@ -13,6 +13,6 @@ reads no group or make, so one firm's buses count as independent witnesses. It s
 
 **Cause.** `header_in` (src/tools/admin/fleet_list.cpp) weighs only rows that have a heading for the names. A row with "group" and "make" alone is no rival, so the label stands.
 
-**Fix:** none yet.
+**Fix.** A label is never the header, and a row with two known headings replaces a title even if it has no names. The list is then refused.
 
-**Test.** `test_a_title_does_not_stand_in_for_a_header_that_has_no_name` in `tests/live/test_open_guards_and_feeds.py`.
+**Test.** `FleetList.ATitleDoesNotStandInForAHeaderWithNoNames`, which has the list of the tester's live test.

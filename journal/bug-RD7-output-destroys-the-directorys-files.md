@@ -14,6 +14,6 @@ Found by a tester of the fixes.
 
 **Cause.** `record` and `audit` don't call `require_apart`, and `drive` gives it only the recording. None counts the files under `--dir` as inputs.
 
-**Fix:** none yet.
+**Fix.** `drive`, `fleet`, `record` and `audit` count every file that the cluster keeps in its directory as an input.
 
-**Test.** `test_no_output_destroys_a_file_that_the_command_reads` in `tests/live/test_open_guards_and_feeds.py`.
+**Test.** `test_no_output_destroys_a_file_that_the_command_reads` in `tests/live/test_inputs_kept.py`.

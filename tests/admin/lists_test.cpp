@@ -46,6 +46,18 @@ TEST(FleetList, ATitleThatLooksLikeAHeadingIsNotTakenForTheHeader) {
   EXPECT_EQ(fleet_in("Name:,Spring pilot\nname,type\nbus,vehicle\n"), "bus||0 ");
 }
 
+TEST(FleetList, NoVehiclesRowIsTakenForTheHeader) {
+  EXPECT_EQ(fleet_in("Name:,Type:\npole,roadside\nvan,vehicle\nbus,bus\n"), "pole||0 van||0 bus||0 ");
+  EXPECT_EQ(fleet_in("name,group,notes\nbus,Nord,\"spare, vehicle, group\"\n"), "bus|Nord|0 ");
+}
+
+TEST(FleetList, ATitleDoesNotStandInForAHeaderWithNoNames) {
+  for (const char* text :
+       {"Name:,Spring pilot,\nplate,group,make\nbus,Nord,x\n", "Name:,Spring pilot\nplate,notes\nbus,\n",
+        "Vehicle\nplate,group,make\nbus,Nord,x\n"})
+    EXPECT_THAT(fleet_in(text), HasSubstr("no row has a column headed")) << text;
+}
+
 TEST(FleetList, TwoRowsThatCouldEachBeTheHeaderAreRefused) {
   for (const char* text : {"name\nvan\nname,group\nbus,Nord\n", "name,make\nvan,x\ngroup,name\nNord,bus\n",
                            "Name,Spring pilot\n\nname,notes\nbus,\n"})

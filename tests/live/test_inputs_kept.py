@@ -52,3 +52,18 @@ def test_a_scenario_is_kept_and_two_outputs_share_no_file(tmp_path):
     assert_kept(scenario, *simulate, "--city", scenario)
     assert "two outputs" in harborline(*simulate, "--reports", out, "--truth", out, check=False).stderr
     harborline(*simulate, "--reports", "/dev/null", "--truth", "/dev/null")
+
+
+@pytest.mark.parametrize(
+    "command, name", [("drive", "vehicles.jsonl"), ("record", "vehicles.jsonl"), ("audit", "operator.key")]
+)
+def test_no_output_destroys_a_file_that_the_command_reads(trio, tmp_path, command, name):
+    trio.run("enrol", "bus", "--out", tmp_path / "keys")
+    reports = convoy.write_reports(tmp_path / "sent.jsonl", (0, 1))
+    options = {"drive": ["--reports", reports], "record": ["--seconds", 1], "audit": []}[command]
+    path = trio.dir / name
+    before = path.read_bytes()
+    trio.run(command, *options, "--out", path, check=False)
+    is_kept = path.read_bytes().startswith(before)
+    path.write_bytes(before)
+    assert is_kept

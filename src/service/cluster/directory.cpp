@@ -40,6 +40,17 @@ void NodeFolder::write_key(const MemberKey& key) const { wire::write_key_file(ke
 
 Directory::Directory(const std::filesystem::path& root) : root_(std::filesystem::absolute(root)) {}
 
+Paths Directory::own_files() const {
+  Paths files{cluster_path(),  authority_path(),      operator_key_path(),
+              registry_path(), postponed_acts_path(), frames_path()};
+  std::error_code
+      unreadable;  // An operator's directory has no nodes, and a running node's files come and go.
+  for (std::filesystem::recursive_directory_iterator entry(nodes_path(), unreadable), end; entry != end;
+       entry.increment(unreadable))
+    files.push_back(entry->path());
+  return files;
+}
+
 std::vector<NodeFolder> Directory::node_folders() const {
   if (!std::filesystem::is_directory(nodes_path())) throw Error("{}: no nodes here", root_.string());
   std::vector<NodeFolder> folders;
@@ -59,14 +70,14 @@ void Directory::require_cluster() const {
 
 wire::SigningKey Directory::authority() const {
   require_cluster();
-  const std::filesystem::path path = root_ / "authority.key";
+  const std::filesystem::path path = authority_path();
   if (!std::filesystem::exists(path))
     throw Error("{}: it has no authority.key: run this where the cluster was founded", root_.string());
   return wire::SigningKey(wire::read_key_file<wire::Seed>(path, "authority"));
 }
 
 void Directory::write_authority(const wire::SigningKey& authority) const {
-  wire::write_key_file(root_ / "authority.key", "authority", authority.seed());
+  wire::write_key_file(authority_path(), "authority", authority.seed());
 }
 
 MemberKey Directory::operator_key() const {

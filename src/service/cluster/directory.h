@@ -61,6 +61,7 @@ class Directory {
 
   const std::filesystem::path& root() const { return root_; }
   std::filesystem::path cluster_path() const { return root_ / "cluster"; }
+  std::filesystem::path authority_path() const { return root_ / "authority.key"; }
   std::filesystem::path operator_key_path() const { return root_ / "operator.key"; }
   std::filesystem::path registry_path() const { return root_ / "vehicles.jsonl"; }
   std::filesystem::path postponed_acts_path() const { return root_ / "vehicles.acts"; }
@@ -69,6 +70,8 @@ class Directory {
   NodeFolder node(std::string_view name) const { return NodeFolder(nodes_path() / name); }
   std::vector<NodeFolder> node_folders() const;
   bool has_cluster() const;
+  // Every file that the cluster keeps here, for a command that must not write over one.
+  Paths own_files() const;
 
   wire::SigningKey authority() const;
   void write_authority(const wire::SigningKey& authority) const;

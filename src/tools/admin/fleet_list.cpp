@@ -112,64 +112,74 @@ bool is_total(const TableRow& row, const Columns& columns) {
   return says_total(name) || (says_total(row.cells.front()) && name.empty());
 }
 
-// A line that has a heading for the names, and so may be the header.
-struct Candidate {
+// A line, as far as it takes to tell a header from a title or a vehicle's row.
+struct Heads {
   std::size_t number = 0;
   std::string_view line;
   std::vector<std::string> headings;  // Plain.
-  std::size_t name = 0;               // The index of that heading.
+  std::optional<std::size_t> name;    // The index of the heading for the names.
   std::ptrdiff_t known = 0;           // How many of the headings mean something.
-  bool is_label = false;              // As in "Name:,Spring pilot".
+  bool is_label = false;              // As in "Name:,Spring pilot" or "Date:,1 May".
 
-  static std::optional<Candidate> in(std::string_view line, std::size_t number) {
-    const std::vector<std::string> cells =
-        absl::StrSplit(std::string(line), absl::ByAnyChar(std::string(kDelimiters)));
-    const auto name = std::ranges::find_if(cells, heads_names);
-    if (name == cells.end()) return std::nullopt;
-    Candidate candidate{number, line, {}, static_cast<std::size_t>(name - cells.begin())};
-    std::ranges::transform(cells, std::back_inserter(candidate.headings), plain_heading);
+  Heads(std::string_view text, std::size_t line_number) : number(line_number), line(text) {
+    std::vector<std::string> cells(1);
+    bool quoted = false;
+    for (const char letter : line) {
+      quoted ^= letter == '"';
+      if (!quoted && contains(kDelimiters, letter)) {
+        cells.emplace_back();
+      } else if (letter != '"' && letter != ' ') {
+        cells.back() += letter;
+      }
+    }
     Columns columns;
     std::set<const void*> meanings{nullptr};
-    for (const std::string& cell : cells) meanings.insert(columns.headed(cell));
-    candidate.known = std::ssize(meanings) - 1;
-    candidate.is_label = candidate.known == 1 && name->find(':') != std::string::npos;
-    return candidate;
+    for (const std::string& cell : cells) {
+      if (!name && heads_names(cell)) name = headings.size();
+      headings.push_back(plain_heading(cell));
+      meanings.insert(columns.headed(cell));
+    }
+    known = std::ssize(meanings) - 1;
+    std::erase(cells, "");
+    const auto has_colon = [](const std::string& cell) { return cell.ends_with(':'); };
+    is_label =
+        known < 2 && !cells.empty() && has_colon(cells.front()) && !std::ranges::all_of(cells, has_colon);
   }
 
-  // A vehicle's row may have the word too, as its station or in a note.
-  bool rivals(const Candidate& first) const {
+  // A vehicle's row may have the word "vehicle" too, as its station or in a note.
+  bool rivals(const Heads& first) const {
     if (headings == first.headings) return false;
-    return known > 1 ||
-           (first.known == 1 && (first.is_label || name == first.name || headings[name] == "name"));
+    if (first.known > 1) return known > 1 && name.has_value();
+    return known > 1 || (name && (name == first.name || headings[*name] == "name"));
   }
 };
 
-// A title above the header may have a cell such as "Name:", and then a better header follows it.
-Candidate header_in(const std::string& text, std::string_view source) {
-  std::optional<Candidate> header;
+// A title above the header may say "Name" or "Vehicle" too. Only what can't be a vehicle's row is passed
+// over.
+Heads header_in(const std::string& text, std::string_view source) {
+  std::optional<Heads> header;
   std::size_t number = 0;
-  std::size_t rows_since = 0;
+  bool has_rows = false;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     if (header && absl::StartsWith(line, "```")) break;
-    auto next = Candidate::in({line.data(), line.size()}, ++number);
-    if (!next || (header && !next->rivals(*header))) {
-      rows_since += std::ranges::any_of(line, absl::ascii_isalnum) ? 1 : 0;
+    Heads next({line.data(), line.size()}, ++number);
+    if (next.is_label || !(header ? next.rivals(*header) : next.name.has_value())) {
+      has_rows |= header && std::ranges::any_of(line, absl::ascii_isalnum);
       continue;
     }
-    if (header && !header->is_label && (header->known > 1 || next->known == 1 || rows_since > 0)) {
+    if (header && (has_rows || header->known > 1 || next.known == 1)) {
       throw Error("{}:{}: this row and line {} both look like the header: remove the one that is not", source,
                   number, header->number);
     }
     header = std::move(next);
-    rows_since = 0;
   }
-  if (!header) throw Error("{}: no row has a column headed \"name\" or \"vehicle\"", source);
+  if (!header || !header->name) throw Error("{}: no row has a column headed \"name\" or \"vehicle\"", source);
   return std::move(*header);
 }
 
 // From the header on, so that a title above it does no harm, and up to any fence of a Markdown block.
 std::vector<TableRow> rows_of(const std::string& text, std::string_view source) {
-  const Candidate header = header_in(text, source);
+  const Heads header = header_in(text, source);
   const char delimiter =
       std::ranges::max(kDelimiters, {}, [&](char each) { return std::ranges::count(header.line, each); });
   const std::string_view table = std::string_view(text).substr(header.line.data() - text.data());

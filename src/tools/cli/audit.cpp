@@ -13,6 +13,7 @@ Action declare(CLI::App& app) {
   arguments->add_to(app);
   app.add_option("--out", arguments->out, "The file to write")->capture_default_str();
   return [arguments] {
+    require_apart(cluster::Directory(arguments->directory).own_files(), {arguments->out});
     console::Desk desk = arguments->desk();
     const console::Ledger ledger = desk.ledger();
     return arguments->print(console::Presenter(desk).audit(ledger), console::audit_csv, arguments->out);

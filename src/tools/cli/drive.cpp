@@ -4,6 +4,7 @@
 #include "base/file.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
+#include "cluster/directory.h"
 
 namespace harborline::cli {
 namespace {
@@ -23,6 +24,7 @@ Action declare(CLI::App& app) {
   add_client_options(app, options->fleet);
   return [options] {
     require_apart({options->reports}, {options->log});
+    require_apart(cluster::Directory(options->directory).own_files(), {options->log});
     return drive::play(*options) ? 0 : 1;
   };
 }

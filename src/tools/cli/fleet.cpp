@@ -21,8 +21,9 @@ int run(const Arguments& arguments) {
   if (!whole && (!arguments.run.start || arguments.summary.empty())) {
     throw Error("a shard needs --start, the same for all, and --summary, for `check --summaries` to merge");
   }
-  const fleet::Outcome outcome = fleet::run(
-      arguments.scenario.load({arguments.run.log, arguments.summary, arguments.effort}), arguments.run);
+  const Paths outputs{arguments.run.log, arguments.summary, arguments.effort};
+  require_apart(cluster::Directory(arguments.run.directory).own_files(), outputs);
+  const fleet::Outcome outcome = fleet::run(arguments.scenario.load(outputs), arguments.run);
   fmt::print(stderr, "{}\n", describe(outcome.effort));
   if (!arguments.summary.empty()) check::write_summary(arguments.summary, outcome.summary);
   if (!arguments.effort.empty()) {

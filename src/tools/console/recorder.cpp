@@ -108,21 +108,25 @@ class Intake {
 // Each node that answers first says how many reports it has taken. False if a silent one may be serving a
 // region that is wanted.
 bool survey(link::OperatorClient& client, std::span<const RegionId> wanted, Intake& intake) {
+  const Instant asked = read_clocks().mono;
   const auto statuses = client.statuses(kSurveyGap);
   const auto cluster = client.cluster();
   std::set<NodeId> silent;
+  std::set<NodeId> revoked;
   std::set<RegionId> served;
   for (const cluster::Node& node : cluster->nodes) {
     if (const auto found = statuses.find(node.id); found != statuses.end()) {
       served.insert(found->second.serving.begin(), found->second.serving.end());
-    } else if (!node.is_revoked()) {
-      silent.insert(node.id);
+    } else {
+      (node.is_revoked() ? revoked : silent).insert(node.id);
     }
   }
   const bool all_heard =
       wanted.empty() ? served.size() >= cluster->city->region_count()
                      : std::ranges::all_of(wanted, [&](RegionId one) { return served.contains(one); });
-  intake.account([&](ReportLosses& losses) { losses.on_survey(silent, all_heard, read_clocks().mono); });
+  intake.account([&](ReportLosses& losses) {
+    losses.on_survey({asked, silent, revoked, all_heard}, read_clocks().mono);
+  });
   return all_heard || silent.empty();
 }
 

@@ -1,5 +1,7 @@
 #include "console/report_losses.h"
 
+#include <algorithm>
+
 namespace harborline::console {
 
 void ReportLosses::advance(Lane& lane, std::uint64_t reports) {
@@ -8,11 +10,10 @@ void ReportLosses::advance(Lane& lane, std::uint64_t reports) {
 }
 
 void ReportLosses::on_mark(NodeId node, const host::FeedMark& mark, Instant now) {
-  const bool was_doubted = doubted_.erase(node) > 0;
   const auto [entry, is_new] = lanes_.try_emplace({node, mark.lane});
   Lane& lane = entry->second;
   if (is_new || lane.started != mark.started) {
-    if (was_doubted || (began_ && now - all_heard_ > kLongestFailover)) forgetful_.insert(node);
+    if (doubted_.contains(node) || (began_ && now - all_heard_ > kLongestFailover)) forgetful_.insert(node);
     const bool started_since = began_ && mark.uptime < now - *began_;
     lane = {mark.started, started_since ? 0 : mark.reports};
   }
@@ -25,9 +26,18 @@ void ReportLosses::on_report(NodeId node, const host::ArrivedReport& report) {
   lane.reports = report.number;
 }
 
-void ReportLosses::on_survey(const std::set<NodeId>& silent, bool all_heard, Instant now) {
-  if (now - all_heard_ > kLongestFailover) doubted_.insert(silent.begin(), silent.end());
-  if (all_heard) all_heard_ = now;
+void ReportLosses::on_survey(const Survey& survey, Instant now) {
+  const auto& [asked, silent, revoked, all_heard] = survey;
+  // Only a whole answer comes after the marks of all of a node's lanes.
+  std::erase_if(doubted_,
+                [&](NodeId node) { return !survey.silent.contains(node) && !survey.revoked.contains(node); });
+  if (now - all_heard_ > kLongestFailover) {
+    doubted_.insert(silent.begin(), silent.end());
+    std::ranges::set_difference(revoked, gone_, std::inserter(doubted_, doubted_.end()));
+  }
+  if (!all_heard) return;
+  all_heard_ = asked;  // The recorder may have been paused since.
+  gone_ = revoked;
 }
 
 std::set<NodeId> ReportLosses::unaccounted() const {

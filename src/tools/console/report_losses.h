@@ -13,13 +13,19 @@ class ReportLosses {
   // A region may go unheard for this long in a failover, in which no node takes its reports.
   static constexpr Duration kLongestFailover = 2500ms;
 
+  // What came of asking every node for its status.
+  struct Survey {
+    Instant asked;
+    std::set<NodeId> silent;
+    std::set<NodeId> revoked;  // And silent.
+    bool all_heard = false;    // Those that answered serve every region that is recorded.
+  };
+
   // Reports from before this are not missed.
   void begin(Instant now) { began_ = all_heard_ = now; }
   void on_mark(NodeId node, const host::FeedMark& mark, Instant now);
   void on_report(NodeId node, const host::ArrivedReport& report);
-  // After asking every node for its status. `all_heard` if those that answered serve every region that is
-  // recorded.
-  void on_survey(const std::set<NodeId>& silent, bool all_heard, Instant now);
+  void on_survey(const Survey& survey, Instant now);
 
   std::uint64_t count() const { return count_; }
   // Those that may have served a region unheard, and have not said how many reports they took meanwhile.
@@ -36,6 +42,7 @@ class ReportLosses {
   std::optional<Instant> began_;
   Instant all_heard_;
   std::map<std::pair<NodeId, RegionId>, Lane> lanes_;
+  std::set<NodeId> gone_;  // Revoked when all was last heard, so they have served nothing since.
   std::set<NodeId> doubted_;
   std::set<NodeId> forgetful_;  // Doubted, and then restarted.
   std::uint64_t count_ = 0;

@@ -11,7 +11,8 @@ void FeedGaps::on_scene(SegmentId segment, FrameNumber frame) {
 }
 
 void FeedGaps::on_delivery(const DeliveryRecord& delivery) {
-  if (!delivery.is_fresh()) return;
+  // A follower that answers alone has no feed.
+  if (!delivery.latency || delivery.degraded) return;
   Segment& known = segments_[delivery.segment];
   const WallTime sent = delivery.time + delivery.delay;
   if (delivery.frame <= known.heard || sent < known.noted + kStep) return;

@@ -18,7 +18,7 @@ class FeedGaps {
   double missing_s() const;
 
  private:
-  // One fresh answer is noted in each of these.
+  // One answer is noted in each of these.
   static constexpr Duration kStep = 500ms;
   // Fewer notes in a row may come of a leader that died with scenes unsent, or of a link being made.
   static constexpr std::size_t kShortestGap = 5;
