@@ -1,0 +1,20 @@
+# RK6: an operator who was idle while every node was replaced is locked out
+
+Found by a tester of the fixes.
+
+**Promise.** Every command that talks to the nodes first gets the newest cluster file. `status` says what is wrong and what to do.
+
+**How it showed.** There is no fault. A second operator is added, and runs no command while the three nodes are replaced in turn, at
+their old addresses. Their `status` then calls a healthy cluster dead, with "0 of 6 regions are served", and advises starting or
+replacing the nodes. `flags list` and `audit` get no answer. It showed in every run. Nothing tells them to copy a newer `cluster`.
+
+**Control.** If they run `status` between the replacements, they keep up.
+
+**0.4.0** has it too: it is what is left of W19.
+
+**Cause.** An operator's client dials only the keys that its own file lists (`Mesh::dial` in src/service/link/mesh.cpp). A new node
+proves its succession to vehicles, but not on a link.
+
+**Fix: none yet.**
+
+**Test.** `test_an_idle_operator_finds_the_nodes_that_replaced_theirs` in `tests/live/test_open_old_cluster_files.py`.
