@@ -1,4 +1,4 @@
-"""Open bugs of the file formats and the importer. Each has a control, which passes."""
+"""Edges of the file formats and the importer, each beside a plain case."""
 
 import json
 import math
@@ -8,11 +8,7 @@ from rig import ROOT, harborline
 from sketch import START, Ground, Sketch, Thing, Vehicle, ring
 
 
-def open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize("districts", [1, open_bug(4, "TV4: a line of the truth may have only 16 MiB")])
+@pytest.mark.parametrize("districts", [1, 4])
 def test_check_reads_the_truth_that_simulate_wrote(tmp_path, districts):
     city, reports, truth, log = (tmp_path / name for name in ("city", "reports", "truth", "log"))
     scenario = ["--scenario", ROOT / "scenarios" / "metropolis.toml", "--duration", 0.2]
@@ -35,7 +31,7 @@ def test_a_box_keeps_the_width_and_height_that_every_witness_gives(tmp_path, len
     assert (shown["width"], shown["height"]) == pytest.approx((4, 2.5), abs=0.1)
 
 
-@pytest.mark.parametrize("batch_s", [0.4, 2, open_bug(1, "TV3: batches of a second are not put in order")])
+@pytest.mark.parametrize("batch_s", [0.4, 2, 1])
 def test_a_recording_that_is_joined_from_each_vehicles_batches_loses_no_report(tmp_path, batch_s):
     sketch = Sketch([Vehicle(f"v{index}", (10 * index, 0)) for index in range(4)], seconds=20)
     joined = sorted(sketch.reports(), key=lambda one: ((one["t"] - START + 1e-4) // batch_s, one["vehicle"]))
@@ -51,7 +47,7 @@ WGS84 = ("+ellps=WGS84 +datum=WGS84", 564281, 5932781)
 ED50 = ("+ellps=intl +towgs84=-87,-98,-121,0,0,0,0", 564365, 5932986)
 
 
-@pytest.mark.parametrize("datum", [WGS84, open_bug(ED50, "TV7: the datum of a SUMO network is ignored")])
+@pytest.mark.parametrize("datum", [WGS84, ED50])
 def test_a_sumo_network_lands_in_its_place_or_is_refused(tmp_path, datum):
     words, easting, northing = datum
     network = tmp_path / "district.net.xml"

@@ -139,7 +139,7 @@ bool TruthReader::next(TruthFrame& frame) {
   const std::optional<Line> line = lines_.next();
   if (!line) return false;
   try {
-    frame = read_frame(parse_json(line->text), plane_);
+    frame = read_frame(parse_json(line->text, kMaxFrameBytes), plane_);
   } catch (const Error& error) {
     throw line->broken(error.what());
   }

@@ -27,12 +27,16 @@ class TruthWriter {
 class TruthReader {
  public:
   // "-" is standard input.
-  TruthReader(const std::filesystem::path& path, Plane plane) : lines_(path), plane_(std::move(plane)) {}
+  TruthReader(const std::filesystem::path& path, Plane plane)
+      : lines_(path, "", kMaxFrameBytes), plane_(std::move(plane)) {}
 
   // Replaces `frame` with the next one. False at the end. Throws Error, naming the file, line and cause.
   bool next(TruthFrame& frame);
 
  private:
+  // A frame has every real object of a city. The largest scenario's takes 47 MB.
+  static constexpr std::size_t kMaxFrameBytes = std::size_t{512} << 20;
+
   LineReader lines_;
   Plane plane_;
 };

@@ -68,6 +68,20 @@ class XmlFile {
   pugi::xml_document document_;
 };
 
+// Whether a word of a projection leaves it in metres, on WGS84 or a datum within two metres of it.
+bool fits_wgs84(const std::string& word) {
+  const std::pair<std::string, std::string> part = absl::StrSplit(word, '=');
+  const auto& [key, value] = part;
+  if (key == "+ellps" || key == "+datum") return value == "WGS84" || value == "GRS80" || value == "NAD83";
+  if (key == "+units") return value == "m";
+  if (key != "+towgs84") return true;
+  const std::vector<std::string> shifts = absl::StrSplit(value, ',');
+  return std::ranges::all_of(shifts, [](const std::string& text) {
+    double shift = 0;
+    return absl::SimpleAtod(text, &shift) && std::abs(shift) < 2;
+  });
+}
+
 // From the network's own coordinates to the Earth's.
 class Location {
  public:
@@ -84,6 +98,11 @@ class Location {
         !absl::SimpleAtoi(zone->substr(zone->find('=') + 1), &zone_)) {
       throw file.fault(node,
                        "the network is not in UTM. Say where its point (0, 0) is, with --origin LAT,LON");
+    }
+    if (const auto word = std::ranges::find_if_not(words, fits_wgs84); word != words.end()) {
+      throw file.fault(node, fmt::format("its projection has {:.60}, and must be in metres on WGS84. Convert "
+                                         "it, or say where its point (0, 0) is, with --origin LAT,LON",
+                                         *word));
     }
     north_ = !contains(words, "+south");
     offset_ = offset_of(file);
