@@ -6,6 +6,6 @@ Found by a review of 0.4.0's figures and code.
 
 **Cause, from reading.** The judge of 0.4.0 did not meet them.
 
-**Fix.** None yet.
+**Fix.** `PlainLiars` asks 95% again, and passes since the fix of G23. The other cases are still open.
 
-**Test.** `PlainLiars.AreNearlyAllCaughtWithinThreeSeconds` in `tests/scripted_liars/scripted_liars_test.cpp`, expected to fail.
+**Test.** `PlainLiars.AreNearlyAllCaughtWithinThreeSeconds` in `tests/scripted_liars/scripted_liars_test.cpp`.

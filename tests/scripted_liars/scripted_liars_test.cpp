@@ -1,6 +1,5 @@
 // Plays every script in scenarios/liars through the service's own code, on a short busy street, and holds
 // the lies of promise 5 to its 3 s. The evaluation measures the same on far more traffic.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -118,12 +117,7 @@ TEST_P(PlainLiars, AreNearlyAllCaughtWithinThreeSeconds) {
     score.merge(check::score_of(replayed(scenario)));
   const check::Share in_time = score.by_script[GetParam()].within(check::kCatchWithinS);
   EXPECT_GE(in_time.total, kLies);
-  // In these queues the judge takes about one truck in fifteen to be out of the hider's sight.
-  EXPECT_GE(in_time.value(), GetParam() == "hidden-truck" ? 0.9 : 0.95)
-      << testing::PrintToString(score.by_script[GetParam()].times_s);
-  // G15, of the README's known issues: trucks too should reach 95%. This passes only for as long as they
-  // don't.
-  if (GetParam() == "hidden-truck") EXPECT_NONFATAL_FAILURE(EXPECT_GE(in_time.value(), 0.95), "in_time");
+  EXPECT_GE(in_time.value(), 0.95) << testing::PrintToString(score.by_script[GetParam()].times_s);
   EXPECT_LT(score.falsely_flagged.value(), 0.02);
 }
 
