@@ -18,6 +18,8 @@ and `work_off_in_s` had fallen from 600 to 565. No cut was kept up until the fla
 none can look. `Update::follow` (trust/pairs.cpp) then drains the pair's sum and ends its run, and `update_trust` (trust/judge.cpp) raises trust for
 agreement on other objects. `work_off` reads the same run.
 
-**Fix:** none yet.
+**Fix.** See [the honest vehicle's case](bug-TC2-a-cut-link-convicts-the-honest.md) for the mechanism. A pair whose object is in doubt follows it and
+keeps its evidence. A vehicle that could see into the doubt earns no trust, drains no sum and works off no flag.
 
-**Test.** `test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying` in tests/live/test_open_core_cuts.py.
+**Tests.** `DoubtTest` in tests/region/doubt_test.cpp, and `test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying` in
+tests/live/test_cut_neighbours.py.

@@ -13,6 +13,6 @@ second, the scenes of her own segment lack her for the last 0.4 s: 24 of 66 fres
 **Cause,** from reading the code. `Region::fuse_view` ends a neighbour's weight after `kForeignLease`, 295 ms, with `Engine::expire_by`. That withdraws the
 whole vote, and not only its weight. The track then has no reporter, and `is_shown` (tracker/scene.cpp) keeps it for only 300 or 600 ms after the sighting.
 
-**Fix:** none yet.
+**Fix.** A vote has two ends: `Voter::expires` for its weight, and `Voter::stands_until` for its sightings. The lease shortens only the first.
 
-**Test.** `test_what_a_slow_sender_sees_stays_in_the_next_regions_scenes` in tests/live/test_open_core_slow_senders.py.
+**Tests.** tests/region/slow_senders_test.cpp, and `test_what_a_slow_sender_sees_stays_in_the_next_regions_scenes` in tests/live/test_slow_senders.py.

@@ -16,6 +16,10 @@ unmarked scene lacks at least one pedestrian. With one thinned sender at 10 Hz, 
 `Tracker::locate` also takes the lesser of a sender's last two gaps as its interval, so a new leader lets a slow sender's first two votes lapse early.
 That should show too when such a sender sets out.
 
-**Fix:** none yet.
+**Fix.** A gap now lasts as long as the slowest vehicle lately heard takes to list all that it sees. That time is saved with the tracks and sent with each
+batch, so it covers takeovers, lost batches and shed reports alike. After a power cut it is taken to be a thinned list's. Sightings also stand, without
+weight, for their sender's latest gap, and for 1.1 s after its first report.
 
-**Tests.** The two `..._stays_through_a_handover` tests in tests/live/test_open_core_slow_senders.py.
+**Cost.** Where there are slow or thinned senders, a gap marks scenes for about 1.3 s rather than 250 ms, and a handover marks the neighbours' too.
+
+**Tests.** tests/region/slow_senders_test.cpp, and the two `..._stays_through_a_handover` tests in tests/live/test_slow_senders.py.

@@ -29,7 +29,8 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
     : city_(city),
       area_(city.tracked_area(region)),
       tracker_(region, city.region_count()),
-      judge_(city, model, std::move(observer)) {}
+      judge_(city, model, std::move(observer)),
+      doubt_(city) {}
 
 void Engine::expect(VehicleId vehicle) {
   held_.prefetch(vehicle);
@@ -44,6 +45,16 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   place_report(arrival.sender, arrival.report, arrival.position,
                city_.plane().north_heading_deg(arrival.position), arrival.measured, last_view_);
   if (alignment.is_possible()) last_view_.realign(alignment);
+}
+
+// Only a sighting that others bear out shows how far a sensor sees.
+void Engine::note_sight(const tracker::View& view) {
+  for (const tracker::Claim& claim : view.claims) {
+    const float range_m2 = norm_squared(claim.position - view.standpoint);
+    if (range_m2 > square(doubt_.sight_m()) && claim.slot != tracker::kNoSlot &&
+        tracker_.tracks()[claim.slot].tally.ballot.seen >= 2)
+      doubt_.note_sight(std::sqrt(range_m2));
+  }
 }
 
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
@@ -61,6 +72,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
   const tracker::Fit fit =
       tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
+  const bool in_doubt =
+      doubt_.any() && doubt_.covers(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
   const trust::Examination examination{arrival.sender,
                                        arrival.report,
                                        view.standpoint,
@@ -70,7 +83,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                        looks.fill(tracker_, view, area_, now),
                                        &held.standing,
                                        &held.walls,
-                                       clock_.travel(vehicle, view.instant())};
+                                       clock_.travel(vehicle, view.instant()),
+                                       in_doubt ? &doubt_ : nullptr};
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =
       verdict.lost ? trust::Alignment{}
@@ -83,6 +97,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                       std::move(verdict.events)};
   if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
+  note_sight(view);
   return judgement;
 }
 
@@ -114,6 +129,7 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
   tracker_.locate_aligned(foreign_view, now);
   tracker_.update(foreign_view, committed, now);
+  note_sight(foreign_view);
   return true;
 }
 
@@ -136,8 +152,14 @@ void Engine::close(VehicleId vehicle) {
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   tracker_.voters().expire(now);
-  return cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects) &&
-         !tracker_.overflows(now);
+  const bool whole = cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
+  if (doubt_.any()) {
+    for (SceneObject& object : objects) {
+      if (object.status == Status::kRefuted && doubt_.covers(object.position))
+        object.status = Status::kUnverified;
+    }
+  }
+  return whole && !tracker_.overflows(now);
 }
 
 void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) {
@@ -146,6 +168,7 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 
 Load Engine::end_round(Instant now) {
   tracker_.end_round(now);
+  slowest_listing_ = tracker_.voters().slowest_listing(now);
   judge_.end_round();
   clock_.forget_absent(now);
   Load load;

@@ -4,6 +4,7 @@
 #include "fusion/clips.h"
 #include "fusion/judge_clock.h"
 #include "fusion/looks.h"
+#include "trust/doubt.h"
 #include "trust/standing_walls.h"
 
 namespace harborline::fusion {
@@ -53,10 +54,17 @@ class Engine {
 
   // Changes the weight of the vehicle's current report, if it has any, without waiting for its next.
   void restamp(VehicleId vehicle, const Stamp& committed);
-  // The vehicle's current report stops counting at this instant, if it hasn't before.
+  // The vehicle's current report loses its weight at this instant, if it hasn't before. Its objects still
+  // show.
   void expire_by(VehicleId vehicle, Instant latest);
   // The dossier is leaving, or starting afresh. Drops what is kept beside it.
   void close(VehicleId vehicle);
+
+  // The votes of these regions' vehicles are not coming in. Where those could see, nobody is blamed or
+  // credited, and nothing is refuted.
+  void lack_witnesses_of(std::span<const RegionId> regions) { doubt_.set_missing(regions); }
+  // How long the slowest of the vehicles lately heard takes to list all that it sees, as of the last round.
+  Duration slowest_listing() const { return slowest_listing_; }
 
   // The segment's objects at `now`, in rising order of id, with their committed existence. With `degraded`,
   // all are unverified. False if overload left any out.
@@ -92,12 +100,15 @@ class Engine {
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
+  void note_sight(const tracker::View& view);
 
   const City& city_;
   const Area& area_;
   tracker::Tracker tracker_;
   trust::Judge judge_;
   JudgeClock clock_;
+  trust::Doubt doubt_;
+  Duration slowest_listing_{};
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
   std::uint32_t finds_proposed_ = 0;

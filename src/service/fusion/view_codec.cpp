@@ -46,11 +46,16 @@ struct Head {
   float weight = 1;
   Heading ahead = 0;
   std::uint8_t interval = 0;
+  std::uint8_t next_within = 0;
+  std::uint8_t lists_within = 0;
   bool displaced = false;
   bool on_trial = false;
   std::uint16_t claims = 0;
 
-  void fields(auto& io) { io(standpoint, alignment, weight, ahead, interval, displaced, on_trial, claims); }
+  void fields(auto& io) {
+    io(standpoint, alignment, weight, ahead, interval, next_within, lists_within, displaced, on_trial,
+       claims);
+  }
 };
 
 // As quantise() rounds.
@@ -112,6 +117,8 @@ HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& are
             view.weight,
             view.ahead,
             static_cast<std::uint8_t>(view.interval / kIntervalStep),
+            static_cast<std::uint8_t>(view.next_within / kIntervalStep),
+            static_cast<std::uint8_t>(view.lists_within / kIntervalStep),
             view.displaced,
             view.sender.on_trial};
   // Areas overlap by more than a small correction.
@@ -160,6 +167,9 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
   view.ahead = head.ahead;
   view.interval = std::clamp<Duration>(head.interval * kIntervalStep, tracker::kShortestInterval,
                                        tracker::kLongestInterval);
+  view.next_within =
+      std::clamp<Duration>(head.next_within * kIntervalStep, view.interval, tracker::kLongestInterval);
+  view.lists_within = head.lists_within * kIntervalStep;
   view.displaced = head.displaced;
   view.claims.clear();
   for (std::size_t at = 0; at < claims.size(); at += sizeof(PackedClaim)) {

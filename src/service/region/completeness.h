@@ -10,8 +10,10 @@ class Completeness {
  public:
   // All that the source accepted before this instant has come, or was lost in a gap that has been noted.
   void advance_to(Instant instant) { through_ = std::max(through_, instant); }
-  // Reports up to now may be missing for good.
-  void note_gap(Instant now) { gap_until_ = now + kIncompleteFor; }
+  // Reports up to now may be missing for good. The gap matters until their vehicles have listed all again.
+  void note_gap(Instant now, Duration slowest_listing) {
+    gap_until_ = std::max(gap_until_, now + incomplete_for(slowest_listing));
+  }
 
   // Nothing while a gap still matters.
   std::optional<Instant> through(Instant now) const {

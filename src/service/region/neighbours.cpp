@@ -98,6 +98,11 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
   return near;
 }
 
+Instant weight_until(const pb::ViewBatch& batch, const Departure& departure) {
+  return departure.earliest ? *departure.earliest - schema::duration_of(batch.commit_age_us()) + kForeignLease
+                            : Instant::min();
+}
+
 Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
   listen_as_far_as(kExpectedRangeM);
   for (const RegionId region : regions_adjoining(city_, self_))
@@ -159,12 +164,13 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   Neighbour& neighbour = neighbours_[from];
   const bool had_views = batch.views_size() > 0;
   const bool was_awaited = awaits(neighbour);
+  const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
   if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
   if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
   if (neighbour.leader > departure.epoch) {
-    if (had_views) neighbour.reports.note_gap(now);
+    if (had_views) neighbour.reports.note_gap(now, slowest_listing);
     return;
   }
 
@@ -178,9 +184,12 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   neighbour.leader_left = batch.last();
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
-  // Views may have died with the last leader.
-  if ((!same_leader && !neighbour.follows_on) || !in_step || (had_views && dropped))
-    neighbour.reports.note_gap(now);
+  // Views may have died with the last leader, and what a thinned list left standing always does.
+  const bool carries_on = neighbour.follows_on && slowest_listing < kIncompleteFor;
+  if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
+    neighbour.reports.note_gap(now, slowest_listing);
+  if (now >= neighbour.votes_until) neighbour.votes_from = now + kWitnessesBackWithin;
+  neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
   if (departure.earliest && batch.has_complete_to_age_us() &&
       (neighbour.follows_on || !batch.just_took_over()))
     neighbour.reports.advance_to(*departure.earliest - schema::duration_of(batch.complete_to_age_us()));
@@ -213,6 +222,17 @@ bool Neighbours::complete(Instant now) const {
   return std::ranges::all_of(neighbours_, [&](const auto& entry) {
     return entry.second.reports.complete(now) || !awaits(entry.second);
   });
+}
+
+// The first votes lapse well before the last, so a late batch is enough.
+std::span<const RegionId> Neighbours::without_votes(Instant now) {
+  without_votes_.clear();
+  for (const auto& [region, neighbour] : neighbours_) {
+    if (awaits(neighbour) && (now < neighbour.votes_from || now >= neighbour.votes_until ||
+                              now - neighbour.heard > kViewsDueWithin))
+      without_votes_.push_back(region);
+  }
+  return without_votes_;
 }
 
 bool Neighbours::any_listens(Instant now) const {
@@ -263,6 +283,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_commit_age_us((now.mono - own.commit_sent).count());
   if (own.through) batch.set_complete_to_age_us((now.mono - *own.through).count());
   batch.set_just_took_over(own.just_took_over);
+  batch.set_slowest_listing_us(own.slowest_listing.count());
   batch.set_last(own.last);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
   batch.clear_views();

@@ -17,8 +17,12 @@ struct Attestation {
   std::optional<Instant> through;  // It has shared all that it accepted before this, and has had no rival.
   Instant commit_sent;
   bool just_took_over = false;
+  Duration slowest_listing{};
   bool last = false;
 };
+
+// Until when the stamps in a neighbour's batch give weight.
+Instant weight_until(const pb::ViewBatch& batch, const Departure& departure);
 
 // Batches a region's reports for the regions that track what they saw, and knows whether it has all of
 // theirs. Silence can't tell a quiet neighbour from one that is cut off, so a region that shows scenes
@@ -42,6 +46,8 @@ class Neighbours {
   // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
   void note_range(float range_m, Instant now);
   bool complete(Instant now) const;
+  // Those whose vehicles may be looking, and whose votes don't count here now. Valid until the next call.
+  std::span<const RegionId> without_votes(Instant now);
   bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be.
@@ -68,6 +74,8 @@ class Neighbours {
     bool leader_left = false;         // It has sent its last batch.
     bool follows_on = false;          // From one that did, at once, so nothing was lost between the two.
     Completeness reports;
+    Instant votes_from{-1h};  // Between these two, its witnesses count here.
+    Instant votes_until{-1h};
   };
 
   bool awaits(const Neighbour& neighbour) const;
@@ -87,6 +95,7 @@ class Neighbours {
   Instant next_flush_;
   Instant next_pulse_ = Instant::max();
   std::vector<RegionId> near_;
+  std::vector<RegionId> without_votes_;
   Bytes view_;
 };
 

@@ -40,7 +40,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     sync_now_ = true;
   }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
-  if (raw(setup.epoch) > 1) inherited_gap_until_ = now.mono + kIncompleteFor;
+  if (raw(setup.epoch) > 1) inherit_gap(now.mono);
+  engine_.lack_witnesses_of(neighbours_.without_votes(now.mono));
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.
@@ -55,8 +56,15 @@ void Region::restore(const State& committed, Now now) {
   stamps_.restore(value_of(committed, kStampsKey), now.mono);
   for (const auto& [vehicle, held] : holdings_.all())
     stamps_.adopt(vehicle, held.synced.value_or(Stamp{}), now.mono);
-  const auto tracks = schema::parse<pb::SavedTracks>(value_of(committed, kTracksKey));
-  if (tracks && !tracks->tracks().empty()) restore_tracks(*tracks, now);
+  const ByteView saved = value_of(committed, kTracksKey);
+  const auto tracks = schema::parse<pb::SavedTracks>(saved);
+  if (saved.empty() || !tracks) {
+    // A power cut has taken the knowledge of how slow its vehicles are.
+    if (!holdings_.all().empty()) inherited_listing_ = from_seconds(tracker::kThinnedVehicleS);
+    return;
+  }
+  inherited_listing_ = schema::duration_of(tracks->slowest_listing_us());
+  if (!tracks->tracks().empty()) restore_tracks(*tracks, now);
 }
 
 void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
@@ -92,13 +100,22 @@ void Region::check_clock_that_restored(WallTime date, Instant now) {
 }
 
 void Region::note_rival(Instant now) {
-  own_reports_.note_gap(now);
+  own_reports_.note_gap(now, slowest_listing(now));
   if (setup_.durable) engine_.note_outage(now);
 }
 
 void Region::note_unheard_member(Instant now) {
-  inherited_gap_until_ = now + kIncompleteFor;
+  inherit_gap(now);
   engine_.note_outage(now);
+}
+
+void Region::inherit_gap(Instant now) {
+  inherited_gap_until_ = now + kIncompleteFor;
+  relisted_by_ = now + incomplete_for(inherited_listing_);
+}
+
+Duration Region::slowest_listing(Instant now) const {
+  return std::max(engine_.slowest_listing(), now < relisted_by_ ? inherited_listing_ : Duration{});
 }
 
 void Region::stop_leading(bool members_in_touch, Now now) {
@@ -108,9 +125,9 @@ void Region::stop_leading(bool members_in_touch, Now now) {
 }
 
 Attestation Region::attest(Instant now) {
-  if (std::exchange(has_shed_, false)) own_reports_.note_gap(now);
+  if (std::exchange(has_shed_, false)) own_reports_.note_gap(now, slowest_listing(now));
   own_reports_.advance_to(std::min(now, commit_sent_ + kAttestFor));
-  return {own_reports_.through(now), commit_sent_, now < inherited_gap_until_};
+  return {own_reports_.through(now), commit_sent_, now < inherited_gap_until_, slowest_listing(now)};
 }
 
 bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
@@ -160,11 +177,12 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
 Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
+  engine_.lack_witnesses_of(neighbours_.without_votes(now.mono));
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono)) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   const Attestation own = attest(now.mono);
-  const bool own_complete = !own.just_took_over && own_reports_.complete(now.mono);
+  const bool own_complete = now.mono >= relisted_by_ && own_reports_.complete(now.mono);
   if (now.mono < frames_held_until_) {
     next = frames_held_until_;
   } else if (now.mono < neighbours_due_ && own_complete && !neighbours_.complete(now.mono)) {
@@ -278,6 +296,7 @@ void Region::save_round(Changes& changes, Now now) {
   pb::SavedTracks tracks;
   tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
   tracks.set_time_confirmed(outlet_.time_confirmed(now.mono) && time_line_.agrees_with(now));
+  tracks.set_slowest_listing_us(slowest_listing(now.mono).count());
   tracks.set_tracks(packed.data(), packed.size());
   changes.push_back({kTracksKey, schema::serialize(tracks)});
 }

@@ -146,6 +146,8 @@ class Region {
   void check_restored_age(WallTime date, Instant now);
   void check_clock_that_restored(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
+  void inherit_gap(Instant now);
+  Duration slowest_listing(Instant now) const;
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
@@ -196,7 +198,9 @@ class Region {
   Instant newest_measured_;
   Completeness own_reports_;
   Instant inherited_gap_until_ = Instant::min();
-  bool has_shed_ = false;  // A report has been dropped for overload since the last work().
+  Duration inherited_listing_{};          // The last leader's slowest.
+  Instant relisted_by_ = Instant::min();  // Its vehicles have then told this one all that they see.
+  bool has_shed_ = false;                 // A report has been dropped for overload since the last work().
   Instant next_round_;
   Instant next_load_record_;
   fusion::Load load_;

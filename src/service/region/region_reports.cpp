@@ -150,15 +150,13 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
   if (too_old) return;
-  const Instant weight_until =
-      departure.earliest ? *departure.earliest - schema::duration_of(batch.commit_age_us()) + kForeignLease
-                         : Instant::min();
+  const Instant until = weight_until(batch, departure);
   for (const pb::View& view : batch.views()) {
     const Duration age = std::clamp<Duration>(schema::duration_of(view.age_us()), {}, kIdleAfter);
     const Instant measured = departure.likeliest - age;
     // Two confirmed clocks may differ a little for good, and neither is far wrong.
     if (!departure.time_confirmed) time_line_.note(date_of(view), measured, false, now.mono);
-    fuse_view(from, view, measured, weight_until, now);
+    fuse_view(from, view, measured, until, now);
   }
 }
 

@@ -53,6 +53,9 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
   // The lesser of two gaps, so that one lost report lengthens no vote.
   const Duration gap = view.measured - voter.measured;
   view.interval = std::clamp(std::min(gap, voter.last_gap), kShortestInterval, kLongestInterval);
+  view.next_within = std::clamp(gap, kShortestInterval, kLongestInterval);
+  view.lists_within =
+      view.interval + (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
@@ -199,6 +202,8 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   Voter& voter = *voter_;
   const Instant instant = view.instant();
   voter.expires = now + view.interval + kVoteGrace;
+  voter.stands_until = now + view.next_within + kVoteGrace;
+  voter.lists_within = view.lists_within;
   take_spot(view, stamp, now);
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,

@@ -74,6 +74,8 @@ struct View {
   Vec2 standpoint;
   Heading ahead = 0;                      // The way that an object lies if nobody knows better.
   Duration interval = kShortestInterval;  // Between the sender's reports.
+  Duration next_within = interval;        // The same at its likely longest, while that is unsure.
+  Duration lists_within = interval;       // In this time it lists all that it sees.
   bool displaced = false;                 // Another vehicle already holds the spot that this one claims.
   std::vector<Claim> claims;
   std::vector<Miss> misses;

@@ -154,6 +154,16 @@ void Voters::expire_by(Voter& voter, Instant latest) {
   earliest_expiry_ = std::min(earliest_expiry_, latest);
 }
 
+Duration Voters::slowest_listing(Instant now) const {
+  Duration slowest{};
+  for (const Voter& voter : voters_) {
+    // One that is overdue may be slower than it has yet shown.
+    const bool overdue = voter.counted && now - voter.heard > voter.lists_within + kVoteGrace;
+    slowest = std::max(slowest, overdue ? voter.stands_until - kVoteGrace - voter.heard : voter.lists_within);
+  }
+  return slowest;
+}
+
 // Silence must not erase what the witnesses said of a lie before the liar's next report is judged by it.
 void Voters::lapse(Voter& voter) {
   withdraw(voter);
@@ -171,8 +181,15 @@ void Voters::expire(Instant now) {
   if (now <= earliest_expiry_) return;
   earliest_expiry_ = Instant::max();
   for (Voter& voter : voters_) {
-    if (voter.counted && now > voter.expires) lapse(voter);
-    if (voter.counted) earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
+    if (!voter.counted) continue;
+    if (now <= voter.expires) {
+      earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
+    } else if (now <= voter.stands_until) {
+      if (voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
+      earliest_expiry_ = std::min(earliest_expiry_, voter.stands_until);
+    } else {
+      lapse(voter);
+    }
   }
 }
 

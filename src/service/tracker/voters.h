@@ -15,7 +15,9 @@ struct Voter {
   Instant instant = kLongAgo;   // What its votes describe.
   Instant first_measured;       // Of the reports that have come without a break.
   Instant heard;
-  Instant expires;
+  Instant expires;                  // Its votes then lose their weight.
+  Instant stands_until = kLongAgo;  // Its next report may take until then, so its sightings still show.
+  Duration lists_within{};
   Duration last_gap{};    // Between its last two reports.
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
@@ -51,8 +53,10 @@ class Voters {
     return voter.grouped ? without_group(voter, slot) : tracks_[slot].tally;
   }
 
-  // The voter's current votes are too old from this instant, if not before.
+  // The voter's current votes have no weight from this instant, if not before. Its sightings still show.
   void expire_by(Voter& voter, Instant latest);
+  // How long the slowest voter takes to list all that it sees.
+  Duration slowest_listing(Instant now) const;
   // Takes out the votes that are too old.
   void expire(Instant now);
   // Forgets the vehicles that have long been silent.

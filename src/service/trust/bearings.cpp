@@ -28,18 +28,21 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
                 std::max(examination.elapsed_s, std::abs(examination.moved_s)), dossier);
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
+  // In doubt, it may be the witnesses that are out. The report loses its weight, and the record stands.
+  const float counted = examination.doubt == nullptr ? 1 : 0;
   // A make with many ghosts has sightings astray in reports that fit.
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
   if (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) {
-    count_lost(bearings.lost() ? step_s : kLossS, dossier);
+    count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);
     bearings.recovery_s = kRecoveryS;
   } else if (astray <= static_cast<float>(fit.close)) {
     bearings.recovery_s = std::max(bearings.recovery_s - step_s, 0.0F);
-    if (fit.close >= kLeastAstray) bearings.lost_s = std::max(bearings.lost_s - kLostDrain * step_s, 0.0F);
+    if (fit.close >= kLeastAstray)
+      bearings.lost_s = std::max(bearings.lost_s - counted * kLostDrain * step_s, 0.0F);
   } else if (bearings.lost()) {
     // Too little is astray to lose a position by, and too little fits to find one.
-    count_lost(step_s, dossier);
+    count_lost(counted * step_s, dossier);
   }
 }
 

@@ -1,16 +1,18 @@
 #include "trust/judge.h"
 
 #include "trust/bearings.h"
+#include "trust/doubt.h"
 #include "trust/flags.h"
 #include "trust/pairs.h"
 
 namespace harborline::trust {
 namespace {
 
-// Returns the seconds of witnessed agreement that the report is worth.
-float update_broad(const Findings& findings, const Scales& scales, BroadBeta& broad) {
+// Returns the seconds of witnessed agreement that the report is worth. In doubt, it can only lose.
+float update_broad(const Findings& findings, const Doubt* missing, const Scales& scales, BroadBeta& broad) {
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
+    if (missing != nullptr && missing->covers(finding.position)) continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
@@ -21,8 +23,9 @@ float update_broad(const Findings& findings, const Scales& scales, BroadBeta& br
   const float witnessed_s = std::min(looks / kFullReportLooks, 1.0F) * scales.step_s;
   const float share = disagreeing / looks;
   const bool gross = disagreeing >= kGrossLooks && share >= kGrossShare;
-  broad.add(witnessed_s / kReportS, gross ? 1 : share);
-  return share < kGrossShare ? witnessed_s : 0;
+  const float wrong = gross ? 1 : share;
+  if (missing == nullptr || 1 - wrong < broad.mean()) broad.add(witnessed_s / kReportS, wrong);
+  return share < kGrossShare && missing == nullptr ? witnessed_s : 0;
 }
 
 // The error in a standing object's velocity must not take its pair away during a long absence.
@@ -69,7 +72,9 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
 
     dossier.unsampled_s += scales.step_s;
     const bool newcomer = dossier.broad.agreed + dossier.broad.disagreed < kNewcomerReports;
-    const bool sampled = dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
+    const bool doubted = examination.doubt != nullptr;
+    const bool sampled =
+        !doubted && dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     if (sampled) census_.note(sender, dossier.stamp().down_weighted() ? Tallies{} : dossier.tallies);
@@ -80,7 +85,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
 
     const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
-    const float witnessed_s = update_broad(findings, scales, dossier.broad);
+    const float witnessed_s = update_broad(findings, examination.doubt, scales, dossier.broad);
     const float agreed_s = verdict.lost ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(
         dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });

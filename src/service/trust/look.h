@@ -91,6 +91,7 @@ struct Fit {
   int astray = 0;  // Sightings that lie on none, near one that the report then lacks.
 };
 
+class Doubt;
 struct StandingViews;
 class StandingWalls;
 
@@ -107,6 +108,7 @@ struct Examination {
   StandingWalls* walls = nullptr;     // The same.
   // From the instant that its last judged report described to this one's. It may be negative.
   float moved_s = elapsed_s;
+  const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
 };
 
 }  // namespace harborline::trust

@@ -24,14 +24,15 @@ struct Pair {
   bool interrupted = false;  // By a silence, so that the run's length says nothing of the vehicle's make.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
-  Cues cues{};               // Means over the run's last limit. Old looks fade as new ones come.
-  float strength = 0;        // Of the run. At 1, it convicts once it has lasted its horizon.
-  float sum = 0;             // The screen's cumulative sum, in seconds of clear disagreement.
-  float length_s = 0;        // Of the current run.
-  float limit_s = 1;         // That the run was last measured against.
-  float quiet_s = 0;         // Of reports since the vehicle last disagreed.
-  float returns = 0;         // The account of runs that come back. It flags at 1.
-  float steadiness = 0;      // The least in the current run.
+  Cues cues{};           // Means over the run's last limit. Old looks fade as new ones come.
+  float strength = 0;    // Of the run. At 1, it convicts once it has lasted its horizon.
+  float sum = 0;         // The screen's cumulative sum, in seconds of clear disagreement.
+  float length_s = 0;    // Of the current run.
+  float limit_s = 1;     // That the run was last measured against.
+  float quiet_s = 0;     // Of reports since the vehicle last disagreed.
+  float doubted_s = 0;   // Of disagreement that counts only if all the witnesses uphold it. It isn't stored.
+  float returns = 0;     // The account of runs that come back. It flags at 1.
+  float steadiness = 0;  // The least in the current run.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 
   FlagKind kind() const { return flag_kind_of(lie); }

@@ -1,6 +1,7 @@
 #include "trust/pairs.h"
 
 #include "base/ramp.h"
+#include "trust/doubt.h"
 
 namespace harborline::trust {
 namespace {
@@ -11,6 +12,9 @@ constexpr float kLongestTaught = 0.7F;  // Of the built-in limit.
 constexpr float kOpenedS = 1e-3F;       // The length of a run that has begun, with nothing yet to count.
 constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
+// A run that all the witnesses have upheld for this long goes on by the word of those that are left.
+constexpr float kUpheldS = 0.5F;
+constexpr float kMostDoubted = 0.75F;  // Of its limit, that a run gains once they are back and uphold it.
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
@@ -29,7 +33,8 @@ class Update {
         dossier_(dossier),
         pairs_(dossier.pairs),
         elapsed_s_(examination.elapsed_s),
-        moved_s_(examination.moved_s) {}
+        moved_s_(examination.moved_s),
+        doubt_(examination.doubt) {}
 
   std::vector<Charge> run(const Findings& findings) {
     for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
@@ -40,10 +45,10 @@ class Update {
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       if (!tracks_[index]) follow(pairs_[index]);
     }
-    dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * findings.agreeing * scales_.step_s, 0.0F);
+    const float agreeing = doubt_ == nullptr ? findings.agreeing : 0;
+    dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.step_s, 0.0F);
     for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
-      dossier_.tallies[rate].add(long_s_[rate], findings.agreeing > 0 ? scales_.step_s : 0,
-                                 kRateTraits[rate].memory);
+      dossier_.tallies[rate].add(long_s_[rate], agreeing > 0 ? scales_.step_s : 0, kRateTraits[rate].memory);
 
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
@@ -158,7 +163,17 @@ class Update {
     if (begins) pair.sudden = finding.sudden;
     pair.flooded = (pair.flooded && !begins) || scales_.step_s <= kFloodStepS;
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
-    lengthen(pair, finding.cues, std::max(span_s * finding.pace, kOpenedS));
+    span_s *= finding.pace;
+    const bool doubted = doubt_ != nullptr && doubt_->covers(finding.position);
+    if (doubted && (pair.length_s < kUpheldS || pair.strength < 1)) {
+      witnessed_[index] = false;
+      pair.doubted_s += span_s;
+      if (begins) lengthen(pair, finding.cues, kOpenedS);
+    } else {
+      if (witnessed_[index])
+        span_s += std::min(std::exchange(pair.doubted_s, 0), kMostDoubted * pair.limit_s);
+      lengthen(pair, finding.cues, std::max(span_s, kOpenedS));
+    }
     pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.step_s;
     if (pair.serial != 0 && witnessed_[index] && pair.strength >= 1) dossier_.lied_s += scales_.step_s;
   }
@@ -199,6 +214,12 @@ class Update {
       const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
+    }
+    // In doubt, a pair keeps to its object and waits. Its finding may have lain a little way off.
+    if (doubt_ != nullptr && doubt_->covers(pair.position, kFarthestMoveM)) {
+      pair.interrupted |= pair.length_s > 0;
+      pair.doubted_s = std::max(pair.doubted_s - step_s, 0.0F);
+      return;
     }
     // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
@@ -253,7 +274,7 @@ class Update {
       long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) - kLongRunS[0];
     pair.cues = {};
     pair.interrupted = false;
-    pair.strength = pair.sum = pair.length_s = 0;
+    pair.strength = pair.sum = pair.length_s = pair.doubted_s = 0;
   }
 
   std::span<const Look> looks_;
@@ -262,6 +283,7 @@ class Update {
   std::vector<Pair>& pairs_;
   float elapsed_s_;
   float moved_s_;
+  const Doubt* doubt_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};

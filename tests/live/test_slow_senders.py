@@ -1,9 +1,8 @@
-"""Open bugs: what only a slow sender sees drops out of scenes that are fresh and unmarked."""
+"""What only a slow or thinned sender sees is in every scene that is fresh and unmarked."""
 
 import json
 import signal
 
-import pytest
 from rig import Cluster
 from sketch import Log, Sketch, Thing, Vehicle
 from trial import end
@@ -36,8 +35,6 @@ def silently_lacking(log, things, segment, first, last):
     return [scene["second"] for scene in scenes if not all(log.find(scene, one, 3.6) for one in things)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC4-a-slow-senders-objects-blink-next-door.md")
 def test_what_a_slow_sender_sees_stays_in_the_next_regions_scenes(tmp_path, east=230):
     """The boundary is at 250 m, and the walker is too far beyond it to be in the scenes of `main`.
 
@@ -49,8 +46,6 @@ def test_what_a_slow_sender_sees_stays_in_the_next_regions_scenes(tmp_path, east
     assert not silently_lacking(log, [walker], "next", 5, 11)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC5-a-new-leader-drops-slow-senders-objects.md")
 def test_what_slow_senders_see_stays_through_a_handover(tmp_path, hands_over=True):
     """They take turns, so that one has just reported whenever the leader leaves."""
     slow = [Vehicle(f"slow{tick}", (-220 + 35 * tick, 0), fields={"range": 15}, sends=once_a_second(tick))
@@ -60,8 +55,6 @@ def test_what_slow_senders_see_stays_through_a_handover(tmp_path, hands_over=Tru
     assert not silently_lacking(log, walkers, "main", 5, 11)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC5-a-new-leader-drops-slow-senders-objects.md")
 def test_what_a_thinned_list_leaves_out_stays_through_a_handover(tmp_path, hands_over=True):
     """It reports ten times a second, and lists each parked car once a second."""
     cars = [Thing("car", (-45 + 10 * tick, 12)) for tick in range(10)]

@@ -1,4 +1,4 @@
-"""Open bugs that show while the link between two regions' leaders is cut. `cut=False` is each control."""
+"""The link between two regions' leaders is cut. `cut=False` is each test's control."""
 
 import json
 from contextlib import nullcontext
@@ -43,16 +43,12 @@ def steady_liar(seconds):
     return Sketch([liar, *behind, *NEXT_DOOR], cars, seconds=seconds)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC1-a-cut-link-restores-a-liars-trust.md")
 def test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, cut=True):
     log = play(tmp_path, steady_liar(seconds=20), cut_from=5.4, cut=cut)
     trusts = [(second, trust) for second, trust in log.trusts("liar") if second > 5]
     assert trusts[-1][1] <= min(trust for _, trust in trusts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bug-TC2-a-cut-link-convicts-the-honest.md")
 def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
     """Five honest vehicles see the walker, and from 5 s two others hide her."""
     near = {"range": 45}

@@ -1,0 +1,64 @@
+// Parked vehicles on the street, which report the things that they see.
+#pragma once
+
+#include <functional>
+
+#include "tests/region/street.h"
+
+namespace harborline::region {
+
+class Cast : public Street {
+ public:
+  struct Thing {
+    ObjectClass kind{};
+    Vec2 place;
+  };
+  struct Car {
+    std::string name;
+    Vec2 place;
+    float range_m = 45;
+    int every = 1;  // It reports once in so many rounds.
+    bool thinned = false;
+    std::function<void(std::vector<Thing>&)> tamper;
+  };
+
+  void play(Duration span) {
+    for (const Instant end = now.mono + span; now.mono < end; ++round) {
+      for (const Car& car : cars) {
+        if (round % car.every == 0) report(car);
+        wait(5ms);
+      }
+      wait(100ms - 5ms * static_cast<int>(cars.size()));
+    }
+  }
+  void cut(bool is_cut = true) { sites[0].cut_off = sites[1].cut_off = is_cut; }
+  static std::optional<SceneObject> object_at(const SceneRecord& record, Vec2 place) {
+    for (const SceneObject& object : record.scene.objects) {
+      if (norm(object.position - place) < 1) return object;
+    }
+    return std::nullopt;
+  }
+
+  std::vector<Car> cars;
+  std::vector<Thing> things;
+  int round = 0;
+
+ private:
+  void report(const Car& car) {
+    std::vector<Thing> seen = things;
+    for (const Car& other : cars) {
+      if (&other != &car) seen.push_back({ObjectClass::kCar, other.place});
+    }
+    std::erase_if(seen, [&](const Thing& thing) { return norm(thing.place - car.place) > car.range_m; });
+    if (car.tamper) car.tamper(seen);
+    Report sent = report_at(car.place);
+    sent.range_m = car.range_m;
+    for (const Thing& thing : seen)
+      sent.objects.push_back({.kind = thing.kind, .offset = thing.place - car.place, .velocity = Vec2{}});
+    Identity sender{vehicle_id(car.name), group_id("", car.name)};
+    sender.thinned = car.thinned;
+    sites.at(car.place.x < 0 ? 0 : 1).region->accept(sender, sent, Waiter{{}, now.mono}, now);
+  }
+};
+
+}  // namespace harborline::region

@@ -1,0 +1,152 @@
+// While a neighbour's witnesses are missing, what they could see counts neither against a vehicle nor for it.
+#include <gmock/gmock.h>
+
+#include "tests/region/cast.h"
+
+namespace harborline::region {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Vec2 kWalker{5, 9};
+
+class DoubtTest : public testing::Test, protected Cast {
+ protected:
+  void add_eastern_witnesses() {
+    for (const Vec2 place : {Vec2{20, 0}, {22, 18}, {12, -10}, {11, 26}})
+      cars.push_back({"east" + std::to_string(cars.size()), place});
+  }
+  // Those on the liar's own side see the parked cars that it does, and not as far as its phantom.
+  void start_a_steady_lie() {
+    cars = {{"liar", {-18, 0}}, {"a", {-45, 0}, 36}, {"b", {-42, 14}, 36}, {"c", {-43, -13}, 36}};
+    add_eastern_witnesses();
+    for (const Vec2 place : {Vec2{-28, 22}, {-28, -22}, {-36, 28}, {-36, -27}, {-54, 8}})
+      things.push_back({ObjectClass::kCar, place});
+    play(4s);
+    cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kWalker}); };
+  }
+  // The liar hides a truck from three witnesses on its own side, near enough to the boundary for doubt.
+  bool is_caught_after_hiding(Duration before_cut, Duration in_cut, Duration after_cut) {
+    gather(-40, 2s);
+    gather(-40, before_cut, true);
+    cut();
+    gather(-40, in_cut, true);
+    cut(false);
+    gather(-40, after_cut, true);
+    return sites[0].stamp_of("liar").value().down_weighted();
+  }
+  void let_two_hide_the_walker() {
+    for (const std::size_t hider : {1, 2}) {
+      cars[hider].tamper = [](std::vector<Thing>& seen) {
+        std::erase_if(seen, [](const Thing& thing) { return thing.kind == ObjectClass::kPedestrian; });
+      };
+    }
+  }
+  const trust::Dossier& dossier_of(std::string_view name) const {
+    return sites[0].region->holdings().all().at(vehicle_id(name)).dossier;
+  }
+};
+
+TEST_F(DoubtTest, TwoHidersDoNotOutvoteAnHonestVehicleWhoseSecondersAreCutOff) {
+  cars = {{"honest", {-16, 6}}, {"one", {-10, 20}}, {"other", {-7, -6}}};
+  add_eastern_witnesses();
+  things = {{ObjectClass::kPedestrian, kWalker}};
+  play(4s);
+  cut();
+  play(1s);
+  let_two_hide_the_walker();
+  sites[0].scenes.clear();
+  play(30s);
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+  cut(false);
+  play(4s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+  EXPECT_TRUE(dossier_of("other").stamp().down_weighted());
+  EXPECT_GE(dossier_of("honest").trust, trust::kNewcomerTrust);
+  EXPECT_FALSE(std::ranges::any_of(sites[0].scenes, [](const SceneRecord& record) {
+    return object_at(record, kWalker).value().status == Status::kRefuted;
+  }));
+}
+
+TEST_F(DoubtTest, NorDoTheyUnderANewLeaderThatHasNeverHeardTheSeconders) {
+  const Vec2 walker{-70, 9};
+  cars = {{"honest", {-91, 6}}, {"one", {-85, 20}}, {"other", {-82, -6}}};
+  things = {{ObjectClass::kPedestrian, walker}};
+  play(2s);
+  cut();
+  fail_over(0);
+  play(1s);
+  let_two_hide_the_walker();
+  for (const float north : {-9.0F, 0.0F, 9.0F}) cars.push_back({std::to_string(north), {3, north}, 80});
+  play(10s);
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+  EXPECT_EQ(object_at(sites[0].scenes.back(), walker).value().status, Status::kUnverified);
+}
+
+TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
+  start_a_steady_lie();
+  play(1700ms);
+  const float before = sites[0].stamp_of("liar").value().trust;
+  ASSERT_LT(before, 0.7F);
+  cut();
+  play(15s);
+  EXPECT_LE(sites[0].stamp_of("liar").value().trust, before);
+  cut(false);
+  play(1800ms);
+  EXPECT_THAT(sites[0].flags, SizeIs(1));
+}
+
+TEST_F(DoubtTest, NoFlagIsWorkedOffDuringACut) {
+  start_a_steady_lie();
+  play(4s);
+  cut();
+  play(50s);
+  ASSERT_THAT(dossier_of("liar").open_flags, SizeIs(1));
+  EXPECT_EQ(dossier_of("liar").open_flags[0].agreed_s, 0);
+}
+
+TEST_F(DoubtTest, ANeighbourThatCannotCommitLacksWitnessesToo) {
+  start_a_steady_lie();
+  play(1700ms);
+  const float before = sites[0].stamp_of("liar").value().trust;
+  sites[1].stalled = true;
+  play(15s);
+  EXPECT_LE(sites[0].stamp_of("liar").value().trust, before);
+}
+
+TEST_F(DoubtTest, ARunThatAllTheWitnessesUpheldGoesOnThroughACut) {
+  EXPECT_TRUE(is_caught_after_hiding(900ms, 2s, 0s));
+}
+
+TEST_F(DoubtTest, ALieThatBeginsInAShortCutIsCaughtInTime) {
+  EXPECT_TRUE(is_caught_after_hiding(0s, 1500ms, 1400ms));
+}
+
+TEST_F(DoubtTest, ManyShortCutsDoNotAddUpAgainstAnHonestVehicle) {
+  cars = {{"honest", {-16, 6}}, {"one", {-10, 20}}, {"other", {-7, -6}}};
+  add_eastern_witnesses();
+  play(2s);
+  for (int walker = 0; walker < 15; ++walker) {
+    cut();
+    play(300ms);
+    things = {{ObjectClass::kPedestrian, kWalker}};
+    let_two_hide_the_walker();
+    play(2s);
+    cut(false);
+    play(500ms);
+    things.clear();
+    play(4s);
+  }
+  EXPECT_GE(dossier_of("honest").trust, trust::kNewcomerTrust);
+}
+
+TEST_F(DoubtTest, ALiarOutOfTheMissingWitnessesSightIsCaughtAsEver) {
+  gather(-110, 2s);
+  cut();
+  gather(-110, 3s, true);
+  EXPECT_TRUE(sites[0].stamp_of("liar").value().down_weighted());
+}
+
+}  // namespace
+}  // namespace harborline::region

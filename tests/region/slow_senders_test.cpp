@@ -1,0 +1,89 @@
+// What only a slow or thinned sender sees is in every scene that is not marked.
+#include <gtest/gtest.h>
+
+#include "tests/region/cast.h"
+
+namespace harborline::region {
+namespace {
+
+// The sender is in the west. The parked car is in the scenes of both regions.
+constexpr Vec2 kParked{10, 6};
+
+// The parameter says whether the sender is thinned, or else slow.
+class SlowSender : public testing::TestWithParam<bool>, protected Cast {
+ protected:
+  SlowSender() {
+    cars = {{"sender", {-20, 0}}, {"west", {-300, 0}}, {"east", {300, 0}}};
+    things = {{ObjectClass::kCar, kParked}};
+    cars[0].thinned = GetParam();
+    cars[0].every = GetParam() ? 1 : 10;
+    cars[0].tamper = [this](std::vector<Thing>& seen) {
+      if (round % 10 != 0) seen.clear();
+    };
+  }
+
+  // Plays on, and expects most of both regions' scenes to be unmarked, and those to be whole.
+  void expect_whole_scenes() {
+    for (Site& site : sites) site.scenes.clear();
+    play(4s);
+    for (const Site& site : sites) {
+      std::size_t unmarked = 0;
+      std::size_t lacking = 0;
+      for (const SceneRecord& record : site.scenes) {
+        unmarked += record.scene.truncated ? 0 : 1;
+        lacking += record.scene.truncated || object_at(record, kParked) ? 0 : 1;
+      }
+      EXPECT_GT(2 * unmarked, site.scenes.size());
+      EXPECT_EQ(lacking, 0U);
+    }
+  }
+};
+
+TEST_P(SlowSender, FromItsFirstReport) {
+  play(100ms);
+  expect_whole_scenes();
+}
+
+TEST_P(SlowSender, AfterEitherRegionChangesLeader) {
+  play(4200ms);
+  for (const std::size_t site : {0, 1}) {
+    sites.at(site).region->stop_leading(true, now);
+    fail_over(site);
+    expect_whole_scenes();
+  }
+}
+
+TEST_P(SlowSender, AfterTwoTakeoversInARow) {
+  play(4100ms);
+  fail_over(0);
+  play(200ms);
+  fail_over(0);
+  expect_whole_scenes();
+}
+
+TEST_P(SlowSender, AfterAPowerCut) {
+  play(4200ms);
+  cut_power(0);
+  expect_whole_scenes();
+}
+
+TEST_P(SlowSender, AfterACutThatLostItsView) {
+  play(4s);
+  cut();
+  play(200ms);
+  cut(false);
+  play(100ms);
+  expect_whole_scenes();
+}
+
+TEST_P(SlowSender, WhatItSawGoesOnceItHasStopped) {
+  play(4100ms);
+  cars.erase(cars.begin());
+  play(1500ms);
+  for (const Site& site : sites) EXPECT_FALSE(object_at(site.scenes.back(), kParked));
+}
+
+INSTANTIATE_TEST_SUITE_P(OrThinned, SlowSender, testing::Bool());
+
+}  // namespace
+}  // namespace harborline::region
