@@ -6,9 +6,12 @@ Found by a tester of 0.4.0.
 
 **Cause.** A vehicle could be blinded on its own word, and nothing that a blinded vehicle sent was judged.
 
-**Fix.** Only a box that witnesses see blinds a vehicle. Being blinded excuses its misses and no more: what it claims is judged, and it earns no agreement.
+**Fix.** Being blinded excuses a vehicle's misses and no more. What it claims is judged, and it earns no agreement.
 
-**Not done.** Blinded time does not lower the broad score, as lost time does. Honest vehicles are still blinded for long (J54, J58), and it would down-weight them.
-A hider that gets a witnessed box onto its sensor therefore still goes free, which is J31.
+**Still open.** A hider that lists a car on its own sensor, and little else, has `null` trust and is not flagged. J31 is its kin.
 
-**Tests.** `test_a_car_invented_on_its_own_sensor_excuses_no_lie` in `tests/live/test_null_trust.py`, and `tests/trust/null_trust_test.cpp`.
+- Letting only witnesses' boxes blind a vehicle was tried. On flatland, where cars do overlap, 9.3% of honest vehicles were then accused.
+- Counting blinded time against the broad score, as lost time is, was not tried. It would down-weight an honest detector that lists its own vehicle, or a sensor
+  above a waiting car (J58), so those need telling apart first.
+
+**Tests.** `test_a_car_invented_on_its_own_sensor_excuses_no_lie` in `tests/live/test_null_trust.py`, and `tests/trust/null_trust_test.cpp`. The hider's case is expected to fail.

@@ -1,0 +1,35 @@
+"""A vehicle that is lost or blinded has no weight, which is no refuge for a liar."""
+
+from dataclasses import replace
+
+import pytest
+from open_bug import open_bug
+from street import Box, Street, accused, cars
+
+TRUCK, PHANTOM = Box("truck", (0, 0), heading=0), Box("pedestrian", (0, 0))
+PARKED = [Box("car", (-45 + 11 * index, 34 - 68 * (index % 2))) for index in range(9)]
+LIAR, *HONEST = cars((-20, 2), (-6, 18), (16, 11), (17, -10), (-5, -18))
+SINCE = 2
+
+
+def liar_listing(*things):
+    return replace(LIAR, tells=lambda second, seen: list(things) if second > SINCE else seen)
+
+
+HIDING = pytest.param([TRUCK], PARKED[:2], marks=open_bug("J23: a box on its own sensor excuses misses"))
+
+
+@pytest.mark.parametrize("real, told", [([], [PHANTOM]), HIDING], ids=["phantom", "hidden"])
+def test_a_car_invented_on_its_own_sensor_excuses_no_lie(tmp_path, real, told):
+    log = Street([liar_listing(*told, LIAR.body()), *HONEST], real + PARKED, seconds=10).replay(tmp_path)
+    assert accused(log) == {"v0"} and log.caught()["v0"] <= SINCE + 3
+
+
+def test_the_time_counts_while_a_lost_vehicle_lists_too_little_to_be_found(tmp_path):
+    astray = [replace(car, place=(car.place[0] + 4.5, car.place[1] + 4.5)) for car in PARKED]
+
+    def tells(second, seen):
+        return seen if second < SINCE else [PHANTOM] + astray[: 9 if second < SINCE + 0.3 else 2]
+
+    log = Street([replace(LIAR, tells=tells), *HONEST], PARKED, seconds=26).replay(tmp_path)
+    assert accused(log) == {"v0"}
