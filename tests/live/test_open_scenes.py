@@ -1,0 +1,147 @@
+"""Open bugs in which a scene is misdated or lacks an object without saying so, or is marked for nothing."""
+
+import json
+import signal
+import subprocess
+import time
+from contextlib import ExitStack, nullcontext
+
+import convoy
+import pytest
+from client_kit import enrol, kit, next_scene, start_python
+from network import WiredCluster
+from open_bug import with_control
+from rig import Cluster, eventually
+from sketch import Log, Sketch, Thing, Vehicle
+
+SLOW_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME && (time->tv_nsec -= 330000000) < 0) {
+    time->tv_nsec += 1000000000;
+    time->tv_sec -= 1;
+  }
+  return result;
+}
+"""
+
+SLOW_UPLINK = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int sendmmsg(int socket, void* messages, unsigned count, int flags) {
+  usleep(DELAY_MS * 1000);
+  return syscall(SYS_sendmmsg, socket, messages, count, flags);
+}
+"""
+
+SENDER = """
+import sys, time
+from client_kit import convoy, kit
+
+with kit.Client(sys.argv[1]) as client:
+    period = float(sys.argv[3])
+    for _ in range(200):
+        time.sleep(period - time.time() % period)
+        client.submit(kit.Report(time.time(), *convoy.lat_lon(float(sys.argv[2]), 0), heading=90, speed=0))
+"""
+
+
+def preloadable(path, source):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", path], input=source, text=True, check=True)
+    return str(path)
+
+
+def write_city(path, city):
+    for region, road in enumerate(city["features"]):
+        road["properties"]["harborline_region"] = region
+    path.write_text(json.dumps(city))
+    return path
+
+
+def worst_misdating_next_door(folder, city, monkeypatch, node_is_slow, cars, uplink_ms, period_s):
+    """The cars on road-0 have a slow uplink, and its leader's clock may be 0.33 s slow.
+
+    Returns how early a fresh scene is dated, beyond its whole round trip, for a car on road-1.
+    That one has a quick radio, and its leader has a right clock.
+    """
+    plan = json.loads(city.read_text())
+    write_city(city, plan | {"features": plan["features"][:2]})
+    slow_clock = preloadable(folder / "clock.so", SLOW_CLOCK)
+    slow_uplink = preloadable(folder / "uplink.so", SLOW_UPLINK.replace("DELAY_MS", str(uplink_ms)))
+    with Cluster(folder, city, nodes=3) as cluster, ExitStack() as closer:
+        keys = [enrol(cluster, folder, f"slow-{index}") for index in range(cars)]
+        quick = enrol(cluster, folder, "quick")
+        leader = cluster.segment("road-0")["leader"]
+        cluster.kill(leader)
+        eventually(lambda: cluster.segment("road-0")["leader"] not in (leader, None))
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", slow_clock if node_is_slow else "")
+            cluster.run("up")
+        eventually(lambda: cluster.segment("road-0")["leader"] == leader)
+        for index, key in enumerate(keys):
+            car = start_python(SENDER, key, 100 + 30 * index, period_s, LD_PRELOAD=slow_uplink)
+            closer.enter_context(car)
+            closer.callback(car.kill)
+        time.sleep(8)
+        client = closer.enter_context(kit.Client(quick))
+        early_s = [0]
+        for _ in range(10):
+            sent = time.time()
+            client.submit(kit.Report(sent, *convoy.lat_lon(900, 0), heading=90, speed=0))
+            if (scene := client.read(timeout=0.2)) and not scene.stale:
+                early_s.append(sent - scene.time - (time.time() - sent))
+            time.sleep(0.5)
+    return max(early_s)
+
+
+@with_control("RC1: a correction that a slow uplink has biased is attested, and nodes that are right take it")
+def test_a_corrected_clock_misdates_no_fresh_scene_next_door(tmp_path, city, monkeypatch, trigger):
+    assert worst_misdating_next_door(tmp_path, city, monkeypatch, trigger, 4, 120, 0.2) <= 0.075
+
+
+@with_control("RC3: an echo that was held for 150 ms confirms a slow clock, and nodes that are right take it")
+def test_a_clock_as_slow_as_the_uplink_misdates_no_fresh_scene(tmp_path, city, monkeypatch, trigger):
+    assert worst_misdating_next_door(tmp_path, city, monkeypatch, trigger, 1, 343, 0.5) <= 0.075
+
+
+@with_control("RC2: a region does not listen to a yard that sees into it across another region's ground")
+def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path, trigger):
+    """The seer is in a yard of `far`. It sees 250 m, over `between`, to a walker 36 m from `main`."""
+    walker = Thing("pedestrian", (0, 36))
+    seer = Vehicle("seer", (0, 283), fields={"range": 250}, sends=lambda second: second > 6)
+    roads = {name: [(-250, north), (250, north)]
+             for name, north in {"main": 0, "between": 80, "far": 480}.items()}
+    sketch = Sketch([Vehicle("watcher", (200, 0)), seer], [walker], seconds=16, roads=roads)
+    (tmp_path / "sent.jsonl").write_text("".join(json.dumps(report) + "\n" for report in sketch.reports()))
+    with WiredCluster(tmp_path, write_city(tmp_path / "city.geojson", sketch.city()), nodes=5) as cluster:
+        leaders = [cluster.segment(name)["leader"] for name in ("main", "far")]
+        drive = cluster.drive(tmp_path / "sent.jsonl", tmp_path / "log.jsonl")
+        drive.wait_until(2)
+        with cluster.split(leaders[:1], leaders[1:]) if trigger else nullcontext():
+            late = drive.elapsed() > 5
+            records = drive.finish()
+            if late or leaders != [cluster.segment(name)["leader"] for name in ("main", "far")]:
+                pytest.skip("a busy machine made the cut late, or moved a leader away from it")
+    log = Log([scene for scene in records["scene"] if scene["segment"] == "main"], sketch.ground)
+    unmarked = [scene for scene in log.between(8, 15) if not scene.get("truncated")]
+    assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]
+
+
+@with_control("RC4: a farewell holds for one epoch, so the next leader waits out the stopped node's lease")
+def test_a_handover_marks_no_neighbour_while_a_member_is_stopped_in_good_order(tmp_path, city, trigger):
+    plan = json.loads(city.read_text())
+    write_city(city, plan | {"features": plan["features"][:2]})
+    with Cluster(tmp_path, city, nodes=5) as cluster, kit.Client(enrol(cluster, tmp_path)) as client:
+        leaders = [cluster.segment(name)["leader"] for name in ("road-0", "road-1")]
+        if trigger:
+            cluster.signal(next(node for node in cluster.names if node not in leaders), signal.SIGTERM)
+        time.sleep(2)
+        cluster.run("nodes drain", leaders[0], check=False)
+        marked = 0
+        for _ in range(100):
+            marked += next_scene(client, east=750).truncated
+            time.sleep(0.1)
+    assert marked < 30
