@@ -1,4 +1,5 @@
 // Vehicles and objects move on through a long outage or silence.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fusion/junction.h"
@@ -6,9 +7,13 @@
 namespace harborline::fusion {
 namespace {
 
-class Absence : public testing::TestWithParam<Duration>, protected Junction {};
+class Absence : public testing::TestWithParam<Duration>, protected Junction {
+ protected:
+  bool run_goes_on(float share_of_its_way);
+};
 
-TEST_P(Absence, ARunOnAMovingPhantomGoesOn) {
+// The phantom covers only that share of its way during the outage.
+bool Absence::run_goes_on(float share_of_its_way) {
   const auto outage_s = static_cast<float>(seconds(GetParam()));
   const Vec2 velocity{20 / outage_s, 0};
   Vec2 place = kEmptyPlace - Vec2{12, 0};
@@ -19,10 +24,17 @@ TEST_P(Absence, ARunOnAMovingPhantomGoesOn) {
     place += velocity * kReportS;
   };
   run(1800ms);
-  ASSERT_TRUE(flags.empty());
+  EXPECT_TRUE(flags.empty());
   fail_over(GetParam(), GetParam());
-  place += velocity * outage_s;
-  EXPECT_TRUE(time_to_catch(1500ms));
+  place += velocity * (outage_s * share_of_its_way);
+  return time_to_catch(1500ms).has_value();
+}
+
+TEST_P(Absence, ARunOnAMovingPhantomGoesOn) { EXPECT_TRUE(run_goes_on(1)); }
+
+// Expected to fail: journal/bug-TC3-a-long-outage-loses-a-moving-lie.md.
+TEST_P(Absence, SoDoesOneOnAPhantomThatSlowedMeanwhile) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_goes_on(0.5F)), "run_goes_on");
 }
 
 TEST_P(Absence, SoDoesOneOnAHiddenTruckWhoseVelocityIsAllError) {

@@ -1,5 +1,6 @@
 // While a neighbour's witnesses are missing, what they could see counts neither against a vehicle nor for it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/region/cast.h"
 
@@ -82,6 +83,20 @@ TEST_F(DoubtTest, NorDoTheyUnderANewLeaderThatHasNeverHeardTheSeconders) {
   play(10s);
   EXPECT_THAT(sites[0].flags, IsEmpty());
   EXPECT_EQ(object_at(sites[0].scenes.back(), walker).value().status, Status::kUnverified);
+}
+
+// Expected to fail: journal/bug-TC2-a-cut-link-convicts-the-honest.md.
+TEST_F(DoubtTest, NorDoTheyWhereTheSecondersStandFarFromTheirRoad) {
+  const Vec2 walker{-60, 75};
+  cars = {{"honest", {-81, 72}}, {"one", {-75, 86}}, {"other", {-72, 60}}};
+  for (const float north : {66.0F, 75.0F, 84.0F}) cars.push_back({std::to_string(north), {12, north}, 80});
+  things = {{ObjectClass::kPedestrian, walker}};
+  play(4s);
+  cut();
+  play(1s);
+  let_two_hide_the_walker();
+  play(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(sites[0].flags, IsEmpty()), "flags");
 }
 
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
