@@ -29,5 +29,6 @@ and a liar from three hiders and an honest vehicle whose seconders it does not h
 - Freezing every run in doubt made short cuts delay a catch to 3.3 s, in tests/live/test_continuity.py.
 
 **Left open.** Witnesses that stand far from every road are allowed for only within about 10 m of their region's ground.
+`NorDoTheyWhereTheSecondersStandFarFromTheirRoad` shows it, and is expected to fail.
 
 **Tests.** `DoubtTest` in tests/region/doubt_test.cpp, and `test_a_cut_link_does_not_get_an_honest_vehicle_flagged` in tests/live/test_cut_neighbours.py.

@@ -19,5 +19,6 @@ Any spell of over 5 s with `null` trust should do the same.
 0.5 m/s is carried on for only 5 s, or the error in its velocity would lose the pair of a parked truck.
 
 **Left open.** The pair is carried in a straight line. If its object turns or brakes by more than the gate during the outage, the run starts again.
+`SoDoesOneOnAPhantomThatSlowedMeanwhile` shows it, and is expected to fail.
 
 **Tests.** tests/fusion/absence_test.cpp and tests/live/test_long_outage.py.

@@ -121,6 +121,13 @@ class Sketch:
         buildings = [feature("Polygon", [line(corners + corners[:1])]) for corners in self.buildings]
         return {"type": "FeatureCollection", "features": roads + buildings}
 
+    def write_with_a_region_for_each_road(self, folder):
+        city = self.city()
+        for region, road in enumerate(city["features"][: len(self.roads)]):
+            road["properties"]["harborline_region"] = region
+        (folder / "city.geojson").write_text(json.dumps(city))
+        (folder / "sent.jsonl").write_text("".join(json.dumps(report) + "\n" for report in self.reports()))
+
     def reports(self):
         noise = random.Random(1)
         turns = [

@@ -1,6 +1,5 @@
 """The link between two regions' leaders is cut. `cut=False` is each test's control."""
 
-import json
 from contextlib import nullcontext
 
 import pytest
@@ -15,11 +14,7 @@ NEXT_DOOR = [Vehicle(f"east{index}", place, fields={"range": 45})
 
 def play(folder, sketch, cut_from, cut):
     """Plays the sketch on five nodes. From that second, the two regions' leaders can't hear each other."""
-    city = sketch.city()
-    for region, road in enumerate(city["features"]):
-        road["properties"]["harborline_region"] = region
-    (folder / "city.geojson").write_text(json.dumps(city))
-    (folder / "sent.jsonl").write_text("".join(json.dumps(report) + "\n" for report in sketch.reports()))
+    sketch.write_with_a_region_for_each_road(folder)
     with WiredCluster(folder, folder / "city.geojson", nodes=5) as cluster:
         leaders = [cluster.segment(name)["leader"] for name in ("main", "next")]
         if leaders[0] == leaders[1]:

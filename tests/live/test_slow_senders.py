@@ -1,6 +1,5 @@
 """What only a slow or thinned sender sees is in every scene that is fresh and unmarked."""
 
-import json
 import signal
 
 from rig import Cluster
@@ -13,11 +12,7 @@ def once_a_second(tick):
 
 
 def play(folder, sketch, hands_over=False):
-    city = sketch.city()
-    for region, road in enumerate(city["features"]):
-        road["properties"]["harborline_region"] = region
-    (folder / "city.geojson").write_text(json.dumps(city))
-    (folder / "sent.jsonl").write_text("".join(json.dumps(report) + "\n" for report in sketch.reports()))
+    sketch.write_with_a_region_for_each_road(folder)
     with Cluster(folder, folder / "city.geojson", nodes=3) as cluster:
         drive = cluster.drive(folder / "sent.jsonl", folder / "log.jsonl")
         if hands_over:
