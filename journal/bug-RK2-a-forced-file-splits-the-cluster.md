@@ -21,6 +21,7 @@ With one added node and two forced revocations, the others heal, and the added n
 nodes that replaced them or were added. `Mesh::announce_or_dismiss` and the listener then drop those as strangers, with neither the
 file nor a dismissal, though they hold a quorum of every region.
 
-**Fix: none yet.**
+**Fix.** A join also takes the nodes that only the loser lists, and places the regions again. If the winner has given such a node's id,
+name or address to another, the node is dismissed instead. No node can sign, so it is told once the next file is published.
 
-**Test.** `test_rival_files_that_list_other_nodes_settle_on_one` in `tests/live/test_open_cluster_file.py`.
+**Test.** `tests/live/test_rival_nodes.py`, and the three tests of added nodes in `tests/cluster/rivals_test.cpp`.

@@ -7,7 +7,7 @@ point here say how. This is the mechanism that replaced it.
 ## What runs
 
 - **An edition is a version and a digest**, so two files of one version are told apart (`cluster/cluster_file.h`).
-- **Files are joined, not compared.** The higher version rules, and takes over the other's revocations. No node can sign, so a
+- **Files are joined, not compared.** The higher version rules, and takes over the other's revocations and nodes. No node can sign, so a
   rival that revoked more travels with the ruling file, under its own signature, until the next publication signs both as one. Either
   order of joining gives the same bytes. The history's acts say which file knew of which revocation (`cluster/revocations.h`).
 - **A publication needs word from most nodes that hold replicas**, so rivals are rare. Nodes that are listed and hold nothing

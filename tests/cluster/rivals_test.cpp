@@ -27,6 +27,21 @@ class Rivals : public testing::Test {
     cluster.sole_keys[vehicle_id(vehicle)] = wire::PublicKey{key};
     return after(cluster, kRekey, vehicle);
   }
+  static Cluster with_node(Cluster cluster, const char* name, std::uint8_t key) {
+    cluster.nodes.push_back({.id = static_cast<NodeId>(cluster.nodes.size()),
+                             .name = name,
+                             .key = sample_key(key).public_key(),
+                             .host = fmt::format("127.0.1.{}", key)});
+    cluster.place_regions();
+    return cluster;
+  }
+  Cluster added(const Cluster& cluster, const char* name, std::uint8_t key) {
+    return after(with_node(cluster, name, key), "node_added", name);
+  }
+  Cluster replaced(Cluster cluster, const char* name, std::uint8_t key) {
+    cluster.nodes[raw(cluster.named(name).id)].standing = Standing::kRevoked;
+    return after(with_node(cluster, name, key), kNodeReplaced, name);
+  }
 
   // As read back after a restart.
   static ClusterFile joined(const ClusterFile& one, const ClusterFile& other) {
@@ -98,6 +113,33 @@ TEST_F(Rivals, NodesAndOperatorsStayShutOut) {
   EXPECT_EQ(cluster->node_with(sample_key(1).public_key()), nullptr);
   EXPECT_TRUE(cluster->regions_of(NodeId{1}).empty());
   EXPECT_EQ(cluster->operator_with(kMariasKey), nullptr);
+}
+
+TEST_F(Rivals, NodesThatOnlyTheLoserListsStayListed) {
+  const ClusterFile file =
+      joined(replaced(added(backup, "n4", 4), "n1", 5), enrolled(enrolled(enrolled(backup))));
+  EXPECT_EQ(file.cluster->named("n4").key, sample_key(4).public_key());
+  EXPECT_EQ(file.cluster->named("n1").key, sample_key(5).public_key());
+  EXPECT_FALSE(file.cluster->regions_of(NodeId{5}).empty());
+  const ClusterFile next = file_of(enrolled(*file.cluster));
+  EXPECT_EQ(joined(file, next).edition, next.edition);
+}
+
+TEST_F(Rivals, AnAddedNodeIsKeptThoughNothingWasRevoked) {
+  EXPECT_NE(joined(added(backup, "n4", 4), enrolled(enrolled(backup))).cluster->find("n4"), nullptr);
+}
+
+TEST_F(Rivals, ALosersNodeWhoseIdOrNameIsTakenIsDismissed) {
+  const Cluster lost = added(added(backup, "east", 4), "west", 5);
+  const ClusterFile file = joined(lost, enrolled(enrolled(added(backup, "west", 6))));
+  EXPECT_EQ(file.cluster->named("west").key, sample_key(6).public_key());
+  const ClusterFile next = file_of(enrolled(*file.cluster));
+  for (const wire::PublicKey& key : {sample_key(4).public_key(), sample_key(5).public_key()}) {
+    EXPECT_EQ(file.cluster->node_with(key), nullptr);
+    ASSERT_TRUE(next.cluster->dismissals.contains(key));
+    EXPECT_TRUE(is_dismissal(next.cluster->dismissals.at(key), key, backup.authority));
+  }
+  EXPECT_EQ(joined(file, next).edition, next.edition);
 }
 
 TEST_F(Rivals, AJoinedFileIsRefusedWithAnyByteChanged) {

@@ -68,6 +68,14 @@ class Machines(Cluster):
         for node in nodes:
             self.processes[node].wait()
 
+    def replace(self, node, *options):
+        self.stop(node)
+        shutil.rmtree(self.machine(node))
+        self.run("nodes replace", node, *options)
+        self.deploy(node)
+        self.start(node)
+        self.settle()
+
     def restart_with_a_disk_that_can_hang(self, node):
         """Gives the file whose presence makes it hang."""
         library, switch = self.machine(node) / "syncs.so", self.machine(node) / "hang"

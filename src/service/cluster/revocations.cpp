@@ -41,14 +41,38 @@ void take_sole_keys(Cluster& cluster, const Cluster& other) {
   }
 }
 
+bool knows(const Cluster& cluster, const Node& node) {
+  const Node* listed = cluster.find(node.id);
+  return (listed != nullptr && listed->key == node.key) || cluster.dismissals.contains(node.key);
+}
+
+// A node that only the other lists may hold a quorum, and as a stranger it would serve on and hear of no
+// revocation. So it is listed, or else dismissed if its id, name or address has gone to another.
+void take_nodes(Cluster& cluster, const Cluster& other) {
+  for (const Node& node : other.nodes) {
+    const auto is_in_its_place = [&](const Node& own) {
+      return !own.is_revoked() && !cluster.dismissals.contains(own.key) &&
+             (own.name == node.name || (own.host == node.host && own.endpoint.port == node.endpoint.port));
+    };
+    if (const Node* listed = cluster.find(node.id)) {
+      if (listed->key != node.key) cluster.dismissals.try_emplace(node.key);
+      continue;
+    }
+    if (std::ranges::any_of(cluster.nodes, is_in_its_place)) cluster.dismissals.try_emplace(node.key);
+    cluster.nodes.push_back(node);
+    for (const Act& act : other.history) {
+      if (act.kind == kNodeAdded && act.subject == node.name && !contains(cluster.history, act))
+        cluster.history.push_back(act);
+    }
+  }
+}
+
 void shut_out_dismissed(Cluster& cluster) {
   std::erase_if(cluster.operators,
                 [&](const Operator& each) { return cluster.dismissals.contains(each.key); });
-  const std::vector<NodeId> before = cluster.active_nodes();
   for (Node& node : cluster.nodes) {
     if (cluster.dismissals.contains(node.key)) node.standing = Standing::kRevoked;
   }
-  if (const auto left = cluster.active_nodes(); !left.empty() && left != before) cluster.place_regions();
 }
 
 }  // namespace
@@ -59,7 +83,8 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
   };
   return std::ranges::includes(revoking_acts(cluster), revoking_acts(other)) &&
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
-         std::ranges::none_of(other.nodes, is_let_in);
+         std::ranges::none_of(other.nodes, is_let_in) &&
+         std::ranges::all_of(other.nodes, [&](const Node& node) { return knows(cluster, node); });
 }
 
 void take_revocations(Cluster& cluster, const Cluster& other) {
@@ -81,8 +106,11 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
         cluster.dismissals.try_emplace(each.key);
     }
   }
-  std::ranges::stable_sort(cluster.history, {}, &Act::version);
+  const std::vector<NodeId> before = cluster.active_nodes();
+  take_nodes(cluster, other);
   shut_out_dismissed(cluster);
+  if (const auto left = cluster.active_nodes(); !left.empty() && left != before) cluster.place_regions();
+  std::ranges::stable_sort(cluster.history, {}, &Act::version);
 }
 
 }  // namespace harborline::cluster

@@ -1,11 +1,13 @@
 // Revocations only accumulate. A directory that was restored from a backup can sign a file that does not
-// descend from the newest. Only one of the two can rule, and it takes over what the other revoked.
+// descend from the newest. Only one of the two can rule, and it takes over what the other revoked, and
+// the nodes that it listed.
 #pragma once
 
 #include "cluster/cluster.h"
 
 namespace harborline::cluster {
 
+inline constexpr const char* kNodeAdded = "node_added";
 // The kinds of act that shut out a key.
 inline constexpr const char* kRekey = "rekey";
 inline constexpr const char* kVehicleRevoked = "vehicle_revoked";
@@ -13,7 +15,7 @@ inline constexpr const char* kOperatorRevoked = "operator_revoked";
 inline constexpr const char* kNodeRevoked = "node_revoked";
 inline constexpr const char* kNodeReplaced = "node_replaced";
 
-// As it has if it descends from `other`.
+// And knows its nodes, as it does if it descends from `other`.
 bool has_revocations_of(const Cluster& cluster, const Cluster& other);
 
 // Their acts join the history too. A vehicle that each revoked or rekeyed without knowing of the other is
