@@ -17,6 +17,9 @@ while the nodes are stopped is exposed like this, until the next one that is mad
 **Cause.** `Keeper::Keeper` (src/service/node/keeper.cpp) joins the directory's file with the node's own, and marks the result as
 stored even if only the directory has it. The node's own copy stays old, while it tells operators that it has stored the new one.
 
-**Fix: none yet.**
+**Fix.** A file counts as stored only if the node's own copy has those bytes, so a node stores the file that it starts from. A
+publication also leaves its file in the folders of this machine's stopped nodes, or the directory's would be the only copy until
+they start.
 
-**Test.** `test_a_revocation_outlives_the_directorys_cluster_file` in `tests/live/test_open_cluster_file.py`.
+**Test.** `test_a_revocation_outlives_the_directorys_cluster_file` and `test_a_node_stores_the_file_that_it_starts_from` in
+`tests/live/test_kept_cluster_files.py`.

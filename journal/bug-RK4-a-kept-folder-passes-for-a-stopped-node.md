@@ -18,6 +18,8 @@ and `revoke` exit with 2 and the directory with `authority.key` is locked out. I
 whenever no node answers. `stranded` is then false, since no process runs here, and `add_operator` (src/tools/admin/operators.cpp)
 goes ahead. It is TO1 and TO7 again, for nodes that are not local.
 
-**Fix: none yet.**
+**Fix.** A folder speaks only for a node with a loopback address. A directory keeps its old key whenever some region's majority has not
+stored the new one. The cost is that a cluster of several machines publishes nothing between `init` and its nodes' start. That time
+can't be told from an outage, since a backup may date from it.
 
-**Test.** `test_a_directory_that_kept_its_nodes_folders_is_not_locked_out` in `tests/live/test_open_cluster_file.py`.
+**Test.** `test_a_directory_that_kept_its_nodes_folders_is_not_locked_out` in `tests/live/test_kept_cluster_files.py`.

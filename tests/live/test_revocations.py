@@ -85,13 +85,15 @@ def test_a_restored_directory_undoes_no_revocation_even_by_force(three, tmp_path
 @pytest.mark.parametrize("away", [False, True])
 def test_a_revoked_node_is_told_and_stops_for_good(tmp_path, city, away):
     with Machines(tmp_path, city, nodes=4) as cluster:
+        founding = (cluster.dir / "cluster").read_bytes()
+        eventually(lambda: stored(cluster, "n3") == founding)
         if away:
             cluster.stop("n3")
         cluster.run("revoke", "--node", "n3")
         if away:
             cluster.start("n3")
         eventually(lambda: cluster.processes["n3"].poll() is not None, timeout=10)
-        assert not stored(cluster, "n3")
+        assert stored(cluster, "n3") == founding
     again = harborline("node", "--dir", cluster.machine("n3"), check=False, timeout=10)
     assert again.returncode == 2 and "revoked" in again.stderr
 

@@ -140,8 +140,7 @@ def test_a_machine_needs_only_the_cluster_file_and_its_own_folder(tmp_path, city
         assert json.loads(harborline("publish", "--dir", office, "--json").stdout)["not_reached"] == ["quay"]
         processes[0] = start_node("--dir", tmp_path / "quay")
         kept = tmp_path / "quay" / "nodes" / "quay" / "cluster"
-        eventually(kept.exists)
-        assert kept.read_bytes() == (office / "cluster").read_bytes()
+        eventually(lambda: kept.exists() and kept.read_bytes() == (office / "cluster").read_bytes())
     finally:
         for process in processes:
             process.kill()

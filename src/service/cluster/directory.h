@@ -7,7 +7,7 @@
 //   vehicles.acts       who enrolled them, and when, until that is published
 //   vehicles.frames     the frames that `drive` was given, which its next run must pass
 //   nodes/NAME/key      the node's secret
-//   nodes/NAME/cluster  a newer cluster file, once the node has been passed one
+//   nodes/NAME/cluster  the newest cluster file that the node has used, or was left while it was stopped
 //   nodes/NAME/revoked* there once the node has been told that its key is revoked
 //   nodes/NAME/data/    its replicas
 //   nodes/NAME/pid      its process id

@@ -21,15 +21,21 @@ std::optional<Error> failure_to_store(const std::filesystem::path& path, const B
   return error;
 }
 
+bool holds(const std::filesystem::path& path, const Bytes& file) try {
+  const std::string content = InputFile(path).read_all(cluster::kMaxJoinedFileBytes);
+  return Bytes(content.begin(), content.end()) == file;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 Keeper::Keeper(const cluster::Directory& directory, const cluster::NodeFolder& folder) {
-  bool damaged = false;
-  state_->newest = directory.cluster_file(folder, [&](const Error& error) {
+  state_->newest = directory.cluster_file(folder, [](const Error& error) {
     spdlog::error("{}. Starting from the other copy, until a peer has a newer one", error.what());
-    damaged = true;
   });
-  if (!damaged) state_->stored = state_->newest.edition;
+  // The directory's copy does not count, since an operator may put an older one in its place.
+  if (holds(folder.cluster_path(), *state_->newest.bytes)) state_->stored = state_->newest.edition;
   std::thread(run, state_, folder.cluster_path()).detach();
 }
 

@@ -35,7 +35,7 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   }
   Published published = next.publish();
   const bool is_own = std::filesystem::equivalent(home.root(), directory.root());
-  if (is_own && !published.exposed.empty() && (published.stranded || reaches_any_node(next.before())))
+  if (is_own && !published.exposed.empty())
     throw Error("too few nodes have stored the new key, so this directory keeps its old one. Run this again");
   std::filesystem::rename(aside.operator_key_path(), home.operator_key_path());
   sync_path(home.root());

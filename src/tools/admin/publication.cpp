@@ -3,6 +3,7 @@
 #include "admin/founding.h"
 #include "base/contains.h"
 #include "base/error.h"
+#include "base/replace_file.h"
 #include "node/node.h"
 #include "node/process_lock.h"
 
@@ -23,14 +24,6 @@ bool runs_here(const cluster::Directory& directory, const NodeView& view) {
 // Such a node will start from the directory's cluster file.
 bool is_stopped_here(const cluster::Directory& directory, const NodeView& view) {
   return node::is_local(view.node) && has_folder(directory, view) && !runs_here(directory, view);
-}
-
-// A model is found by its make's id, which only the enrolled spelling is sure to give.
-void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry) {
-  for (auto& [id, make] : std::exchange(model.makes, {})) {
-    make.name = registry.make_as_enrolled(make.name);
-    model.put(std::move(make));
-  }
 }
 
 }  // namespace
@@ -61,9 +54,8 @@ Survey Publication::gather_newest() {
   while (true) {
     Survey survey = await_spread(false);
     for (const NodeView& view : survey.nodes) {
-      // A folder says nothing of a node that it was copied to, but until one runs there is no other file.
-      const bool folder_tells = node::is_local(view.node) || !reaches_any_node(survey);
-      if (!view.status && !(folder_tells && has_folder(directory_, view))) continue;
+      // A folder says nothing of a machine that it may have been copied to.
+      if (!view.status && !(node::is_local(view.node) && has_folder(directory_, view))) continue;
       heard_.insert(view.node.id);
       const cluster::NodeFolder folder = directory_.node(view.node.name);
       if (!view.status && std::filesystem::exists(folder.cluster_path()))
@@ -149,6 +141,21 @@ void Publication::list_vehicles() {
   }
 }
 
+// Or the directory's copy would be the only one, and a backup that was put in its place would undo the
+// change.
+void Publication::leave_with_stopped_nodes() {
+  const cluster::ClusterFile file = client_.file();
+  for (const NodeView& view : before_.nodes) {
+    if (!is_stopped_here(directory_, view) || file.cluster->node_with(view.node.key) == nullptr) continue;
+    try {
+      replace_file(directory_.node(view.node.name).cluster_path(), *file.bytes, Readers::kAll);
+    } catch (const Error& error) {
+      fmt::print(stderr, "{} will start from the directory's cluster file: {}\n", view.node.name,
+                 error.what());
+    }
+  }
+}
+
 void Publication::require_newest() const {
   if (before_.shut_out) throw Error("{}", link::kShutOut);
   if (starts_from_newest()) return;
@@ -171,6 +178,7 @@ Published Publication::publish(Risk risk) {
   directory_.keep(file);
   for (const auto& step : steps_) step();
   client_.adopt(file);
+  leave_with_stopped_nodes();
   std::filesystem::remove(directory_.postponed_acts_path());
 
   const Survey survey = await_spread(true);
@@ -183,6 +191,13 @@ Published Publication::publish(Risk risk) {
                                 (view.status || runs_here(directory_, view));
                        });
   return published;
+}
+
+void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry) {
+  for (auto& [id, make] : std::exchange(model.makes, {})) {
+    make.name = registry.make_as_enrolled(make.name);
+    model.put(std::move(make));
+  }
 }
 
 bool reaches_any_node(const Survey& survey) {

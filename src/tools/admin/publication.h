@@ -29,8 +29,8 @@ class Publication {
 
   const cluster::Directory& directory() const { return directory_; }
   const Survey& before() const { return before_; }
-  // Whether most of the nodes that hold replicas have said which file they have, themselves or by their
-  // folders. If not, a later file may be in use, and the draft would be its rival.
+  // Whether most of the nodes that hold replicas have said which file they have, themselves or, on this
+  // machine, by their folders. If not, a later file may be in use, and the draft would be its rival.
   bool starts_from_newest() const;
   // Throws Error unless so.
   void require_newest() const;
@@ -55,6 +55,7 @@ class Publication {
   Survey gather_newest();
   Survey await_spread(bool awaits_disks);
   void list_vehicles();
+  void leave_with_stopped_nodes();
   bool is_in_use(const Survey& survey);
   Published spread_in(const Survey& survey);
 
@@ -69,6 +70,9 @@ class Publication {
   std::string operator_name_;
   std::vector<std::function<void()>> steps_;
 };
+
+// A model is found by its make's id, which only the enrolled spelling is sure to give.
+void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry);
 
 bool reaches_any_node(const Survey& survey);
 

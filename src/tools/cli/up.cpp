@@ -1,3 +1,4 @@
+#include "admin/publication.h"
 #include "admin/survey_text.h"
 #include "base/counted.h"
 #include "cli/cluster_options.h"
@@ -12,9 +13,22 @@ struct Options {
   admin::StartOptions start;
 };
 
+// A publication may have respelled the makes.
+bool has_model(const cluster::Directory& directory, const cluster::Cluster& cluster,
+               trust::SensorModel model) {
+  cluster::Registry registry(directory);
+  registry.adopt(cluster);
+  trust::SensorModel own = cluster.sensor_model;
+  admin::spell_as_enrolled(own, registry);
+  admin::spell_as_enrolled(model, registry);
+  return trust::to_json(model) == trust::to_json(own);
+}
+
 // The command that founded a cluster also restarts it, and changes nothing. Another map, model or size is a
 // mistake, unless it may be what the cluster had before a later cluster file.
-void require_same(const cluster::Cluster& cluster, const FoundingOptions& founding) {
+void require_same(const cluster::Directory& directory, const FoundingOptions& founding) {
+  const cluster::ClusterFile file = directory.cluster_file();
+  const cluster::Cluster& cluster = *file.cluster;
   const auto differs = [](bool has_changed, const std::string& what, std::string_view command) {
     const std::string text =
         fmt::format("this cluster has {}: use `harborline {}`, or another --dir", what, command);
@@ -39,8 +53,8 @@ void require_same(const cluster::Cluster& cluster, const FoundingOptions& foundi
         (cluster.map_generation == 0 || remap(*cluster.city, city).plan() != cluster.city->plan()))
       differs(cluster.map_generation > 0, "another map", "publish --city");
   }
-  if (!founding.sensor_model.empty() && trust::to_json(trust::read_sensor_model(founding.sensor_model)) !=
-                                            trust::to_json(cluster.sensor_model)) {
+  if (!founding.sensor_model.empty() &&
+      !has_model(directory, cluster, trust::read_sensor_model(founding.sensor_model))) {
     differs(has_act([](const cluster::Act& act) { return act.detail.starts_with("sensor model"); }),
             "another sensor model", "publish --sensor-model");
   }
@@ -52,7 +66,7 @@ int run(const Options& options) {
   if (!directory.has_cluster() && !founding.city.empty() && founding.node_count > 0) {
     founding.found(directory, admin::local_nodes(founding.node_count, founding.base_port));
   } else {
-    require_same(*directory.cluster_file().cluster, founding);
+    require_same(directory, founding);
   }
   const admin::Survey survey = admin::bring_up(directory, options.start);
   fmt::print("All {} regions are served.\n", survey.regions.size());
