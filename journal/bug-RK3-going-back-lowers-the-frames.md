@@ -19,7 +19,9 @@ scenes: a vehicle that had 0x2000006e got 0x2000000c after a restart.
 old", and nothing raises the epochs past those that were used meanwhile. The test of the way back in `tests/live/test_upgrade.py`
 compares only flags, and has no vehicle.
 
-**Fix: none yet.**
+**Fix.** 0.4.0 can't be changed, but every restart of all its nodes raises each region's epoch, and `status --json` shows the epochs. The
+steps now shut the vehicles out, note the highest epoch, and restart the old release until every region is past it. Only then are
+vehicles let in, so none sees a number twice. A `vouch` is no help: a region that is served refuses it.
 
-**Test.** `test_vehicles_are_served_after_going_back` in `tests/live/test_open_cluster_file.py`, which needs the program of 0.4.0 in
-`HARBORLINE_RELEASED`.
+**Test.** `test_vehicles_are_served_after_going_back` in `tests/live/test_from_0_4_0.py` follows the steps. It needs the program of 0.4.0
+in `HARBORLINE_RELEASED`.

@@ -1,0 +1,80 @@
+"""The steps of docs/deploying.md, from 0.4.0 and back to it."""
+
+import json
+import os
+import shutil
+import signal
+
+import pytest
+from machines import Machines, is_served
+from rig import BASE_PORT, PROGRAM, Cluster, harborline
+
+RELEASED = {
+    harborline("--version", program=path).stdout.split()[-1]: path
+    for path in os.environ.get("HARBORLINE_RELEASED", "").split(":")
+    if path
+}
+pytestmark = pytest.mark.skipif("0.4.0" not in RELEASED, reason="it needs 0.4.0 in HARBORLINE_RELEASED")
+
+
+def enrol(cluster, name, *options):
+    cluster.run("enrol", name, *options, "--out", cluster.dir.parent)
+    return cluster.dir.parent / f"{name}.key"
+
+
+def put_back(copy, folder):
+    shutil.rmtree(folder)
+    shutil.copytree(copy, folder)
+
+
+def epochs(cluster):
+    return [region["epoch"] for region in cluster.status()["regions"]]
+
+
+def test_vehicles_are_served_after_going_back(tmp_path, city):
+    with Machines(tmp_path, city, nodes=3, program=RELEASED["0.4.0"]) as cluster:
+        key = enrol(cluster, "car")
+        cluster.stop(*cluster.names, how=signal.SIGTERM)
+        folders = [cluster.dir, *map(cluster.machine, cluster.names)]
+        copies = [shutil.copytree(folder, tmp_path / "copies" / folder.name) for folder in folders]
+        cluster.program = PROGRAM
+        cluster.start(*cluster.names)
+        cluster.settle()
+        cluster.run("publish")
+        for node in cluster.names:
+            cluster.stop(node, how=signal.SIGTERM)
+            cluster.start(node)
+            cluster.settle()
+        assert is_served(key)
+        highest = max(epochs(cluster))
+
+        cluster.stop(*cluster.names, how=signal.SIGTERM)
+        for copy, folder in zip(copies, folders):
+            put_back(copy, folder)
+        cluster.program = RELEASED["0.4.0"]
+        cluster.start(*cluster.names)
+        cluster.settle()
+        while min(epochs(cluster)) <= highest:
+            cluster.stop(*cluster.names, how=signal.SIGTERM)
+            cluster.start(*cluster.names)
+            cluster.settle()
+        assert is_served(key, reports=100)
+
+
+def test_the_founding_command_restarts_an_upgraded_cluster(tmp_path, city):
+    model = tmp_path / "model.json"
+    fitted = {"make": "Acme", "limits_s": {"hidden": {"car": 9}}}
+    model.write_text(json.dumps({"format": 2, "makes": [fitted]}))
+    founding = ["--city", city, "--nodes", 3, "--base-port", BASE_PORT, "--sensor-model", model]
+    cluster = Cluster(tmp_path, city, nodes=3, program=RELEASED["0.4.0"])
+    try:
+        cluster.run("up", *founding)
+        enrol(cluster, "car", "--make", "acme")
+        cluster.run("down")
+        cluster.program = PROGRAM
+        cluster.run("up", *founding)
+        cluster.run("publish")
+        cluster.run("down")
+        cluster.run("up", *founding)
+    finally:
+        cluster.run("down", check=False)
