@@ -134,6 +134,35 @@ TEST(Healing, ARegionShrinksAndGrowsWithItsCluster) {
   EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
 }
 
+// A member that is revoked falls silent just so. Its last answer may be a second old.
+TEST(Healing, ALeaderDropsNoMemberOnTheStrengthOfOneThatHasJustFallenSilent) {
+  for (const int silent : {1, 2}) {
+    for (Duration delay = 0ms; delay < 1s; delay += 50ms) {
+      Rig rig;
+      rig.asleep = true;
+      rig.run(3s + delay);
+      rig.isolate(silent);
+      rig.prefer({0});
+      rig.asleep = false;
+      rig.run(15s);
+      EXPECT_EQ(rig.members(), std::set{0}) << silent << " " << delay.count();
+    }
+  }
+}
+
+TEST(Healing, ALeaderDoesNotCountOnStandbysThatItHasNotAskedLately) {
+  for (Duration delay = 0ms; delay < kStandbyInterval; delay += 250ms) {
+    Rig rig(5);
+    rig.run(6s + delay);
+    for (const int standby : {3, 4}) rig.isolate(standby);
+    rig.prefer({0, 1, 3, 4});
+    rig.run(1s);
+    rig.prefer({0, 1, 2, 3, 4});
+    rig.run(5s);
+    EXPECT_EQ(rig.leader(), 0) << delay.count();
+  }
+}
+
 TEST(Healing, AMemberThatReturnsAfterEveryOtherHasLeftErasesItsCopy) {
   for (const bool restarts : {false, true}) {
     Rig rig(6, 1, 3);

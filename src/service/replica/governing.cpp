@@ -24,7 +24,8 @@ void Replica::govern(Leading& leading) {
     if (has_left(peer)) send_roster(peer.node);
   }
   std::erase_if(leading.peers, has_left);
-  if (!leading.handing && context_.now >= leading.plan_at) plan(leading);
+  if (leading.roll_call) try_change(leading);
+  if (!leading.pending && !leading.handing && context_.now >= leading.plan_at) plan(leading);
   if (leading.pending) return;
 
   if (leading.handing) {
@@ -45,9 +46,8 @@ void Replica::govern(Leading& leading) {
   if (std::ranges::any_of(leading.peers, needs_heartbeat) ||
       (leading.accepted && needs_heartbeat(*leading.accepted)) || context_.now >= next_pulse(leading)) {
     start_commit(leading, false);
-  } else if (const std::optional<Peer> joining = std::exchange(leading.accepted, std::nullopt)) {
-    const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
-    if (move && contains(move->candidates, joining->node)) try_change(leading, move->leaving, joining);
+  } else if (leading.accepted) {
+    call_roll(leading, std::exchange(leading.accepted, std::nullopt));
   }
 }
 
@@ -65,13 +65,15 @@ void Replica::plan(Leading& leading) {
   const auto successor = choose_successor(context_.self, must_go, peers, preferred_, context_.now);
   if (successor && (must_go || !tolerance_.wants_calm(context_.now))) {
     leading.handing = {*successor, context_.now + kHandover};
+    leading.roll_call.reset();
     return;
   }
+  if (leading.roll_call) return;
   const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
   if (!move || self().fitness != Fitness::kFit) {
     leading.invitations = 0;
   } else if (move->candidates.empty()) {
-    try_change(leading, move->leaving, std::nullopt);
+    call_roll(leading, std::nullopt);
   } else {
     pb::Message message;
     message.mutable_invite();
@@ -85,21 +87,36 @@ void Replica::abandon_handover(Leading& leading) {
   leading.plan_at = context_.now + kPatience;
 }
 
-// A change can't be taken back, so it begins only if the next roster has a quorum that answers.
-void Replica::try_change(Leading& leading, std::optional<NodeId> leaving, std::optional<Peer> joining) {
+void Replica::call_roll(Leading& leading, std::optional<Peer> joining) {
+  leading.roll_call = {leading.serial, context_.now + kPlanInterval, joining};
+  try_change(leading);
+}
+
+// A change can't be taken back, so it begins only once a quorum of the next roster has answered the roll
+// call. An earlier answer may be seconds old, and its sender dead, cut off or revoked.
+void Replica::try_change(Leading& leading) {
+  const Leading::RollCall call = *leading.roll_call;
+  const std::optional<Peer>& joining = call.joining;
+  const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
+  const bool is_wanted =
+      move && (joining ? contains(move->candidates, joining->node) : move->candidates.empty());
+  if (!is_wanted || context_.now >= call.until) return leading.roll_call.reset();
+
   Membership changing{roster_, roster_.nodes};
-  std::erase(changing.next, leaving);
+  std::erase(changing.next, move->leaving);
   std::vector votes{self().vote()};
   if (joining) {
     changing.next.push_back(joining->node);
     votes.push_back({joining->node});
   }
   for (const Peer& peer : leading.peers) {
-    if (peer.is_answering(context_.now) && peer.fitness == Fitness::kFit) votes.push_back(peer.vote());
+    if (call.has_heard(peer) && peer.is_answering(context_.now) && peer.fitness == Fitness::kFit)
+      votes.push_back(peer.vote());
   }
   if (!changing.done().roster.is_quorum(votes) || self().fitness != Fitness::kFit) return;
   if (joining) leading.peers.push_back(*joining);
   leading.invitations = 0;
+  leading.roll_call.reset();
   commit_membership(leading, std::move(changing));
 }
 

@@ -141,12 +141,13 @@ void Replica::replicate(Leading& leading) {
     const bool is_needed = contains(peers(), peer.node, &Peer::node) || is_overdue || is_changing ||
                            is_successor || peer.awaits_admission();
     const bool has_disk = peer.fitness != Fitness::kFailedDisk;
+    const bool is_called = leading.roll_call && !leading.roll_call->has_heard(peer);
     if (peer.asked_at) {
       if (context_.now >= peer.remind_at) ask(leading, peer, false);
     } else if (is_behind(peer, leading) && ((is_needed && has_disk) || context_.now >= peer.refresh_at)) {
       ask(leading, peer, peer.life && has_disk);
-    } else if (peer.may_be_active && has_disk && !is_needed) {
-      ask(leading, peer, false);  // Only to tell it that it is a standby.
+    } else if (is_called || (peer.may_be_active && has_disk && !is_needed)) {
+      ask(leading, peer, false);  // Only for its answer, or to tell it that it is a standby.
     }
   }
 }

@@ -26,6 +26,7 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   if (is_late(now)) late_until = now + kLateMemory;
   if (fitness != Fitness::kSlowDisk) last_well = now;
   asked_at.reset();
+  answered_serial = serial;
   version = held;
   only_heard = false;
 }

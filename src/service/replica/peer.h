@@ -25,6 +25,7 @@ struct Peer {
   std::uint64_t beat = 0;           // The latest that it has stored.
   std::uint64_t serial = 0;         // Of the latest Append to it.
   std::optional<Instant> asked_at;  // While that is unanswered.
+  std::uint64_t answered_serial = 0;
   Instant late_at;
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.

@@ -172,7 +172,8 @@ class Replica {
   void govern(Leading& leading);
   void plan(Leading& leading);
   void abandon_handover(Leading& leading);
-  void try_change(Leading& leading, std::optional<NodeId> leaving, std::optional<Peer> joining);
+  void call_roll(Leading& leading, std::optional<Peer> joining);
+  void try_change(Leading& leading);
   void commit_membership(Leading& leading, Membership membership);
 
   // vouching.cpp

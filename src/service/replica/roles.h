@@ -62,6 +62,14 @@ struct Leading {
     Instant until;
     bool asked = false;
   };
+  // Before a change of membership, every member is asked whether it is still there.
+  struct RollCall {
+    std::uint64_t after_serial = 0;
+    Instant until;
+    std::optional<Peer> joining;
+
+    bool has_heard(const Peer& peer) const { return peer.answered_serial > after_serial; }
+  };
 
   std::vector<Peer> peers;  // Best ranked first.
   std::size_t active = 0;   // So many of them get every round.
@@ -76,6 +84,7 @@ struct Leading {
   Instant plan_at;
   std::size_t invitations = 0;  // Since the last move, so that each candidate gets its turn.
   std::optional<Peer> accepted;
+  std::optional<RollCall> roll_call;
   bool has_twin_roster = false;  // A node has another roster of this generation, as old disks can cause.
 };
 
