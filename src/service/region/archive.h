@@ -10,7 +10,8 @@ namespace harborline::region {
 
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
-// it changes no flag's state either.
+// it changes no flag's state either. An old flag that may be open is kept longer, so that operators still see
+// it.
 class Archive {
  public:
   Archive() = default;
@@ -36,11 +37,13 @@ class Archive {
  private:
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
+  void drop_old_flags(Changes& out);
 
   std::deque<FlagRecord> flags_;
   std::deque<FlagEvent> events_;
   std::deque<Key> event_keys_;  // Of those, and then of the proposed ones.
   FlagOutcomes outcomes_;
+  bool has_more_flags_ = false;  // Than when old ones were last dropped.
   std::vector<FlagRecord> proposed_flags_;
   std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;

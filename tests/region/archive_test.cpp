@@ -1,0 +1,80 @@
+#include "region/archive.h"
+
+#include <gmock/gmock.h>
+
+namespace harborline::region {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::uint32_t kKept = 8192;
+constexpr VehicleId kCrowd{99};
+
+class FullArchive : public testing::Test {
+ protected:
+  void raise(VehicleId vehicle, std::uint32_t serial, HoldCause hold = HoldCause::kNone) {
+    archive.add(
+        FlagEvidence{.flag = {.vehicle = vehicle, .serial = serial, .time = time += 1s, .hold = hold}});
+  }
+
+  void raise_many(std::uint32_t count) {
+    for (std::uint32_t flag = 1; flag <= count; ++flag) {
+      raise(kCrowd, ++crowd_serial);
+      if (flag % 128 == 0) sync();
+    }
+    sync();
+    sync();
+  }
+
+  void sync() {
+    Changes changes;
+    archive.prepare_sync(changes);
+    apply_changes(std::move(changes), state);
+    archive.synced();
+  }
+
+  // As a successor finds them.
+  std::vector<std::uint64_t> vehicles_beside_the_crowd() const {
+    const Archive successor(state);
+    EXPECT_EQ(successor.flags().size(), archive.flags().size());
+    std::vector<std::uint64_t> vehicles;
+    for (const FlagRecord& flag : successor.flags()) {
+      if (flag.vehicle != kCrowd) vehicles.push_back(raw(flag.vehicle));
+    }
+    return vehicles;
+  }
+
+  Archive archive;
+  State state;
+  WallTime time;
+  std::uint32_t crowd_serial = 0;
+};
+
+TEST_F(FullArchive, KeepsAnOldFlagUntilItIsClosed) {
+  for (const std::uint64_t vehicle : {1, 2, 3, 4}) raise(VehicleId{vehicle}, 1);
+  archive.add(FlagEvent{.vehicle = VehicleId{1}, .serial = 2, .kind = FlagEventKind::kCleared});
+  archive.add(FlagEvent{.vehicle = VehicleId{2}, .serial = 1, .kind = FlagEventKind::kWorkedOff});
+  archive.add(FlagEvent{.vehicle = VehicleId{3}, .serial = 1, .kind = FlagEventKind::kConfirmed});
+  archive.add(FlagEvent{.vehicle = VehicleId{4}, .serial = 2, .kind = FlagEventKind::kWorkedOff});
+  raise_many(kKept);
+  EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(3, 4));
+
+  archive.add(FlagEvent{.vehicle = VehicleId{3}, .serial = 1, .kind = FlagEventKind::kCleared});
+  archive.add(FlagEvent{.vehicle = kCrowd, .serial = kKept, .kind = FlagEventKind::kCleared});
+  raise_many(256);
+  EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(4));
+  EXPECT_EQ(archive.flags().size(), kKept + 1);
+}
+
+TEST_F(FullArchive, IsBoundedAndGivesUpHeldFlagsLast) {
+  raise(VehicleId{1}, 1);
+  raise(VehicleId{2}, 1, HoldCause::kDuration);
+  raise(VehicleId{3}, 1);
+  archive.add(FlagEvent{.vehicle = VehicleId{3}, .serial = 1, .kind = FlagEventKind::kHeld});
+  raise_many(2 * kKept + 128);
+  EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(2, 3));
+  EXPECT_EQ(archive.flags().size(), 2 * kKept);
+}
+
+}  // namespace
+}  // namespace harborline::region
