@@ -29,6 +29,7 @@ void Connection::read() {
   socket_.async_read_some(asio::buffer(space.data(), space.size()),
                           [this, self = shared_from_this()](asio::error_code error, std::size_t bytes) {
                             if (error) return abort(error == asio::error::eof ? "closed" : error.message());
+                            bytes_received_ += bytes;
                             if (!opener_.received(bytes, [this](const Message& each) { deliver(each); }))
                               return abort("it sent bytes that don't authenticate");
                             if (!heard_goodbye_) read();

@@ -46,6 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool can_send() const { return socket_.is_open() && !said_goodbye_; }
   // Whether any message has gone either way since the last call.
   bool take_used() { return std::exchange(used_, false); }
+  // Parts of messages count too.
+  std::uint64_t bytes_received() const { return bytes_received_; }
 
  private:
   void read();
@@ -60,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   BacklogLimit backlog_limit_;
   std::optional<asio::steady_timer> parting_;
   Handlers handlers_;
+  std::uint64_t bytes_received_ = 0;
   bool socket_full_ = false;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;

@@ -174,6 +174,14 @@ bool Mesh::has_link(NodeId id) const {
   return peer != peers_.end() && peer->second.sender() != nullptr;
 }
 
+std::uint64_t Mesh::bytes_from(NodeId id) const {
+  const auto peer = peers_.find(id);
+  if (peer == peers_.end()) return 0;
+  std::uint64_t bytes = 0;
+  for (const Link& link : peer->second.links) bytes += link.connection->bytes_received();
+  return bytes;
+}
+
 std::size_t Mesh::link_count() const {
   std::size_t count = 0;
   for (const auto& [id, peer] : peers_) count += peer.links.size();

@@ -50,6 +50,8 @@ class Mesh {
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;
   bool has_link(NodeId id) const;
+  // Over its present links.
+  std::uint64_t bytes_from(NodeId id) const;
   // Whether a peer has a newer cluster file, which is on its way.
   bool is_behind() const { return exchange_.is_behind(); }
   bool is_sending_file() const { return exchange_.is_sending(); }

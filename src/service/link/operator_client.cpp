@@ -27,6 +27,9 @@ constexpr Duration kReachAnyWithin = 5s;
 // its own.
 constexpr Duration kGreetingTimeout = 1s;
 constexpr Duration kPoll = 1ms;
+// A question is given up once those that owe an answer have sent nothing at all for this long, or up to twice
+// as long. Less gets past a node that stalls in mid-answer sooner, and gives up on a busy one.
+constexpr Duration kStalled = 3s;
 
 void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
   whole.cluster_version = std::min(whole.cluster_version, lane.cluster_version);
@@ -40,6 +43,19 @@ void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
     Duration& least = whole.heard_ago.try_emplace(peer, ago).first->second;
     least = std::min(least, ago);
   }
+}
+
+std::map<NodeId, host::StatusReply> statuses_in(const Answers& answers) {
+  std::map<NodeId, host::StatusReply> statuses;
+  for (const auto& [node, replies] : answers) {
+    for (const Reply& reply : replies) {
+      const auto* lane = std::get_if<host::StatusReply>(&reply);
+      if (lane == nullptr) continue;
+      const auto [entry, is_first] = statuses.try_emplace(node, *lane);
+      if (!is_first) add_lane(*lane, entry->second);
+    }
+  }
+  return statuses;
 }
 
 }  // namespace
@@ -132,7 +148,8 @@ class OperatorClient::Worker final : public Mesh::Events {
     });
   }
 
-  Answers ask(const std::vector<NodeId>& nodes, const Question& question, Duration timeout) {
+  Answers ask(const std::vector<NodeId>& nodes, const Question& question, Duration timeout,
+              Stall stall = Stall::kWaitOut) {
     if (revoked_) return {};
     const auto inquiry = std::make_shared<Inquiry>(io_);
     auto result = inquiry->result.get_future();
@@ -148,6 +165,7 @@ class OperatorClient::Worker final : public Mesh::Events {
       for (const NodeId node : nodes) mesh_.send(node, kNoRegion, request, host::Delivery::kOrdered);
       mesh_.flush();
     });
+    if (stall == Stall::kGiveUp) end_if_stalled(*inquiry, nodes, result);
     Answers answers = result.get();
     await_news();  // A node announces its file before it answers.
     return answers;
@@ -177,6 +195,20 @@ class OperatorClient::Worker final : public Mesh::Events {
     Answers answers;
     std::promise<Answers> result;
   };
+
+  void end_if_stalled(Inquiry& inquiry, const std::vector<NodeId>& nodes,
+                      const std::future<Answers>& result) {
+    std::uint64_t before = 0;
+    const auto look = [&] {
+      std::uint64_t bytes = 0;
+      for (const NodeId node : nodes) bytes += mesh_.bytes_from(node);
+      return std::exchange(before, bytes) != bytes;
+    };
+    on_own_thread(look);
+    while (result.wait_for(kStalled) != std::future_status::ready) {
+      if (!on_own_thread(look)) on_own_thread([&] { inquiry.timer.cancel(); });
+    }
+  }
 
   void finish(std::uint64_t id) {
     const auto inquiry = inquiries_.extract(id).mapped();
@@ -300,8 +332,8 @@ void OperatorClient::follow(host::Subscribe subscription, std::function<void(Nod
   ask_all(host::AskStatus{}, timeout);  // Links are ordered, so a node that answers has the subscription.
 }
 
-std::vector<Reply> OperatorClient::ask(NodeId node, const Question& question, Duration timeout) {
-  return std::move(worker_->ask({node}, question, timeout)[node]);
+std::vector<Reply> OperatorClient::ask(NodeId node, const Question& question, Duration timeout, Stall stall) {
+  return std::move(worker_->ask({node}, question, timeout, stall)[node]);
 }
 
 Answers OperatorClient::ask_all(const Question& question, Duration timeout) {
@@ -336,16 +368,12 @@ void OperatorClient::require_any_node() {
 }
 
 std::map<NodeId, host::StatusReply> OperatorClient::statuses(Duration timeout) {
-  std::map<NodeId, host::StatusReply> statuses;
-  for (const auto& [node, replies] : ask_all(host::AskStatus{}, timeout)) {
-    for (const Reply& reply : replies) {
-      const auto* lane = std::get_if<host::StatusReply>(&reply);
-      if (lane == nullptr) continue;
-      const auto [entry, is_first] = statuses.try_emplace(node, *lane);
-      if (!is_first) add_lane(*lane, entry->second);
-    }
-  }
-  return statuses;
+  return statuses_in(ask_all(host::AskStatus{}, timeout));
+}
+
+std::map<NodeId, host::StatusReply> OperatorClient::statuses(const std::vector<NodeId>& nodes,
+                                                             Duration timeout) {
+  return statuses_in(worker_->ask(nodes, host::AskStatus{}, timeout));
 }
 
 }  // namespace harborline::link

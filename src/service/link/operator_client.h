@@ -49,9 +49,12 @@ class OperatorClient {
   void follow(host::Subscribe subscription, std::function<void(NodeId, Reply&&)> on_feed,
               Duration timeout = 2s);
 
+  // What to do about a node that sends nothing for a few seconds, though there is time left.
+  enum class Stall : std::uint8_t { kWaitOut, kGiveUp };
   // One reply or, to AskStatus and AskFlags, one from each of the node's lanes. Empty if the node refused the
   // link, lost it, or did not answer in time.
-  std::vector<Reply> ask(NodeId node, const Question& question, Duration timeout);
+  std::vector<Reply> ask(NodeId node, const Question& question, Duration timeout,
+                         Stall stall = Stall::kWaitOut);
   // Asks all at once. Nodes that gave no answer are left out.
   std::map<NodeId, std::vector<Reply>> ask_all(const Question& question, Duration timeout);
   // Asks one node after another until one replies. The question must be safe to repeat.
@@ -65,6 +68,7 @@ class OperatorClient {
   void require_any_node();
   // ask_all(AskStatus), with each node's lanes joined.
   std::map<NodeId, host::StatusReply> statuses(Duration timeout);
+  std::map<NodeId, host::StatusReply> statuses(const std::vector<NodeId>& nodes, Duration timeout);
   // Why the link to the node failed. Empty if it has not.
   std::string last_failure(NodeId node);
 

@@ -67,7 +67,8 @@ Desk::Answered Desk::ask_for_flags(Instant deadline) {
   const auto ask = [&](NodeId node) {
     if (client_.ask(node, host::AskStatus{}, kAttempt).empty()) return std::vector<link::Reply>{};
     return client_.ask(node, host::AskFlags{},
-                       std::max<Duration>(deadline - read_clocks().mono, to_send_flags_));
+                       std::max<Duration>(deadline - read_clocks().mono, to_send_flags_),
+                       link::OperatorClient::Stall::kGiveUp);
   };
   std::map<NodeId, std::future<std::vector<link::Reply>>> asked;
   const auto cluster = client_.cluster();

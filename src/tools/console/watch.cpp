@@ -9,7 +9,7 @@ namespace harborline::console {
 namespace {
 
 constexpr Duration kPatience = 3s;
-// Longer suits a slower link, and holds the list up for longer if a node stalls in mid-answer.
+// Longer suits a slower link, and holds the list up for longer behind a node whose answer only trickles.
 constexpr Duration kToSendFlags = 60s;
 // Between questions to every node. Shorter shows a failure sooner, and costs the nodes more.
 constexpr Duration kStatusGap = 1s;
@@ -25,7 +25,7 @@ constexpr Duration kSceneLife = 1s;
 // A region stays followed this long after a browser last asked.
 constexpr Duration kInterestLife = 3s;
 
-// Flags and events never change, and come and go only at the ends.
+// Flags and events never change, and only the newest are added.
 std::string revision_of(const Ledger& ledger, std::uint64_t cluster_version) {
   std::string text = fmt::format("{} {} {} {} {}", cluster_version, ledger.flags.size(), ledger.events.size(),
                                  ledger.flags.empty() ? 0 : unix_seconds(ledger.flags.front().record.time),
