@@ -17,6 +17,13 @@ Once n3 is dropped, the roster is n0, n1 and n2, which can spare n1. Half a seco
 and `try_change` (src/service/replica) still take the revoked n1 for a member that answers, and drop n0. The next roster is n1 and n2,
 which has no quorum, and a change can't be taken back. The guard should count the wanted members too, and a leader should never count a revoked one's vote.
 
-**Fix:** none yet.
+**Fix.** The leader calls the roll before each change: it asks every member afresh, and begins only once a quorum of the next roster has answered.
+It used to go by last answers, which are up to 3 s old for a standby, so two standbys that had just been cut off could stop a region in the same way.
+A revoked node can't answer, so it needs no rule of its own. The guard asks for a quorum among the present members, and also among those
+that the region will have once the cluster file is carried out, leaving out silent nodes that have no seat.
 
-**Test.** `test_a_revocation_without_force_stops_no_region` in `tests/live/test_open_guards_and_feeds.py`.
+**Cost.** A round trip before each change of membership. A member that dies between its answer and the change's first commit can still stop it.
+
+**Tests.** `ALeaderDropsNoMemberOnTheStrengthOfOneThatHasJustFallenSilent` and `ALeaderDoesNotCountOnStandbysThatItHasNotAskedLately` in
+`tests/replica/healing_test.cpp`, `ARegionCannotSpareANodeThatItWillNeedOnceADrainedOneHasLeft` in `tests/admin/survey_test.cpp`, and
+`test_a_node_that_will_be_one_of_two_is_not_revoked_while_a_drained_one_leaves` in `tests/live/test_quorum_guards.py`.

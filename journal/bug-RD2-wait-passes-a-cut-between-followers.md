@@ -14,6 +14,11 @@ trouble. The leader is stopped with SIGTERM, and the region is not served while 
 **Cause.** `view_of` (src/tools/admin/survey.cpp) learns only whether each member is in touch with the leader. Nothing asks whether those that
 would remain are in touch with each other, so a cut is seen only if one of its ends leads a region that has the other.
 
-**Fix:** none yet.
+**Fix.** A question for its status makes a follower greet the members that it has not heard in the last 250 ms. A survey wants each two working
+replicas to have heard each other since 250 ms before it began, and asks again for about a second until they have. A pair that has not is named as
+a trouble, and its region is not settled. The guard of `revoke` and `nodes replace` had the same blind spot, and now wants a member that reaches a quorum.
 
-**Test.** `test_a_node_may_go_once_the_wait_has_returned_0` in `tests/live/test_open_guards_and_feeds.py`.
+**Cost.** Most surveys take two questions in place of one, and a second more during a cut. Nodes that nobody asks send nothing more.
+
+**Tests.** `FollowersThatDoNotBothHearEachOtherCannotSpareTheirLeader` in `tests/admin/survey_test.cpp`, and
+`test_the_leader_may_go_only_while_its_followers_reach_each_other` in `tests/live/test_quorum_guards.py`.

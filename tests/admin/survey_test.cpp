@@ -21,6 +21,7 @@ class SurveyTest : public testing::Test {
 
   void says(int node, Role role, std::uint32_t epoch) {
     host::StatusReply& status = statuses[static_cast<NodeId>(node)] = {.cluster_version = 1};
+    for (const int peer : {0, 1, 2, 3, 4}) status.heard_ago[static_cast<NodeId>(peer)] = 10ms;
     for (const RegionId region : {RegionId{0}, RegionId{1}}) {
       status.replicas.push_back({{region, Epoch{epoch}, {}, {NodeId{0}, NodeId{1}, NodeId{2}}}, role});
       if (role == Role::kLeader) status.serving.push_back(region);
@@ -95,6 +96,26 @@ TEST_F(SurveyTest, ARegionCanSpareANodeOnlyIfAMajorityOfItsMembersIsLeft) {
   listing.nodes[4].standing = cluster::Standing::kRevoked;
   EXPECT_FALSE(can_spare(0)) << "one is out of touch, and one is revoked though it answers";
   EXPECT_TRUE(can_spare(3));
+}
+
+TEST_F(SurveyTest, ARegionCannotSpareANodeThatItWillNeedOnceADrainedOneHasLeft) {
+  listing.nodes[0].standing = cluster::Standing::kDrained;
+  listing.place_regions();
+  EXPECT_FALSE(survey().regions[0].has_quorum_without(NodeId{1}));
+  EXPECT_TRUE(survey().regions[0].has_quorum_without(NodeId{0}));
+}
+
+TEST_F(SurveyTest, ASilentNodeThatHasNoSeatDoesNotCountAgainstTheRest) {
+  listing = cluster::sample_cluster(5);
+  EXPECT_TRUE(survey().regions[0].has_quorum_without(NodeId{1}));
+}
+
+TEST_F(SurveyTest, FollowersThatDoNotBothHearEachOtherCannotSpareTheirLeader) {
+  statuses[NodeId{2}].heard_ago[NodeId{1}] = 2s;
+  EXPECT_FALSE(survey().is_settled());
+  EXPECT_THAT(troubles_text(survey()), HasSubstr("n1: has no link with n2"));
+  EXPECT_FALSE(survey().regions[0].has_quorum_without(NodeId{0}));
+  EXPECT_TRUE(survey().regions[0].has_quorum_without(NodeId{1}));
 }
 
 TEST_F(SurveyTest, BelievesTheLeaderOfTheHigherEpoch) {

@@ -10,6 +10,22 @@ namespace {
 // A rollback that left nothing to mend is still shown for this long, so that every shift learns of it.
 constexpr Duration kAlarmLasts = 24h;
 
+// Followers have little to say to each other, so an operator's question makes them try their links. The
+// answer to the next question shows which of those work.
+void greet_quiet_members(Context& context, const StatusReply& status) {
+  std::set<NodeId> needless{context.self};
+  for (const auto& [node, ago] : status.heard_ago) {
+    if (ago < kHeardJustNow) needless.insert(node);
+  }
+  for (const replica::ReplicaStatus& replica : status.replicas) {
+    if (replica.role != replica::Role::kFollower) continue;
+    for (const NodeId member : replica.route.members) {
+      if (needless.insert(member).second)
+        context.send(member, replica.route.region, locate_message(context.lane), Delivery::kFleeting);
+    }
+  }
+}
+
 }  // namespace
 
 void Host::on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
@@ -80,6 +96,7 @@ void Host::report_status(const Asker& asker, Now now) {
     if (stand_ins_.stands_in(replica.route.region, now.mono))
       replica.trouble += ". Meanwhile it serves degraded scenes";
   }
+  greet_quiet_members(context_, status);
   feed_.reply(asker, std::move(status));
 }
 

@@ -9,6 +9,10 @@ namespace harborline::host {
 // The release that this program was built from, such as "0.4.0".
 std::string_view software_version();
 
+// A peer that was heard this lately is taken to be within reach. Longer sends fewer greetings while an
+// operator waits, and overlooks a cut for longer.
+inline constexpr Duration kHeardJustNow = 250ms;
+
 // What a lane remembers only so that it can tell an operator.
 class Vitals {
  public:

@@ -22,11 +22,26 @@ cluster::Node& node_named(Publication& next, const std::string& name) {
 // The first region that would lose its quorum.
 std::optional<RegionId> region_that_needs(NodeId node, const Survey& survey) {
   for (std::size_t index = 0; index < survey.regions.size(); ++index) {
-    const RegionView& region = survey.regions[index];
-    const bool votes = contains(region.replicas, node) || contains(region.joining, node);
-    if (votes && !region.has_quorum_without(node)) return static_cast<RegionId>(index);
+    if (!survey.regions[index].has_quorum_without(node)) return static_cast<RegionId>(index);
   }
   return std::nullopt;
+}
+
+std::string shortfall_without(NodeId node, RegionId region, const Survey& survey) {
+  const RegionView& view = survey.regions[raw(region)];
+  const auto others = [&](const std::vector<NodeId>& nodes) {
+    return nodes.size() - std::ranges::count(nodes, node);
+  };
+  std::size_t left = others(view.working);
+  std::size_t members = view.replicas.size() + view.joining.size();
+  if (2 * left > members) {
+    left = others(view.destined_working);
+    members = view.destined.size();
+  }
+  if (2 * left > members && !view.cuts.empty())
+    return fmt::format("too few of the replicas of region {} would reach each other", region_name(region));
+  return fmt::format("only {} of the {} replicas of region {} would work, which is no majority", left,
+                     members, region_name(region));
 }
 
 // A member that is revoked can't be asked again, so the others must be able to commit its replacement.
@@ -37,15 +52,11 @@ void require_dispensable(const Publication& next, const cluster::Node& node) {
       client, kHiccup, [&](const Survey& latest) { return !region_that_needs(node.id, latest); });
   const auto region = region_that_needs(node.id, survey);
   if (!region) return;
-  const RegionView& view = survey.regions[raw(*region)];
   throw Error(
-      "without {0}, only {1} of the {2} replicas of region {3} would work, which is no majority, so it would "
-      "stop "
-      "until you vouch for what is left. Start or mend the others and wait for `harborline status --wait`, "
-      "or "
-      "drain {0} first, or give --force",
-      node.name, view.working.size() - std::ranges::count(view.working, node.id),
-      view.replicas.size() + view.joining.size(), region_name(*region));
+      "without {0}, {1}, so it would stop until you vouch for what is left. Start or mend the others and "
+      "wait "
+      "for `harborline status --wait`, or drain {0} first, or give --force",
+      node.name, shortfall_without(node.id, *region, survey));
 }
 
 // Its data is kept for the record, out of the way of a node that takes its name.

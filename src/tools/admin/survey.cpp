@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/contains.h"
+#include "host/vitals.h"
 #include "replica/membership.h"
 
 namespace harborline::admin {
@@ -14,6 +15,10 @@ namespace {
 constexpr Duration kPatience = 1s;
 constexpr Duration kPatiencePerNode = 4ms;
 constexpr Duration kSurveyInterval = 50ms;
+// The first wait for the greetings that a question sets off. Each later one is twice as long.
+constexpr Duration kGreetingTakes = 5ms;
+
+using Statuses = std::map<NodeId, host::StatusReply>;
 
 struct Testimony {
   NodeId node;
@@ -60,16 +65,53 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
   return view;
 }
 
+void find_cuts(const cluster::Cluster& cluster, const Statuses& statuses, Duration lately, RegionView& view) {
+  const auto hears = [&](NodeId listener, NodeId speaker) {
+    const auto& heard_ago = statuses.at(listener).heard_ago;
+    return heard_ago.contains(speaker) && heard_ago.at(speaker) <= lately;
+  };
+  for (const NodeId one : view.working) {
+    for (const NodeId other : view.working) {
+      if (one >= other || (hears(one, other) && hears(other, one))) continue;
+      view.cuts.emplace_back(one, other);
+      view.troubles.push_back(fmt::format("{}: has no link with {}: check the network between them",
+                                          cluster.name_of(one), cluster.name_of(other)));
+    }
+  }
+}
+
+// A leader seats no node that is silent, and takes the next that is preferred instead.
+void find_destined(const std::vector<NodeId>& preferred, const Statuses& statuses, RegionView& view) {
+  for (const NodeId node : preferred) {
+    const bool is_member = contains(view.replicas, node);
+    const bool may_join = statuses.contains(node) && statuses.at(node).disk_failure.empty();
+    if (view.destined.size() == replica::kMembers || !(is_member || may_join)) continue;
+    view.destined.push_back(node);
+    if (!is_member || contains(view.working, node)) view.destined_working.push_back(node);
+  }
+}
+
+bool has_cuts(const Survey& survey) {
+  return std::ranges::any_of(survey.regions, [](const RegionView& view) { return !view.cuts.empty(); });
+}
+
 }  // namespace
 
 bool RegionView::has_quorum_without(NodeId node) const {
-  std::vector<replica::Vote> votes;
-  for (const NodeId member : working) {
-    if (member != node) votes.push_back({member, replica::Recovery::kRecovered});
-  }
+  const auto can_spare = [&](const replica::Roster& roster, const std::vector<NodeId>& able) {
+    const auto could_lead = [&](NodeId heir) {
+      std::vector<replica::Vote> votes;
+      for (const NodeId voter : able) {
+        if (voter != node && !contains(cuts, std::pair{std::min(heir, voter), std::max(heir, voter)}))
+          votes.push_back({voter, replica::Recovery::kRecovered});
+      }
+      return heir != node && roster.is_quorum(votes);
+    };
+    return !roster.has(node) || std::ranges::any_of(able, could_lead);
+  };
   replica::Roster voters{.nodes = replicas};
   voters.nodes.insert(voters.nodes.end(), joining.begin(), joining.end());
-  return voters.is_quorum(votes);
+  return can_spare(voters, working) && can_spare({.nodes = destined}, destined_working);
 }
 
 std::string_view NodeView::state() const {
@@ -97,7 +139,7 @@ bool Survey::is_settled() const {
 }
 
 Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
-                 std::map<NodeId, host::StatusReply> statuses) {
+                 std::map<NodeId, host::StatusReply> statuses, Duration asking_for) {
   std::map<RegionId, std::vector<Testimony>> heard;
   for (const auto& [node, status] : statuses) {
     for (const replica::ReplicaStatus& replica : status.replicas)
@@ -106,7 +148,9 @@ Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
   Survey survey{std::move(cluster)};
   for (std::size_t index = 0; index < survey.cluster->city->region_count(); ++index) {
     const auto region = static_cast<RegionId>(index);
-    survey.regions.push_back(view_of(*survey.cluster, region, heard[region]));
+    RegionView& view = survey.regions.emplace_back(view_of(*survey.cluster, region, heard[region]));
+    find_cuts(*survey.cluster, statuses, asking_for + host::kHeardJustNow, view);
+    find_destined(survey.cluster->preferred_nodes(region), statuses, view);
   }
   for (const cluster::Node& node : survey.cluster->nodes) {
     if (node.is_revoked()) continue;
@@ -118,10 +162,23 @@ Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
 }
 
 Survey take_survey(link::OperatorClient& client) {
-  const WallTime asked = read_clocks().wall;
-  auto statuses = client.statuses(kPatience + kPatiencePerNode * client.cluster()->nodes.size());
-  Survey survey = survey_of(client.cluster(), std::move(statuses));
-  survey.taken = asked;
+  const Now began = read_clocks();
+  const Duration patience = kPatience + kPatiencePerNode * client.cluster()->nodes.size();
+  Statuses statuses = client.statuses(patience);
+  Survey survey = survey_of(client.cluster(), statuses, read_clocks().mono - began.mono);
+  survey.taken = began.wall;
+  // A question makes followers greet the members that they have not just heard, so a quiet link is told from
+  // a cut one by asking again.
+  for (Duration wait = kGreetingTakes; has_cuts(survey) && wait < kPatience; wait *= 2) {
+    std::this_thread::sleep_for(wait);
+    const WallTime asked = read_clocks().wall;
+    std::vector<NodeId> answered;
+    answered.reserve(statuses.size());
+    for (const auto& [node, status] : statuses) answered.push_back(node);
+    statuses = client.statuses(answered, patience);
+    survey = survey_of(client.cluster(), statuses, read_clocks().mono - began.mono);
+    survey.taken = asked;
+  }
   survey.shut_out = client.is_shut_out();
   for (NodeView& view : survey.nodes) {
     if (view.status) continue;

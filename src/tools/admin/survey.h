@@ -19,9 +19,14 @@ struct RegionView {
   std::vector<NodeId> replicas;  // The leader first.
   std::vector<NodeId> working;   // Those of the replicas that answered, and are in touch with the leader.
   std::vector<NodeId> joining;   // The leader is making these members, and needs a quorum with them too.
+  std::vector<std::pair<NodeId, NodeId>> cuts;  // Working replicas that don't both hear each other.
+  // The members once the cluster file is carried out, as far as nodes answer, and those that would work then.
+  std::vector<NodeId> destined;
+  std::vector<NodeId> destined_working;
   std::vector<std::string> troubles;
 
-  bool is_whole() const { return leader && working.size() == replicas.size(); }
+  bool is_whole() const { return leader && working.size() == replicas.size() && cuts.empty(); }
+  // Among the present members, and among the destined ones. It is true of a node that is neither.
   bool has_quorum_without(NodeId node) const;
 };
 
@@ -38,11 +43,11 @@ struct Survey {
   bool is_settled() const;
 };
 
-// `statuses` lacks the nodes that did not answer. No I/O.
+// `statuses` lacks the nodes that did not answer. They were first asked `asking_for` ago. No I/O.
 Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
-                 std::map<NodeId, host::StatusReply> statuses);
+                 std::map<NodeId, host::StatusReply> statuses, Duration asking_for = {});
 
-// Asks every node, and waits about a second for those that are silent.
+// Asks every node, and waits about a second for those that are silent, and as long for links between them.
 Survey take_survey(link::OperatorClient& client);
 
 // Surveys until `is_done` or the time is up, and returns the last.
