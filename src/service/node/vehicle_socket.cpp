@@ -199,23 +199,36 @@ void VehicleSocket::flush() {
     headers[index] = {describe(outgoing_[index], slots[index])};
   for (std::size_t next = 0; next < outgoing_.size();) {
     const int sent = sendmmsg(socket_.native_handle(), &headers[next], outgoing_.size() - next, MSG_DONTWAIT);
-    if (sent < 0 && errno == EIO && segmenting_) return resend_unsegmented(next);
-    if (sent < 0) counters_.send_drops += datagrams_in(outgoing_[next++].size);
-    for (int each = 0; each < sent; ++each, ++next) {
-      counters_.bytes_sent += outgoing_[next].size;
-      counters_.datagrams_sent += datagrams_in(outgoing_[next].size);
-    }
+    if (sent < 0) retry_or_drop(outgoing_[next++], errno);
+    for (int each = 0; each < sent; ++each) count_sent(outgoing_[next++]);
   }
   outgoing_.clear();
   out_bytes_.clear();
 }
 
-void VehicleSocket::resend_unsegmented(std::size_t first) {
-  segmenting_ = false;
-  const std::vector<Outgoing> runs = std::exchange(outgoing_, {});
-  const Bytes bytes = std::exchange(out_bytes_, {});
-  for (const Outgoing& run : std::span(runs).subspan(first)) send(run.to, {&bytes[run.offset], run.size});
-  flush();
+// The kernel won't cut a run apart on some devices (EIO), nor for a path whose MTU is less than a datagram
+// (EMSGSIZE, or EINVAL in older kernels). It does fragment a datagram that is sent alone.
+void VehicleSocket::retry_or_drop(const Outgoing& run, int error) {
+  if (run.size <= wire::kMaxDatagramBytes || (error != EIO && error != EMSGSIZE && error != EINVAL)) {
+    counters_.send_drops += datagrams_in(run.size);
+    return;
+  }
+  if (error == EIO) segmenting_ = false;
+  for (std::size_t done = 0; done < run.size; done += wire::kMaxDatagramBytes) {
+    const Outgoing datagram{run.to, run.offset + done, std::min(wire::kMaxDatagramBytes, run.size - done)};
+    Slot slot;
+    const msghdr header = describe(datagram, slot);
+    if (sendmsg(socket_.native_handle(), &header, MSG_DONTWAIT) < 0) {
+      ++counters_.send_drops;
+    } else {
+      count_sent(datagram);
+    }
+  }
+}
+
+void VehicleSocket::count_sent(const Outgoing& outgoing) {
+  counters_.bytes_sent += outgoing.size;
+  counters_.datagrams_sent += datagrams_in(outgoing.size);
 }
 
 SocketCounters VehicleSocket::counters() {

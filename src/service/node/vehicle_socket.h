@@ -76,7 +76,8 @@ class VehicleSocket {
   void enlarge_buffers();
   void expect_datagram(std::size_t index);
   msghdr describe(const Outgoing& outgoing, Slot& slot);
-  void resend_unsegmented(std::size_t first);
+  void retry_or_drop(const Outgoing& run, int error);
+  void count_sent(const Outgoing& outgoing);
 
   asio::ip::udp::socket socket_;
   bool waking_ = false;
