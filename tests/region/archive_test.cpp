@@ -1,6 +1,7 @@
 #include "region/archive.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace harborline::region {
 namespace {
@@ -64,6 +65,14 @@ TEST_F(FullArchive, KeepsAnOldFlagUntilItIsClosed) {
   raise_many(256);
   EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(4));
   EXPECT_EQ(archive.flags().size(), kKept + 1);
+}
+
+// RD9, of the README's known issues. It passes only for as long as its inner check fails.
+TEST_F(FullArchive, ListsAnOpenFlagHoweverManyFollow) {
+  raise(VehicleId{1}, 1);
+  raise_many(2 * kKept + 128);
+  const std::vector<std::uint64_t> listed = vehicles_beside_the_crowd();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed, ElementsAre(1)), "listed");
 }
 
 TEST_F(FullArchive, IsBoundedAndGivesUpHeldFlagsLast) {
