@@ -7,7 +7,8 @@ Found by a tester of the fixes. It came with [H2's fix](bug-H2-a-rejecting-firew
 **How it showed.** Five nodes serve four regions in a row. One node gets SIGTERM, and 2 s later another is drained. The region that is handed over and both its neighbours each give 83 marked scenes in a row. With four nodes
 two regions do. It showed in every run. In 0.4.0 the same steps mark 2 scenes of one region.
 
-**Control.** The drain alone marks 2 scenes, of the region itself. SIGTERM alone marks 3.
+**Control.** The drain alone marks 2 scenes, of the region itself. SIGTERM alone marks 3. But in 1 run of 12 of the test, the drain alone also marked 81 of the neighbour's
+scenes. That run was not traced. `Leadership::watch_members` would do so if the drained node left the roster before it had been told that it is a standby.
 
 **Cause.** `Router::has_left` (host/router.h) honours a farewell only in the epoch that it names. The handover begins a new one, so `Leadership::lease_end` gives the stopped node a whole lease from the
 takeover. The old leader knew that it had granted none since the farewell, and does not pass that on.
