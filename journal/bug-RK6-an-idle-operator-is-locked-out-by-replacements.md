@@ -15,6 +15,11 @@ replacing the nodes. `flags list` and `audit` get no answer. It showed in every 
 **Cause.** An operator's client dials only the keys that its own file lists (`Mesh::dial` in src/service/link/mesh.cpp). A new node
 proves its succession to vehicles, but not on a link.
 
-**Fix: none yet.**
+**Fix.** A node's welcome carries its succession, which the authority signed. A caller that finds such an heir at the address of the node
+that it dialled links to it, for cluster files alone, and then knows it. Taking a file from any key at that address was rejected: a
+stranger's announcements would hold up operators' orders, and its pieces would fill memory.
 
-**Test.** `test_an_idle_operator_finds_the_nodes_that_replaced_theirs` in `tests/live/test_open_old_cluster_files.py`.
+If every address in the operator's file has been given up, nothing can be dialled, and they must be given a newer `cluster`.
+
+**Test.** `test_an_idle_operator_finds_the_nodes_that_replaced_theirs` in `tests/live/test_old_cluster_files.py`, and `HeirTest` in
+`tests/link/mesh_test.cpp`.

@@ -16,6 +16,9 @@ operator, and stays `silent`, in every run. `status` advises starting or replaci
 (src/service/node/node.cpp) takes no newer file from a key that this one lacks. A node that was merely away during those changes should
 meet the same.
 
-**Fix: none yet.**
+**Fix.** On a machine whose directory is no operator's, the node keeps both copies fresh. A node that is behind for another reason gets the
+file from the heirs at its peers' addresses, as an operator does (RK6). If it was away while all its peers were replaced at other
+addresses, and all its operators too, it must still be given a `cluster` by hand.
 
-**Test.** `test_a_node_with_a_damaged_cluster_file_catches_up_after_many_changes` in `tests/live/test_open_old_cluster_files.py`.
+**Test.** `test_a_node_with_a_damaged_cluster_file_catches_up_after_many_changes` and
+`test_a_node_from_an_old_backup_finds_the_nodes_that_replaced_its_peers` in `tests/live/test_old_cluster_files.py`.

@@ -21,6 +21,7 @@ point here say how. This is the mechanism that replaced it.
 - **The holder of a revoked key is sent a dismissal**: the authority's signature on that key alone. A node stops for good, and an
   operator's client stays shut.
 - **A node with no link to a member dials one**, so a drained node hears of changes.
+- **A node that replaced another proves it to callers**, so one whose file is too old to list it can fetch the newest from it.
 - **Every operator's client fetches the newest file before its first question, and stores it.**
 
 ## Options that lost

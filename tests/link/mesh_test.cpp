@@ -19,7 +19,7 @@ struct End : Mesh::Events {
                     mesh->admit(node_with(caller.hello.caller)->id, 0, std::move(caller.socket),
                                 caller.agreement);
                   },
-                  [] {}}) {}
+                  [] {}, [](const Hello&) {}, [this] { return succession; }}) {}
 
   void start(const cluster::Cluster& cluster) {
     mesh.emplace(io, Caller{key}, kBetweenNodes, file_of(cluster), *this);
@@ -43,6 +43,7 @@ struct End : Mesh::Events {
 
   asio::io_context io;
   wire::SecretKey key;
+  wire::Succession succession;
   Listener listener;
   std::optional<Mesh> mesh;
   std::vector<Bytes> heard;
@@ -176,6 +177,43 @@ TEST_F(MeshTest, SendsNothingToAStrangerAtANodesAddress) {
   a->send(1, {1});
   ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
   EXPECT_TRUE(b->heard.empty());
+}
+
+class HeirTest : public MeshTest {
+ protected:
+  // It has as many predecessors as a welcome must have room for.
+  void replace_b(const wire::SigningKey& signer) {
+    const std::uint16_t port = listing.nodes[1].endpoint.port;
+    b.reset();
+    listing.nodes.push_back(listing.nodes[1]);
+    listing.nodes[1].standing = cluster::Standing::kRevoked;
+    listing.nodes[2].id = NodeId{2};
+    listing.nodes[2].key = cluster::sample_key(2).public_key();
+    listing.place_regions();
+    ++listing.version;
+    b.emplace(2, port).start(listing);
+    b->succession = {NodeId{2}, listing.nodes[2].key,
+                     std::vector(wire::Succession::kMostPredecessors, NodeId{1})};
+    b->succession.signature = wire::sign(signer, b->succession);
+  }
+};
+
+TEST_F(HeirTest, ANodeThatReplacedAPeerPassesItsFileAndNoMessage) {
+  replace_b(cluster::sample_authority());
+  a->send(1, {1});
+  ASSERT_TRUE(run_until([&] { return b->mesh->has_link(NodeId{0}); }));
+  b->send(0, {2});
+  ASSERT_TRUE(run_until([&] { return !a->files.empty() && !a->losses.empty(); }));
+  EXPECT_EQ(a->files.front(), *b->mesh->cluster_file().bytes);
+  EXPECT_TRUE(a->heard.empty() && b->heard.empty());
+}
+
+TEST_F(HeirTest, OneThatTheAuthorityDidNotNameGetsNoLink) {
+  replace_b(wire::SigningKey({8}));
+  a->send(1, {1});
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_EQ(b->mesh->link_count(), 0);
+  EXPECT_FALSE(a->mesh->is_behind());
 }
 
 TEST_F(MeshTest, PassesANewerClusterFileToTheOlderEndAlone) {

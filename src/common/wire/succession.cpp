@@ -15,8 +15,12 @@ Signature sign(const SigningKey& authority, const Succession& succession) {
   return authority.sign(kPurpose, text_of(succession));
 }
 
+bool Succession::is_signed_by(const PublicKey& authority) const {
+  return verify(authority, kPurpose, text_of(*this), signature);
+}
+
 bool Notice::is_genuine(const Certificate& own) const {
-  return verify(authority, own) && verify(authority, kPurpose, text_of(succession), succession.signature);
+  return verify(authority, own) && succession.is_signed_by(authority);
 }
 
 Bytes datagram_of(const Notice& notice) { return encode(std::tie(Notice::kType, notice)); }

@@ -15,6 +15,7 @@ struct Succession {
   std::vector<NodeId> predecessors;
   Signature signature{};
 
+  bool is_signed_by(const PublicKey& authority) const;
   void fields(auto& io) { io(heir, key, predecessors, signature); }
 };
 

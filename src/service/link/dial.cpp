@@ -65,9 +65,12 @@ void Dial::greet() {
 }
 
 void Dial::prove() {
-  const auto welcome = decode<Welcome>(welcome_);
-  const auto agreement = agree_as_caller(caller_.key, ephemeral_, hello_, node_->key, welcome->ephemeral);
-  if (!agreement || !agreement->is_proved_by(welcome->proof))
+  Welcome welcome;
+  Reader reader(welcome_);
+  reader(welcome);
+  const wire::PublicKey& key = handlers_.takes_heir(welcome.succession) ? welcome.succession.key : node_->key;
+  const auto agreement = agree_as_caller(caller_.key, ephemeral_, hello_, key, welcome.ephemeral);
+  if (!reader.ok() || !agreement || !agreement->is_proved_by(welcome.proof))
     return fail("what answers at its address does not hold its key");
   asio::error_code error;
   asio::write(socket_, asio::buffer(agreement->own_proof), error);

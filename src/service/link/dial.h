@@ -23,6 +23,8 @@ class Dial : public std::enable_shared_from_this<Dial> {
   struct Handlers {
     std::function<void(Socket, const Agreement&)> on_linked;
     std::function<void(const std::string& cause)> on_failed;
+    // Whether to link to a node that says it has replaced the one that was dialled. It is not yet verified.
+    std::function<bool(const wire::Succession&)> takes_heir;
   };
 
   // `node` is empty for one that the cluster file doesn't admit, and then the dial fails.

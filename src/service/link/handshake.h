@@ -1,7 +1,7 @@
 // How two holders of listed keys prove them to each other and agree on fresh session keys. No I/O.
 //
 //   caller -> Hello    its listed key, and a new key e
-//   node   -> Welcome  a new key f, and a proof
+//   node   -> Welcome  a new key f, a proof, and its succession if it replaced another node
 //   caller -> Proof
 //
 // Keys and proofs are BLAKE2b of DH(e, f), DH(e, node), DH(caller, f), the Hello, f and the node's key. So a
@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "wire/keys.h"
+#include "wire/succession.h"
 
 namespace harborline::link {
 
@@ -31,12 +32,14 @@ struct Hello {
 };
 
 struct Welcome {
-  static constexpr std::size_t kBytes = 64;
+  // It is padded with zeros to this length, which has room for the longest succession.
+  static constexpr std::size_t kBytes = 256;
 
   wire::PublicKey ephemeral{};
   Proof proof{};
+  wire::Succession succession;  // For a caller whose cluster file is too old to list the node.
 
-  void fields(auto& io) { io(ephemeral, proof); }
+  void fields(auto& io) { io(ephemeral, proof, succession); }
 };
 
 // One end's view of what the handshake agreed.

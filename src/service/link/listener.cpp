@@ -70,9 +70,10 @@ void Listener::welcome(const std::shared_ptr<Visitor>& visitor) {
   }
   visitor->admitted.hello = hello;
   visitor->admitted.agreement = *agreement;
+  Bytes greeting = encode(Welcome{ephemeral.public_key(), agreement->own_proof, handlers_.succession()});
+  greeting.resize(Welcome::kBytes);
   asio::error_code ignored;  // The read that follows fails too.
-  asio::write(visitor->admitted.socket,
-              asio::buffer(encode(Welcome{ephemeral.public_key(), agreement->own_proof})), ignored);
+  asio::write(visitor->admitted.socket, asio::buffer(greeting), ignored);
   asio::async_read(visitor->admitted.socket, asio::buffer(visitor->proof),
                    [this, visitor](asio::error_code error, std::size_t) {
                      if (error || !visitor->admitted.socket.is_open()) return dismiss(visitor);

@@ -24,6 +24,8 @@ class Listener {
     std::function<void()> on_refused;
     // Before on_refused, for a caller that names a listed key and speaks another version of the protocol.
     std::function<void(const Hello&)> on_other_release = [](const Hello&) {};
+    // Blank for a node that replaced none.
+    std::function<wire::Succession()> succession = [] { return wire::Succession{}; };
   };
 
   // Throws asio::system_error if the port is taken.

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/codec.h"
+#include "base/contains.h"
 
 namespace harborline::link {
 namespace {
@@ -84,18 +85,53 @@ bool Mesh::may_link(NodeId id) const {
 }
 
 void Mesh::dial(NodeId id, Peer& peer) {
-  const auto on_linked = [this, id](Socket socket, const Agreement& agreement) {
+  const auto callee = may_link(id) ? std::optional(file_.cluster->find(id)->contact()) : std::nullopt;
+  const auto on_linked = [this, id, callee](Socket socket, const Agreement& agreement) {
+    if (agreement.peer != callee->key) return link_to_heir(id, std::move(socket), agreement);
     add_link(id, std::nullopt, std::move(socket), agreement);
   };
-  const auto on_failed = [this, id, &peer](const std::string& cause) {
-    peer.dial.reset();
-    peer.waiting = {};
-    peer.waiting_bytes = 0;
-    report_lost(id, cause);
+  const auto on_failed = [this, id](const std::string& cause) { fail_dial(id, cause); };
+  const auto takes_heir = [this, id, &peer](const wire::Succession& succession) {
+    return !peer.heir && is_unknown_heir(id, succession);
   };
-  const auto callee = may_link(id) ? std::optional(file_.cluster->find(id)->contact()) : std::nullopt;
-  peer.dial = std::make_shared<Dial>(io_, self_, callee, Dial::Handlers{on_linked, on_failed});
+  peer.dial = std::make_shared<Dial>(io_, self_, callee, Dial::Handlers{on_linked, on_failed, takes_heir});
   peer.dial->start(peer.failed_at ? *peer.failed_at + kRedialInterval - read_clocks().mono : 0us);
+}
+
+void Mesh::fail_dial(NodeId id, const std::string& cause) {
+  Peer& peer = peers_.at(id);
+  peer.dial.reset();
+  peer.waiting = {};
+  peer.waiting_bytes = 0;
+  report_lost(id, cause);
+}
+
+bool Mesh::is_unknown_heir(NodeId id, const wire::Succession& succession) const {
+  const cluster::Cluster& cluster = *file_.cluster;
+  return contains(succession.predecessors, id) &&
+         !contains(cluster.nodes, succession.key, &cluster::Node::key) &&
+         !cluster.dismissals.contains(succession.key) && succession.is_signed_by(cluster.authority);
+}
+
+// The dial fails only once the heir has said which file it has, so that whoever hears of the failure can tell
+// that news is on its way.
+void Mesh::link_to_heir(NodeId id, Socket socket, const Agreement& agreement) {
+  Peer& peer = peers_.at(id);
+  const auto end_dial = [this, id, &peer, dial = peer.dial] {
+    if (peer.dial == dial) fail_dial(id, "it has been replaced");
+  };
+  const auto on_message = [this, end_dial](Connection& connection, const Message& message) {
+    if (message.kind != MessageKind::kPayload) exchange_.hear(connection, message);
+    end_dial();
+  };
+  const auto on_end = [&peer, end_dial](Connection&, const std::string&) {
+    peer.heir.reset();
+    end_dial();
+  };
+  peer.heir = std::make_shared<Connection>(std::move(socket), agreement, tolerance_,
+                                           Connection::Handlers{on_message, on_end});
+  peer.heir->start();
+  exchange_.announce(*peer.heir);
 }
 
 void Mesh::admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement) {
@@ -149,6 +185,7 @@ void Mesh::set_cluster(cluster::ClusterFile file) {
   exchange_.own_changed();
   for (const auto& [id, peer] : peers_) {
     for (const Link& link : peer.links) announce_or_dismiss(id, link);
+    if (peer.heir) peer.heir->abort("the cluster file has changed");
   }
 }
 
@@ -161,6 +198,7 @@ void Mesh::announce_or_dismiss(NodeId id, const Link& link) {
 void Mesh::close_idle(std::size_t turn, std::size_t turns) {
   for (const auto& [id, peer] : peers_) {
     if ((raw(id) + turn) % turns != 0) continue;
+    if (peer.heir && !peer.heir->take_used()) peer.heir->abort("it is idle");
     for (const Link& link : peer.links) {
       if (link.connection->take_used()) continue;
       link.connection->can_send() ? link.connection->say_goodbye()

@@ -65,6 +65,8 @@ class Mesh {
   struct Peer {
     std::vector<Link> links;
     std::shared_ptr<Dial> dial;
+    // To a node that has taken its place, and that this end's file is too old to list. Only files cross it.
+    std::shared_ptr<Connection> heir;
     std::vector<std::pair<RegionId, Bytes>> waiting;  // For the dial.
     std::size_t waiting_bytes = 0;
     BacklogLimit waiting_limit;
@@ -75,6 +77,9 @@ class Mesh {
   };
 
   void dial(NodeId id, Peer& peer);
+  void fail_dial(NodeId id, const std::string& cause);
+  bool is_unknown_heir(NodeId id, const wire::Succession& succession) const;
+  void link_to_heir(NodeId id, Socket socket, const Agreement& agreement);
   void add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket socket,
                 const Agreement& agreement);
   void on_closed(NodeId id, const Connection& connection, const std::string& cause);

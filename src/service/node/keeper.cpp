@@ -36,7 +36,11 @@ Keeper::Keeper(const cluster::Directory& directory, const cluster::NodeFolder& f
   });
   // The directory's copy does not count, since an operator may put an older one in its place.
   if (holds(folder.cluster_path(), *state_->newest.bytes)) state_->stored = state_->newest.edition;
-  std::thread(run, state_, folder.cluster_path()).detach();
+  // An operator's commands keep the directory's copy. Elsewhere it would grow too old to name any peer.
+  const bool keeps_spare = !std::filesystem::exists(directory.operator_key_path());
+  std::thread(run, state_, folder.cluster_path(),
+              keeps_spare ? std::optional(directory.cluster_path()) : std::nullopt)
+      .detach();
 }
 
 Keeper::~Keeper() {
@@ -68,7 +72,8 @@ void Keeper::on_stored(std::function<void()> handler) {
   state_->on_stored = std::move(handler);
 }
 
-void Keeper::run(const std::shared_ptr<State>& state, const std::filesystem::path& path) {
+void Keeper::run(const std::shared_ptr<State>& state, const std::filesystem::path& path,
+                 const std::optional<std::filesystem::path>& spare) {
   std::unique_lock lock(state->mutex);
   for (bool failing = false;;) {
     state->changed.wait(lock, [&] { return state->stopped || state->stored != state->newest.edition; });
@@ -77,8 +82,11 @@ void Keeper::run(const std::shared_ptr<State>& state, const std::filesystem::pat
     const cluster::Edition edition = state->newest.edition;
     lock.unlock();
     const std::optional<Error> failure = failure_to_store(path, *bytes);
+    const std::optional<Error> spare_failure =
+        failure || !spare || holds(*spare, *bytes) ? std::nullopt : failure_to_store(*spare, *bytes);
     lock.lock();
     if (state->stopped) return;
+    if (spare_failure) spdlog::warn("{}. The node's own copy is stored", spare_failure->what());
     if (failure) {
       if (!failing)
         spdlog::error("{}. The file is in use, and will be stored once it can be", failure->what());

@@ -34,7 +34,8 @@ class Keeper {
     bool stopped = false;
   };
 
-  static void run(const std::shared_ptr<State>& state, const std::filesystem::path& path);
+  static void run(const std::shared_ptr<State>& state, const std::filesystem::path& path,
+                  const std::optional<std::filesystem::path>& spare);
 
   const std::shared_ptr<State> state_ = std::make_shared<State>();
 };

@@ -8,6 +8,7 @@
 
 #include "base/cores.h"
 #include "base/replace_file.h"
+#include "cluster/succession.h"
 #include "node/keeper.h"
 #include "node/lane.h"
 #include "node/monitor.h"
@@ -168,8 +169,12 @@ class Node {
         sessions_.dismiss(std::move(caller));
       }
     };
+    const auto succession = [this] {
+      const cluster::Cluster& cluster = *file_.cluster;
+      return cluster::succession_of(cluster, *cluster.node_with(self_.key)).value_or(wire::Succession{});
+    };
     return {is_listed, on_admitted, [this] { ++links_refused_; },
-            [this](const link::Hello& hello) { complain_of_release(hello); }};
+            [this](const link::Hello& hello) { complain_of_release(hello); }, succession};
   }
 
   void complain_of_release(const link::Hello& hello) {
