@@ -1,0 +1,23 @@
+# RJ3: a standing object keeps its first heading, whether that is a lie or a guess
+
+Found by a tester of the fixes. 0.4.0 has the first case. The second came with [J39](bug-J39-a-flagged-liar-turns-a-bus.md)'s fix.
+
+**The promise.** Among three honest witnesses one vehicle can't change an object's heading, even if it speaks first.
+
+**How it showed.** Both cases show in every run of `replay`.
+
+- A liar lists a standing bus across the road, a second before four honest cars come that give no headings. The bus is verified across the road, and stays so after the
+  liar has gone.
+- Nobody lies. A bus stands across the road, and three cars list it with no heading. A fourth comes and gives the true one. The bus is verified along the road for
+  good, so the lanes that it blocks look free. 0.4.0 shows it rightly.
+
+**Control.** If the liar comes second, or the honest giver first, the heading is right.
+
+**Cause,** from reading the code. `update_heading` (tracker/tracks.cpp) returns early when over three witnesses see an object and no two bear out a heading. That keeps
+whatever was there. Only a heading from vehicles without weight is dropped. The two cases have the same reports but for their order, so the scene may have to say
+that the heading is not known.
+
+**Fix:** none yet.
+
+**Tests.** `test_a_liar_that_speaks_first_cannot_turn_a_verified_bus` and `test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so`
+in tests/live/test_open_judge_fixes.py.

@@ -1,0 +1,156 @@
+"""Open bugs next to the fixes of the judge and the tracker. Each has a file journal/bug-RJ*.md."""
+
+import math
+import random
+from dataclasses import replace
+
+import pytest
+from open_bug import with_control
+from sketch import START, Sketch, Thing, Vehicle, lying
+from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
+from test_cut_neighbours import NEXT_DOOR, WALKER, play
+from test_doubt import LIAR, PARKED, SQUARE, assert_unharmed, behind, shown_as
+from test_slow_senders import silently_lacking
+
+
+def tick(second):
+    return int(second * 10 + 1e-3)
+
+
+def in_lane(log, north, since):
+    objects = [one for scene in log.between(since) for one in scene["objects"]]
+    return [one for one in objects if abs(log.ground.place(one)[1] - north) < 3]
+
+
+@with_control("RJ1: two parked cars that are each seen once are taken for one fast car")
+def test_parked_cars_that_a_sensor_misses_now_and_then_are_shown_standing(tmp_path, trigger):
+    row, chance = [Thing("car", (-30 + 5.5 * index, 12)) for index in range(12)], random.Random(1)
+
+    def tells(second, seen):
+        fields = dict.fromkeys(VELOCITY) if trigger else {}
+        return [replace(one, fields=fields) for one in seen if chance.random() < 0.9]
+
+    log = Sketch([Vehicle("v0", (0, 0), tells=tells)], row, seconds=20, noise_m=0.08).replay(tmp_path)
+    assert max(math.hypot(one["v_east"], one["v_north"]) for one in in_lane(log, 12, 1)) < 5
+
+
+def platoon(folder, omits, stagger):
+    """Cars pass at 50 km/h, 20 m apart. Four honest vehicles list them once a second."""
+    passers = [Box("car", (-90 - 20 * index, 12), (14, 0)) for index in range(11)]
+    street = Street(cars((0, 0), (9, 24), (18, -2), (27, 26), omits=omits), passers, seconds=16)
+
+    def is_sent(report):
+        return (tick(report["t"] - START) + stagger * int(report["vehicle"][1])) % 10 == 0
+
+    return street.replay(folder, list(filter(is_sent, street.reports())))
+
+
+@with_control("RJ1: each car of a platoon is joined to the last sighting of the car ahead")
+def test_a_platoon_is_not_verified_as_driving_the_wrong_way(tmp_path, trigger):
+    shown = in_lane(platoon(tmp_path, VELOCITY * trigger, stagger=1), 12, 8)
+    assert not [one for one in shown if one["status"] == "verified" and one["v_east"] < -2]
+
+
+@with_control("RJ1: each car of a platoon is joined to the last sighting of the car ahead")
+def test_a_platoon_gets_no_honest_vehicle_flagged(tmp_path, trigger):
+    assert not accused(platoon(tmp_path, VELOCITY * trigger, stagger=3))
+
+
+@with_control("RJ2: a car's shadow is one vehicle's word when the others give no heading")
+@pytest.mark.parametrize(
+    "omits, lie",
+    [(("heading",), {"heading": 0}), ((*SIZE, "heading"), {"length": 2.8, "width": 1, "height": 1.1})],
+    ids=["turned", "shrunk"],
+)
+def test_one_vehicle_cannot_shrink_the_shadow_of_a_van(tmp_path, omits, lie, trigger):
+    van = Box("car", (0, 3.5), size=(5, 2, 1.9))
+    person, street = behind(van, 1.8, omits=omits)
+    street.vehicles.insert(0, replace(LIAR, omits=omits, tells=retelling(van, **lie if trigger else {})))
+    assert_unharmed(street.replay(tmp_path), person, ["liar"])
+
+
+def headings_of(log, bus):
+    return {(one["status"], round(one["heading"]) % 180) for one in shown_as(log, bus, 6)}
+
+
+@with_control("RJ3: the first heading of a standing object stays, whoever gave it")
+def test_a_liar_that_speaks_first_cannot_turn_a_verified_bus(tmp_path, trigger):
+    bus = Box("bus", (0, 0))
+    starts = 0 if trigger else 2
+    liar = replace(LIAR, tells=retelling(bus, heading=0), sends=lambda second: starts <= second < 4)
+    honest = cars(*SQUARE, omits=("heading",), sends=lambda second: second > 1)
+    log = Street([liar, *honest], [bus, *PARKED]).replay(tmp_path)
+    assert headings_of(log, bus) == {("verified", 90)}
+
+
+@with_control("RJ3: a guessed heading outlasts the only measured one")
+def test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so(tmp_path, trigger):
+    bus = Box("bus", (0, 0), heading=0)
+    giver = Car("giver", SQUARE[3], sends=lambda second: second > 1 or not trigger)
+    others = cars(*SQUARE[:3], omits=("heading",), sends=lambda second: second > 1 or trigger)
+    log = Street([giver, *others], [bus, *PARKED]).replay(tmp_path)
+    assert headings_of(log, bus) == {("verified", 0)}
+
+
+@with_control("RJ4: a lost vehicle's reports that fit drain its lost time, though it stays lost")
+def test_a_liar_cannot_stay_lost_for_free_by_misfitting_now_and_then(tmp_path, trigger):
+    parked = [Box("car", (-45 + 11 * index, 34 - 68 * (index % 2))) for index in range(9)]
+    astray = [replace(car, place=(car.place[0] + 4.5, car.place[1] + 4.5)) for car in parked]
+    liar, *honest = cars((-20, 2), (-6, 18), (16, 11), (17, -10), (-5, -18))
+
+    def tells(second, seen):
+        misfits = tick(second) % 4 == 0 or not trigger
+        return seen if second < 2 else [Box("pedestrian", (0, 0))] + (astray if misfits else seen)
+
+    log = Street([replace(liar, tells=tells), *honest], parked, seconds=45).replay(tmp_path)
+    assert accused(log) == {"v0"}
+
+
+@with_control("RJ5: a sender's sightings stand only for as long as its last gap")
+def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigger):
+    """It reports once a second. The trigger is one more report, 0.2 s after every second one of those."""
+    walker = Thing("pedestrian", (10, 8))
+    ticks = (0, 10, 12) if trigger else (0, 10)
+    slow = Vehicle("slow", (0, 0), sends=lambda second: tick(second) % 20 in ticks)
+    log = Sketch([slow, Vehicle("watcher", (200, 0))], [walker], seconds=12).replay(tmp_path)
+    assert not silently_lacking(log, [walker], "main", 3, 11)
+
+
+NEAR = {"range": 45}
+
+
+@with_control("RJ6: in doubt nothing is refuted, but a minority still verifies")
+def test_a_cut_link_does_not_get_a_phantom_verified(tmp_path, trigger):
+    """From 5 s three vehicles invent the walker. Five beyond the boundary see that she is not there."""
+    liars = [lying(Vehicle(f"liar{index}", place, fields=NEAR), adds=WALKER, when=lambda at: at >= 5)
+             for index, place in enumerate([(240, 20), (243, -6), (234, 6)])]
+    sketch = Sketch([*liars, *NEXT_DOOR, Vehicle("east4", (282, 9), fields=NEAR)], seconds=10)
+    assert "verified" not in statuses(play(tmp_path, sketch, cut_from=3, cut=trigger), WALKER, 7)
+
+
+@with_control("RJ7: doubt reaches only 90 m from a missing region's roads")
+def test_a_cut_link_does_not_get_a_person_refuted_whom_far_sensors_see(tmp_path, trigger):
+    """She is 100 m from the boundary. Four beyond it see her from 5 s, and from 7 s two others hide her."""
+    walker = Thing("pedestrian", (150, 9))
+    hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=walker, when=lambda at: at >= 7)
+              for index, place in enumerate([(135, 20), (138, -6)])]
+    far = [replace(one, fields={"range": 150}, sends=lambda at: at > 5) for one in NEXT_DOOR]
+    vehicles = [Vehicle("honest", (129, 6), fields=NEAR), *hiders, *far, Vehicle("idler", (500, 0))]
+    log = play(tmp_path, Sketch(vehicles, [walker], seconds=15), cut_from=3, cut=trigger)
+    assert "refuted" not in statuses(log, walker, 8)
+
+
+@with_control("RJ8: boxes with no length pass for second givers of a size, and one whole box outweighs them")
+def test_one_vehicle_cannot_resize_a_bus_whose_witnesses_give_no_length(tmp_path, trigger):
+    bus = Box("bus", (0, 0))
+    honest = cars(*SQUARE, omits=("length",) if trigger else SIZE)
+    liar = replace(LIAR, tells=retelling(bus, length=30, width=12), sends=lambda second: second > 3)
+    shown = shown_as(Street([liar, *honest], [bus, *PARKED]).replay(tmp_path), bus, 6)
+    assert shown and max(one["width"] for one in shown) < 3.5 and max(one["length"] for one in shown) < 15
+
+
+@with_control("RJ9: noise in a walker's places belies her true velocity")
+def test_a_walkers_true_velocity_is_believed_though_her_places_are_noisy(tmp_path, trigger):
+    walker = Box("pedestrian", (-14, 0), (1.4, 0))
+    street = Street(cars(SQUARE[0]), [walker, *PARKED], seconds=20, noise_m=0.3 if trigger else 0.15)
+    assert max(abs(one["v_east"] - 1.4) for one in shown_as(street.replay(tmp_path), walker, 2, 2)) < 1
