@@ -1,0 +1,20 @@
+"""An open bug of `drive`'s exit status."""
+
+from open_bug import with_control
+from rig import ROOT, Cluster, harborline, read_log
+
+
+@with_control("RV6: drive leaves out whole vehicles of a sound recording, and exits with 0")
+def test_drive_plays_all_of_a_second_simulation_or_fails(tmp_path, trigger):
+    city, reports, log = (tmp_path / name for name in ("city.geojson", "reports", "log"))
+
+    def simulate(seed):
+        scenario = ["--scenario", ROOT / "scenarios" / "town.toml", "--duration", 1, "--seed", seed]
+        harborline("simulate", *scenario, "--city", city, "--reports", reports)
+
+    simulate(1)
+    with Cluster(tmp_path, city, nodes=1) as cluster:
+        cluster.run("drive", "--reports", reports, "--out", log)
+        simulate(2 if trigger else 1)
+        driven = cluster.run("drive", "--reports", reports, "--out", log, check=False)
+    assert driven.returncode != 0 or len(read_log(log)["delivery"]) == len(reports.read_text().splitlines())
