@@ -1,0 +1,41 @@
+"""An open bug of false dates across a restart. See journal/bug-RJ10-*.md."""
+
+import json
+
+import pytest
+from open_bug import with_control
+from rig import Cluster
+from sketch import START, Log, Sketch, Thing, lying, ring
+from trial import end
+
+SPEED = (14, 0)
+LIE_FROM_S, OUTAGE_FROM_S = 4, 5.5
+
+
+@with_control("RJ10: a node whose clock is unconfirmed moves a pair on by the liar's own dates")
+def test_racing_dates_do_not_shake_a_run_off_in_a_restart(tmp_path, trigger):
+    truck = Thing("truck", (-200, 0), SPEED)
+    places = [(-240, 20), (-155, -25), (-190, 45), (-220, -40), (-150, 30)]
+    liar, *others = ring(5, truck.place, 20, velocity=SPEED)
+    liar = lying(liar, hides=truck, when=lambda second: second > LIE_FROM_S)
+    sketch = Sketch([liar, *others], [truck, *(Thing("car", place, SPEED) for place in places)], seconds=14)
+
+    def dated(report):
+        pace = 60 if trigger and report["vehicle"] == liar.name else 1
+        return report | {"arrives": report["t"], "t": START + pace * (report["t"] - START)}
+
+    (tmp_path / "city.geojson").write_text(json.dumps(sketch.city()))
+    (tmp_path / "sent.jsonl").write_text("".join(json.dumps(dated(one)) + "\n" for one in sketch.reports()))
+    with Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster:
+        drive = cluster.drive(tmp_path / "sent.jsonl", tmp_path / "log.jsonl")
+        drive.wait_until(OUTAGE_FROM_S)
+        end(cluster, *cluster.names)
+        if drive.elapsed() > OUTAGE_FROM_S + 0.6:
+            pytest.skip("a busy machine made the outage late")
+        cluster.run("up")
+        records = drive.finish()
+    log = Log(records["scene"] + records["flag"], sketch.ground)
+    caught = log.caught().get(liar.name, sketch.seconds)
+    seconds = [second for second, _ in log.trusts(liar.name) if LIE_FROM_S <= second <= caught]
+    judged_s = sum(gap for gap in map(float.__sub__, seconds[1:], seconds) if gap < 0.3)
+    assert judged_s <= 3
