@@ -153,16 +153,6 @@ void night(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(dawn + world.between(300ms, 2s));
 }
 
-// With the vehicles' clocks right, and whatever the nodes' have said.
-void check_times_and_places(Referee& referee, bool had_slow_radio) {
-  const Duration misdating = referee.take_worst_fresh_misdating();
-  require(misdating <= kFreshDatedWithin + (had_slow_radio ? kSlowestRadio : 0s),
-          "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
-  const float misplacement_m = referee.worst_unexcused_misplacement_m();
-  require(misplacement_m <= kPlacedWithinM, "places: a fresh scene had the truck {:.1f} m out",
-          misplacement_m);
-}
-
 enum class Story : std::uint8_t {
   kStorm,
   kAmbush,
@@ -190,6 +180,15 @@ std::size_t heap_bytes() {
 }
 
 }  // namespace
+
+void check_times_and_places(Referee& referee, bool had_slow_radio) {
+  const Duration misdating = referee.take_worst_fresh_misdating();
+  require(misdating <= kFreshDatedWithin + (had_slow_radio ? kSlowestRadio : 0s),
+          "time: a fresh scene was dated {} ms wrong", misdating / 1ms);
+  const float misplacement_m = referee.worst_unexcused_misplacement_m();
+  require(misplacement_m <= kPlacedWithinM, "places: a fresh scene had the truck {:.1f} m out",
+          misplacement_m);
+}
 
 void play(World& world, const Town& town) {
   const Story story = draw_story(world);

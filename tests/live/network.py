@@ -90,6 +90,10 @@ class WiredCluster(Cluster):
                 command = [PROGRAM, "node", "--dir", self.dir, "--name", name, "--threads", "2"]
                 self._processes[name] = subprocess.Popen(command, stderr=log)
 
+    def beside(self, name):
+        """Sockets that are opened within this block are on that machine."""
+        return self._spaces[name].entered()
+
     def pid(self, node):
         return self._processes[node].pid
 

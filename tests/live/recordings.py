@@ -24,10 +24,10 @@ class Desk:
         self.city.write_text(json.dumps(sketch.city()))
         return sketch.reports()
 
-    def town(self, seconds, vehicles):
+    def town(self, seconds, vehicles, *options):
         """The reports of honest vehicles in the simulated town."""
         scenario = ["--scenario", ROOT / "scenarios" / "town.toml", "--duration", seconds]
-        scenario += ["--set", f"traffic.connected={vehicles}", "--set", "liars=[]"]
+        scenario += ["--set", f"traffic.connected={vehicles}", "--set", "liars=[]", *options]
         harborline("simulate", *scenario, "--city", self.city, "--reports", self.reports)
         return read(self.reports)
 

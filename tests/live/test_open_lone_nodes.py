@@ -1,0 +1,72 @@
+"""Open bugs of nodes that go on answering vehicles when the cluster has left them behind."""
+
+import shutil
+import time
+
+import convoy
+from client_kit import enrol, kit, next_scene
+from machines import Machines
+from network import WiredCluster
+from open_bug import with_control
+from rig import eventually
+
+
+@with_control("L7: a region of two members has no lease, so a vouch across a cut leaves scenes unmarked")
+def test_scenes_are_marked_while_the_other_member_answers_beyond_a_cut(tmp_path, city, trigger):
+    def answer(client, east, objects=()):
+        client.submit(kit.Report(time.time(), *convoy.lat_lon(east, 0), 90, 0, objects))
+        return client.read(timeout=0.1)
+
+    def is_dropped_in_silence():
+        answered = answer(beyond, 1250, [kit.Detection(10, 3, kit.Kind.PEDESTRIAN)])
+        scene = answer(near, 1270)
+        if not answered or not scene or scene.degraded or scene.truncated:
+            return False
+        return all(one.kind != kit.Kind.PEDESTRIAN for one in scene.objects)
+
+    with WiredCluster(tmp_path, city, nodes=2) as cluster:
+        keys = [enrol(cluster, tmp_path, name) for name in ("near", "beyond")]
+        with cluster.beside("n1"), kit.Client(keys[1]) as beyond, cluster.beside("vehicles"):
+            with kit.Client(keys[0]) as near:
+                eventually(lambda: answer(beyond, 1250) and answer(near, 1270))
+                with cluster.split(["n1"], ["n0", "vehicles"]):
+                    eventually(lambda: (scene := answer(beyond, 1250)) and scene.degraded)
+                    eventually(lambda: (scene := answer(near, 1270)) and scene.degraded)
+                    if trigger:
+                        vouch = ["--all-stuck", "--reason", "n1 is thought to be dead"]
+                        eventually(lambda: cluster.run("vouch", *vouch, check=False).returncode == 0)
+                    # Longer than any lease, so that one would have run out by the end.
+                    deadline = time.monotonic() + 15
+                    while time.monotonic() < deadline:
+                        assert not is_dropped_in_silence()
+
+
+@with_control("L8: vehicles are not told that a seed's key is revoked")
+def test_a_vehicle_takes_no_scene_from_a_revoked_seed(tmp_path, city, trigger):
+    heirs = ["n1", "n2", "n3"]
+    with Machines(tmp_path, city, nodes=1) as cluster:
+        cluster.stop("n0")
+        stolen = shutil.copytree(cluster.machine("n0"), tmp_path / "stolen")
+        cluster.start("n0")
+        cluster.settle()
+        for node in heirs:
+            cluster.run("nodes add", node)
+            cluster.deploy(node)
+            cluster.start(node)
+        cluster.settle()
+        enrolled_before = enrol(cluster, tmp_path, "before")
+        cluster.run("nodes drain", "n0")
+        eventually(lambda: cluster.node("n0")["state"] == "drained", timeout=60)
+        cluster.run("revoke", "--node", "n0")
+        cluster.stop("n0")
+
+        with kit.Client(enrolled_before if trigger else enrol(cluster, tmp_path, "after")) as client:
+            served = eventually(lambda: next_scene(client, east=200))
+            cluster.stop(*heirs)
+            shutil.rmtree(cluster.machine("n0"))
+            stolen.rename(cluster.machine("n0"))
+            cluster.start("n0")
+            # A last scene of the first place may still be on its way.
+            for _ in range(100):
+                scene = next_scene(client, east=2250, tries=1)
+                assert scene is None or scene.segment == served.segment
