@@ -12,6 +12,6 @@ every 0.45 s. In 20 runs of `replay`, each of 30 s, 15 of those 40 cars were fla
 **Cause,** from reading the code. `JudgeClock::count` keeps counted time within 200 ms of the node's clock. The first report of a longer bunch takes too much time, and the last
 ones stand for none. `step_s <= kFloodStepS` (trust/pairs.cpp) then marks their pairs as flooded, so listing an object no longer ends a run of misses, and chance misses add up.
 
-**Fix:** none yet.
+**Fix:** reports are a flood only if they also describe instants that are close together.
 
-**Test.** `test_a_radio_that_delivers_in_bunches_gets_no_honest_vehicle_accused` in tests/live/test_open_bunched_radio.py.
+**Test.** `test_a_radio_that_delivers_in_bunches_gets_no_honest_vehicle_accused` in tests/live/test_bunched_radio.py.

@@ -12,6 +12,6 @@ Found by a tester of the fixes. 0.4.0 has it too. It is what is left of J42.
 **Cause,** from reading the code. One misfit keeps a vehicle lost for 0.35 s, and `update_bearings` (trust/bearings.cpp) counts only the misfit's own 0.1 s. The three
 reports that fit are not judged, since it is still lost, and they drain 0.06 s of that. So over 100 s of being lost count as about 10 s.
 
-**Fix:** none yet.
+**Fix:** every report that leaves a vehicle lost counts as lost time, and only one that is not lost drains it.
 
 **Test.** `test_a_liar_cannot_stay_lost_for_free_by_misfitting_now_and_then` in tests/live/test_open_judge_fixes.py.

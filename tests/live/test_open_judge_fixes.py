@@ -92,7 +92,7 @@ def test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so(tmp_pat
     assert headings_of(log, bus) == {("verified", 0)}
 
 
-@with_control("RJ4: a lost vehicle's reports that fit drain its lost time, though it stays lost")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_cannot_stay_lost_for_free_by_misfitting_now_and_then(tmp_path, trigger):
     parked = [Box("car", (-45 + 11 * index, 34 - 68 * (index % 2))) for index in range(9)]
     astray = [replace(car, place=(car.place[0] + 4.5, car.place[1] + 4.5)) for car in parked]

@@ -41,7 +41,7 @@ def set_clocks(reports, ahead_s, *vehicles):
     return [one | {"t": one["t"] + ahead_s * (one["vehicle"] in vehicles)} for one in reports]
 
 
-@with_control("RV1: a scene doesn't list a reporter whose sighting has outlasted its weight")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_check_passes_a_replay_in_which_a_slow_senders_ghost_is_refuted(tmp_path, trigger):
     desk = Desk(tmp_path)
     sender, *witnesses = ring(3)

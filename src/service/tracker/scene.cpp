@@ -165,9 +165,11 @@ void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, I
   };
   for (const Voter& voter : voters.all()) hint_items(voter.subjects);
   for (const Voter& voter : voters.all()) {
-    if (now <= voter.expires &&
+    // Its sightings may show for longer than they have weight.
+    if (now <= std::max(voter.expires, voter.stands_until) &&
         (area.contains(voter.standpoint) || std::ranges::any_of(voter.subjects, is_inside)))
-      out.push_back({voter.sender.vehicle, voter.stamp, voter.standpoint});
+      out.push_back(
+          {voter.sender.vehicle, now <= voter.expires ? voter.stamp : std::nullopt, voter.standpoint});
   }
 }
 

@@ -36,13 +36,15 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   if (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) {
     count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);
     bearings.recovery_s = kRecoveryS;
-  } else if (astray <= static_cast<float>(fit.close)) {
-    bearings.recovery_s = std::max(bearings.recovery_s - step_s, 0.0F);
-    if (fit.close >= kLeastAstray)
-      bearings.lost_s = std::max(bearings.lost_s - counted * kLostDrain * step_s, 0.0F);
-  } else if (bearings.lost()) {
-    // Too little is astray to lose a position by, and too little fits to find one.
+    return;
+  }
+  // A report may have too little astray to lose a position by, and too little that fits to find one.
+  const bool fits = astray <= static_cast<float>(fit.close);
+  if (fits) bearings.recovery_s = std::max(bearings.recovery_s - step_s, 0.0F);
+  if (bearings.lost()) {
     count_lost(counted * step_s, dossier);
+  } else if (fits && fit.close >= kLeastAstray) {
+    bearings.lost_s = std::max(bearings.lost_s - counted * kLostDrain * step_s, 0.0F);
   }
 }
 

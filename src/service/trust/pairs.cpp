@@ -70,6 +70,9 @@ class Update {
   }
 
  private:
+  // Reports that only arrive in a bunch describe instants that are as far apart as ever.
+  bool is_flood() const { return std::max(scales_.step_s, moved_s_) <= kFloodStepS; }
+
   bool convicts(const Pair& pair) const {
     return scales_.method == Method::kTwoTiers
                ? pair.guilt() >= 1 - 1e-4F
@@ -161,7 +164,7 @@ class Update {
     pair.velocity = finding.velocity;
     pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
     if (begins) pair.sudden = finding.sudden;
-    pair.flooded = (pair.flooded && !begins) || scales_.step_s <= kFloodStepS;
+    pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
     span_s *= finding.pace;
     const bool doubted = doubt_ != nullptr && doubt_->covers(finding.position);
@@ -225,7 +228,7 @@ class Update {
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += step_s;
-    pair.flooded |= step_s <= kFloodStepS;
+    pair.flooded |= is_flood();
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
     if (!listed && pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && elapsed_s_ > kThinnedStepS)
       carry(pair, kLongestBlipS);

@@ -1,15 +1,15 @@
-"""An open bug of radios that deliver in bunches. See journal/bug-RJ11-*.md."""
+"""Radios that deliver in bunches."""
 
 import math
 import random
 
-from open_bug import with_control
+import pytest
 from sketch import START
 from street import Box, Street, accused, cars
 from test_doubt import PARKED, SQUARE
 
 
-@with_control("RJ11: the last reports of a bunch stand for no time, and so pass for a flood")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_radio_that_delivers_in_bunches_gets_no_honest_vehicle_accused(tmp_path, trigger):
     """Each car misses one sighting in twenty. The reports of two arrive every 0.45 s, in order."""
 
