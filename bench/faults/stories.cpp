@@ -226,8 +226,7 @@ void play(World& world, const Town& town) {
               faults.at(raw(Fault::kClockJump)) + faults.at(raw(Fault::kVehicleClockJump)) > 0,
           "time: a scene was dated {} ms wrong, though every clock was right", misdating / 1ms);
   if (faults.at(raw(Fault::kVehicleClockJump)) == 0)
-    check_times_and_places(testbed.referee,
-                           faults.at(raw(Fault::kBadWeather)) + faults.at(raw(Fault::kSlowUplink)) > 0);
+    check_times_and_places(testbed.referee, faults.at(raw(Fault::kBadWeather)) > 0);
   if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();
