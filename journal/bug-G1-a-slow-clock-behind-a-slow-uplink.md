@@ -8,7 +8,7 @@ the delay lies, but the width shows that there is one.
 **Fix.** An echo whose round trip is known to be slow confirms nothing, and a quarter of those keep the clock in doubt. Nor does a leader's bulletin confirm a clock, without a round trip. Until
 something has, the feed's scenes are stale, and so is the answer to any request that was dated after it arrived. That covers the time before the first echo.
 
-**Still open.** A client says how long it held its echo only up to 150 ms. So where every vehicle reports under about three times a second, looking prompt still confirms a clock, and the
-feed's scenes can be misdated. A vehicle's are stale, since its request was either slow or dated after it arrived. Closing this needs a longer field in the request.
+**Still open.** Where every vehicle reports under about three times a second, looking prompt can still confirm a clock, and scenes are then misdated. RC3 and RC1 show that
+this reaches vehicles' fresh scenes too.
 
 **Tests.** `TimeOnTheMove.ANodeThatIsAsSlowAsTheUplinkDatesAndPlacesNothingWronglyInAFreshScene`, and `SlowSendersTest`. The simulator now delays the uplink alone, and holds the truck to 3.6 m where it allowed 7.

@@ -8,5 +8,5 @@ Found by a tester of the fixes.
 - **Control:** the same seed twice.
 - **In 0.4.0:** no. It plays them all, in their old groups, which was V11.
 - **Cause:** `Run::read` in src/tools/drive/drive.cpp counts a contradicted enrolment as a broken line, and those don't change the status.
-- **Fix:** none yet.
-- **Test:** `test_drive_plays_all_of_a_second_simulation_or_fails` in tests/live/test_open_drive_status.py.
+- **Fix:** `drive` says how many lines it left out for their vehicles, and exits with 1.
+- **Test:** `test_drive_plays_all_of_a_second_simulation_or_fails` in tests/live/test_drive_status.py.

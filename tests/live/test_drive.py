@@ -21,9 +21,10 @@ def line(vehicle, second, east=2250, **fields):
     return json.dumps(report | fields) + "\n"
 
 
-def piped(cluster, lines, *options):
+def piped(cluster, lines, *options, status=0):
     """The log's records, and what was said."""
-    result = cluster.run("drive", "--reports", "-", "--out", "-", *options, stdin="".join(lines))
+    result = cluster.run("drive", "--reports", "-", "--out", "-", *options, stdin="".join(lines), check=False)
+    assert result.returncode == status, result.stderr
     return [json.loads(text) for text in result.stdout.splitlines()], result.stderr
 
 
@@ -77,7 +78,7 @@ def test_the_emulated_radio_adds_its_round_trip(cluster):
 
 def test_a_vehicle_keeps_the_group_of_its_first_report(cluster):
     piped(cluster, [line("bus", 0, group="first"), line("bus", 0.1, group="second")])
-    records, said = piped(cluster, [line("bus", 0, group="third"), line("tram", 0)])
+    records, said = piped(cluster, [line("bus", 0, group="third"), line("tram", 0)], status=1)
     assert [one["vehicle"] for one in of_type(records, "delivery")] == ["tram"] and '"group"' in said
     enrolments = map(json.loads, filter(None, (cluster.dir / "vehicles.jsonl").read_text().splitlines()))
     assert [entry["group"] for entry in enrolments if "bus" in entry.values()] == ["first"]

@@ -1,10 +1,10 @@
-"""An open bug of `drive`'s exit status."""
+"""`drive`'s exit status."""
 
-from open_bug import with_control
+import pytest
 from rig import ROOT, Cluster, harborline, read_log
 
 
-@with_control("RV6: drive leaves out whole vehicles of a sound recording, and exits with 0")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_drive_plays_all_of_a_second_simulation_or_fails(tmp_path, trigger):
     city, reports, log = (tmp_path / name for name in ("city.geojson", "reports", "log"))
 

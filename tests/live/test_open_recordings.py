@@ -5,7 +5,7 @@ import json
 import pytest
 from convoy import START
 from open_bug import open_bug, with_control
-from recordings import Desk, write
+from recordings import Desk
 from rig import harborline
 from sketch import Sketch, Vehicle, ring
 from test_recording_order import refused, set_clocks
@@ -41,7 +41,6 @@ def test_batches_lose_no_report_in_a_pipe(tmp_path, trigger):
     desk = Desk(tmp_path)
     reports = desk.sketch(Sketch(ring(4), seconds=20))
     batches = sorted(reports, key=lambda one: ((one["t"] - START + 1e-4) // 1, one["vehicle"]))
-    source = "/dev/stdin" if trigger else write(desk.reports, batches)
-    lines = "".join(json.dumps(one) + "\n" for one in batches)
-    replayed = harborline("replay", "--city", desk.city, "--reports", source, "--out", desk.log, stdin=lines)
+    lines = "".join(json.dumps(one) + "\n" for one in (batches if trigger else reports))
+    replayed = harborline("replay", "--city", desk.city, "--reports", "-", "--out", desk.log, stdin=lines)
     assert refused(replayed) == 0

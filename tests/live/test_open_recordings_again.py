@@ -53,7 +53,7 @@ def test_check_passes_a_replay_in_which_a_slow_senders_ghost_is_refuted(tmp_path
     assert checked.returncode == 0, checked.stdout
 
 
-@with_control("RV2: one stalled link has the whole file sorted by the vehicles' own clocks")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_stalled_link_does_not_make_drive_wait_for_anothers_fast_clock(cluster, tmp_path, trigger):
     reports = [report(f"v{n}", tick / 10 + n / 100, 2100 + 20 * n) for tick in range(30) for n in range(6)]
     reports = set_clocks(stalled(reports, "v1", 1, 1 if trigger else 0), 3600, "v2")
@@ -65,7 +65,7 @@ def test_a_stalled_link_does_not_make_drive_wait_for_anothers_fast_clock(cluster
     assert status == 0
 
 
-@with_control("RV2: one stalled link has the whole file sorted by the vehicles' own clocks")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_stalled_link_gets_nobody_flagged_for_anothers_fast_clock(tmp_path, trigger):
     desk = Desk(tmp_path)
     reports = [one | {"arrives": None} for one in desk.town(seconds=30, vehicles=40)]
@@ -73,7 +73,7 @@ def test_a_stalled_link_gets_nobody_flagged_for_anothers_fast_clock(tmp_path, tr
     assert [flag["vehicle"] for flag in read_log(desk.log)["flag"]] == []
 
 
-@with_control("RV2: one stalled link has the whole file sorted by the vehicles' own clocks")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_stalled_link_hides_no_wrong_clock_from_diagnose(tmp_path, trigger):
     desk = Desk(tmp_path)
     reports = stalled(desk.sketch(Sketch(ring(6), seconds=10)), "v1", 3, 1 if trigger else 0)

@@ -46,7 +46,9 @@ def test_drive_enrols_only_what_enrol_would(trio, tmp_path):
     pose = {"lat": lat, "lon": lon, "heading": 90, "speed": 0}
     reports = ({"t": 1e9 + n, "vehicle": name, **pose} for n, name in enumerate(names))
     (tmp_path / "in").write_text("".join(json.dumps(report) + "\n" for report in reports))
-    said = trio.run("drive", "--reports", tmp_path / "in", "--out", tmp_path / "log").stderr
+    driven = trio.run("drive", "--reports", tmp_path / "in", "--out", tmp_path / "log", check=False)
+    said = driven.stderr
+    assert driven.returncode == 1
     assert "in:1: the name is over 80 bytes" in said and "in:2: the name has a line break" in said
     assert trio.status()["makes"][0]["vehicles"] == 1
 

@@ -37,22 +37,4 @@ void ArrivalOrder::check(const RecordedReport& recorded, std::uint64_t line) {
       file_, setback_->line, seconds(front_ - setback_->arrives));
 }
 
-bool Batches::shown_by(WallTime arrives) {
-  constexpr Duration kJump = 400ms;
-  constexpr Duration kNearSummit = 150ms;
-  const WallTime reached = std::ranges::min(last_);
-  if (arrives < reached - kJump) {
-    summit_ = reached;
-    steps_ = 0;
-  } else if (arrives > last_[0] + kJump) {
-    summit_.reset();
-  }
-  last_ = {arrives, last_[0]};
-  if (!summit_) return false;
-  ++steps_;
-  if (arrives < *summit_ - kNearSummit) return false;
-  summit_.reset();
-  return steps_ >= kLeastReports;
-}
-
 }  // namespace harborline::records

@@ -40,18 +40,4 @@ class ArrivalOrder {
   std::optional<Setback> setback_;
 };
 
-// Finds a recording that is joined from batches of a second or so: its times step back, and climb to where
-// they were. A wrong clock's lines jump there instead. A link that stalled looks the same, so no pipe is
-// refused for it.
-class Batches {
- public:
-  // Takes each report's time in turn. True at the end of such a climb.
-  bool shown_by(WallTime arrives);
-
- private:
-  std::array<WallTime, 2> last_{};  // The newest first.
-  std::optional<WallTime> summit_;
-  int steps_ = 0;
-};
-
 }  // namespace harborline::records

@@ -38,12 +38,9 @@ RecordingLines::RecordingLines(const std::filesystem::path& path, const std::str
 bool RecordingLines::goes_back(const std::filesystem::path& path) const {
   LineReader lines(path, name());
   ArrivalOrder order(name());
-  Batches batches;
   RecordedReport recorded;
   while (const std::optional<Line> line = lines.next()) {
-    if (has_sender(*line, recorded) &&
-        (order.goes_back(recorded, line->number) || batches.shown_by(recorded.arrives)))
-      return true;
+    if (has_sender(*line, recorded) && order.goes_back(recorded, line->number)) return true;
   }
   return false;
 }

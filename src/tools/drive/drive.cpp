@@ -3,6 +3,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/counted.h"
 #include "base/progress.h"
 #include "drive/feed_log.h"
 #include "drive/garage.h"
@@ -52,7 +53,10 @@ class Run {
     log_.flush();
     garage_.publish();
     sum_up();
-    return log_.is_whole();
+    if (left_out_ > 0)
+      fmt::print(stderr, "It left out {} of vehicles that can't be played as recorded.\n",
+                 counted(left_out_, "line"));
+    return log_.is_whole() && left_out_ == 0;
   }
 
  private:
@@ -60,6 +64,7 @@ class Run {
     for (RecordedReport report; reader_.next(report, broken_lines_);) {
       const auto fault = garage_.fault_in(report);
       if (!fault) return report;
+      ++left_out_;
       broken_lines_.add(reader_.line().broken(*fault).what());
     }
     return std::nullopt;
@@ -150,6 +155,7 @@ class Run {
   WallTime first_arrival_;
   Duration shift_{};  // From the recording's time of day to this machine's.
   records::BrokenLines broken_lines_;
+  std::uint64_t left_out_ = 0;  // Sound lines, for their vehicles' names or enrolments.
   Tally tally_;
 };
 

@@ -15,7 +15,7 @@ struct Options {
 
 // Plays a recording in real time against a running cluster, in bounded memory. It names broken lines, shows
 // progress and sums up on standard error. Throws Error if a file can't be used, or no node is running.
-// False if the log lacks part of the feed.
+// False if the log lacks part of the feed, or a vehicle.
 bool play(const Options& options);
 
 }  // namespace harborline::drive
