@@ -9,3 +9,5 @@ Found by a tester of 0.4.0.
 **Fix.** `follow_strays` joins a sighting to its sender's first sighting of the same id, or with no ids the nearest within 8 m, if that one's track was left without any. The step gives the velocity.
 
 **Test.** `test_a_fast_car_with_no_velocity_is_shown_moving` in `tests/live/test_doubt.py`.
+
+**Open again for lists with no ids.** Joining sightings by nearness caused RJ1, and was undone. Those cases of the test are expected to fail.

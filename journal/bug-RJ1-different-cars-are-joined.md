@@ -16,6 +16,6 @@ Found by a tester of the fixes. 0.4.0 does not have it: it came with [J53](bug-J
 **Cause,** from reading the code. With no ids `follow_strays` (tracker/follow.cpp) joins any new sighting to the nearest first sighting within 8 m, and gives it that
 step as a velocity. Nothing asks whether another joining is as likely, or waits for a third sighting. Regular traffic then bears the wrong velocity out.
 
-**Fix:** none yet.
+**Fix:** sightings are joined only by the sender's id. That undoes part of J53's fix, which was the lesser bug.
 
 **Tests.** `test_parked_cars_that_a_sensor_misses_now_and_then_are_shown_standing` and the two `test_a_platoon_...` tests in tests/live/test_open_judge_fixes.py.

@@ -22,7 +22,7 @@ def in_lane(log, north, since):
     return [one for one in objects if abs(log.ground.place(one)[1] - north) < 3]
 
 
-@with_control("RJ1: two parked cars that are each seen once are taken for one fast car")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_parked_cars_that_a_sensor_misses_now_and_then_are_shown_standing(tmp_path, trigger):
     row, chance = [Thing("car", (-30 + 5.5 * index, 12)) for index in range(12)], random.Random(1)
 
@@ -45,13 +45,13 @@ def platoon(folder, omits, stagger):
     return street.replay(folder, list(filter(is_sent, street.reports())))
 
 
-@with_control("RJ1: each car of a platoon is joined to the last sighting of the car ahead")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_platoon_is_not_verified_as_driving_the_wrong_way(tmp_path, trigger):
     shown = in_lane(platoon(tmp_path, VELOCITY * trigger, stagger=1), 12, 8)
     assert not [one for one in shown if one["status"] == "verified" and one["v_east"] < -2]
 
 
-@with_control("RJ1: each car of a platoon is joined to the last sighting of the car ahead")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_platoon_gets_no_honest_vehicle_flagged(tmp_path, trigger):
     assert not accused(platoon(tmp_path, VELOCITY * trigger, stagger=3))
 

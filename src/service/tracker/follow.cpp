@@ -3,14 +3,13 @@
 namespace harborline::tracker {
 namespace {
 
-// Whether the claim may be of what the sender saw once, in its last report. A thinned list leaves out most
-// of those, so there only an id can say.
-bool may_follow(const Claim& claim, const SeenVote& last, bool thinned, float step_s) {
+// Whether the claim may be of what the sender saw once, in its last report. Only an id can say: by their
+// places alone, two cars of a row or a platoon pass for one that moved.
+bool may_follow(const Claim& claim, const SeenVote& last, float step_s) {
   const float step_m = norm(claim.position - last.claim.position);
   const bool walks = claim.kind == ObjectClass::kPedestrian;
   return (!walks || step_s > kShortestFollowedWalkS) && claim.senders_id == last.claim.senders_id &&
          family_of(claim.kind) == family_of(last.claim.kind) &&
-         (claim.senders_id || (!thinned && step_m < kFarthestUnnamedStepM)) &&
          step_m < (walks ? kFastestFollowedWalkMps : kFastestFollowedMps) * step_s;
 }
 
@@ -22,7 +21,7 @@ void follow_strays(View& view, const Voter& voter, const Tracks& tracks, Associa
   const auto is_unproved = [&](Slot slot) { return !tracks[slot].tally.shapers().bears_out(kVelocity); };
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     Claim& claim = view.claims[index];
-    if (claim.has_velocity || claim.own_body ||
+    if (!claim.senders_id || claim.has_velocity || claim.own_body ||
         (claim.slot != kNoSlot && (matches.was_listed(claim.slot) || !is_unproved(claim.slot))))
       continue;
     const SeenVote* nearest = nullptr;
@@ -31,7 +30,7 @@ void follow_strays(View& view, const Voter& voter, const Tracks& tracks, Associa
     };
     for (const SeenVote& last : voter.sightings) {
       if (last.borrowed && last.claim.age_s == 0 && matches.last_vote(last.slot) == &last &&
-          matches.claim_on(last.slot) < 0 && may_follow(claim, last, view.sender.thinned, step_s) &&
+          matches.claim_on(last.slot) < 0 && may_follow(claim, last, step_s) &&
           (nearest == nullptr || apart(last) < apart(*nearest)))
         nearest = &last;
     }

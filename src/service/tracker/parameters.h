@@ -74,10 +74,9 @@ inline constexpr float kExcuseM = 1;
 inline constexpr float kShortestGroupM = 1.4F;
 inline constexpr float kLongestGroupM = 8;
 
-// A vehicle that is listed with no velocity is followed out of its gate at up to this speed, and with no id
-// to go by, only this far. More follows faster ones, and joins more that are different.
+// A vehicle that is listed with an id and no velocity is followed out of its gate at up to this speed. More
+// follows faster ones, and joins more that are different.
 inline constexpr float kFastestFollowedMps = 60;
-inline constexpr float kFarthestUnnamedStepM = 8;
 // A pedestrian is followed so up to this speed, and only by a sender so slow that the step is not all noise.
 inline constexpr float kFastestFollowedWalkMps = 2;
 inline constexpr float kShortestFollowedWalkS = 0.4F;
