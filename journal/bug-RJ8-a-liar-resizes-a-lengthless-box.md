@@ -12,6 +12,7 @@ liar is not flagged. It can as well be made 38 m or 5 m long. It shows in every 
 **Cause,** from reading the code. A box with no length now has a weight, so it counts in `Ballot::sized`. `Tracks::update_shape` asks whether a box suits its class only if
 `sized` is under two, so that check is off. The liar's whole box has fifty times the weight of each honest one, for the width and height too.
 
-**Fix:** none yet.
+**Fix.** The ballot counts the boxes that have a length. If only one has, the size must suit the class, as when only one gives a box at all. By reading, that
+check still lets a lone whole box size an object of unknown class, or change a size within what suits its class.
 
 **Test.** `test_one_vehicle_cannot_resize_a_bus_whose_witnesses_give_no_length` in tests/live/test_open_judge_fixes.py.

@@ -140,7 +140,7 @@ def test_a_cut_link_does_not_get_a_person_refuted_whom_far_sensors_see(tmp_path,
     assert "refuted" not in statuses(log, walker, 8)
 
 
-@with_control("RJ8: boxes with no length pass for second givers of a size, and one whole box outweighs them")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_one_vehicle_cannot_resize_a_bus_whose_witnesses_give_no_length(tmp_path, trigger):
     bus = Box("bus", (0, 0))
     honest = cars(*SQUARE, omits=("length",) if trigger else SIZE)

@@ -171,8 +171,9 @@ void Tracks::update_shape(Slot slot, Instant now) {
     }
     track.measured &= !track.rumoured_box || tally.ballot.seen == 0;
     // Nor does a box that two don't give outweigh a class that three do, or outlast its giver against one.
-    if (tally.ballot.sized < 2 && (tally.ballot.seen >= 3 || !tally.has(kSize)))
-      track.measured &= suits(track.size, kind);
+    // The only box with a length outweighs all those with none, so it too is one vehicle's word.
+    const bool lone_box = tally.ballot.sized < 2 || tally.ballot.with_length == 1;
+    if (lone_box && (tally.ballot.seen >= 3 || !tally.has(kSize))) track.measured &= suits(track.size, kind);
     track.set_class(kind);
     update_heading(track, velocity(slot));
   }
