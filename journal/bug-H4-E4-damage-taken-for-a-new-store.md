@@ -6,7 +6,7 @@ Found by two testers of 0.4.0.
 
 **Cause.** A missing label was taken for a new store, and any lost tail for a torn write. A missing record file was made afresh.
 
-**Fix.** `RecordLog::create` replaces only what an unfinished creation or migration can have left. Anything more is damage, and is set aside. Each entry states
+**Fix.** A store with no label is new only if its log has no writes. Otherwise it is damaged, and is set aside. Each entry states
 the synced size of both files. A file grows before it is written, and an empty entry within its old size announces that, so no cut leaves a log that looks whole.
 
-**Tests.** In `tests/node/store_test.cpp`: `TakesAMissingOrEmptyLabel...`, `DoesNotMigrateAnOldDatabase...` and `NoticesALogFileThatIsCutShort...`.
+**Tests.** In `tests/node/store_test.cpp`: `TakesAMissingOrEmptyLabel...` and `NoticesALogFileThatIsCutShort...`.

@@ -17,6 +17,9 @@ The stores can still be rescued by hand, by moving each `replicas.db` back witho
 takes any log with more than one write for newer than a database of format 1 or 2, though here the database is the newer. All nodes went the same way, so no peer
 has a copy to recover from.
 
-**Fix: none yet.**
+**Fix.** A sound database of format 1 or 2 is a whole store, and is beside a later log only if somebody put it back. So it is converted, and the log is
+first copied to `superseded-TIME`. If the database is in fact the older, the node has an old disk, as after any restore. Comparing versions would not do, since the
+two histories have forked and either may have the higher epoch.
 
-**Test.** `test_an_upgrade_that_was_undone_can_be_made_again` in `tests/live/test_open_old_disks.py`, which needs the program of 0.3.0 or earlier in `HARBORLINE_RELEASED`.
+**Tests.** `MigratesADatabaseThatWasPutBack...` in `tests/node/store_test.cpp`, which replaces a test that asked for such a store to be called damaged.
+`test_an_upgrade_that_was_undone_can_be_made_again` in `tests/live/test_upgrade.py` needs a released program in `HARBORLINE_RELEASED`.

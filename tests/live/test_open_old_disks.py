@@ -1,17 +1,13 @@
-"""Open bugs of old disks, of a second upgrade, and of regions that have lost every copy."""
+"""Open bugs of old disks, and of regions that have lost every copy."""
 
 import shutil
 import subprocess
 import time
 
 import convoy
-import pytest
 from open_bug import with_control
-from rig import PROGRAM, Cluster, eventually
-from test_upgrade import RELEASED
-from trial import copy_disk, end, flagged_vehicles, swap_disk
-
-BEFORE_THE_LOG = [release for release in RELEASED if "0.4." not in release]
+from rig import Cluster, eventually
+from trial import copy_disk, end, swap_disk
 
 
 def restart(cluster):
@@ -105,25 +101,3 @@ def test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight(tmp_path, cit
             for process in nodes:
                 process.kill()
                 process.wait()
-
-
-@pytest.mark.parametrize("release", BEFORE_THE_LOG)
-@with_control("RS4: the log that an undone upgrade left makes the next one set every store aside")
-def test_an_upgrade_that_was_undone_can_be_made_again(tmp_path, city, release, trigger):
-    with Cluster(tmp_path, city, nodes=3, program=RELEASED[release]) as cluster:
-        cluster.run("down")
-        copies = shutil.copytree(cluster.dir, tmp_path / "copies")
-        cluster.program = PROGRAM
-        restart(cluster)
-        cluster.run("down")
-        if not trigger:
-            shutil.rmtree(cluster.dir)
-        shutil.copytree(copies, cluster.dir, dirs_exist_ok=True)  # As `tar x` or `cp -a` puts them back.
-        cluster.program = RELEASED[release]
-        cluster.run("up")
-        convoy.catch_liars(cluster)
-        cluster.run("down")
-        cluster.program = PROGRAM
-        cluster.run("up", "--timeout", 5, check=False)
-        assert not list(cluster.dir.glob("nodes/*/data/damaged-*"))
-        assert flagged_vehicles(cluster) == {"hider", "inventor"}

@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import time
 
+import convoy
 import promises
 import pytest
 from convoy import START
@@ -152,3 +153,22 @@ def test_the_copies_that_an_upgrade_asks_for_let_it_be_undone(cluster, traffic, 
     cluster.program = released
     cluster.run("up")
     assert flagged_vehicles(cluster) == flagged
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_an_upgrade_that_was_undone_can_be_made_again(tmp_path, city, released, emptied):
+    with Cluster(tmp_path, city, nodes=3, program=released) as cluster:
+        cluster.run("down")
+        copies = shutil.copytree(cluster.dir, tmp_path / "copies")
+        upgrade(cluster)
+        cluster.settle()
+        cluster.run("down")
+        if emptied:
+            shutil.rmtree(cluster.dir)
+        shutil.copytree(copies, cluster.dir, dirs_exist_ok=True)  # As `tar x` or `cp -a` puts them back.
+        cluster.program = released
+        cluster.run("up")
+        convoy.catch_liars(cluster)
+        cluster.run("down")
+        upgrade(cluster)
+        assert flagged_vehicles(cluster) == {"hider", "inventor"}

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "node/disk_thread.h"
 #include "node/released_store.h"
+#include "node/store.pb.h"
 #include "replica/messages.h"
 #include "tests/cluster/sample.h"
 
@@ -187,6 +188,26 @@ TEST_F(StoreTest, TakesTheThirdFormatsWorkingStateIfItGoesWithTheRecordOrSaysTha
   }
 }
 
+// The third format wrote a working file before the log, so a crash could leave the file ahead.
+TEST_F(StoreTest, PassesOverAWorkingFileThatIsNewerThanTheLog) {
+  const wire::PublicKey owner = copy_released("format-3");
+  const replica::StoredReplica logged = RecordLog(folder).replicas().at(RegionId{1});
+  const auto write_file = [&](const char* name, std::uint8_t serial, ByteView synced_header) {
+    pb::WorkingState working;
+    working.set_serial(serial);
+    working.set_synced_header_hash(hash_of(synced_header));
+    working.set_header(schema::field_of(Bytes{serial}));
+    const Bytes value{serial};
+    replica::write(kWorking, &value, *working.mutable_values());
+    DataFile(folder / name).write_at(0, wrap(working));
+  };
+  write_file("working-r1.0", 3, logged.header);
+  write_file("working-r1.1", 4, Bytes{4});
+  const auto [header, state] = contents_of(folder, owner).at(RegionId{1});
+  EXPECT_EQ(header, Bytes{3});
+  EXPECT_EQ(state.at(kWorking), Bytes{3});
+}
+
 TEST_F(StoreTest, NoticesDamageToAReleasedFormatBeforeItMigratesIt) {
   for (const char* harm :
        {"DELETE FROM entry WHERE row = (SELECT min(row) FROM entry)", "UPDATE entry SET value = x'09'",
@@ -264,13 +285,24 @@ TEST_F(StoreTest, FinishesANewStoreWhoseLabelWasNeverWritten) {
   EXPECT_TRUE(contents_of(folder).empty());
 }
 
-TEST_F(StoreTest, DoesNotMigrateAnOldDatabaseOverTheLogThatFollowedIt) {
-  const wire::PublicKey owner = copy_released("format-2");
-  const Bytes old_database = DataFile(folder / "replicas.db").read_all();
-  Store(folder, owner).commit({{write_of(0, {1}, {{kFirst, Bytes{2}}})}});
-  DataFile(folder / "replicas.db").write_at(0, old_database);
-  EXPECT_THROW(contents_of(folder, owner), Corruption);
-  EXPECT_EQ(RecordLog(folder).replicas().at(RegionId{0}).header, Bytes{1});
+TEST_F(StoreTest, MigratesADatabaseThatWasPutBackAndKeepsTheLogThatFollowedIt) {
+  for (const char* format : {"format-1", "format-2"}) {
+    SCOPED_TRACE(format);
+    std::filesystem::remove_all(folder);
+    const wire::PublicKey owner = copy_released(format);
+    const Bytes database = DataFile(folder / "replicas.db").read_all();
+    const Contents released = contents_of(folder, owner);
+    Store(folder, owner).commit({{write_of(0, {1}, {{kFirst, Bytes{2}}})}});
+    const Contents upgraded = contents_of(folder, owner);
+    DataFile(folder / "replicas.db").write_at(0, database);
+
+    for (int start = 0; start < 2; ++start) EXPECT_EQ(contents_of(folder, owner), released);
+    std::vector<Contents> kept;
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      if (entry.is_directory()) kept.push_back(contents_of(entry.path(), owner));
+    }
+    EXPECT_EQ(kept, std::vector{upgraded});
+  }
 }
 
 TEST_F(StoreTest, NoticesALogFileThatIsCutShortAnywhereOrMissing) {

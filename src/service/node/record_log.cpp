@@ -63,11 +63,13 @@ std::map<std::uint64_t, RecordLog::Found> RecordLog::read_entries() {
   return found;
 }
 
+std::ptrdiff_t RecordLog::count_commits(const std::filesystem::path& folder) {
+  return std::ranges::count_if(RecordLog(folder, Empty{}).read_entries(),
+                               [](const auto& found) { return !found.second.entry.writes().empty(); });
+}
+
 void RecordLog::create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes) {
   RecordLog log(folder, Empty{});
-  const auto with_writes = std::ranges::count_if(
-      log.read_entries(), [](const auto& found) { return !found.second.entry.writes().empty(); });
-  if (with_writes > (writes.empty() ? 0 : 1)) throw Corruption("its label is missing, or older than its log");
   for (const DataFile& file : log.files_) {
     file.resize(0);
     file.write_at(0, Bytes(kLeastFileBytes));

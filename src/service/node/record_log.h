@@ -18,7 +18,9 @@ class LogEntry;
 // turns: when one is full the log goes on in the other, and copies each record there, a few with each sync.
 class RecordLog {
  public:
-  // Replaces what an earlier call left unfinished. Throws Corruption if the folder has a log with more.
+  // The entries with writes that can be read in the folder, whether or not they make a whole log.
+  static std::ptrdiff_t count_commits(const std::filesystem::path& folder);
+  // Replaces any log in the folder with one of a single entry.
   static void create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes);
   // Throws Corruption unless both files have their length, and every entry but the very last is whole.
   explicit RecordLog(const std::filesystem::path& folder);

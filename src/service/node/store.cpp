@@ -52,6 +52,22 @@ std::vector<std::filesystem::path> files_named(const std::filesystem::path& fold
   return files;
 }
 
+std::filesystem::path dated(const std::filesystem::path& folder, std::string_view kind) {
+  return folder / fmt::format("{}-{:.3f}", kind, unix_seconds(read_clocks().wall));
+}
+
+// A database of format 1 or 2 is a whole store. A log beside it that has more than a conversion's one commit
+// is from an upgrade that was undone by putting the database back.
+void keep_log_of_undone_upgrade(const std::filesystem::path& folder, const wire::PublicKey& owner) {
+  if (RecordLog::count_commits(folder) <= 1) return;
+  const std::filesystem::path aside = dated(folder, "superseded");
+  const Store labelled(aside, owner);
+  for (const std::filesystem::path& file : files_named(folder, "record.")) {
+    std::filesystem::copy(file, aside, std::filesystem::copy_options::overwrite_existing);
+    sync_path(aside / file.filename());
+  }
+}
+
 // The label changes last, so a crash leaves an older format whole.
 Database open_in_current_format(const std::filesystem::path& folder, const wire::PublicKey& owner) {
   if (std::filesystem::create_directories(folder)) {
@@ -64,9 +80,12 @@ Database open_in_current_format(const std::filesystem::path& folder, const wire:
   database.execute(kSetUp);
   if (const std::optional<std::int64_t> format = read_format(database, owner); format != kFormat) {
     if (!format) {
+      if (RecordLog::count_commits(folder) > 0) throw Corruption("its label is missing");
       RecordLog::create(folder, {});
     } else if (*format < kFormatWithWorkingFiles) {
-      RecordLog::create(folder, read_released_store(database, *format));
+      const std::vector<replica::DiskWrite> writes = read_released_store(database, *format);
+      keep_log_of_undone_upgrade(folder, owner);
+      RecordLog::create(folder, writes);
     } else {
       log_working_files(folder);
     }
@@ -79,10 +98,6 @@ Database open_in_current_format(const std::filesystem::path& folder, const wire:
   database.execute("PRAGMA wal_checkpoint(TRUNCATE)");
   sync_path(folder);
   return database;
-}
-
-std::filesystem::path dated(const std::filesystem::path& folder, std::string_view kind) {
-  return folder / fmt::format("{}-{:.3f}", kind, unix_seconds(read_clocks().wall));
 }
 
 }  // namespace
