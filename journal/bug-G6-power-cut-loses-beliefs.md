@@ -25,3 +25,6 @@ what this saves in them is the evidence about vehicles.
 
 **Tests.** `KeepsEachRoundOfWorkingStateInItsSyncedLog` and `ARoundOfWorkingStateIsNotDoneUntilItIsSynced` in `tests/node`. In the fault simulator, every write
 takes a sync's time, and a power cut no longer excuses a lost belief.
+
+**Slow disks.** A tester made one run of each, with syncs slowed on all five nodes. At 40 ms nothing suffered. At 50 ms, 47% of scenes were truncated, against 2% on 0.4.0. At 60 ms,
+47% of answers were fresh and 0 of 6 liars were caught, against 98% and 6 of 6. The example alert on slow syncs still fires only above 60 ms.
