@@ -12,6 +12,13 @@ the third, at 283 m, and reports a pedestrian 36 m from the first road. It is an
 **Cause.** `regions_that_see_into` (region/neighbours.cpp) allows a sensor 300 m, but only on a road. `regions_adjoining` allows one anywhere, but looks only 80 m beyond the tracked area, and finds only the
 region in between. Nothing covers a sensor that is both off the road and long. `listen_as_far_as` measures from roads too, so by the code an enrolled range does not help.
 
-**Fix:** none yet.
+**Fix.** One measure replaces both. `City::regions_that_see_into` takes the distance between two rasters: where the other region's vehicles may stand, and this one's scenes.
+A longer sensor is announced from where it stands as well as from its region's roads, and by what it lists as well as by the range that it claims.
 
-**Test.** `test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off` in tests/live/test_open_scenes.py.
+**Cost.** On a grid of 500 m blocks a region listens to 16 others where it had 7.3, and with 250 m blocks to 18, as before. Finding them takes 0.8 ms of a takeover, once the
+areas are drawn. Measuring to the tracked area, which is 30 m wider than the scenes, would have made each 400 m region of a straight road listen to four and not two.
+
+A test said that a road 560 m off, beyond another, marks nothing. Its yards come within 300 m, so it must. That test's roads are now 700 m apart.
+
+**Tests.** `Tangle.NoVehicleSeesIntoARegionThatDoesNotExpectItsOwn`, `Reach.SoIsALongSensorInAYardBeyondTheNextRoad`, and
+`test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off` in tests/live/test_cut_neighbours.py.

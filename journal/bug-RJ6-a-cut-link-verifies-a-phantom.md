@@ -11,6 +11,9 @@ ones beyond it. The first region's scenes call her `verified`. They are marked t
 
 **Cause,** from reading the code. `Engine::cut` turns `refuted` into `unverified` where witnesses are missing, and leaves `verified` as it is, though the same minority decides it.
 
-**Fix:** none yet.
+**Fix.** An object is not verified where a missing vehicle could have denied it. No miss counts beyond `kLookRangeM`, so that is within 56 m of the missing region's
+[served area](bug-RJ7-doubt-ends-at-90-m.md).
 
-**Test.** `test_a_cut_link_does_not_get_a_phantom_verified` in tests/live/test_open_judge_fixes.py.
+**Cost.** Real objects in that strip are unverified during a cut, and for some tenths of a second in the neighbour's takeover.
+
+**Tests.** `DoubtTest.ThreeLiarsDoNotVerifyAPhantomWhoseDeniersAreCutOff`, and `test_a_cut_link_does_not_get_a_phantom_verified` in tests/live/test_cut_neighbours.py.

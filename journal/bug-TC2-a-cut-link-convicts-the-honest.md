@@ -15,7 +15,7 @@ for a phantom. The hiders are not flagged. It showed in 4 runs of 4.
 and `cut_scene` goes on refuting, by the majority of those that are left. The flag outlasts the cut.
 
 **Fix.** `Neighbours::without_votes` names each neighbour whose last batch is over 100 ms old, or whose stamps' lease has run out, and for 140 ms after
-that lease is renewed. `trust::Doubt` covers what a vehicle on its roads could see: 90 m, or further once a longer sighting has been borne out. There nothing
+that lease is renewed. `trust::Doubt` covers what that neighbour's vehicles [could see](bug-RJ7-doubt-ends-at-90-m.md). There nothing
 is refuted, and a finding counts only towards a run that all the witnesses had upheld. Otherwise its time is set aside, and counts if they uphold it later.
 
 **Cost.** A lone liar that begins in that strip during a cut is not caught until the neighbour is back, however many witnesses are left. The region can't tell three honest vehicles
@@ -27,8 +27,6 @@ and a liar from three hiders and an honest vehicle whose seconders it does not h
 - Doubting a neighbour's new leader for its first 250 ms made a power cut add 0.6 s to a catch, where the promise is 0.5 s.
 - Dropping every finding in doubt let the hiders go free after the cut, since their runs no longer began with a vanishing.
 - Freezing every run in doubt made short cuts delay a catch to 3.3 s, in tests/live/test_continuity.py.
-
-**Left open.** Witnesses that stand far from every road are allowed for only within about 10 m of their region's ground.
-`NorDoTheyWhereTheSecondersStandFarFromTheirRoad` shows it, and is expected to fail.
+- Measuring from the neighbour's roads left out witnesses in its yards. `NorDoTheyWhereTheSecondersStandFarFromTheirRoad` showed it.
 
 **Tests.** `DoubtTest` in tests/region/doubt_test.cpp, and `test_a_cut_link_does_not_get_an_honest_vehicle_flagged` in tests/live/test_cut_neighbours.py.

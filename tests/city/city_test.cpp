@@ -117,6 +117,35 @@ TEST_F(Tangle, RegionsNearMissesNoneThatTracksAPlaceInReach) {
   }
 }
 
+TEST_F(Tangle, NoVehicleSeesIntoARegionThatDoesNotExpectItsOwn) {
+  constexpr float kRangeM = 150;
+  for (std::size_t index = 0; index < city_.region_count(); ++index) {
+    const auto region = static_cast<RegionId>(index);
+    const std::vector<RegionId> expected = city_.regions_that_see_into(region, kRangeM);
+    for (int trial = 0; trial < 20000; ++trial) {
+      const Vec2 object = anywhere(2000);
+      const Vec2 standpoint = object + direction_of(static_cast<float>(trial)) * kRangeM;
+      const auto segment =
+          city_.serving_segment(standpoint, static_cast<RegionId>(trial % city_.region_count()));
+      if (!segment) continue;
+      const RegionId server = city_.segment(*segment).region;
+      ASSERT_TRUE(city_.served_area(server).contains(standpoint));
+      ASSERT_TRUE(city_.served_area(server).comes_within(kRangeM, object));
+      const auto shows = [&](SegmentId own) { return city_.scene_area(own).contains(object); };
+      if (server == region || std::ranges::none_of(city_.segments_of(region), shows)) continue;
+      ASSERT_THAT(expected, testing::Contains(server));
+    }
+  }
+}
+
+TEST(City, AnAreaComesNoNearerThanItsEdge) {
+  const City city(kOrigin, {{"west", {{-500, 0}, {0, 0}}}, {"east", {{0, 0}, {500, 0}}}});
+  const Area& east = city.served_area(city.segment(SegmentId{1}).region);
+  EXPECT_TRUE(east.comes_within(100, {-100, 500}));
+  EXPECT_FALSE(east.comes_within(90, {-100, 500}));
+  EXPECT_FALSE(east.comes_within(300, {-100, 1400}));
+}
+
 TEST_F(Tangle, WallsNearListsEachWallInReachOnce) {
   for (int trial = 0; trial < 500; ++trial) {
     const Vec2 place = anywhere(1000);

@@ -1,22 +1,25 @@
 """The link between two regions' leaders is cut. `cut=False` is each test's control."""
 
 from contextlib import nullcontext
+from dataclasses import replace
 
 import pytest
 from network import WiredCluster
 from sketch import Log, Sketch, Thing, Vehicle, lying
+from street import statuses
 
 WALKER = Thing("pedestrian", (255, 9))
+NEAR = {"range": 45}
 # Each sees the walker's place clearly, from just over the boundary at 250 m.
 NEXT_DOOR = [Vehicle(f"east{index}", place, fields={"range": 45})
              for index, place in enumerate([(270, 0), (272, 18), (262, -10), (261, 26)])]
 
 
-def play(folder, sketch, cut_from, cut):
+def play(folder, sketch, cut_from, cut, other="next"):
     """Plays the sketch on five nodes. From that second, the two regions' leaders can't hear each other."""
     sketch.write_with_a_region_for_each_road(folder)
     with WiredCluster(folder, folder / "city.geojson", nodes=5) as cluster:
-        leaders = [cluster.segment(name)["leader"] for name in ("main", "next")]
+        leaders = [cluster.segment(name)["leader"] for name in ("main", other)]
         if leaders[0] == leaders[1]:
             raise RuntimeError("one node leads both regions")
         drive = cluster.drive(folder / "sent.jsonl", folder / "log.jsonl")
@@ -24,7 +27,7 @@ def play(folder, sketch, cut_from, cut):
         with cluster.split(leaders[:1], leaders[1:]) if cut else nullcontext():
             late = drive.elapsed() > cut_from + 0.8
             records = drive.finish()
-            if late or leaders != [cluster.segment(name)["leader"] for name in ("main", "next")]:
+            if late or leaders != [cluster.segment(name)["leader"] for name in ("main", other)]:
                 pytest.skip("a busy machine made the cut late, or moved a leader away from it")
     return Log(records["scene"] + records["flag"], sketch.ground)
 
@@ -46,10 +49,9 @@ def test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_pa
 
 def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
     """Five honest vehicles see the walker, and from 5 s two others hide her."""
-    near = {"range": 45}
-    hiders = [lying(Vehicle(f"hider{index}", place, fields=near), hides=WALKER, when=lambda at: at >= 5)
+    hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=WALKER, when=lambda at: at >= 5)
               for index, place in enumerate([(240, 20), (243, -6)])]
-    sketch = Sketch([Vehicle("honest", (234, 6), fields=near), *hiders, *NEXT_DOOR], [WALKER], seconds=32)
+    sketch = Sketch([Vehicle("honest", (234, 6), fields=NEAR), *hiders, *NEXT_DOOR], [WALKER], seconds=32)
     log = play(tmp_path, sketch, cut_from=4, cut=cut)
     assert "honest" not in log.caught()
 
@@ -62,4 +64,36 @@ def test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off(tmp_path, cu
     roads = {"main": [(-250, 0), (250, 0)], "next": [(-250, 300), (250, 300)]}
     log = play(tmp_path, Sketch(vehicles, [walker], seconds=14, roads=roads), cut_from=3, cut=cut)
     unmarked = [scene for scene in log.between(9, 13) if not scene.get("truncated")]
+    assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]
+
+
+def test_a_cut_link_does_not_get_a_phantom_verified(tmp_path, cut=True):
+    """From 5 s three vehicles invent the walker. Five beyond the boundary see that she is not there."""
+    liars = [lying(Vehicle(f"liar{index}", place, fields=NEAR), adds=WALKER, when=lambda at: at >= 5)
+             for index, place in enumerate([(240, 20), (243, -6), (234, 6)])]
+    sketch = Sketch([*liars, *NEXT_DOOR, Vehicle("east4", (282, 9), fields=NEAR)], seconds=10)
+    assert "verified" not in statuses(play(tmp_path, sketch, cut_from=3, cut=cut), WALKER, 7)
+
+
+def test_a_cut_link_does_not_get_a_person_refuted_whom_far_sensors_see(tmp_path, cut=True):
+    """She is 100 m from the boundary. Four beyond it see her from 5 s, and from 7 s two others hide her."""
+    walker = Thing("pedestrian", (150, 9))
+    hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=walker, when=lambda at: at >= 7)
+              for index, place in enumerate([(135, 20), (138, -6)])]
+    far = [replace(one, fields={"range": 150}, sends=lambda at: at > 5) for one in NEXT_DOOR]
+    vehicles = [Vehicle("honest", (129, 6), fields=NEAR), *hiders, *far, Vehicle("idler", (500, 0))]
+    log = play(tmp_path, Sketch(vehicles, [walker], seconds=15), cut_from=3, cut=cut)
+    assert "refuted" not in statuses(log, walker, 8)
+
+
+def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path, cut=True):
+    """The seer is in a yard of `far`. It sees 250 m, over `between`, to a walker 36 m from `main`."""
+    walker = Thing("pedestrian", (0, 36))
+    seer = Vehicle("seer", (0, 283), fields={"range": 250}, sends=lambda second: second > 6)
+    roads = {name: [(-250, north), (250, north)]
+             for name, north in {"main": 0, "between": 80, "far": 480}.items()}
+    sketch = Sketch([Vehicle("watcher", (200, 0)), seer], [walker], seconds=16, roads=roads)
+    log = play(tmp_path, sketch, cut_from=2, cut=cut, other="far")
+    log = Log([scene for scene in log.scenes if scene["segment"] == "main"], sketch.ground)
+    unmarked = [scene for scene in log.between(8, 15) if not scene.get("truncated")]
     assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]

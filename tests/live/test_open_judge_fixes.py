@@ -6,9 +6,8 @@ from dataclasses import replace
 
 import pytest
 from open_bug import with_control
-from sketch import START, Sketch, Thing, Vehicle, lying
-from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
-from test_cut_neighbours import NEXT_DOOR, WALKER, play
+from sketch import START, Sketch, Thing, Vehicle
+from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling
 from test_doubt import LIAR, PARKED, SQUARE, assert_unharmed, behind, shown_as
 from test_slow_senders import silently_lacking
 
@@ -114,30 +113,6 @@ def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigge
     slow = Vehicle("slow", (0, 0), sends=lambda second: tick(second) % 20 in ticks)
     log = Sketch([slow, Vehicle("watcher", (200, 0))], [walker], seconds=12).replay(tmp_path)
     assert not silently_lacking(log, [walker], "main", 3, 11)
-
-
-NEAR = {"range": 45}
-
-
-@with_control("RJ6: in doubt nothing is refuted, but a minority still verifies")
-def test_a_cut_link_does_not_get_a_phantom_verified(tmp_path, trigger):
-    """From 5 s three vehicles invent the walker. Five beyond the boundary see that she is not there."""
-    liars = [lying(Vehicle(f"liar{index}", place, fields=NEAR), adds=WALKER, when=lambda at: at >= 5)
-             for index, place in enumerate([(240, 20), (243, -6), (234, 6)])]
-    sketch = Sketch([*liars, *NEXT_DOOR, Vehicle("east4", (282, 9), fields=NEAR)], seconds=10)
-    assert "verified" not in statuses(play(tmp_path, sketch, cut_from=3, cut=trigger), WALKER, 7)
-
-
-@with_control("RJ7: doubt reaches only 90 m from a missing region's roads")
-def test_a_cut_link_does_not_get_a_person_refuted_whom_far_sensors_see(tmp_path, trigger):
-    """She is 100 m from the boundary. Four beyond it see her from 5 s, and from 7 s two others hide her."""
-    walker = Thing("pedestrian", (150, 9))
-    hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=walker, when=lambda at: at >= 7)
-              for index, place in enumerate([(135, 20), (138, -6)])]
-    far = [replace(one, fields={"range": 150}, sends=lambda at: at > 5) for one in NEXT_DOOR]
-    vehicles = [Vehicle("honest", (129, 6), fields=NEAR), *hiders, *far, Vehicle("idler", (500, 0))]
-    log = play(tmp_path, Sketch(vehicles, [walker], seconds=15), cut_from=3, cut=trigger)
-    assert "refuted" not in statuses(log, walker, 8)
 
 
 @pytest.mark.parametrize("trigger", [False, True])

@@ -4,15 +4,12 @@ import json
 import signal
 import subprocess
 import time
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 
 import convoy
-import pytest
 from client_kit import enrol, kit, next_scene, start_python
-from network import WiredCluster
 from open_bug import open_bug, with_control
 from rig import Cluster, eventually
-from sketch import Log, Sketch, Thing, Vehicle
 
 SLOW_CLOCK = """
 #include <sys/syscall.h>
@@ -105,29 +102,6 @@ def test_a_corrected_clock_misdates_no_fresh_scene_next_door(tmp_path, city, mon
 @with_control("RC3: an echo that was held for 150 ms confirms a slow clock, and nodes that are right take it")
 def test_a_clock_as_slow_as_the_uplink_misdates_no_fresh_scene(tmp_path, city, monkeypatch, trigger):
     assert worst_misdating_next_door(tmp_path, city, monkeypatch, trigger, 1, 343, 0.5) <= 0.075
-
-
-@with_control("RC2: a region does not listen to a yard that sees into it across another region's ground")
-def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path, trigger):
-    """The seer is in a yard of `far`. It sees 250 m, over `between`, to a walker 36 m from `main`."""
-    walker = Thing("pedestrian", (0, 36))
-    seer = Vehicle("seer", (0, 283), fields={"range": 250}, sends=lambda second: second > 6)
-    roads = {name: [(-250, north), (250, north)]
-             for name, north in {"main": 0, "between": 80, "far": 480}.items()}
-    sketch = Sketch([Vehicle("watcher", (200, 0)), seer], [walker], seconds=16, roads=roads)
-    (tmp_path / "sent.jsonl").write_text("".join(json.dumps(report) + "\n" for report in sketch.reports()))
-    with WiredCluster(tmp_path, write_city(tmp_path / "city.geojson", sketch.city()), nodes=5) as cluster:
-        leaders = [cluster.segment(name)["leader"] for name in ("main", "far")]
-        drive = cluster.drive(tmp_path / "sent.jsonl", tmp_path / "log.jsonl")
-        drive.wait_until(2)
-        with cluster.split(leaders[:1], leaders[1:]) if trigger else nullcontext():
-            late = drive.elapsed() > 5
-            records = drive.finish()
-            if late or leaders != [cluster.segment(name)["leader"] for name in ("main", "far")]:
-                pytest.skip("a busy machine made the cut late, or moved a leader away from it")
-    log = Log([scene for scene in records["scene"] if scene["segment"] == "main"], sketch.ground)
-    unmarked = [scene for scene in log.between(8, 15) if not scene.get("truncated")]
-    assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]
 
 
 @open_bug("RC4: a farewell holds for one epoch, so the next leader waits out the stopped node's lease")

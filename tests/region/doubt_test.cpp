@@ -1,6 +1,5 @@
 // While a neighbour's witnesses are missing, what they could see counts neither against a vehicle nor for it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/region/cast.h"
 
@@ -85,7 +84,6 @@ TEST_F(DoubtTest, NorDoTheyUnderANewLeaderThatHasNeverHeardTheSeconders) {
   EXPECT_EQ(object_at(sites[0].scenes.back(), walker).value().status, Status::kUnverified);
 }
 
-// Expected to fail: journal/bug-TC2-a-cut-link-convicts-the-honest.md.
 TEST_F(DoubtTest, NorDoTheyWhereTheSecondersStandFarFromTheirRoad) {
   const Vec2 walker{-60, 75};
   cars = {{"honest", {-81, 72}}, {"one", {-75, 86}}, {"other", {-72, 60}}};
@@ -96,7 +94,39 @@ TEST_F(DoubtTest, NorDoTheyWhereTheSecondersStandFarFromTheirRoad) {
   play(1s);
   let_two_hide_the_walker();
   play(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(sites[0].flags, IsEmpty()), "flags");
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+}
+
+TEST_F(DoubtTest, NorDoTheyWhereLongSensorsSetOutBeyondTheCut) {
+  for (const float east : {-100.0F, -280.0F}) {
+    const Vec2 walker{east, 9};
+    cars = {{"honest", {east - 21, 6}}, {"one", {east - 15, 20}}, {"other", {east - 12, -6}}};
+    things = {{ObjectClass::kPedestrian, walker}};
+    play(2s);
+    cut();
+    play(1s);
+    let_two_hide_the_walker();
+    for (const float north : {-9.0F, 0.0F, 9.0F}) cars.push_back({std::to_string(north), {3, north}, 300});
+    play(25s);
+    EXPECT_THAT(sites[0].flags, IsEmpty());
+    EXPECT_EQ(object_at(sites[0].scenes.back(), walker).value().status, Status::kUnverified);
+  }
+}
+
+TEST_F(DoubtTest, ThreeLiarsDoNotVerifyAPhantomWhoseDeniersAreCutOff) {
+  const Vec2 afar{-88, 7};
+  things = {{ObjectClass::kPedestrian, afar}};
+  cars = {{"a", {-50, 20}}, {"b", {-50, -6}}, {"c", {-52, 6}}};
+  add_eastern_witnesses();
+  play(2s);
+  cut();
+  for (const std::size_t liar : {0, 1, 2})
+    cars[liar].tamper = [](std::vector<Thing>& seen) {
+      seen.push_back({ObjectClass::kPedestrian, {-15, 9}});
+    };
+  play(3s);
+  EXPECT_EQ(object_at(sites[0].scenes.back(), {-15, 9}).value().status, Status::kUnverified);
+  EXPECT_EQ(object_at(sites[0].scenes.back(), afar).value().status, Status::kVerified);
 }
 
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {

@@ -80,7 +80,7 @@ TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
 // Expected to fail: journal/bug-G2-a-far-sighting-across-a-cut.md.
 TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAllowedFor) {
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(560, kRoadBetween), 500)), "is_marked");
+      EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(700, kRoadBetween), 550)), "is_marked");
 }
 
 TEST(Reach, AVehicleThatSetsOutFarFromAnyRoadBeyondACutIsAllowedFor) {
@@ -88,24 +88,28 @@ TEST(Reach, AVehicleThatSetsOutFarFromAnyRoadBeyondACutIsAllowedFor) {
     EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(apart_m), 80)) << apart_m;
 }
 
+TEST(Reach, SoIsALongSensorInAYardBeyondTheNextRoad) {
+  EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(560, kRoadBetween), 300));
+}
+
 TEST(Reach, ARegionOutOfEverySensorsReachMarksNothing) {
-  EXPECT_FALSE(is_marked_when_one_sets_out_beyond_a_cut(Roads(560, kRoadBetween), 300));
+  EXPECT_FALSE(is_marked_when_one_sets_out_beyond_a_cut(Roads(700, kRoadBetween), 300));
 }
 
 TEST(Reach, ARegionListensAsFarAsItsVehiclesSee) {
-  Roads roads(560, kRoadBetween);
+  Roads roads(700, kRoadBetween);
   roads.cut = true;
-  EXPECT_TRUE(roads.is_marked_after(200ms, 500, 80));
+  EXPECT_TRUE(roads.is_marked_after(200ms, 550, 80));
 }
 
 TEST(Reach, ARegionIsToldOfALongerSensorBeforeItSeesAnythingAndSoIsItsNextLeader) {
   for (const bool taken_over : {false, true}) {
-    Roads roads(560, kRoadBetween);
-    EXPECT_FALSE(roads.is_marked_after(15s, 80, 500));
+    Roads roads(700, kRoadBetween);
+    EXPECT_FALSE(roads.is_marked_after(15s, 80, 550));
     if (taken_over) roads.take_over(0);
-    EXPECT_FALSE(roads.is_marked_after(1s, 80, 500));
+    EXPECT_FALSE(roads.is_marked_after(1s, 80, 550));
     roads.cut = true;
-    EXPECT_TRUE(roads.is_marked_after(30s, 80, 500));
+    EXPECT_TRUE(roads.is_marked_after(30s, 80, 550));
   }
 }
 

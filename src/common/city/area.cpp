@@ -1,5 +1,8 @@
 #include "city/area.h"
 
+#include <bit>
+#include <cmath>
+
 namespace harborline {
 
 Area::Area(std::span<const Bounds> boxes, float cell_m) : cells_per_m_(1 / cell_m) {
@@ -23,6 +26,61 @@ void Area::fill(const Bounds& box) {
     }
     column += count;
   }
+}
+
+bool Area::has_any(std::uint32_t row, std::uint32_t first_column, std::uint32_t last_column) const {
+  for (std::uint32_t word = first_column / 64; word <= last_column / 64; ++word) {
+    std::uint64_t bits = words_[row * words_per_row_ + word];
+    if (word == first_column / 64) bits &= ~std::uint64_t{0} << first_column % 64;
+    if (word == last_column / 64) bits &= ~std::uint64_t{0} >> (63 - last_column % 64);
+    if (bits != 0) return true;
+  }
+  return false;
+}
+
+bool Area::comes_within(float radius_m, Vec2 place) const {
+  if (bounds_.empty()) return false;
+  if (contains(place)) return true;
+  const Vec2 centre = cell_of(place);
+  const float radius = radius_m * cells_per_m_;
+  const auto column = [this](float x) {
+    return static_cast<std::uint32_t>(std::clamp(x, 0.0F, last_cell_.x));
+  };
+  const auto row_at = [this](float y) {
+    return static_cast<std::uint32_t>(std::clamp(y, 0.0F, last_cell_.y));
+  };
+  for (std::uint32_t row = row_at(centre.y - radius); row <= row_at(centre.y + radius); ++row) {
+    const float across = std::max(std::abs(static_cast<float>(row) + 0.5F - centre.y) - 0.5F, 0.0F);
+    const float half_chord = std::sqrt(std::max(radius * radius - across * across, 0.0F));
+    if (has_any(row, column(centre.x - half_chord), column(centre.x + half_chord))) return true;
+  }
+  return false;
+}
+
+// The middles of the squares of that side which have a cell whose left or lower neighbour differs.
+std::vector<Vec2> Area::outline(float step_m) const {
+  const auto side = static_cast<std::uint32_t>(std::max(step_m * cells_per_m_, 1.0F));
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> squares;
+  for (std::uint32_t row = 1; row <= static_cast<std::uint32_t>(last_cell_.y); ++row) {
+    std::uint64_t carry = 0;
+    for (std::uint32_t word = 0; word < words_per_row_; ++word) {
+      const std::uint64_t bits = words_[row * words_per_row_ + word];
+      std::uint64_t edge = (bits ^ (bits << 1 | carry)) | (bits ^ words_[(row - 1) * words_per_row_ + word]);
+      carry = bits >> 63;
+      for (; edge != 0; edge &= edge - 1)
+        squares.emplace_back((64 * word + std::countr_zero(edge)) / side, row / side);
+    }
+  }
+  std::ranges::sort(squares);
+  squares.erase(std::unique(squares.begin(), squares.end()), squares.end());
+  std::vector<Vec2> points;
+  points.reserve(squares.size());
+  for (const auto& [x, y] : squares) {
+    const Vec2 middle =
+        Vec2{static_cast<float>(x) + 0.5F, static_cast<float>(y) + 0.5F} * static_cast<float>(side);
+    points.push_back(bounds_.low + (middle - Vec2{1, 1}) * (1 / cells_per_m_));
+  }
+  return points;
 }
 
 }  // namespace harborline

@@ -17,6 +17,11 @@ class Area {
 
   bool contains(Vec2 place) const { return has_cell(words_.data(), cell_at(place)); }
 
+  // Whether any of it is within that distance of the place.
+  bool comes_within(float radius_m, Vec2 place) const;
+  // Each point of its edge is within `step_m` of one of these.
+  std::vector<Vec2> outline(float step_m) const;
+
   // Starts to fetch a small raster, before many tests.
   void expect() const {
     if (words_.size() <= kMostFetchedWords) hint_items(words_);
@@ -40,6 +45,8 @@ class Area {
   }
   Vec2 cell_of(Vec2 place) const { return (place - bounds_.low) * cells_per_m_ + Vec2{1, 1}; }
   void fill(const Bounds& box);
+  // The columns are both included.
+  bool has_any(std::uint32_t row, std::uint32_t first_column, std::uint32_t last_column) const;
 
   Bounds bounds_;
   float cells_per_m_ = 1;

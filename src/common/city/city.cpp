@@ -11,6 +11,11 @@
 namespace harborline {
 namespace {
 
+// Between the points of an outline from which distances are measured, and between those from which regions
+// are sought. Longer is quicker, and overreaches further.
+constexpr float kOutlineStepM = 8;
+constexpr float kSearchStepM = 64;
+
 bool is_on_the_plane(std::span<const Vec2> points) {
   return std::ranges::all_of(points, [](Vec2 point) { return norm(point) <= kPlaneReachM; });
 }
@@ -67,7 +72,9 @@ struct City::Indexed {
         levels(plan.ways),
         members(plan.region_count),
         scene_areas(plan.segments.size()),
-        tracked_areas(plan.region_count) {
+        tracked_areas(plan.region_count),
+        served_areas(plan.region_count),
+        shown_areas(plan.region_count) {
     for (std::uint32_t id = 0; id < plan.segments.size(); ++id) {
       const Segment& segment = plan.segments[id];
       if (raw(segment.region) >= plan.region_count) throw Error("segment '{}' has no region", segment.name);
@@ -77,8 +84,8 @@ struct City::Indexed {
     }
   }
 
-  const Area& area(LazyArea& lazy, std::span<const SegmentId> own, float margin_m) const {
-    std::call_once(lazy.built, [&] { lazy.area = territory_of(own, margin_m, plan.segments, roads); });
+  const Area& area(LazyArea& lazy, std::span<const SegmentId> own, const Fringe& fringe) const {
+    std::call_once(lazy.built, [&] { lazy.area = territory_of(own, fringe, plan.segments, roads); });
     return lazy.area;
   }
 
@@ -91,6 +98,8 @@ struct City::Indexed {
   std::vector<std::vector<SegmentId>> members;
   mutable std::vector<LazyArea> scene_areas;
   mutable std::vector<LazyArea> tracked_areas;
+  mutable std::vector<LazyArea> served_areas;
+  mutable std::vector<LazyArea> shown_areas;  // All of a region's scene areas in one.
 };
 
 City::City(CityPlan plan) {
@@ -129,11 +138,38 @@ std::optional<SegmentId> City::serving_segment(Vec2 place, RegionId current) con
 }
 
 const Area& City::scene_area(SegmentId segment) const {
-  return map_->area(map_->scene_areas.at(raw(segment)), {&segment, 1}, kSceneMarginM);
+  return map_->area(map_->scene_areas.at(raw(segment)), {&segment, 1}, {kSceneMarginM});
 }
 
 const Area& City::tracked_area(RegionId region) const {
-  return map_->area(map_->tracked_areas.at(raw(region)), segments_of(region), kTrackingMarginM);
+  return map_->area(map_->tracked_areas.at(raw(region)), segments_of(region), {kTrackingMarginM});
+}
+
+const Area& City::served_area(RegionId region) const {
+  return map_->area(map_->served_areas.at(raw(region)), segments_of(region),
+                    {.overlap_m = 0, .hysteresis_m = kHysteresisM, .kept_within_m = kTrackingMarginM});
+}
+
+// Ground is all of one piece with its lines, so that of another region is within range of the outline, or
+// lies inside it with its lines.
+std::vector<RegionId> City::regions_that_see_into(RegionId region, float range_m) const {
+  const Area& shown = map_->area(map_->shown_areas.at(raw(region)), segments_of(region), {kSceneMarginM});
+  const std::vector<Vec2> outline = shown.outline(kOutlineStepM);
+  const float reach_m = range_m + kOutlineStepM;
+  std::vector<RegionId> near;
+  for (const Vec2 place : shown.outline(kSearchStepM)) regions_near(place, reach_m + kSearchStepM, near);
+  for (const SegmentId own : segments_of(region)) regions_near(segment(own).line.front(), reach_m, near);
+  std::ranges::sort(near);
+  near.erase(std::unique(near.begin(), near.end()), near.end());
+  std::erase_if(near, [&](RegionId other) {
+    if (other == region) return true;
+    const auto is_within_range = [&, &served = served_area(other)](Vec2 place) {
+      return served.comes_within(reach_m, place);
+    };
+    return !shown.contains(segment(segments_of(other).front()).line.front()) &&
+           std::ranges::none_of(outline, is_within_range);
+  });
+  return near;
 }
 
 // A place within r of this one is within d + r of a road, where d is this one's distance from a road. So the

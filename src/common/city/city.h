@@ -52,6 +52,10 @@ class City {
 
   const Area& scene_area(SegmentId segment) const;
   const Area& tracked_area(RegionId region) const;  // Includes the scene areas of its segments.
+  // Everywhere that serving_segment may give to the region, so where its vehicles may stand.
+  const Area& served_area(RegionId region) const;
+  // In rising order, the others from whose served areas a sensor of that range could see into its scenes.
+  std::vector<RegionId> regions_that_see_into(RegionId region, float range_m) const;
   // Appends, in rising order, each region whose tracked area may come within `radius_m` of the place.
   // Never too few, but for where a tracked area overlaps what belongs to another region.
   void regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const;

@@ -40,19 +40,20 @@ using Candidates = std::vector<Candidate>;
 
 // The distance to a stretch is convex, so its tangent plane at the centre is a lower bound. That plane less
 // the distance to one point of `best` is concave, so it is least at a corner.
-bool is_beaten_everywhere(const Candidate& candidate, const Candidate& best, const Square& square) {
-  if (candidate.distance_m <= best.distance_m) return false;
+bool is_beaten_everywhere(const Candidate& candidate, const Candidate& best, const Square& square,
+                          float by_m) {
+  if (candidate.distance_m <= best.distance_m + by_m) return false;
   const Vec2 gradient = candidate.offset * (1 / candidate.distance_m);
   return std::ranges::all_of(square.corners(), [&](Vec2 corner) {
     const Vec2 step = corner - square.centre;
-    return candidate.distance_m + dot(gradient, step) > norm(best.offset + step) + kRoundingM;
+    return candidate.distance_m + dot(gradient, step) > norm(best.offset + step) + by_m + kRoundingM;
   });
 }
 
 class Survey {
  public:
-  Survey(float margin_m, float reach_m, float cell_m)
-      : margin_m_(margin_m), reach_m_(reach_m), cell_m_(cell_m) {}
+  Survey(const Fringe& fringe, float reach_m, float cell_m)
+      : fringe_(fringe), reach_m_(reach_m), cell_m_(cell_m) {}
 
   void visit(const Square& square, Candidates candidates) {
     if (fell_short_) return;
@@ -78,18 +79,21 @@ class Survey {
       candidate.distance_m = norm(candidate.offset);
     }
     const Candidate best = std::ranges::min(candidates, {}, &Candidate::distance_m);
-    const Square overlapping{square.centre, square.half_m + kOverlapM};
+    const Square overlapping{square.centre, square.half_m + fringe_.overlap_m};
     for (Candidate& candidate : candidates) {
+      const bool kept = candidate.own && candidate.distance_m - square.radius_m() <= fringe_.kept_within_m;
       candidate.contends = candidate.contends && candidate.distance_m - square.radius_m() <= reach_m_ &&
-                           !is_beaten_everywhere(candidate, best, candidate.own ? overlapping : square);
+                           !is_beaten_everywhere(candidate, best, candidate.own ? overlapping : square,
+                                                 kept ? fringe_.hysteresis_m : 0);
     }
     std::erase_if(candidates, [&](const Candidate& candidate) {
-      return !candidate.contends && !(candidate.own && candidate.distance_m - square.radius_m() <= margin_m_);
+      return !candidate.contends &&
+             !(candidate.own && candidate.distance_m - square.radius_m() <= fringe_.margin_m);
     });
   }
 
   bool is_inside(const Square& square, const Candidates& candidates) const {
-    return is_within(std::ranges::all_of(candidates, &Candidate::own) ? reach_m_ : margin_m_, square,
+    return is_within(std::ranges::all_of(candidates, &Candidate::own) ? reach_m_ : fringe_.margin_m, square,
                      candidates);
   }
 
@@ -99,7 +103,7 @@ class Survey {
     });
   }
 
-  float margin_m_;
+  Fringe fringe_;
   float reach_m_;
   float cell_m_;
   bool fell_short_ = false;
@@ -108,7 +112,7 @@ class Survey {
 
 // Nothing if the territory may reach farther than `reach_m` from its lines.
 std::optional<Area> territory_within(float reach_m, std::span<const SegmentId> own, const Bounds& lines,
-                                     float margin_m, const RoadIndex& roads) {
+                                     const Fringe& fringe, const RoadIndex& roads) {
   Candidates candidates;
   roads.stretches().each_in(lines.widened(2 * reach_m), [&](const Stretch& stretch) {
     candidates.push_back({.stretch = &stretch, .own = std::ranges::binary_search(own, stretch.segment)});
@@ -118,7 +122,7 @@ std::optional<Area> territory_within(float reach_m, std::span<const SegmentId> o
       static_cast<float>(std::bit_ceil(static_cast<std::uint32_t>(std::max(extent.x, extent.y))));
   // Every usual area shares one lattice, so a region's holds all of its segments'.
   const Vec2 cell = lines.centre() * (1 / kLeastCellM);
-  Survey survey(margin_m, reach_m, std::max(kLeastCellM, side_m / kMostCellsASide));
+  Survey survey(fringe, reach_m, std::max(kLeastCellM, side_m / kMostCellsASide));
   survey.visit({Vec2{std::round(cell.x), std::round(cell.y)} * kLeastCellM, side_m / 2},
                std::move(candidates));
   return survey.area();
@@ -126,7 +130,7 @@ std::optional<Area> territory_within(float reach_m, std::span<const SegmentId> o
 
 }  // namespace
 
-Area territory_of(std::span<const SegmentId> own, float margin_m, std::span<const Segment> segments,
+Area territory_of(std::span<const SegmentId> own, const Fringe& fringe, std::span<const Segment> segments,
                   const RoadIndex& roads) {
   Bounds lines;
   for (const SegmentId id : own) {
@@ -134,7 +138,7 @@ Area territory_of(std::span<const SegmentId> own, float margin_m, std::span<cons
   }
   if (lines.empty()) return {};
   for (const float reach_m : kReachesM) {
-    if (auto area = territory_within(reach_m, own, lines, margin_m, roads)) return std::move(*area);
+    if (auto area = territory_within(reach_m, own, lines, fringe, roads)) return std::move(*area);
   }
   return {};
 }

@@ -47,16 +47,6 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   if (alignment.is_possible()) last_view_.realign(alignment);
 }
 
-// Only a sighting that others bear out shows how far a sensor sees.
-void Engine::note_sight(const tracker::View& view) {
-  for (const tracker::Claim& claim : view.claims) {
-    const float range_m2 = norm_squared(claim.position - view.standpoint);
-    if (range_m2 > square(doubt_.sight_m()) && claim.slot != tracker::kNoSlot &&
-        tracker_.tracks()[claim.slot].tally.ballot.seen >= 2)
-      doubt_.note_sight(std::sqrt(range_m2));
-  }
-}
-
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
@@ -73,7 +63,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const tracker::Fit fit =
       tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
   const bool in_doubt =
-      doubt_.any() && doubt_.covers(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
+      doubt_.any() && doubt_.may_be_seen(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
   const trust::Examination examination{arrival.sender,
                                        arrival.report,
                                        view.standpoint,
@@ -97,7 +87,6 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                       std::move(verdict.events)};
   if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
-  note_sight(view);
   return judgement;
 }
 
@@ -129,7 +118,6 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
   tracker_.locate_aligned(foreign_view, now);
   tracker_.update(foreign_view, committed, now);
-  note_sight(foreign_view);
   return true;
 }
 
@@ -155,7 +143,8 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
   const bool whole = cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
   if (doubt_.any()) {
     for (SceneObject& object : objects) {
-      if (object.status == Status::kRefuted && doubt_.covers(object.position))
+      if ((object.status == Status::kRefuted && doubt_.may_be_seen(object.position)) ||
+          (object.status == Status::kVerified && doubt_.may_be_denied(object.position)))
         object.status = Status::kUnverified;
     }
   }

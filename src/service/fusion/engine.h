@@ -61,8 +61,8 @@ class Engine {
   void close(VehicleId vehicle);
 
   // The votes of these regions' vehicles are not coming in. Where those could see, nobody is blamed or
-  // credited, and nothing is refuted.
-  void lack_witnesses_of(std::span<const RegionId> regions) { doubt_.set_missing(regions); }
+  // credited, and nothing is verified or refuted.
+  void lack_witnesses_of(std::span<const trust::Absence> regions) { doubt_.set_missing(regions); }
   // How long the slowest of the vehicles lately heard takes to list all that it sees, as of the last round.
   Duration slowest_listing() const { return slowest_listing_; }
 
@@ -100,7 +100,6 @@ class Engine {
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
-  void note_sight(const tracker::View& view);
 
   const City& city_;
   const Area& area_;

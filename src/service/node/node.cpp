@@ -72,6 +72,7 @@ std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId 
       for (const SegmentId segment : city.segments_of(region)) city.scene_area(segment);
       for (const RegionId neighbour : region::regions_around(city, region, kSceneMarginM))
         city.tracked_area(neighbour);
+      city.regions_that_see_into(region, std::max(region::kExpectedRangeM, cluster->longest_range_m()));
     }
   });
 }

@@ -13,10 +13,9 @@ constexpr Duration kReplyGap = 100ms;
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
 constexpr float kRoadSampleM = 20;
-// Every region listens for sensors of this range, since one may set out beyond a cut, where it can't be told
-// of. More sends more pulses, and spreads a fault's marks further.
-constexpr float kExpectedRangeM = 300;
-// A longer claim is rounded up to the first, and is told to the regions within its reach for the second.
+constexpr float kLongestRangeM = kMaxOffsetM * std::numbers::sqrt2_v<float>;
+// A claim beyond kExpectedRangeM is rounded up to the first, and is told to the regions within its reach for
+// the second.
 constexpr float kRangeStepM = 50;
 constexpr Duration kWarnFor = 10s;
 
@@ -34,56 +33,6 @@ std::vector<Vec2> road_samples(const City& city, RegionId region) {
     }
   }
   return samples;
-}
-
-// Rings out to that radius, so close together that no tracked area fits between two.
-std::vector<Vec2> rings_within(float radius_m) {
-  constexpr float kRingGapM = 1.5F * kTrackingMarginM;
-  std::vector<Vec2> offsets{{}};
-  for (int ring = 0; static_cast<float>(ring) * kRingGapM < radius_m; ++ring) {
-    const float ring_m = radius_m - static_cast<float>(ring) * kRingGapM;
-    const int points = 1 + static_cast<int>(2 * std::numbers::pi_v<float> * ring_m / kRoadSampleM);
-    for (int point = 0; point < points; ++point)
-      offsets.push_back(direction_of(360 * static_cast<float>(point) / static_cast<float>(points)) * ring_m);
-  }
-  return offsets;
-}
-
-// The other regions from whose roads a sensor of that range may see into this one's tracked area.
-std::vector<RegionId> regions_that_see_into(const City& city, RegionId region, float range_m) {
-  const float reach_m = range_m + kHysteresisM + kRoadSampleM / 2;
-  const Area& tracked = city.tracked_area(region);
-  const std::vector<Vec2> offsets = rings_within(reach_m);
-  const auto sees_in = [&](Vec2 place) {
-    return std::ranges::any_of(offsets, [&](Vec2 offset) { return tracked.contains(place + offset); });
-  };
-  std::vector<RegionId> near = regions_around(city, region, reach_m);
-  std::erase_if(near,
-                [&](RegionId other) { return std::ranges::none_of(road_samples(city, other), sees_in); });
-  return near;
-}
-
-// The other regions in whose yards and open ground a vehicle may stand and see into this one's tracked area,
-// however far off their roads are.
-std::vector<RegionId> regions_adjoining(const City& city, RegionId region) {
-  constexpr int kRays = 24;
-  constexpr std::size_t kSamplesApart = 4;
-  const Area& tracked = city.tracked_area(region);
-  const std::vector<Vec2> samples = road_samples(city, region);
-  std::vector<RegionId> found;
-  for (std::size_t index = 0; index < samples.size(); index += kSamplesApart) {
-    for (int ray = 0; ray < kRays; ++ray) {
-      const Vec2 way = direction_of(360 * static_cast<float>(ray) / kRays);
-      Vec2 edge = samples[index];
-      while (tracked.contains(edge)) edge += way * kRoadSampleM;
-      for (const Vec2 place : {edge, edge + way * kTrackingMarginM}) {
-        const auto segment = city.segment_at(place);
-        const RegionId owner = segment ? city.segment(*segment).region : region;
-        if (owner != region && std::ranges::count(found, owner) == 0) found.push_back(owner);
-      }
-    }
-  }
-  return found;
 }
 
 }  // namespace
@@ -105,24 +54,28 @@ Instant weight_until(const pb::ViewBatch& batch, const Departure& departure) {
 
 Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
   listen_as_far_as(kExpectedRangeM);
-  for (const RegionId region : regions_adjoining(city_, self_))
-    expect_views(neighbours_[region], Instant::max());
 }
 
 void Neighbours::listen_as_far_as(float range_m) {
   if (range_m <= listened_to_m_) return;
   listened_to_m_ = range_m;
-  for (const RegionId region : regions_that_see_into(city_, self_, range_m))
+  for (const RegionId region : city_.regions_that_see_into(self_, range_m))
     expect_views(neighbours_[region], Instant::max());
 }
 
-void Neighbours::note_range(float range_m, Instant now) {
+void Neighbours::note_range(float range_m, Vec2 standpoint, Instant now) {
   if (range_m <= kExpectedRangeM || !listening_) return;
-  range_m = std::min(std::ceil(range_m / kRangeStepM) * kRangeStepM, kMaxOffsetM);
-  if (range_m <= range_m_ && now < range_noted_until_) return;
-  range_m_ = range_m;
-  range_noted_until_ = now + kWarnFor / 2;
-  for (const RegionId region : regions_around(city_, self_, range_m + kHysteresisM)) {
+  range_m = std::min(std::ceil(range_m / kRangeStepM) * kRangeStepM, kLongestRangeM);
+  near_.clear();
+  if (range_m > range_m_ || now >= range_noted_until_) {
+    range_m_ = range_m;
+    range_noted_until_ = now + kWarnFor / 2;
+    near_ = regions_around(city_, self_, range_m + kHysteresisM);
+  }
+  // It may stand far from the roads.
+  city_.regions_near(standpoint, range_m, near_);
+  for (const RegionId region : near_) {
+    if (region == self_) continue;
     Neighbour& neighbour = neighbours_[region];
     if (now >= std::exchange(neighbour.in_reach_until, now + kWarnFor)) owe_reply(neighbour);
     // Vehicles there are likely to see as far.
@@ -167,6 +120,7 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
   if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
+  neighbour.sees_further = batch.in_reach();
   if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
   if (neighbour.leader > departure.epoch) {
@@ -225,12 +179,12 @@ bool Neighbours::complete(Instant now) const {
 }
 
 // The first votes lapse well before the last, so a late batch is enough.
-std::span<const RegionId> Neighbours::without_votes(Instant now) {
+std::span<const trust::Absence> Neighbours::without_votes(Instant now) {
   without_votes_.clear();
   for (const auto& [region, neighbour] : neighbours_) {
     if (awaits(neighbour) && (now < neighbour.votes_from || now >= neighbour.votes_until ||
                               now - neighbour.heard > kViewsDueWithin))
-      without_votes_.push_back(region);
+      without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_});
   }
   return without_votes_;
 }

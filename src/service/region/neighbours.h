@@ -9,6 +9,10 @@
 
 namespace harborline::region {
 
+// Every region listens for sensors of this range, since one may set out beyond a cut, where it can't be told
+// of. More sends more pulses, and spreads a fault's marks further.
+inline constexpr float kExpectedRangeM = 300;
+
 // In rising order, the other regions whose tracked areas may come within `radius_m` of this one's roads.
 std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m);
 
@@ -44,10 +48,10 @@ class Neighbours {
   // Listens to every region from which a sensor of that range could see into this one's scenes.
   void listen_as_far_as(float range_m);
   // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
-  void note_range(float range_m, Instant now);
+  void note_range(float range_m, Vec2 standpoint, Instant now);
   bool complete(Instant now) const;
   // Those whose vehicles may be looking, and whose votes don't count here now. Valid until the next call.
-  std::span<const RegionId> without_votes(Instant now);
+  std::span<const trust::Absence> without_votes(Instant now);
   bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be.
@@ -60,6 +64,8 @@ class Neighbours {
     const Area* tracked = nullptr;
     // Its vehicles may see into our scenes, until it is heard from after this. Silence ends no doubt.
     Instant matters_until = Instant::min();
+
+    bool sees_further = false;  // Than regions expect, by its last batch.
 
     pb::Envelope outgoing;  // Until it leaves, each view's age is counted from the clock's zero.
     Instant sent{-1h};
@@ -95,7 +101,7 @@ class Neighbours {
   Instant next_flush_;
   Instant next_pulse_ = Instant::max();
   std::vector<RegionId> near_;
-  std::vector<RegionId> without_votes_;
+  std::vector<trust::Absence> without_votes_;
   Bytes view_;
 };
 

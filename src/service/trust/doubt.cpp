@@ -2,23 +2,20 @@
 
 #include <algorithm>
 
+#include "trust/look.h"
+
 namespace harborline::trust {
-namespace {
 
-// More allows for longer sensors, and lets one of them put more ground in doubt.
-constexpr float kLongestSightM = 300;
+bool Doubt::may_be_seen(Vec2 place, float within_m) const {
+  return std::ranges::any_of(missing_, [&](const Absence& absent) {
+    return city_.served_area(absent.region).comes_within(absent.range_m + within_m, place);
+  });
+}
 
-}  // namespace
-
-void Doubt::note_sight(float range_m) { sight_m_ = std::max(sight_m_, std::min(range_m, kLongestSightM)); }
-
-bool Doubt::covers(Vec2 place, float within_m) const {
-  if (!any()) return false;
-  thread_local std::vector<RegionId> near;
-  near.clear();
-  // A region's tracked area already reaches that margin from its roads.
-  city_.regions_near(place, sight_m_ + kHysteresisM + within_m - kTrackingMarginM, near);
-  return std::ranges::find_first_of(near, missing_) != near.end();
+bool Doubt::may_be_denied(Vec2 place, float within_m) const {
+  return std::ranges::any_of(missing_, [&](const Absence& absent) {
+    return city_.served_area(absent.region).comes_within(kLookRangeM + within_m, place);
+  });
 }
 
 }  // namespace harborline::trust

@@ -167,7 +167,7 @@ class Update {
     pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
     span_s *= finding.pace;
-    const bool doubted = doubt_ != nullptr && doubt_->covers(finding.position);
+    const bool doubted = doubt_ != nullptr && doubt_->covers(finding.lie, finding.position);
     if (doubted && (pair.length_s < kUpheldS || pair.strength < 1)) {
       witnessed_[index] = false;
       pair.doubted_s += span_s;
@@ -219,7 +219,7 @@ class Update {
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
     // In doubt, a pair keeps to its object and waits. Its finding may have lain a little way off.
-    if (doubt_ != nullptr && doubt_->covers(pair.position, kFarthestMoveM)) {
+    if (doubt_ != nullptr && doubt_->covers(pair.lie, pair.position, kFarthestMoveM)) {
       pair.interrupted |= pair.length_s > 0;
       pair.doubted_s = std::max(pair.doubted_s - step_s, 0.0F);
       return;
@@ -240,6 +240,8 @@ class Update {
       if (pair.sum <= 0) end_run(pair);
       return;
     }
+    // An object that is gone may be one that only the missing witnesses see.
+    if (nearest == nullptr && doubt_ != nullptr && doubt_->may_be_seen(pair.position)) return;
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
                              : pair.flooded             ? kLongestPauseS
