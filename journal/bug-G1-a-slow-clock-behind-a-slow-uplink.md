@@ -8,7 +8,6 @@ the delay lies, but the width shows that there is one.
 **Fix.** An echo whose round trip is known to be slow confirms nothing, and a quarter of those keep the clock in doubt. Nor does a leader's bulletin confirm a clock, without a round trip. Until
 something has, the feed's scenes are stale, and so is the answer to any request that was dated after it arrived. That covers the time before the first echo.
 
-**Still open.** Where every vehicle reports under about three times a second, looking prompt can still confirm a clock, and scenes are then misdated. RC3 and RC1 show that
-this reaches vehicles' fresh scenes too.
+That left slow senders, whose prompt look could still confirm a clock. [RC3](bug-RC3-an-echo-held-for-150-ms.md) and [RC1](bug-RC1-a-biased-correction-spreads.md) have the rest of the fix.
 
 **Tests.** `TimeOnTheMove.ANodeThatIsAsSlowAsTheUplinkDatesAndPlacesNothingWronglyInAFreshScene`, and `SlowSendersTest`. The simulator now delays the uplink alone, and holds the truck to 3.6 m where it allowed 7.

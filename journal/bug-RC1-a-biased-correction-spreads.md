@@ -19,6 +19,9 @@ found this bug. The rule now allows 275 ms in any run that ever had a slow uplin
 early. The attestation does not carry that width. `follow_leaders` takes it as exact, leaves a right clock for it, and sets `last_proved_`, which stops `is_disputed_by` from marking the scene of a request
 that is dated 105 ms after it arrived. One vehicle's own narrow echo holds the clock for only 300 ms against it.
 
-**Fix:** none yet.
+**Fix.** A confirmed clock keeps its margin: how slow and how fast the round trips allow it to be. Each attestation carries that. A node leaves its own time only for a leader's that rules it out,
+margin and all, and inherits the margin if it does. Where the margin is over 70 ms, a request that shows such an error gets a stale scene. That holds both ways, since a slow downlink hides a fast clock in the same way.
 
-**Test.** `test_a_corrected_clock_misdates_no_fresh_scene_next_door` in tests/live/test_open_scenes.py.
+**Cost.** Two fields in the messages between nodes. On a lane whose radios all take over 70 ms one way, a vehicle's first scene may be stale.
+
+**Tests.** Three in tests/host/fleet_clock_test.cpp, from `AQuickVehicleDisputesAClockThatOnlyASlowRoundTripConfirmed`, and `test_a_corrected_clock_misdates_no_fresh_scene_next_door` in tests/live/test_slow_clocks.py.

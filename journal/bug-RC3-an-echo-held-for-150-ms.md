@@ -15,6 +15,9 @@ client sends that for any wait of 150 to 159 ms. `FleetClock::confirms` (host/fl
 vehicles take it, and count it as proved by their quick round trip to that node, so `is_disputed_by` does not mark a request that is dated 330 ms after it arrived. That last step is also [RC1's](bug-RC1-a-biased-correction-spreads.md).
 By the code, a client that never gives the longer wait does the same at any low rate.
 
-**Fix:** none yet.
+**Fix.** Only a round trip of under 150 ms confirms a clock, and looking prompt never does. The client also tells a wait of 150 to 159 ms as 140, so that its slow round trips put the clock in doubt.
 
-**Test.** `test_a_clock_as_slow_as_the_uplink_misdates_no_fresh_scene` in tests/live/test_open_scenes.py.
+**Cost.** A lane whose vehicles all have an older library and report under about four times a second is confirmed only by other leaders. Without them its scenes are stale on the feed. The vehicles' own stay fresh.
+
+**Tests.** `SlowSendersTest.TheyConfirmNoClockThatIsAsSlowAsTheUplink`, `ClientCore.NoWaitIsTakenForThatOfAClientThatCannotTellALongerOne`, and
+`test_a_clock_as_slow_as_the_uplink_misdates_no_fresh_scene` in tests/live/test_slow_clocks.py.

@@ -54,6 +54,15 @@ TEST_F(ClientCore, SendsEachReportOnceAndAcknowledgesTheLastScene) {
   EXPECT_EQ(rig_.core.next_deadline(), Instant::max());
 }
 
+TEST_F(ClientCore, NoWaitIsTakenForThatOfAClientThatCannotTellALongerOne) {
+  rig_.drive();
+  for (Duration wait = 40ms; wait < 90ms; wait += 5ms) {
+    rig_.wait(wait);
+    rig_.drive();
+    EXPECT_FALSE(rig_.nodes[0].requests.back().may_have_waited_longer()) << wait / 1ms;
+  }
+}
+
 TEST_F(ClientCore, ASlowSenderTellsHowLongItHasHadTheSceneThatItEchoes) {
   rig_.drive();
   rig_.wait(400ms);

@@ -1,6 +1,5 @@
 #include "host/fleet_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harborline::host {
@@ -53,7 +52,7 @@ TEST_F(FleetClockTest, ANodeThatIsAFractionOfASecondOutFollowsTheFleet) {
 TEST_F(FleetClockTest, NoDelayOfVehiclesOrLeadersMovesARightClock) {
   for (delay = 50ms; delay < 1500ms; delay += 100ms) {
     for (int second = 0; second < 8; ++second) {
-      clock.hear_leader(truth() - delay, std::nullopt, read().mono);
+      clock.hear_leader(truth() - delay, std::nullopt, read().mono, {});
       run(1s, second < 4 ? honest : std::vector<Duration>{});
       ASSERT_EQ(clock.offset(), 0ms) << delay / 1ms;
     }
@@ -67,7 +66,7 @@ TEST_F(FleetClockTest, AMajorityOfLiarsCannotMoveItPastAThirdWhoAgreeWithTheNode
 
 TEST_F(FleetClockTest, ALeaderThatEchoesItsClockCorrectsAFractionOfASecond) {
   node_error = 350ms;
-  clock.hear_leader(truth(), mono - 2ms, read().mono);
+  clock.hear_leader(truth(), mono - 2ms, read().mono, {});
   run(400ms, {});
   EXPECT_EQ(read().wall, truth());
 }
@@ -109,17 +108,17 @@ TEST_F(FleetClockTest, AFollowerWithNoVehiclesGoesByItsLeader) {
     clock = {};
     node_error = error;
     for (int second = 0; second < 20; ++second) {
-      clock.hear_leader(truth(), std::nullopt, read().mono);
+      clock.hear_leader(truth(), std::nullopt, read().mono, {});
       run(1s, {});
     }
     EXPECT_EQ(read().wall, truth());
-    EXPECT_FALSE(clock.attested(read())) << "hearsay is not passed on";
+    EXPECT_FALSE(clock.attested(read().mono)) << "hearsay is not passed on";
   }
 }
 
 TEST_F(FleetClockTest, ALeadersWordDoesNotOutweighAVehicleThatAgreesWithTheNode) {
   for (int second = 0; second < 5; ++second) {
-    clock.hear_leader(truth() + 1h, std::nullopt, read().mono);
+    clock.hear_leader(truth() + 1h, std::nullopt, read().mono, {});
     run(1s, {0ms});
   }
   EXPECT_EQ(clock.offset(), 0ms);
@@ -150,7 +149,7 @@ TEST_F(FleetClockTest, RequestsFromBeforeAJumpSayNothingForTheClockAfterIt) {
 TEST_F(FleetClockTest, ABulletinDoesNotConfirmTheCorrectionThatItMade) {
   node_error = -1h;
   for (int second = 0; second < 3; ++second) {
-    clock.hear_leader(truth() - 200ms, std::nullopt, read().mono);
+    clock.hear_leader(truth() - 200ms, std::nullopt, read().mono, {});
     run(1s, {});
   }
   EXPECT_TRUE(clock.in_doubt(mono));
@@ -160,7 +159,7 @@ TEST_F(FleetClockTest, ABulletinThatIsAsLateAsTheNodeIsSlowEndsNoConfirmedCorrec
   run(1s, honest);
   node_error = -96ms;
   run(1s, {});
-  clock.hear_leader(truth() - 90ms, std::nullopt, read().mono);
+  clock.hear_leader(truth() - 90ms, std::nullopt, read().mono, {});
   run(400ms, {});
   EXPECT_EQ(read().wall, truth());
 }
@@ -212,14 +211,42 @@ class SlowSendersTest : public FleetClockTest {
 };
 
 TEST_F(SlowSendersTest, ARequestThatComesQuicklyDisputesAClockThatOnlyLookedRight) {
-  EXPECT_TRUE(clock.is_disputed_by(truth() - 20ms, mono));
+  EXPECT_TRUE(clock.is_disputed_by(truth() - 20ms, std::nullopt, mono));
   run(1s, honest);
-  EXPECT_FALSE(clock.is_disputed_by(truth() + 1s, mono)) << "one vehicle's clock is wrong";
+  EXPECT_FALSE(clock.is_disputed_by(truth() + 1s, std::nullopt, mono)) << "one vehicle's clock is wrong";
 }
 
-// Expected to fail: journal/bug-G1-a-slow-clock-behind-a-slow-uplink.md.
-TEST_F(SlowSendersTest, TheyConfirmNoClockThatIsAsSlowAsTheUplink) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clock.confirmed(mono)), "confirmed");
+TEST_F(SlowSendersTest, TheyConfirmNoClockThatIsAsSlowAsTheUplink) { EXPECT_FALSE(clock.confirmed(mono)); }
+
+// A round trip of 140 ms confirms a clock that is out by 120 ms, if all the delay lies one way.
+TEST_F(FleetClockTest, AQuickVehicleDisputesAClockThatOnlyASlowRoundTripConfirmed) {
+  for (const Duration uplink : {130ms, 10ms}) {
+    clock = {};
+    node_error = uplink > 100ms ? -120ms : 120ms;
+    for (int report = 0; report < 10; ++report, run(100ms, {}))
+      clock.observe(GroupId{}, truth() - uplink, mono - 140ms, read().mono);
+    ASSERT_TRUE(clock.confirmed(mono));
+    EXPECT_FALSE(clock.is_disputed_by(truth() - uplink, mono - 140ms, mono));
+    EXPECT_TRUE(clock.is_disputed_by(truth() - 2ms, std::nullopt, mono));
+    EXPECT_TRUE(clock.is_disputed_by(truth() - 2ms, mono - 10ms, mono));
+    EXPECT_FALSE(clock.is_disputed_by(truth() + 1s, mono - 10ms, mono)) << "its own clock is wrong";
+  }
+}
+
+TEST_F(FleetClockTest, ARightClockIsNotLeftForALeadersThatMayBeThatFarWrong) {
+  for (const Duration error : {-105ms, 105ms}) {
+    for (int second = 0; second < 3; ++second, run(1s, {}))
+      clock.hear_leader(truth() + error, mono - 2ms, read().mono, {20ms - error, 20ms + error});
+    EXPECT_EQ(clock.offset(), 0ms);
+  }
+}
+
+TEST_F(FleetClockTest, ATimeThatIsTakenFromALeaderKeepsItsMargin) {
+  node_error = 1h;
+  for (int second = 0; second < 3; ++second, run(1s, {}))
+    clock.hear_leader(truth() - 105ms, mono - 2ms, read().mono, {125ms, 20ms});
+  EXPECT_FALSE(clock.in_doubt(mono));
+  EXPECT_TRUE(clock.is_disputed_by(truth() - 2ms, std::nullopt, mono));
 }
 
 TEST_F(FleetClockTest, TooFewVehiclesToMoveItLeaveItInDoubt) {

@@ -76,6 +76,11 @@ struct Request {
     return echo_delay == kStepsInFlags * kEchoStep || echo_delay >= kLongestEchoDelay;
   }
 
+  // What a client that does give them says of a wait, so as not to be taken for one that doesn't.
+  static constexpr Duration told_exactly(Duration wait) {
+    return wait / kEchoStep == kStepsInFlags ? wait - kEchoStep : wait;
+  }
+
   void fields(auto& io) {
     head_fields(io);
     io(sender, region, report);

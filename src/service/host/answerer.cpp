@@ -15,10 +15,10 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                                         const Caller& caller, Now now) {
   const WallTime arrival = now.wall - (now.mono - caller.arrived);
   const Testimony testimony = testimony_of(request.sent, request.report.measured, arrival);
-  const Now dated = observe_time(region, request, testimony, caller.arrived, now);
+  const Observation observed = observe_time(region, request, testimony, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Reception reception = region.accept(
-      request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, dated);
+      request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, observed.now);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
@@ -32,7 +32,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.acknowledged,
                         accepted != nullptr ? accepted->held : std::nullopt,
                         request.wants_uncertainty,
-                        services_.clock.is_disputed_by(testimony.sent, caller.arrived)};
+                        observed.disputes_time};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     crowd_.count(pending.vehicle);
@@ -49,23 +49,23 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   return std::nullopt;
 }
 
-// Only a request that echoes a frame or a challenge of this node's is known to be fresh. Returns the time
-// by which to take its report's age. A replay is late by the clock, so doubt of the clock lets a late report
-// in only with an echo.
-Now Answerer::observe_time(const region::Region& region, const wire::Request& request,
-                           const Testimony& testimony, Instant arrived, Now now) {
+// Only a request that echoes a frame or a challenge of this node's is known to be fresh. A replay is late by
+// the clock, so doubt of the clock lets a late report in only with an echo.
+Answerer::Observation Answerer::observe_time(const region::Region& region, const wire::Request& request,
+                                             const Testimony& testimony, Instant arrived, Now now) {
   const auto& frame = request.acknowledged;
   const auto cut = frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt;
   const auto after = std::max(cut ? std::optional(*cut + request.echo_delay) : std::nullopt,
                               services_.clock.challenged_at(request.route_digest));
   const bool votes = testimony.weight == Testimony::Weight::kVote && !request.sender.on_trial &&
                      !region.is_down_weighted(request.sender.vehicle);
+  const auto proven_after = testimony.weight == Testimony::Weight::kHint ? std::nullopt : after;
   const Duration younger =
       services_.clock.observe(votes ? std::optional(request.sender.group) : std::nullopt, testimony.sent,
-                              testimony.weight == Testimony::Weight::kHint ? std::nullopt : after, arrived,
-                              !cut || request.may_have_waited_longer());
+                              proven_after, arrived, !cut || request.may_have_waited_longer());
   const bool may_be_replayed = !after && now.wall - request.report.measured > region::kOldestReport;
-  return may_be_replayed ? now : Now{now.mono, now.wall - younger};
+  return {may_be_replayed ? now : Now{now.mono, now.wall - younger},
+          services_.clock.is_disputed_by(testimony.sent, proven_after, arrived)};
 }
 
 // The report may only seem late, to a wrong clock. Its vehicle will echo the digest of any steering.

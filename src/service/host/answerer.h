@@ -65,8 +65,13 @@ class Answerer {
     Instant sent;
   };
 
-  Now observe_time(const region::Region& region, const wire::Request& request, const Testimony& testimony,
-                   Instant arrived, Now now);
+  struct Observation {
+    Now now;  // By which to take the report's age.
+    bool disputes_time = false;
+  };
+
+  Observation observe_time(const region::Region& region, const wire::Request& request,
+                           const Testimony& testimony, Instant arrived, Now now);
   std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);

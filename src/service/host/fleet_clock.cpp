@@ -26,6 +26,11 @@ constexpr Duration kPromptWithin = 60ms;
 constexpr Duration kNarrowWithin = kDeadline;
 // A clock that was confirmed drifts by at most kLeaveBeyond in this time.
 constexpr Duration kConfirmedFor = 30s;
+constexpr int kDriftOneIn = 1000;
+// A scene may be dated this far wrong, beyond its radio's delay, and be fresh.
+constexpr Duration kHarmless = 70ms;
+// Further than any clock is wrong, and safe to add to.
+constexpr Duration kUnbounded = Duration::max() / 4;
 // A leader's bulletin echoes nothing, so it shows a clock to be ahead only by more than a working link could
 // delay it, and for longer than one could stall.
 constexpr Duration kLongestLinkDelay = 1500ms;
@@ -45,11 +50,9 @@ bool FleetClock::Bounds::look_prompt(Duration offset) const {
 
 bool FleetClock::Bounds::narrow() const { return most <= least + kNarrowWithin; }
 
-// A correction makes requests look prompt whether or not it is right, and the node's own clock does so only
-// if it is slow by what the network delays them. A vehicle that reports seldom gives nothing better to go by.
+// A request that only looks prompt proves nothing, since it does so to a clock that is slow by its delay.
 bool FleetClock::confirms(const Bounds& bounds) const {
-  if (bounds.narrow()) return bounds.allow(offset_, kLeaveBeyond);
-  return bounds.loose && offset_ == 0s && bounds.look_prompt(offset_) && !trips_are_slow();
+  return bounds.narrow() && bounds.allow(offset_, kLeaveBeyond);
 }
 
 Now FleetClock::correct(Now node) {
@@ -71,10 +74,13 @@ Duration FleetClock::offset_if(WallTime date, Instant instant) const {
   return date.time_since_epoch() - instant.time_since_epoch() - node_origin_.value_or(Duration{});
 }
 
+FleetClock::Bounds FleetClock::bounds_of(WallTime sent, std::optional<Instant> after, Instant arrived) const {
+  return {offset_if(sent, arrived), after ? offset_if(sent, *after) : kUnbounded};
+}
+
 Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
                              Instant arrived, bool waited_untold) {
-  const Bounds bounds{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max(),
-                      waited_untold};
+  const Bounds bounds = bounds_of(sent, after, arrived);
   if (std::exchange(requests_until_, next_decision_) != next_decision_)
     requests_ = prompt_requests_ = early_requests_ = slow_requests_ = 0;
   ++requests_;
@@ -88,7 +94,7 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
       if (bounds.most - bounds.least < vote.most - vote.least) vote = bounds;
     }
     if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
-    if (!group && confirms(bounds)) bear_out(bounds.narrow(), arrived);
+    if (!group && confirms(bounds)) bear_out(bounds, arrived);
   }
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
@@ -97,20 +103,31 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
                   Duration{});
 }
 
-void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived) {
-  const Bounds heard{offset_if(sent, arrived), after ? offset_if(sent, *after) : Duration::max()};
-  const Bounds before = leaders_.value_or(heard);
-  leaders_ = heard.least > before.least ? heard : before;
+void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived, Margin margin) {
+  const Bounds said = bounds_of(sent, after, arrived);
+  const Hearsay heard{said, {said.least - margin.fast, said.most + margin.slow}};
+  const Hearsay before = leaders_.value_or(heard);
   // Unless two leaders disagree, each bound holds.
-  if (const Duration most = std::min(heard.most, before.most); most >= leaders_->least) leaders_->most = most;
+  const auto joined = [](const Bounds& one, const Bounds& other) {
+    const Bounds later = one.least > other.least ? one : other;
+    const Duration most = std::min(one.most, other.most);
+    return Bounds{later.least, most >= later.least ? most : later.most};
+  };
+  leaders_ = {joined(heard.said, before.said), joined(heard.truth, before.truth)};
 }
 
 bool FleetClock::needs_round_trip(WallTime sent, Instant arrived) const {
-  return !confirmed(arrived) || !Bounds{offset_if(sent, arrived), Duration::max()}.look_prompt(offset_);
+  return !confirmed(arrived) || !bounds_of(sent, std::nullopt, arrived).look_prompt(offset_);
 }
 
-std::optional<WallTime> FleetClock::attested(Now now) const {
-  return now.mono - last_borne_out_ < 2 * kWindow ? std::optional(now.wall) : std::nullopt;
+std::optional<FleetClock::Margin> FleetClock::attested(Instant now) const {
+  return now - last_borne_out_ < 2 * kWindow ? std::optional(margin_at(now)) : std::nullopt;
+}
+
+FleetClock::Margin FleetClock::margin_at(Instant now) const {
+  if (!confirmed(now)) return {kUnbounded, kUnbounded};
+  const Duration drift = std::chrono::abs(now - last_confirmed_) / kDriftOneIn;
+  return {margin_.slow + drift, margin_.fast + drift};
 }
 
 bool FleetClock::confirmed(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
@@ -120,8 +137,16 @@ bool FleetClock::in_doubt(Instant now) const {
                              4 * early_requests_ > requests_ || trips_are_slow());
 }
 
-bool FleetClock::is_disputed_by(WallTime sent, Instant arrived) const {
-  return arrived - last_proved_ > kConfirmedFor && offset_if(sent, arrived) > offset_ + kLeaveBeyond;
+// A vehicle whose request lies beyond the margin has the wrong clock itself. One that echoes nothing can't
+// show that its lateness is its radio's.
+bool FleetClock::is_disputed_by(WallTime sent, std::optional<Instant> after, Instant arrived) const {
+  const Bounds bounds = bounds_of(sent, after, arrived);
+  const Margin margin = margin_at(arrived);
+  const Duration early = bounds.least - offset_;
+  const Duration late = offset_ - bounds.most;
+  if (early > kLeaveBeyond) return margin.slow > kHarmless && early <= margin.slow + kLeaveBeyond;
+  if (after) return margin.fast > kHarmless && late > kLeaveBeyond && late <= margin.fast + kLeaveBeyond;
+  return margin.fast > kHarmless && -early > kHarmless;
 }
 
 std::uint32_t FleetClock::challenge(std::uint64_t random, Instant now) {
@@ -138,13 +163,26 @@ std::optional<Instant> FleetClock::challenged_at(std::uint32_t echo) const {
 }
 
 void FleetClock::move_to(Duration offset) {
-  if (std::chrono::abs(std::exchange(offset_, offset) - offset) > kLeaveBeyond)
-    last_proved_ = last_confirmed_ = last_borne_out_ = Instant{-1h};
+  const Duration step = offset - std::exchange(offset_, offset);
+  if (std::chrono::abs(step) > kLeaveBeyond) {
+    last_confirmed_ = last_borne_out_ = Instant{-1h};
+  } else {
+    margin_ = {margin_.slow - step, margin_.fast + step};
+  }
 }
 
-void FleetClock::bear_out(bool narrowly, Instant now) {
-  last_confirmed_ = last_borne_out_ = now;
-  if (narrowly) last_proved_ = now;
+// What an earlier round trip showed still holds, so a slower one widens nothing.
+void FleetClock::confirm(const Bounds& truth, Instant now) {
+  const Margin before = margin_at(now);
+  const Margin shown{truth.most - offset_, offset_ - truth.least};
+  margin_ = {std::min(before.slow, shown.slow), std::min(before.fast, shown.fast)};
+  if (margin_.slow + margin_.fast < 0s) margin_ = shown;
+  last_confirmed_ = now;
+}
+
+void FleetClock::bear_out(const Bounds& truth, Instant now) {
+  confirm(truth, now);
+  last_borne_out_ = now;
 }
 
 void FleetClock::decide(Instant now) {
@@ -152,7 +190,7 @@ void FleetClock::decide(Instant now) {
   if (!votes_.empty()) follow_vehicles(now);
   votes_.clear();
   const auto leaders = std::exchange(leaders_, std::nullopt);
-  if (leaders && !attested({now})) follow_leaders(*leaders, now);
+  if (leaders && !attested(now)) follow_leaders(*leaders, now);
   if (now - last_verdict_ > kHoldover) move_to({});
 }
 
@@ -183,13 +221,22 @@ void FleetClock::follow_vehicles(Instant now) {
   ahead_of_leaders_since_.reset();
   // A delayed request makes a slow clock look right, so only narrow bounds confirm one that others rule out.
   const bool disputed = enough([this](const Bounds& bounds) { return !bounds.allow(offset_, kLeaveBeyond); });
-  if (enough([&](const Bounds& bounds) {
-        return confirms(bounds) && (!disputed || bounds.most <= bounds.least + kPromptWithin);
-      }))
-    bear_out(enough([this](const Bounds& bounds) { return bounds.narrow() && confirms(bounds); }), now);
+  std::vector<Bounds> confirming;
+  for (const auto& [group, bounds] : votes_) {
+    if (confirms(bounds) && (!disputed || bounds.most <= bounds.least + kPromptWithin))
+      confirming.push_back(bounds);
+  }
+  if (4 * confirming.size() <= votes_.size()) return;
+  // Each end is the nearest that over a quarter of the votes bear out.
+  const auto last_needed = confirming.begin() + std::ssize(votes_) / 4;
+  std::ranges::nth_element(confirming, last_needed, std::greater{}, &Bounds::least);
+  const Duration least = last_needed->least;
+  std::ranges::nth_element(confirming, last_needed, {}, &Bounds::most);
+  bear_out({least, last_needed->most}, now);
 }
 
-void FleetClock::follow_leaders(Bounds bounds, Instant now) {
+void FleetClock::follow_leaders(const Hearsay& hearsay, Instant now) {
+  const Bounds& bounds = hearsay.said;
   last_verdict_ = now;
   if (offset_ - bounds.least <= kLongestLinkDelay) {
     ahead_of_leaders_since_.reset();
@@ -201,16 +248,14 @@ void FleetClock::follow_leaders(Bounds bounds, Instant now) {
   const bool only_late = confirmed(now) && offset_ > kPromptWithin && bounds.allow(offset_, {});
   if (std::chrono::abs(bounds.least) <= kResumeWithin && !only_late) {
     move_to({});
-  } else if (long_ahead || !bounds.allow(offset_, kLeaveBeyond)) {
+  } else if (long_ahead || !hearsay.truth.allow(offset_, kLeaveBeyond)) {
     move_to(bounds.least);
   }
   // A message confirms nothing new unless it shows its own delay to be short, least of all a correction that
   // was taken from it.
   const bool independent =
       confirmed(now) || bounds.most <= bounds.least + (offset_ == 0s ? kNarrowWithin : kPromptWithin);
-  if (!independent || !bounds.look_prompt(offset_)) return;
-  last_confirmed_ = now;
-  if (bounds.narrow()) last_proved_ = now;
+  if (independent && bounds.look_prompt(offset_)) confirm(hearsay.truth, now);
 }
 
 }  // namespace harborline::host

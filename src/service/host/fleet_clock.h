@@ -20,6 +20,12 @@ namespace harborline::host {
 // few show a slow round trip, which would hide a clock that is slow by as much.
 class FleetClock {
  public:
+  // How far wrong a time of day may be, as far as round trips have shown.
+  struct Margin {
+    Duration slow{};
+    Duration fast{};
+  };
+
   // The node's reading, with the fleet's time of day.
   Now correct(Now node);
   // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something
@@ -30,19 +36,19 @@ class FleetClock {
                    bool waited_untold = false);
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
-  void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived);
+  void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived, Margin margin);
   // Whether a leader's word that echoes nothing leaves a doubt, which a round trip would settle.
   bool needs_round_trip(WallTime sent, Instant arrived) const;
   // A confirmed clock has read this before now, so no report is taken to be younger than that allows.
   void note_past(WallTime date, Instant now) { least_offset_ = offset_if(date, now); }
-  // The corrected time, if this lane's own vehicles have lately borne it out.
-  std::optional<WallTime> attested(Now now) const;
+  // The corrected time's margin, if this lane's own vehicles have lately borne it out.
+  std::optional<Margin> attested(Instant now) const;
   // Whether vehicles or another leader have borne it out, and not long ago.
   bool confirmed(Instant now) const;
   // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
   bool in_doubt(Instant now) const;
-  // Whether a request was dated after it arrived, by a clock that no quick round trip has confirmed.
-  bool is_disputed_by(WallTime sent, Instant arrived) const;
+  // Whether a request shows the corrected time to be too far wrong for its vehicle, and may well be right.
+  bool is_disputed_by(WallTime sent, std::optional<Instant> after, Instant arrived) const;
 
   // A number for a vehicle to echo, if its reports seem too old to be given a frame. It is never zero.
   std::uint32_t challenge(std::uint64_t random, Instant now);
@@ -56,7 +62,6 @@ class FleetClock {
   struct Bounds {
     Duration least{};
     Duration most{};
-    bool loose = false;  // They may be far apart with no delay on the network.
 
     bool allow(Duration offset, Duration slack) const {
       return offset + slack >= least && offset - slack <= most;
@@ -66,28 +71,37 @@ class FleetClock {
     bool narrow() const;
   };
 
+  // Of the leaders' times of day, and of the true one, which their margins allow for.
+  struct Hearsay {
+    Bounds said;
+    Bounds truth;
+  };
+
   Duration offset_if(WallTime date, Instant instant) const;
+  Bounds bounds_of(WallTime sent, std::optional<Instant> after, Instant arrived) const;
+  Margin margin_at(Instant now) const;
   bool trips_are_slow() const { return 4 * slow_requests_ > requests_; }
   // They leave no room for the corrected time to be far wrong.
   bool confirms(const Bounds& bounds) const;
   void move_to(Duration offset);
-  void bear_out(bool narrowly, Instant now);
+  void confirm(const Bounds& truth, Instant now);
+  void bear_out(const Bounds& truth, Instant now);
   void decide(Instant now);
   void follow_vehicles(Instant now);
-  void follow_leaders(Bounds bounds, Instant now);
+  void follow_leaders(const Hearsay& hearsay, Instant now);
 
   Duration offset_{};
   std::optional<Duration> least_offset_;
   // The node's time of day less its monotonic time, which a jump changes.
   std::optional<Duration> node_origin_;
   absl::flat_hash_map<GroupId, Bounds> votes_;  // One a group, so that sending more buys no more say.
-  std::optional<Bounds> leaders_;               // From the message of this window that was delayed least.
+  std::optional<Hearsay> leaders_;              // From the message of this window that was delayed least.
   std::optional<Instant> ahead_of_leaders_since_;
   Instant next_decision_;
   Instant last_verdict_{-1h};
   Instant last_borne_out_{-1h};  // By this lane's own vehicles.
   Instant last_confirmed_{-1h};  // By those, or by another leader.
-  Instant last_proved_{-1h};     // By narrow bounds.
+  Margin margin_;                // As of then.
   int requests_ = 0;             // Of the latest window that had any.
   int prompt_requests_ = 0;
   int early_requests_ = 0;  // Dated after they arrived, which no delay explains.

@@ -178,7 +178,7 @@ void Host::follow_register(RegionId region, Now now) {
     ++context_.counters.takeovers;
     router_.announce(region);
     announce_serving(region, *epoch);
-    leaderships_[region]->send_bulletin(clock_.attested(now));
+    leaderships_[region]->send_bulletin(now);
     release_kept(region, context_.self, now.mono);
   } else if (const auto route = registers_.route(region); route && route->leader) {
     stand_ins_.bid_farewell(*route);
@@ -249,7 +249,7 @@ void Host::sweep(Now now) {
     counters.regions_degraded += stand_ins_.stands_in(status.route.region, now.mono) ? 1 : 0;
   }
   for (const auto& [id, leadership] : leaderships_) {
-    leadership->send_bulletin(clock_.attested(now));
+    leadership->send_bulletin(now);
     const region::Region& region = leadership->region();
     counters.regions_degraded += region.has_majority(now.mono) ? 0 : 1;
     counters.dossiers_held += region.holdings().all().size();

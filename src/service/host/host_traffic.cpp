@@ -264,7 +264,8 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
     // An operator's inquiry comes from no region, and starts as the receiver's own.
     const region::Departure departure = leadership->region().receive(origin == kNoRegion ? region : origin,
                                                                      schema::bytes_in(mail.body()), now);
-    if (mail.time_attested()) clock_.hear_leader(departure.time_of_day, departure.earliest, now.mono);
+    if (mail.has_time_margin())
+      clock_.hear_leader(departure.time_of_day, departure.earliest, now.mono, margin_in(mail.time_margin()));
     return;
   }
   const Route route = router_.route(region);
@@ -287,7 +288,7 @@ void Host::on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bul
   bool checks_in = registers_.follows(region, leader);
   if (bulletin.has_fleet_time()) {
     const WallTime fleet_time = schema::time_of(bulletin.fleet_time());
-    clock_.hear_leader(fleet_time, std::nullopt, now.mono);
+    clock_.hear_leader(fleet_time, std::nullopt, now.mono, margin_in(bulletin.time_margin()));
     checks_in |= clock_.needs_round_trip(fleet_time, now.mono);
   }
   if (checks_in) stand_ins_.check_in(leader, region, now.mono);

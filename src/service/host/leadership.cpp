@@ -14,6 +14,14 @@ bool is_silent(const replica::Peer& member, Instant now) {
   return !member.version || member.only_heard || (member.asked_at && now - *member.asked_at >= kOutOfTouch);
 }
 
+template <class Message>
+void attest_time(const FleetClock& clock, Now now, Message& message) {
+  const auto margin = clock.attested(now.mono);
+  if (!margin) return;
+  message.set_fleet_time(now.wall.time_since_epoch().count());
+  *message.mutable_time_margin() = to_message(*margin);
+}
+
 }  // namespace
 
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
@@ -38,7 +46,8 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   if (is_repeated && !services_.router.may_send_unhurried(to, now.mono)) return;
   const Delivery delivery = kind == region::MessageKind::kCustody ? Delivery::kOrdered : Delivery::kFleeting;
   peer::Message mail = mail_message(id_, epoch(), message);
-  mail.mutable_mail()->set_time_attested(services_.clock.attested(now).has_value());
+  if (const auto margin = services_.clock.attested(now.mono))
+    *mail.mutable_mail()->mutable_time_margin() = to_message(*margin);
   mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
   services_.router.send(to, mail, delivery, now.mono);
 }
@@ -143,12 +152,12 @@ void Leadership::publish_stored_flags(std::optional<SessionId> only) {
   for (const FlagRecord& flag : region_.archive().flags()) services_.feed.publish(id_, flag, only);
 }
 
-void Leadership::send_bulletin(std::optional<WallTime> fleet_time) {
+void Leadership::send_bulletin(std::optional<Now> now) {
   peer::Message message;
   peer::Bulletin& bulletin = *message.mutable_bulletin();
   bulletin.set_epoch(raw(block_.epoch));
   bulletin.set_block(block_.index);
-  if (fleet_time) bulletin.set_fleet_time(fleet_time->time_since_epoch().count());
+  if (now) attest_time(services_.clock, *now, bulletin);
   bulletin.set_vehicles(vehicles());
   bulletin.set_has_crowd(has_crowd());
   const Route route = services_.registers.route(id_).value_or(Route{});
@@ -178,7 +187,7 @@ void Leadership::on_check_in(NodeId from, const peer::CheckIn& check_in, Now now
   peer::Message message;
   peer::Lease& lease = *message.mutable_lease();
   lease.set_nonce(check_in.nonce());
-  if (const auto time = services_.clock.attested(now)) lease.set_fleet_time(time->time_since_epoch().count());
+  attest_time(services_.clock, now, lease);
   const auto followers = services_.registers.peers(id_);
   if (const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
       follower != followers.end()) {

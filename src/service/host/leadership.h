@@ -25,7 +25,8 @@ class Leadership : private region::Outlet {
   void stop(Now now) { region_.stop_leading(members_in_touch_, now); }
   void publish_stored_flags(std::optional<SessionId> only);
 
-  void send_bulletin(std::optional<WallTime> fleet_time);
+  // With `now`, it attests the time of day if it can.
+  void send_bulletin(std::optional<Now> now);
   std::size_t vehicles() const { return answerer_.vehicles(); }
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }

@@ -118,4 +118,15 @@ wire::Answer answer_in(const peer::Answers::Recipient& recipient) {
   return answer;
 }
 
+peer::TimeMargin to_message(FleetClock::Margin margin) {
+  peer::TimeMargin message;
+  message.set_slow_us(static_cast<std::int32_t>(margin.slow.count()));
+  message.set_fast_us(static_cast<std::int32_t>(margin.fast.count()));
+  return message;
+}
+
+FleetClock::Margin margin_in(const peer::TimeMargin& message) {
+  return {Duration{message.slow_us()}, Duration{message.fast_us()}};
+}
+
 }  // namespace harborline::host

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/driver.h"
+#include "host/fleet_clock.h"
 #include "host/peer_messages.pb.h"
 #include "model/route.h"
 #include "region/messages.h"
@@ -72,5 +73,8 @@ std::optional<PendingReport> report_in(const peer::Report& message, RegionId reg
 peer::Answers::Recipient& add_recipient(peer::Answers& answers, VehicleId vehicle, const Endpoint& endpoint,
                                         const wire::Answer& answer);
 wire::Answer answer_in(const peer::Answers::Recipient& recipient);
+
+peer::TimeMargin to_message(FleetClock::Margin margin);
+FleetClock::Margin margin_in(const peer::TimeMargin& message);
 
 }  // namespace harborline::host

@@ -95,7 +95,8 @@ void StandIns::on_lease(RegionId region, const peer::Lease& lease, Instant now) 
   tenure.nonce.reset();
   tenure.until = std::max(tenure.until, tenure.checked_in + schema::duration_of(lease.lasts()));
   if (lease.has_fleet_time())
-    services_.clock.hear_leader(schema::time_of(lease.fleet_time()), tenure.checked_in, now);
+    services_.clock.hear_leader(schema::time_of(lease.fleet_time()), tenure.checked_in, now,
+                                margin_in(lease.time_margin()));
 }
 
 void StandIns::bid_farewell(const Route& route) {

@@ -21,7 +21,8 @@ Testimony testimony_of(WallTime sent, WallTime measured, WallTime arrived) {
   // Both dates are the vehicle's to choose, so they are bounded before they are subtracted.
   constexpr WallTime kLatest{Duration::max() / 2};
   measured = std::clamp(measured, {}, kLatest);
-  const Duration lag = std::clamp(sent, {}, kLatest) - measured;
+  sent = std::clamp(sent, {}, kLatest);
+  const Duration lag = sent - measured;
   const Duration age = arrived - measured;
   if (is_within(lag, region::kOldestReport)) {
     // A fast stamp on a prompt report looks just like a slow node and a slow vehicle.

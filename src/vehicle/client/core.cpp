@@ -148,14 +148,15 @@ Duration Core::random_within(Duration span) {
 void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   if (!pending.attempts.empty() && !budget_.pay()) return;
   const wire::Steering& steering = contacts_.steering();
-  wire::Request head{.sequence = pending.sequence,
-                     .route_digest = steering.digest,
-                     .resent = !pending.attempts.empty(),
-                     .sent = clocks_.wall + (now - clocks_.mono),
-                     .wants_held = options_.wants_held,
-                     .wants_uncertainty = options_.wants_uncertainty,
-                     .wants_city = options_.memory != nullptr && !city_,
-                     .echo_delay = pending.base ? now - pending.base_arrived : Duration{}};
+  wire::Request head{
+      .sequence = pending.sequence,
+      .route_digest = steering.digest,
+      .resent = !pending.attempts.empty(),
+      .sent = clocks_.wall + (now - clocks_.mono),
+      .wants_held = options_.wants_held,
+      .wants_uncertainty = options_.wants_uncertainty,
+      .wants_city = options_.memory != nullptr && !city_,
+      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{}};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
