@@ -1,0 +1,85 @@
+"""Open bugs in which fresh, unmarked scenes lack what only a slow or thinned sender sees."""
+
+import time
+from contextlib import ExitStack, nullcontext
+
+from client_kit import enrol, kit
+from network import WiredCluster
+from open_bug import with_control
+from sketch import Log, Sketch, Thing, Vehicle
+from test_crowd import OneCoreCluster
+from test_slow_senders import once_a_second, play, silently_lacking
+from trial import pause
+
+
+def thinned(cars, *motion, **fields):
+    """It reports ten times a second, and lists each of ten parked cars once a second."""
+
+    def tells(second, seen):
+        return [car for tick, car in enumerate(cars) if once_a_second(tick)(second)]
+
+    return Vehicle("thinned", *motion, fields={"thinned": True, **fields}, tells=tells)
+
+
+@with_control("XC1: a report that is only shown renews none of a thinned list's sightings")
+def test_what_a_thinned_list_leaves_out_stays_in_a_crowd(tmp_path, trigger):
+    """The node stalls for 50 ms at a time, as on a busy machine. The control has the stalls and no crowd."""
+    cars = [Thing("car", (-245 + 10 * tick, 12)) for tick in range(10)]
+    places = [(9 * (seat % 20), 8 * (seat // 20) - 40) for seat in range(260 if trigger else 3)]
+    crowd = [Vehicle(f"v{seat}", place, fields={"range": 25}) for seat, place in enumerate(places)]
+    sketch = Sketch([*crowd, thinned(cars, (-200, 0))], cars, seconds=9, stagger_s=0.0001,
+                    roads={"main": [(-250, 0), (250, 0)]})
+    sketch.write_with_a_region_for_each_road(tmp_path)
+    with OneCoreCluster(tmp_path, tmp_path / "city.geojson", nodes=1) as cluster:
+        drive = cluster.drive(tmp_path / "sent.jsonl", tmp_path / "log.jsonl")
+        for turn in range(40):
+            drive.wait_until(2 + 0.13 * turn)
+            pause(cluster, "n0", seconds=0.05)
+        log = Log(drive.finish()["scene"], sketch.ground)
+    assert not silently_lacking(log, cars, "main", 2, 8.5)
+
+
+@with_control("XC2: a thinned list's standing sightings are lost when its sender changes region")
+def test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary(tmp_path, trigger):
+    """The boundary is at 250 m. The control starts 50 m further back, and never reaches it."""
+    start = 200 if trigger else 150
+    cars = [Thing("car", (start - 80 + 6 * tick, 12)) for tick in range(10)]
+    vehicles = [thinned(cars, (start, 0), (8, 0), range=200), Vehicle("watcher", (-100, 0))]
+    assert not silently_lacking(play(tmp_path, Sketch(vehicles, cars, seconds=12)), cars, "main", 3, 11)
+
+
+@with_control("XC3: a leader forgets how slow the vehicles are that a cut-off follower answers")
+def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, trigger):
+    """Ten senders take turns beside a follower, which is twice cut off for 4 s with them."""
+    sketch = Sketch([], roads={"main": [(-250, 0), (250, 0)]})
+    sketch.write_with_a_region_for_each_road(tmp_path)
+    easts = [-220 + 35 * turn for turn in range(10)]
+
+    def send(client, east, objects):
+        at = sketch.ground.under(east, 0)
+        client.submit(kit.Report(time.time(), at.lat, at.lon, 90, 0, objects, range=15))
+
+    def scenes_for(seconds):
+        for turn in [*range(10)] * seconds:
+            time.sleep(0.1 - time.time() % 0.1)
+            send(slow[turn], easts[turn], [kit.Detection(0, 8, kit.Kind.PEDESTRIAN)])
+            send(watcher, 200, [])
+            scene = watcher.read(timeout=0.06)
+            if scene and not (scene.stale or scene.degraded or scene.truncated):
+                yield sum(one.kind == kit.Kind.PEDESTRIAN for one in scene.objects)
+
+    with WiredCluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, ExitStack() as closer:
+        keys = [enrol(cluster, tmp_path, f"v{index}") for index in range(11)]
+        follower = cluster.others(cluster.segment("main")["leader"])[0]
+        watcher = closer.enter_context(kit.Client(keys.pop()))
+        with cluster.beside(follower):
+            slow = [closer.enter_context(kit.Client(key)) for key in keys]
+            list(scenes_for(4))
+            walkers = []
+            for _ in range(2):
+                with cluster.split([follower], cluster.others(follower)) if trigger else nullcontext():
+                    list(scenes_for(4 if trigger else 0))
+                walkers += scenes_for(4 if trigger else 2)
+    if not walkers:
+        raise RuntimeError("no scene to judge")
+    assert min(walkers) >= len(slow)
