@@ -13,6 +13,9 @@ scenes. That run was not traced. `Leadership::watch_members` would do so if the 
 **Cause.** `Router::has_left` (host/router.h) honours a farewell only in the epoch that it names. The handover begins a new one, so `Leadership::lease_end` gives the stopped node a whole lease from the
 takeover. The old leader knew that it had granted none since the farewell, and does not pass that on.
 
-**Fix:** none yet.
+**Fix.** A leader whose epoch ends tells the members which of them hold no lease. Only the next epoch's leader can have granted one since, and it knows whether it has. That also covers a dead machine whose lease has run out.
 
-**Test.** `test_a_handover_marks_no_neighbour_while_a_member_is_stopped_in_good_order` in tests/live/test_open_scenes.py.
+The drain that marked scenes by itself had the cause that was guessed, and showed in 1 of 8 simulated drains. A node that loses its seat now gives up its lease, and says farewell.
+
+**Tests.** `Scripted.AHandoverMarksAsLittleWhileAMemberIsLongGoneOrKnownToHaveStopped`, `Scripted.ADrainMarksScenesOnlyForItsHandovers`, and
+`test_a_handover_marks_no_neighbour_while_a_member_is_stopped_in_good_order` in tests/live/test_handover_marks.py.

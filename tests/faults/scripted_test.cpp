@@ -258,6 +258,31 @@ TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {
   EXPECT_EQ(outcomes_of(10s).truncated, 0);
 }
 
+// The last leader knew that the member holds no lease.
+TEST_P(Scripted, AHandoverMarksAsLittleWhileAMemberIsLongGoneOrKnownToHaveStopped) {
+  settle();
+  const std::vector<Machine*> seated = members();
+  Machine& gone = *seated[1 + GetParam() / 2 % 4];
+  if (GetParam() % 2 == 0) gone.retire();
+  world_.run_for(300ms);
+  gone.crash(Machine::Crash::kKill, std::nullopt);
+  world_.run_for(GetParam() % 2 == 0 ? 2s : replica::kSurelySilentAfter + 1s);
+  seated[0]->retire();
+  world_.run_for(1s);
+  EXPECT_EQ(outcomes_of(2s).truncated, 0);
+}
+
+TEST_P(Scripted, ADrainMarksScenesOnlyForItsHandovers) {
+  settle();
+  cluster::Cluster next = *testbed_.cluster;
+  next.nodes[members()[GetParam() % 2]->number()].standing = cluster::Standing::kDrained;
+  ++next.version;
+  next.place_regions();
+  testbed_.cluster = std::make_shared<const cluster::Cluster>(next);
+  for (Machine& machine : testbed_.machines) machine.adopt(testbed_.cluster);
+  EXPECT_LE(outcomes_of(12s).truncated, 4 * Convoy::kCars);
+}
+
 // Its machine refuses connections, but so may a firewall in front of a member that is answering alone.
 TEST_P(Scripted, AMemberThatDiesWithoutAWordMarksScenesForItsLeaseAndNoLonger) {
   settle();

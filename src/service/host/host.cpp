@@ -85,7 +85,7 @@ void Host::retire(Now now) {
   registers_.retire(now.mono);
   follow_registers(clock_.correct(now));
   for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
-    if (!leaderships_.contains(status.route.region)) stand_ins_.bid_farewell(status.route);
+    if (!leaderships_.contains(status.route.region)) stand_ins_.follow(status.route);
   }
 }
 
@@ -180,8 +180,10 @@ void Host::follow_register(RegionId region, Now now) {
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(now);
     release_kept(region, context_.self, now.mono);
-  } else if (const auto route = registers_.route(region); route && route->leader) {
-    stand_ins_.bid_farewell(*route);
+  } else if (const auto route = registers_.route(region); !route) {
+    stand_ins_.lose_seat(region);
+  } else if (route->leader) {
+    stand_ins_.follow(*route);
     stand_ins_.borrow(*route->leader, region, {route->epoch});
     if (registers_.follows(region, *route->leader)) stand_ins_.check_in(*route->leader, region, now.mono);
   }

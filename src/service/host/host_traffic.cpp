@@ -227,6 +227,11 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
       return stand_ins_.on_lease(region, message.lease(), now.mono);
     case peer::Message::kFarewell:
       return router_.note_farewell(from, region, Epoch{message.farewell().epoch()});
+    case peer::Message::kLeaseless:
+      for (const std::uint32_t member : message.leaseless().members())
+        router_.inherit_farewell(static_cast<NodeId>(member), region,
+                                 Epoch{message.leaseless().next_epoch()});
+      return;
     case peer::Message::kRecruit:
       return on_recruit(from, region, message.recruit(), now.mono);
     case peer::Message::kEnlisted:

@@ -1,5 +1,6 @@
 #include "host/leadership.h"
 
+#include "base/contains.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
 
@@ -66,6 +67,22 @@ bool Leadership::may_answer(Instant now) const {
          services_.registers.is_in_every_quorum(id_);
 }
 
+// The next leader would otherwise wait out a lease for each of those.
+void Leadership::stop(Now now) {
+  region_.stop_leading(members_in_touch_, now);
+  if (leaseless_.empty()) return;
+  const Epoch next{raw(epoch()) + 1};
+  peer::Message message;
+  message.mutable_leaseless()->set_next_epoch(raw(next));
+  for (const NodeId member : leaseless_) {
+    message.mutable_leaseless()->add_members(raw(member));
+    services_.router.inherit_farewell(member, id_, next);
+  }
+  for (const auto& [member, end] : lease_ends_) {
+    if (!contains(leaseless_, member)) services_.context.send(member, id_, message, Delivery::kOrdered);
+  }
+}
+
 bool Leadership::has_left(NodeId member) const { return services_.router.has_left(member, id_, epoch()); }
 
 // No lease runs from later than the member's last answer, nor one of an earlier epoch from after this began.
@@ -91,13 +108,16 @@ Instant Leadership::watch_members(Instant now) {
   members_in_touch_ = true;
   Instant next = Instant::max();
   const auto peers = services_.registers.all_peers(id_);
+  leaseless_.clear();
   for (const replica::Peer& peer : peers) {
     lease_ends_[peer.node] = lease_end(peer);
+    if (has_left(peer.node) || now >= std::max(peer.last_well, started_) + replica::kSurelySilentAfter)
+      leaseless_.push_back(peer.node);
     if (peer.asked_at && now - *peer.asked_at < kOutOfTouch)
       next = std::min(next, *peer.asked_at + kOutOfTouch);
   }
   for (const auto& [node, end] : lease_ends_) {
-    if (now >= end) continue;
+    if (now >= end || has_left(node)) continue;
     const auto peer = std::ranges::find(peers, node, &replica::Peer::node);
     members_in_touch_ &= peer != peers.end() && !peer->is_late(now);
     absent |= peer == peers.end() || is_silent(*peer, now);
@@ -191,7 +211,8 @@ void Leadership::on_check_in(NodeId from, const peer::CheckIn& check_in, Now now
   const auto followers = services_.registers.peers(id_);
   if (const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
       follower != followers.end()) {
-    services_.router.note_return(from, id_);
+    services_.router.note_return(from, id_, epoch());
+    std::erase(leaseless_, from);
     const Instant since = std::min(follower->last_well, services_.registers.last_commit_started(id_));
     lease.set_lasts((since + replica::kAloneFor - now.mono).count());
   }

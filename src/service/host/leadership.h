@@ -22,7 +22,7 @@ class Leadership : private region::Outlet {
   void follow_register(Now now);
   Instant work(Now now);
   // The epoch has ended.
-  void stop(Now now) { region_.stop_leading(members_in_touch_, now); }
+  void stop(Now now);
   void publish_stored_flags(std::optional<SessionId> only);
 
   // With `now`, it attests the time of day if it can.
@@ -68,6 +68,7 @@ class Leadership : private region::Outlet {
   Instant started_;
   // Until when each member, or former member, may answer vehicles if it is cut off.
   std::map<NodeId, Instant> lease_ends_;
+  std::vector<NodeId> leaseless_;  // The members that hold no lease, as active ones or as standbys.
   bool members_in_touch_ = false;
   bool had_crowd_ = false;
   // At the last look, so it may have answered vehicles since. At first that is the last leader.

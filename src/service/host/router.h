@@ -32,13 +32,19 @@ class Router {
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
-  void note_farewell(NodeId node, RegionId region, Epoch epoch) { farewells_[{node, region}] = epoch; }
-  void note_return(NodeId node, RegionId region) { farewells_.erase({node, region}); }
-  // Only the node's own word shows that. A firewall refuses a connection just as a stopped node's machine
-  // does.
+  void note_farewell(NodeId node, RegionId region, Epoch epoch) {
+    farewells_[{node, region}] = {epoch, true};
+  }
+  // The leader of the epoch before says that the node holds no lease. It may have got one here since.
+  void inherit_farewell(NodeId node, RegionId region, Epoch epoch) {
+    if (Farewell& known = farewells_[{node, region}]; known.epoch < epoch) known = {epoch, true};
+  }
+  void note_return(NodeId node, RegionId region, Epoch epoch) { farewells_[{node, region}] = {epoch, false}; }
+  // Only the node's own word shows that, or the last leader's. A firewall refuses a connection just as a
+  // stopped node's machine does.
   bool has_left(NodeId node, RegionId region, Epoch epoch) const {
     const auto found = farewells_.find({node, region});
-    return found != farewells_.end() && found->second == epoch;
+    return found != farewells_.end() && found->second.epoch == epoch && found->second.stands;
   }
   void learn(NodeId from, const Route& route, Instant now);
   void link_lost(NodeId peer);
@@ -62,6 +68,11 @@ class Router {
     std::size_t next_unlinked = 0;
   };
 
+  struct Farewell {
+    Epoch epoch{};
+    bool stands = false;
+  };
+
   Known& known(RegionId region);
   void answered(Known& entry);
   void search(const Route& best, std::uint32_t unanswered_probes, Instant now);
@@ -71,7 +82,7 @@ class Router {
   const replica::Registers& registers_;
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
-  absl::btree_map<std::pair<NodeId, RegionId>, Epoch> farewells_;
+  absl::btree_map<std::pair<NodeId, RegionId>, Farewell> farewells_;
   DialWindow dials_;
   Instant next_look_;
 };

@@ -99,8 +99,17 @@ void StandIns::on_lease(RegionId region, const peer::Lease& lease, Instant now) 
                                 margin_in(lease.time_margin()));
 }
 
+void StandIns::follow(const Route& route) {
+  tenures_[route.region].route = route;
+  if (retired_) bid_farewell(route);
+}
+
+void StandIns::lose_seat(RegionId region) {
+  if (const auto tenure = tenures_.extract(region); tenure && tenure.mapped().route)
+    bid_farewell(*tenure.mapped().route);
+}
+
 void StandIns::bid_farewell(const Route& route) {
-  if (!retired_) return;
   peer::Message message;
   message.mutable_farewell()->set_epoch(raw(route.epoch));
   for (const NodeId member : route.members) {

@@ -24,8 +24,10 @@ class StandIns {
 
   // The process is about to stop, and stands in no more.
   void retire() { retired_ = true; }
-  // If it has retired, tells the members of a region that is not led here.
-  void bid_farewell(const Route& route);
+  // The region is led elsewhere. If this node has retired, it tells the members.
+  void follow(const Route& route);
+  // This node is no longer a member, so it gives up its lease and tells those who are.
+  void lose_seat(RegionId region);
 
   bool stands_in(RegionId region, Instant now) const;
   // While standing in. Returns the region that the request is for, if it is not this one.
@@ -46,7 +48,10 @@ class StandIns {
     std::optional<std::uint64_t> nonce;  // Of the check-in that is unanswered.
     Instant checked_in;
     Instant until = Instant::min();
+    std::optional<Route> route;
   };
+
+  void bid_farewell(const Route& route);
 
   Services services_;
   bool retired_ = false;
