@@ -7,12 +7,12 @@ would stay down-weighted for a flag that no list shows.
 
 **Cause.** A region dropped its oldest flag, whatever its state.
 
-**Fix.** Beside its latest 8,192 flags, a region keeps up to 8,192 older ones that it doesn't know to be closed. Past that, held flags go last.
+**First attempt.** Beside its latest 8,192 flags, a region kept up to 8,192 older ones that it didn't know to be closed. It had to stop somewhere, since it did not
+learn of flags that were closed in another region. So after 16,384 later flags an open one could still leave the list.
 
-**What is left.** A region doesn't learn of what is done to a flag while another region holds the dossier. Such a flag takes up room though it is closed,
-and has no precedence though it is held. So after 16,384 later flags an open one can still leave the list. `dossier` shows it.
-Dropping closed flags first within one limit would let those stale ones push out recent history.
+**Fix.** An old flag is dropped only once it is known to be closed: by the region's own events, or by the vehicle's dossier while that is held there. A vehicle
+is held wherever it raises a flag, so no vehicle can make the list grow without end.
 
-**Cost.** A full region's record may be twice as large, and each commit after a new flag then reads through its flags and events.
+**Cost.** A flag that was closed elsewhere stays until its vehicle is in the region when some flag is raised. In a full region each commit after a new flag reads through its flags and events.
 
-**Tests.** `tests/region/archive_test.cpp`.
+**Tests.** `tests/region/archive_test.cpp`. The test of the old limit, which demanded that an open flag be dropped, is replaced by one that allows only the open flags beyond the 8,192.

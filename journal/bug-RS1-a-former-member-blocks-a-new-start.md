@@ -16,6 +16,7 @@ Restarting every node changes nothing. It showed in every run. Any node that has
 tells that roster to the new nodes. They are not in it, so `Replica::learn` makes them `Out`, and an `Out` replica has no status and takes no vouch
 (`Registers::vouch`). Nothing notices that every node of the roster is revoked. By reading, `found_afresh` also waits for revoked members if only some were replaced.
 
-**Fix: none yet.**
+**Fix.** A roster whose members are all revoked counts as none: the preferred nodes ask each other, and take a vouch. Its generation is kept, or the former
+member's roster could outrank the new one. A new beginning no longer waits for revoked members either.
 
-**Test.** `test_a_region_whose_machines_were_all_replaced_begins_again` in `tests/live/test_open_old_disks.py`.
+**Tests.** `test_a_region_whose_machines_were_all_replaced_begins_again` in `tests/live/test_old_disks.py`, and `AVouchFoundsARegionAgainThough...` in `tests/replica/old_copies_test.cpp`.

@@ -17,6 +17,9 @@ and so no liar is judged, until an operator vouches. It showed in every run, in 
 disk elect in a roster of two. `Replica::awaited_outsiders` makes only a sole member wait, and `probe` asks outsiders only after 400 ms without a leader.
 n0's first invitation shows it the real roster. `disown_lone_history` forgets an opening commit only for a sole member, so its farewell reports a lost commit.
 
-**Fix: none yet.**
+**Fix.** A pair with a blank disk waits for the nodes that it would have invited, as a sole member does. The blank one also withholds its promise until it has
+heard from them, since the other's cluster file may be as old as its disk.
 
-**Test.** `test_a_backup_from_a_cluster_of_two_needs_no_operator` in `tests/live/test_open_old_disks.py`.
+**Cost.** A pair that has restarted with one blank disk stays down while a third node is listed and not running. `status` names it, and `vouch` overrides the wait.
+
+**Tests.** `test_a_backup_from_a_cluster_of_two_needs_no_operator` in `tests/live/test_old_disks.py`, and `ADiskFromAPairDoesNotElectItself...` in `tests/replica/old_copies_test.cpp`.

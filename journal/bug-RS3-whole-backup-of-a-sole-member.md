@@ -17,6 +17,25 @@ It showed in every run.
 **Cause.** `Replica::awaited_outsiders` takes the nodes to wait for from the cluster file, which is on the same disk as the store. A node that is alone in its file
 can't tell such a start from a plain restart. The nodes' links and the vehicles could: a vehicle has had a higher frame, and has heard of other nodes.
 
-**Fix: none yet.**
+**Fix.** Whoever knows better now stops the node.
 
-**Test.** `test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight` in `tests/live/test_open_old_disks.py`.
+- Each request names the highest node that its vehicle has heard of, from its seeds, its kept contacts or steering. A node that is alone in its file, and
+  doesn't list that one, refuses the report as `unserved`. A false claim costs only the vehicle that makes it.
+- A sole member that is given a cluster file which was published before it started doubts its disk again, and waits as if it had started from that file.
+  Any operator's command or feed brings one. This compares the times of day of two machines. If they are far apart, the node either leads on, or waits needlessly for a listed node to start.
+
+| option | verdict |
+| --- | --- |
+| stop leading when a vehicle acknowledges a higher frame | Not built. One liar could stop a cluster of one node |
+| the client drops such scenes | Not built. The node would still commit what it was sent, and raise the alarm |
+| **refuse the vehicles that know better** | Chosen |
+
+**What no design can do.** Take the same image in two worlds: in one the cluster never grew, and in the other it did. Until the node hears from a peer, an operator or a
+vehicle that has seen the growth, it has the same disk and the same input in both. It must serve in the first, so it serves in the second. Vehicles that never
+heard of another node, or whose library is older than 0.5.0, are therefore served. If it commits anything meanwhile, even the parking of a dossier, the alarm is raised when the peers return.
+The same goes for a node whose old file already lists the others, as drained. [The promises](../docs/promises.md) state this.
+
+**Cost.** Two bytes in each request, which nodes of 0.4.0 can't read. A cluster that is rolled back to one node on purpose refuses those vehicles until as many nodes have been added again.
+
+**Tests.** `test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight` and `test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others` in
+`tests/live/test_old_disks.py`, and `ASoleMemberStopsLeadingOnceItLearnsThatItsClusterFileWasOld` in `tests/replica/old_copies_test.cpp`.

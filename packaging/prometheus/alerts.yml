@@ -74,11 +74,11 @@ groups:
           summary: "The disk of {{ $labels.instance }} has under 1 GB free"
 
       - alert: HarborlineDiskSlow
-        expr: histogram_quantile(0.99, rate(harborline_sync_seconds_bucket[5m])) > 0.06
+        expr: histogram_quantile(0.99, rate(harborline_sync_seconds_bucket[5m])) > 0.04
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} takes over 60 ms to sync"
+          summary: "The disk of {{ $labels.instance }} takes over 40 ms to sync"
 
       - alert: HarborlineReplicaStuck
         expr: harborline_replicas_recovering > 0

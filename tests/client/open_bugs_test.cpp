@@ -17,7 +17,7 @@ std::size_t scenes_of(Rig rig, std::uint64_t frame, bool degraded) {
   return rig.scenes.size();
 }
 
-// L9. A run that can write nowhere has no frame file.
+// L9. A run that can write nowhere has no frame file, and its note in shared memory is lost in a restart.
 TEST(OpenBugs, FramesDoNotGoBackAfterARunThatCouldWriteNothing) {
   const ScratchFolder scratch;
   const auto run_with_the_file = [&](std::uint64_t frame, bool degraded) {

@@ -138,5 +138,33 @@ TEST_F(FrameFileTest, APlaceThatWasAskedForMustBeWritable) {
   EXPECT_THROW(FrameFile(path_ / "missing"), Error);
 }
 
+// A folder in the file's place stands in for a disk that takes no change.
+TEST_F(FrameFileTest, ARunThatCouldWriteNothingLeavesTheNextAGap) {
+  const ScratchFolder disk;
+  const std::filesystem::path credentials = disk.path() / "car.key";
+  const std::filesystem::path frames = disk.path() / "car.key.frames";
+  setenv("XDG_STATE_HOME", "/dev/null", 1);  // NOLINT(concurrency-mt-unsafe)
+  const auto scenes_of_a_run = [&](std::uint64_t frame, bool degraded) {
+    const auto file = default_frame_file(credentials);
+    Rig rig(20, {.memory = file.get(), .earlier_frames_unknown = !file});
+    for (Rig::Node& node : rig.nodes) {
+      node.stuck_at = FrameNumber{frame};
+      node.degraded = degraded;
+    }
+    rig.drive(3);
+    return rig.scenes.size();
+  };
+  ASSERT_EQ(scenes_of_a_run(10, false), 1);
+  std::filesystem::rename(frames, disk.path() / "aside");
+  std::filesystem::create_directory(frames);
+  ASSERT_EQ(scenes_of_a_run(30, false), 1);
+  std::filesystem::remove(frames);
+  std::filesystem::rename(disk.path() / "aside", frames);
+  EXPECT_EQ(scenes_of_a_run(20, true), 0);
+  EXPECT_EQ(scenes_of_a_run(20, true), 0);
+  EXPECT_EQ(scenes_of_a_run(40, false), 1);
+  EXPECT_EQ(scenes_of_a_run(50, true), 1);
+}
+
 }  // namespace
 }  // namespace harborline::client

@@ -66,6 +66,41 @@ TEST(ClientSearch, TakesASeedsHeirOnItsOwnAuthoritysWordAlone) {
   EXPECT_EQ(scenes_after_notice(wire::SigningKey({8}), NodeId{9}), 0);
 }
 
+std::size_t scenes_after_dismissal(const wire::SigningKey& named, const wire::SigningKey& signer) {
+  Rig rig(20, {.revoked_keys = std::vector<wire::PublicKey>{}});
+  rig.warm_up();
+  wire::Dismissals dismissals{rig.core.run(), named.public_key()};
+  for (const std::uint8_t node : {0, 1, 2, 3})
+    dismissals.list.push_back(wire::dismiss(signer, contact(node).key));
+  rig.core.on_datagram(wire::datagram_of_dismissals(dismissals), rig.now);
+  rig.drive(3);
+  EXPECT_EQ(rig.nodes[0].requests.size(), rig.scenes.size()) << "a revoked node is sent no report";
+  return rig.scenes.size();
+}
+
+TEST(ClientSearch, ShutsOutANodeOnItsOwnAuthoritysWordAlone) {
+  const wire::SigningKey other({8});
+  EXPECT_EQ(scenes_after_dismissal(samples::authority(), samples::authority()), 0);
+  EXPECT_EQ(scenes_after_dismissal(samples::authority(), other), 3);
+  EXPECT_EQ(scenes_after_dismissal(other, other), 3);
+}
+
+TEST(ClientSearch, FindsTheHeirOfASeedThatItKnowsToBeRevoked) {
+  Rig rig(20, {.revoked_keys = std::vector{contact(9).key}},
+          {{NodeId{9}, contact(3).endpoint, contact(9).key}});
+  wire::Succession& succession =
+      rig.nodes[3].succession.emplace(NodeId{3}, contact(3).key, std::vector{NodeId{9}});
+  succession.signature = wire::sign(samples::authority(), succession);
+  rig.drive(3);
+  EXPECT_EQ(rig.scenes.size(), 3);
+}
+
+TEST(Dismissals, FitADatagram) {
+  EXPECT_LE(
+      wire::datagram_of_dismissals({.list = std::vector<wire::Dismissal>(wire::Dismissals::kMost)}).size(),
+      wire::kMaxDatagramBytes);
+}
+
 TEST(Notice, IsNotGenuineFromAnotherAuthority) {
   const wire::SigningKey other({8});
   wire::Notice notice{.authority = other.public_key()};

@@ -50,3 +50,17 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 14m
         exp_samples: [{labels: "{}", value: 17}]
+
+  - name: syncs of 50 ms raise the alert, and those of 30 ms don't
+    interval: 15s
+    input_series:
+      - {series: 'harborline_sync_seconds_bucket{instance="slow", le="0.04"}', values: 0x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="slow", le="0.06"}', values: 0+100x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="slow", le="+Inf"}', values: 0+100x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="fit", le="0.025"}', values: 0x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="fit", le="0.04"}', values: 0+100x60}
+      - {series: 'harborline_sync_seconds_bucket{instance="fit", le="+Inf"}', values: 0+100x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="HarborlineDiskSlow", alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{instance="slow"}', value: 1}]

@@ -1,7 +1,10 @@
 #include "region/archive.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <set>
+
+#include "region/holdings.h"
 
 namespace harborline::region {
 namespace {
@@ -29,7 +32,8 @@ class FullArchive : public testing::Test {
 
   void sync() {
     Changes changes;
-    archive.prepare_sync(changes);
+    archive.prepare_sync([this](const FlagRecord& flag) { return closed_elsewhere.contains(flag.vehicle); },
+                         changes);
     apply_changes(std::move(changes), state);
     archive.synced();
   }
@@ -46,6 +50,7 @@ class FullArchive : public testing::Test {
   }
 
   Archive archive;
+  std::set<VehicleId> closed_elsewhere;
   State state;
   WallTime time;
   std::uint32_t crowd_serial = 0;
@@ -67,22 +72,36 @@ TEST_F(FullArchive, KeepsAnOldFlagUntilItIsClosed) {
   EXPECT_EQ(archive.flags().size(), kKept + 1);
 }
 
-// RD9, of the README's known issues. It passes only for as long as its inner check fails.
 TEST_F(FullArchive, ListsAnOpenFlagHoweverManyFollow) {
   raise(VehicleId{1}, 1);
   raise_many(2 * kKept + 128);
-  const std::vector<std::uint64_t> listed = vehicles_beside_the_crowd();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed, ElementsAre(1)), "listed");
+  EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(1));
 }
 
-TEST_F(FullArchive, IsBoundedAndGivesUpHeldFlagsLast) {
+TEST_F(FullArchive, KeepsOnlyTheOldFlagsThatTheirDossiersDoNotShowClosed) {
   raise(VehicleId{1}, 1);
   raise(VehicleId{2}, 1, HoldCause::kDuration);
   raise(VehicleId{3}, 1);
   archive.add(FlagEvent{.vehicle = VehicleId{3}, .serial = 1, .kind = FlagEventKind::kHeld});
+  closed_elsewhere = {VehicleId{1}, kCrowd};
   raise_many(2 * kKept + 128);
   EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(2, 3));
-  EXPECT_EQ(archive.flags().size(), 2 * kKept);
+  EXPECT_EQ(archive.flags().size(), kKept + 2);
+}
+
+TEST(Holdings, ShowAFlagClosedOnlyByADossierThatKnewOfItAndIsBelieved) {
+  Holdings holdings(Epoch{1}, true);
+  const auto shows_closed = [&](std::uint32_t serial) {
+    return holdings.shows_closed({.vehicle = kCrowd, .serial = serial});
+  };
+  EXPECT_FALSE(shows_closed(1));
+  Held& held = *holdings.take_in({kCrowd}, 1, true, {});
+  held.dossier = {.flags_raised = 2, .open_flags = {{.serial = 2}}};
+  EXPECT_TRUE(shows_closed(1));
+  EXPECT_FALSE(shows_closed(2));
+  EXPECT_FALSE(shows_closed(3));
+  held.doubted = true;
+  EXPECT_FALSE(shows_closed(1));
 }
 
 }  // namespace

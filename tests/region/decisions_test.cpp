@@ -119,7 +119,7 @@ TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
   State state;
   const auto sync = [&] {
     Changes changes;
-    archive.prepare_sync(changes);
+    archive.prepare_sync([](const FlagRecord&) { return false; }, changes);
     apply_changes(std::move(changes), state);
     archive.synced();
   };

@@ -246,5 +246,154 @@ TEST(OldCopies, AVouchFoundsARegionAgainOnlyOnceEveryNodeSaysThatItHasNoCopy) {
   EXPECT_FALSE(has_alarm(rig));
 }
 
+TEST(OldCopies, AVouchFoundsARegionAgainThoughAFormerMemberNamesRevokedNodes) {
+  for (const bool one_keeps_its_key : {false, true}) {
+    Rig rig(7, 1, 4);
+    rig.expects_loss = true;
+    rig.prefer({0, 1, 2});
+    rig.run(8s);
+    ASSERT_EQ(rig.members(), (std::set{0, 1, 2}));
+    for (const int node : {0, 1, 2}) rig.kill(node);
+    rig.revoked = {0, 1};
+    rig.disk(2).reset();
+    if (one_keeps_its_key) {
+      rig.start(2);
+    } else {
+      rig.revoked.insert(2);
+    }
+    const int first = one_keeps_its_key ? 2 : 6;
+    rig.prefer({first, 4, 5, 3});
+    rig.run(3s);
+    vouch(rig, first);
+    rig.run(8s);
+    EXPECT_EQ(rig.members(), (std::set{first, 3, 4, 5}));
+    EXPECT_TRUE(has_alarm(rig));
+  }
+}
+
+TEST(OldCopies, ADiskFromAPairDoesNotElectItselfWithTheBlankDiskOfAFormerMember) {
+  for (const bool has_old_file : {false, true}) {
+    Rig rig(5, 1, 2);
+    const auto of_the_pair = rig.disk(0);
+    rig.prefer({2, 3, 4});
+    rig.run(20s);
+    ASSERT_EQ(rig.members(), (std::set{2, 3, 4}));
+    commit_flag(rig);
+    for (const int node : {0, 1}) rig.kill(node);
+    rig.disk(0) = of_the_pair;
+    rig.disk(1).reset();
+    if (has_old_file) rig.old_files[0] = {NodeId{0}, NodeId{1}};
+    for (const int node : {0, 1}) rig.start(node);
+    EXPECT_EQ(rig.run_until([&] { return rig.at(0).leading(kRegion).has_value(); }, 3s), 3s);
+    EXPECT_FALSE(rig.has_replica(0));
+    EXPECT_FALSE(has_alarm(rig));
+  }
+}
+
+TEST(OldCopies, APairRestartsWithOneBlankDisk) {
+  Rig rig(2);
+  commit_flag(rig);
+  for (const int node : {0, 1}) rig.kill(node);
+  rig.disk(1).reset();
+  for (const int node : {0, 1}) rig.start(node);
+  ASSERT_LT(rig.run_until_led_by(0), 1s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+}
+
+TEST(OldCopies, ASoleMemberStopsLeadingOnceItLearnsThatItsClusterFileWasOld) {
+  Rig rig(5, 1, 1);
+  const auto alone = grow_from_one_node(rig);
+  rig.expects_loss = rig.asleep = true;
+  for (int node = 0; node < 5; ++node) rig.kill(node);
+  rig.disk(0) = alone;
+  rig.prefer({0});
+  rig.start(0);
+  rig.run(2s);
+  ASSERT_TRUE(rig.at(0).leading(kRegion));
+  rig.prefer({0, 1, 2, 3, 4});
+  rig.at(0).started_from_old_placement(rig.now());
+  rig.run(2s);
+  EXPECT_FALSE(rig.at(0).leading(kRegion));
+  for (int node = 1; node < 5; ++node) rig.start(node);
+  rig.run(8s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+  EXPECT_FALSE(has_alarm(rig));
+}
+
+void commit_flag_and_rest(Rig& rig) {
+  rig.put(kFlag, Bytes{1});
+  rig.idle = false;
+  rig.run(100ms);  // One round.
+  rig.idle = true;
+  rig.run(7s);
+}
+
+TEST(OldCopies, LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm) {
+  for (const int witness : {0, 1, 4}) {  // The leader, an active follower and a standby.
+    Rig rig(5);
+    rig.expects_loss = rig.idle = true;
+    rig.run(4s);
+    const std::array old_disks{rig.disk(0), rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
+    commit_flag_and_rest(rig);
+    for (int node = 0; node < 5; ++node) rig.kill(node);
+    for (int node = 0; node < 5; ++node) {
+      if (node == witness) continue;
+      rig.disk(node) = old_disks.at(node);
+      rig.start(node);
+    }
+    rig.run(5s);
+    rig.start(witness);
+    rig.run(8s);
+    EXPECT_TRUE(has_alarm(rig)) << witness;
+  }
+}
+
+TEST(OldCopies, EachMemberWritesTheLastCommitDownOnce) {
+  Rig rig(5);
+  rig.idle = true;
+  rig.run(7s);
+  rig.traffic = {};
+  commit_flag_and_rest(rig);
+  rig.run(10s);
+  EXPECT_EQ(rig.traffic.writes, 2 * 5);
+}
+
+void vouch_across_a_cut(Rig& rig, const std::vector<int>& beyond) {
+  rig.expects_loss = true;
+  for (const int node : beyond) rig.isolate(node);
+  rig.run(2s);
+  vouch(rig, 0);
+  rig.run(2s);
+  EXPECT_TRUE(rig.at(0).has_passed_over_a_member(kRegion));
+}
+
+TEST(OldCopies, OneOfAPairThatAVouchPassedOverIsRememberedUntilItHearsOrIsRevoked) {
+  for (const bool is_revoked : {false, true}) {
+    Rig rig(2);
+    vouch_across_a_cut(rig, {1});
+    rig.kill(0);
+    rig.start(0);
+    rig.run(3s);
+    vouch(rig, 0);
+    rig.run(20s);
+    EXPECT_TRUE(rig.at(0).has_passed_over_a_member(kRegion));
+    EXPECT_THAT(rig.status(0).trouble, HasSubstr("node 1 has not heard of the vouch"));
+    if (is_revoked) {
+      rig.revoked = {1};
+    } else {
+      rig.heal();
+    }
+    rig.run(3s);
+    EXPECT_FALSE(rig.at(0).has_passed_over_a_member(kRegion));
+  }
+}
+
+TEST(OldCopies, MembersWithALeaseThatAVouchPassedOverAreRememberedUntilItEnds) {
+  Rig rig(3);
+  vouch_across_a_cut(rig, {1, 2});
+  rig.run(8s);
+  EXPECT_FALSE(rig.at(0).has_passed_over_a_member(kRegion));
+}
+
 }  // namespace
 }  // namespace harborline::replica

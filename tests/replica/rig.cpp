@@ -49,7 +49,10 @@ class Rig::Node final : public Environment {
     });
   }
   std::uint64_t random() override { return rig_.random_(); }
-  std::vector<NodeId> preferred_nodes(RegionId /*region*/) override { return rig_.preferred_; }
+  std::vector<NodeId> preferred_nodes(RegionId /*region*/) override {
+    return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
+  }
+  bool is_revoked(NodeId node) override { return rig_.revoked.contains(raw(node)); }
   void note(RegionId /*region*/, std::string_view event) override {
     if (std::getenv("HARBORLINE_TRACE") == nullptr) return;
     std::cerr << seconds(rig_.now_ - Instant{1h}) << " node " << index << ": " << event << '\n';

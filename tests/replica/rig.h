@@ -72,6 +72,9 @@ class Rig {
   std::uint64_t loss_percent = 0;
   Duration jitter{};  // Reorders messages, and repeats a few.
   Traffic traffic;
+  std::set<int> revoked;
+  std::map<int, std::vector<NodeId>>
+      old_files;                   // The preferred nodes, for those that have an old cluster file.
   std::map<int, State> set_aside;  // By node, the copies that it has kept aside.
   Duration longest_leaderless{};
   std::function<void(int from, int to, const Bytes& message)> on_send;

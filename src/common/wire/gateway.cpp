@@ -145,7 +145,9 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   sender.allowance.charge(now);
   if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
   const std::optional<ByteView> message = sender.reassembler.add(raw(run.id), piece, joined_);
+  sender_run_ = run.id;
   if (!message || message->empty()) return Incomplete{.introduction = message.has_value()};
+  if (const auto known = decode<std::uint16_t>(*message)) return Incomplete{true, known};
 
   sender.allowance.charge(now, std::max(0, kReportTokens - piece.count));
   Reader reader(*message);

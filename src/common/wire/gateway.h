@@ -13,6 +13,7 @@ namespace harborline::wire {
 
 struct Incomplete {
   bool introduction = false;  // It only introduces its sender. Otherwise it is a fragment.
+  std::optional<std::uint16_t> dismissals_known;  // An introduction may say.
 };
 
 // A node's end of the vehicles' protocol: certificates, shared keys, replays, rate limits and fragments. No
@@ -33,6 +34,7 @@ class Gateway {
   Opened open(ByteView datagram, const Endpoint& from, Instant now);
   // Of the sender of the request that was opened last.
   const PublicKey& sender_key() const { return sender_key_; }
+  RunId sender_run() const { return sender_run_; }  // Or of the introduction.
   // Appends the answer's datagrams to `out`, back to back. All but the last are kMaxDatagramBytes long.
   // Appends nothing if the vehicle is not known here.
   void seal(VehicleId vehicle, const Answer& answer, Bytes& out);
@@ -79,6 +81,7 @@ class Gateway {
   Bytes answer_;
   Request request_;
   PublicKey sender_key_{};
+  RunId sender_run_{};
 };
 
 }  // namespace harborline::wire

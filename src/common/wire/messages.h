@@ -66,6 +66,8 @@ struct Request {
   bool wants_uncertainty = false;
   bool wants_city = false;
   Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
+  NodeId newest_node{};   // The highest that the client has heard of.
+  std::optional<std::uint16_t> dismissals_known;  // From a client that wants to be told of the rest.
 
   static constexpr Duration kEchoStep = 10ms;
   static constexpr int kStepsInFlags = 15;
@@ -93,12 +95,24 @@ struct Request {
     if (echoed) echoed->further_steps = static_cast<std::uint16_t>(all_steps - steps);
     auto flags = static_cast<std::uint8_t>(resent | wants_held << 1 | wants_uncertainty << 2 |
                                            wants_city << 3 | steps << 4);
-    io(sequence, sent, route_digest, flags, echoed);
+    io(sequence, sent, route_digest, flags);
+    bool echoes = echoed.has_value();
+    bool names_node = newest_node != NodeId{};
+    bool counts = dismissals_known.has_value();
+    flag_byte(io, echoes, names_node, counts);
+    Acknowledged echo = echoed.value_or(Acknowledged{});
+    NodeId newest = names_node ? newest_node : NodeId{};
+    std::uint16_t count = dismissals_known.value_or(0);
+    if (echoes) io(echo);
+    if (names_node) io(newest);
+    if (counts) io(count);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);
-      acknowledged = echoed;
-      echo_delay = ((flags >> 4) + (echoed ? echoed->further_steps : 0)) * kEchoStep;
+      acknowledged = echoes ? std::optional(echo) : std::nullopt;
+      echo_delay = ((flags >> 4) + (echoes ? echo.further_steps : 0)) * kEchoStep;
+      newest_node = newest;
+      dismissals_known = counts ? std::optional(count) : std::nullopt;
     }
   }
 };

@@ -12,6 +12,7 @@
 #include "cluster/revocations.h"
 #include "cluster/succession.h"
 #include "trust/sensor_model_file.h"
+#include "wire/dismissal.h"
 
 namespace harborline::cluster {
 namespace {
@@ -22,7 +23,6 @@ constexpr std::array<char, 8> kMagic{'H', 'B', 'C', 'L', 'U', 'S', 'T', 'R'};
 constexpr std::uint32_t kFormat = 2;
 constexpr std::uint32_t kReleasedFormat = 1;
 constexpr std::uint32_t kJoinedFormat = 3;
-constexpr std::string_view kDismissalPurpose = "dismissal";
 // While DNS is down each batch waits out one time-out. More at once take more threads.
 constexpr std::size_t kLookupsAtOnce = 128;
 
@@ -133,7 +133,7 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
     const auto succession = succession_of(cluster, node);
     node.succession = succession ? wire::sign(authority, *succession) : wire::Signature{};
   }
-  for (auto& [key, signature] : cluster.dismissals) signature = authority.sign(kDismissalPurpose, key);
+  for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
   Envelope envelope{.content = encode_content(cluster)};
   envelope.signature = authority.sign(envelope.purpose(), envelope.content);
   return encode(envelope);
@@ -141,7 +141,7 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
 
 bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
                   const wire::PublicKey& authority) {
-  return wire::verify(authority, kDismissalPurpose, key, dismissal);
+  return wire::Dismissal{key, dismissal}.is_signed_by(authority);
 }
 
 ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous) {

@@ -2,12 +2,15 @@
 
 #include "cluster/succession.h"
 #include "schema/message.h"
+#include "wire/dismissal.h"
 
 namespace harborline::host {
 namespace {
 
 // By then no frame can be built on.
 constexpr Duration kKeepFramesFor = 2s;
+// More datagrams tell a vehicle of a long list sooner, and crowd out its scene.
+constexpr std::size_t kMostDismissalsAtOnce = 3 * wire::Dismissals::kMost;
 
 }  // namespace
 
@@ -58,6 +61,32 @@ void Door::give_notice(const Endpoint& to, ByteView datagram) {
   if (auto succession = cluster::succession_of(cluster, *self))
     context_.driver.send_datagrams(
         to, wire::datagram_of({header->run, cluster.authority, std::move(*succession)}));
+}
+
+// The node can't tell which it lacks, so a long list begins at a random place.
+void Door::tell_of_dismissals(const Endpoint& to, std::optional<std::uint16_t> known) {
+  const cluster::Cluster& cluster = *context_.cluster;
+  if (!known || *known >= cluster.dismissals.size()) return;
+  std::vector<wire::Dismissal> all;
+  for (const auto& [key, signature] : cluster.dismissals) {
+    if (signature != wire::Signature{}) all.push_back({key, signature});
+  }
+  if (*known >= all.size()) return;
+  const std::size_t first = context_.driver.random() % all.size();
+  const std::size_t count = std::min(all.size(), kMostDismissalsAtOnce);
+  wire::Dismissals page{gateway_.sender_run(), cluster.authority};
+  for (std::size_t told = 1; told <= count; ++told) {
+    page.list.push_back(all[(first + told) % all.size()]);
+    if (told < count && page.list.size() < wire::Dismissals::kMost) continue;
+    context_.driver.send_datagrams(to, wire::datagram_of_dismissals(page));
+    page.list.clear();
+  }
+}
+
+// A false claim costs only the vehicle that makes it.
+bool Door::has_missed_growth(const wire::Request& request) const {
+  const cluster::Cluster& cluster = *context_.cluster;
+  return request.newest_node > cluster.nodes.back().id && cluster.active_nodes().size() == 1;
 }
 
 bool Door::pass_on(const peer::Answers& answers, Instant now) {

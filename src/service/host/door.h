@@ -22,6 +22,10 @@ class Door {
   // For a datagram that could not be opened, which may be sealed for a node that this one replaced. The
   // notice is shorter than what draws it.
   void give_notice(const Endpoint& to, ByteView datagram);
+  // To the sender of what was opened last, if it knows of fewer revoked keys than the cluster file has.
+  void tell_of_dismissals(const Endpoint& to, std::optional<std::uint16_t> known);
+  // A node that is alone in its file has no peer to show it that its disk is from an old backup.
+  bool has_missed_growth(const wire::Request& request) const;
   // Seals the answers that another node made. False if their frame can't be read.
   bool pass_on(const peer::Answers& answers, Instant now);
 

@@ -54,6 +54,11 @@ std::vector<NodeId> Host::preferred_nodes(RegionId region) {
   return balancer_.order(region, cluster.preferred_nodes(region), cluster.members_of(region).size());
 }
 
+bool Host::is_revoked(NodeId node) {
+  const cluster::Node* known = context_.cluster->find(node);
+  return known != nullptr && known->is_revoked();
+}
+
 std::string Host::node_name(NodeId node) {
   const cluster::Node* known = context_.cluster->find(node);
   return known != nullptr ? known->name : Environment::node_name(node);
@@ -94,9 +99,14 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   const bool new_map_or_model = cluster->map_generation != context_.cluster->map_generation ||
                                 cluster->city != context_.cluster->city ||
                                 cluster->sensor_model != context_.cluster->sensor_model;
+  const WallTime started = clock_.correct(now).wall - vitals_.uptime(now.mono);
+  const bool started_from_old_file = std::ranges::any_of(cluster->history, [&](const cluster::Act& act) {
+    return act.version > context_.cluster->version && act.time < started;
+  });
   context_.cluster = std::move(cluster);
   door_.gateway().revocations_changed();
   follow_placement(now.mono);
+  if (started_from_old_file) registers_.started_from_old_placement(now.mono);
   const float range_m = context_.cluster->longest_range_m();
   for (const auto& [region, leadership] : leaderships_) leadership->region().expect_range(range_m);
   if (new_map_or_model) {

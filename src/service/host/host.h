@@ -54,6 +54,7 @@ class Host : private replica::Environment {
   void write(replica::DiskWrite write) override;
   std::uint64_t random() override;
   std::vector<NodeId> preferred_nodes(RegionId region) override;
+  bool is_revoked(NodeId node) override;
   std::string node_name(NodeId node) override;
   void note(RegionId region, std::string_view event) override;
   void follow_registers(Now now);

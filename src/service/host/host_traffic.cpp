@@ -50,6 +50,7 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   }
   if (const auto* incomplete = std::get_if<wire::Incomplete>(&opened)) {
     if (incomplete->introduction) door_.nod(from);
+    door_.tell_of_dismissals(from, incomplete->dismissals_known);
     return;
   }
 
@@ -58,6 +59,12 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
       request,
       request.region,
       {{context_.self, context_.lane.address(), from, door_.gateway().sender_key()}, now.mono - waited}};
+  door_.tell_of_dismissals(from, request.dismissals_known);
+  if (door_.has_missed_growth(request)) {
+    refuse(region_to_charge(request.region), Refusal::kUnserved);
+    return door_.answer(request.sender.vehicle, report.caller.path,
+                        {.sequence = request.sequence, .refusal = Refusal::kUnserved});
+  }
   // Only a leader is sure to notice that the vehicle has left its region, and that region may have none.
   if (leaderships_.contains(request.region) || relay_.fronts_for(request.region, now.mono) ||
       (has_replica(request.region) &&

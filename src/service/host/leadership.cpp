@@ -104,8 +104,8 @@ void Leadership::wait_for_predecessors(Instant now) {
 
 // Returns when a member that is being asked now would count as silent.
 Instant Leadership::watch_members(Instant now) {
-  bool absent = false;
-  members_in_touch_ = true;
+  bool absent = services_.registers.has_passed_over_a_member(id_);
+  members_in_touch_ = !absent;
   Instant next = Instant::max();
   const auto peers = services_.registers.all_peers(id_);
   leaseless_.clear();

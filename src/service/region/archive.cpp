@@ -1,6 +1,7 @@
 #include "region/archive.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -15,26 +16,20 @@ namespace {
 // More keeps a longer history, and makes a new replica's catching up longer. A clip is up to 8 KB.
 constexpr std::size_t kMostClips = 256;
 constexpr std::size_t kMostRecords = 8192;
-// Older flags that may still be open. A region doesn't learn of those that are closed in another.
-constexpr std::size_t kMostOldFlags = 8192;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.serial); }
 
-// In the order in which flags are given up.
-enum class Need : std::uint8_t { kClosed, kOpen, kHeld };
-
-Need need_for(const FlagRecord& flag, std::span<const FlagOutcome> outcomes) {
+bool was_closed(const FlagRecord& flag, std::span<const FlagOutcome> outcomes) {
   bool is_held = flag.held();
   bool is_worked_off = false;
   for (const FlagOutcome& outcome : outcomes) {
     if (outcome.kind == FlagEventKind::kCleared) {
-      if (outcome.serial >= flag.serial) return Need::kClosed;
+      if (outcome.serial >= flag.serial) return true;
     } else if (outcome.serial == flag.serial) {
       (outcome.kind == FlagEventKind::kWorkedOff ? is_worked_off : is_held) = true;
     }
   }
-  if (is_held) return Need::kHeld;
-  return is_worked_off ? Need::kClosed : Need::kOpen;
+  return is_worked_off && !is_held;
 }
 
 }  // namespace
@@ -79,27 +74,20 @@ void Archive::keep_outcome(const FlagEvent& event, Changes& out) {
   out.push_back({{Table::kOutcomes, raw(event.vehicle)}, schema::serialize(saved)});
 }
 
-void Archive::drop_old_flags(Changes& out) {
+void Archive::drop_old_flags(const IsClosed& is_closed, Changes& out) {
   if (flags_.size() <= kMostRecords) return;
   const std::size_t old = flags_.size() - kMostRecords;
   FlagOutcomes known = outcomes_;
   for (const FlagEvent& event : events_) known[event.vehicle].push_back({event.serial, event.kind});
-  std::vector<std::pair<Need, std::size_t>> ranked;
-  ranked.reserve(old);
-  for (std::size_t index = 0; index < old; ++index)
-    ranked.emplace_back(need_for(flags_[index], known[flags_[index].vehicle]), index);
-  std::ranges::sort(ranked);
-
   std::set<Key> dropped;
-  for (const auto& [need, index] : ranked) {
-    if (need != Need::kClosed && old - dropped.size() <= kMostOldFlags) break;
-    dropped.insert(key_of(flags_[index]));
+  for (const FlagRecord& flag : flags_ | std::views::take(old)) {
+    if (was_closed(flag, known[flag.vehicle]) || is_closed(flag)) dropped.insert(key_of(flag));
   }
   for (const Key& key : dropped) out.push_back({key, std::nullopt});
   std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
 }
 
-void Archive::prepare_sync(Changes& out) {
+void Archive::prepare_sync(const IsClosed& is_closed, Changes& out) {
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});
     const std::size_t position = flags_.size() + proposed_flags_.size();
@@ -112,7 +100,7 @@ void Archive::prepare_sync(Changes& out) {
   proposed_events_ = std::exchange(new_events_, {});
   for (const FlagEvent& event : proposed_events_)
     out.push_back({event_keys_.emplace_back(new_key_for(event)), schema::stored(event)});
-  if (std::exchange(has_more_flags_, false)) drop_old_flags(out);
+  if (std::exchange(has_more_flags_, false)) drop_old_flags(is_closed, out);
   for (; events_.size() > kMostRecords; events_.pop_front(), event_keys_.pop_front()) {
     keep_outcome(events_.front(), out);
     out.push_back({event_keys_.front(), std::nullopt});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "base/state.h"
 #include "model/evidence.h"
@@ -10,8 +11,8 @@ namespace harborline::region {
 
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
-// it changes no flag's state either. An old flag that may be open is kept longer, so that operators still see
-// it.
+// it changes no flag's state either. An old flag is kept until it is known to be closed, so that operators
+// still see it.
 class Archive {
  public:
   Archive() = default;
@@ -24,8 +25,10 @@ class Archive {
   void add(FlagEvidence evidence) { new_flags_.push_back(std::move(evidence)); }
   void add(FlagEvent event) { new_events_.push_back(std::move(event)); }
 
+  // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
+  using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
-  void prepare_sync(Changes& out);
+  void prepare_sync(const IsClosed& is_closed, Changes& out);
   // Returns the flags and events that may now be published.
   std::vector<Record> synced();
 
@@ -37,7 +40,7 @@ class Archive {
  private:
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
-  void drop_old_flags(Changes& out);
+  void drop_old_flags(const IsClosed& is_closed, Changes& out);
 
   std::deque<FlagRecord> flags_;
   std::deque<FlagEvent> events_;

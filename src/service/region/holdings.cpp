@@ -1,6 +1,7 @@
 #include "region/holdings.h"
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "region/keys.h"
 #include "region/rhythm.h"
@@ -92,6 +93,14 @@ void Holdings::restore(const State& state, const custody::Custody& custody, bool
     held->doubted = doubted;
     resume_evidence(vehicle, *held, {record->epoch(), record->round()});
   }
+}
+
+bool Holdings::shows_closed(const FlagRecord& flag) const {
+  const auto found = index_.find(flag.vehicle);
+  if (found == index_.end() || !found->second->is_believed()) return false;
+  const trust::Dossier& dossier = found->second->dossier;
+  return flag.serial <= dossier.flags_raised &&
+         !contains(dossier.open_flags, flag.serial, &trust::OpenFlag::serial);
 }
 
 Held* Holdings::find(VehicleId vehicle) {

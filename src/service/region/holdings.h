@@ -64,6 +64,7 @@ class Holdings {
   // Null if the dossier can't be read. It is then kept as it is, and its vehicle has no weight.
   Held* take_in(const custody::Received& received, custody::Hop hop, bool synced, Instant now);
 
+  bool shows_closed(const FlagRecord& flag) const;
   Need need(Instant now) const;
   // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
   std::size_t send_off(fusion::Engine& engine, custody::Custody& custody, Instant now);

@@ -269,7 +269,7 @@ void Region::save_record(Changes& changes, Now now) {
   }
   counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
   holdings_.prepare_sync(checkpoint, custody_, changes);
-  archive_.prepare_sync(changes);
+  archive_.prepare_sync([this](const FlagRecord& flag) { return holdings_.shows_closed(flag); }, changes);
   custody_.prepare_sync(changes);
   if (!std::exchange(rollback_noted_, false)) return;
   proposal_.rollback = now.wall;

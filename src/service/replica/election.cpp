@@ -77,7 +77,12 @@ Instant Replica::last_append_of(NodeId node) {
   return appended_at_.try_emplace(node, context_.started).first->second;
 }
 
-void Replica::on_prepare(NodeId from, const pb::Prepare& prepare) {
+void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
+  // The candidate's cluster file may be as old as its disk, and name nobody to ask.
+  if (recovery_ == Recovery::kBlank && roster_.has(context_.self) &&
+      sender.recovery != Recovery::kRecovered && !awaited_outsiders().empty())
+    return;
+  const NodeId from = sender.node;
   const Epoch epoch{prepare.epoch()};
   if (epoch <= promise_) {
     if (!granted_ || granted_->to != from || granted_->nonce != prepare.nonce()) return refuse(from, epoch);

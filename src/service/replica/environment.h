@@ -20,6 +20,8 @@ class Environment {
   virtual std::uint64_t random() = 0;
   // The nodes that should hold the region, best first: its leader, active followers, standbys and spares.
   virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
+  // Such a node is gone for good, and so is its disk.
+  virtual bool is_revoked(NodeId /*node*/) { return false; }
   // Something that an operator would want in the node's log.
   virtual void note(RegionId region, std::string_view event) = 0;
   // What notes and statuses call a node.

@@ -90,8 +90,10 @@ Loss Replica::accept(const pb::Append& append) {
     committed_.Clear();
   }
   if (is_leaving()) role_ = Out{};
+  const bool is_heartbeat = version() == read(patch.version());
   if (!adopt(patch)) return Loss::kNone;
   if (version_in(append.committed()) > version_in(committed_)) committed_ = append.committed();
+  if (is_heartbeat) store_commit();
   if (append.has_admits() && append.admits() == life_ && recovery_ != Recovery::kRecovered) {
     note(fmt::format("recovered, at epoch {} and sequence {}", raw(copy_.version().epoch),
                      copy_.version().sequence));
@@ -160,7 +162,7 @@ void Replica::probe(Following& following, bool tell_others) {
     if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
     following.given_up = following.probes++ >= tolerance_.probes(context_.now);
   }
-  const Duration retry = roster_.nodes.empty() ? kLongestRetry : kRetry;
+  const Duration retry = knows_no_member() ? kLongestRetry : kRetry;
   following.wake_at = context_.now + (following.given_up ? retry : kProbeInterval);
   for (const NodeId member : other_members()) {
     if (tell_others || following.given_up || member == leader_) send_doubt(member, following);
@@ -168,8 +170,7 @@ void Replica::probe(Following& following, bool tell_others) {
   if (!following.given_up) return;
   // Every other member may have been replaced while this one was away.
   if (!following.ask_outsiders_at) following.ask_outsiders_at = context_.now + kLongestRetry;
-  if (!roster_.nodes.empty() &&
-      (context_.now >= *following.ask_outsiders_at || !awaited_outsiders().empty())) {
+  if (!knows_no_member() && (context_.now >= *following.ask_outsiders_at || !awaited_outsiders().empty())) {
     following.ask_outsiders_at = context_.now + kLongestRetry;
     for (const NodeId outsider : outsiders()) send_doubt(outsider, following);
   }

@@ -24,6 +24,10 @@ void Replica::govern(Leading& leading) {
     if (has_left(peer)) send_roster(peer.node);
   }
   std::erase_if(leading.peers, has_left);
+  if (Changes changes = forget_the_silenced(leading); !changes.empty() && !leading.handing) {
+    write_record(std::move(changes));
+    return start_commit(leading, false);
+  }
   if (leading.roll_call) try_change(leading);
   if (!leading.pending && !leading.handing && context_.now >= leading.plan_at) plan(leading);
   if (leading.pending) return;

@@ -20,7 +20,7 @@ bool is_behind(const Peer& peer, const Leading& leading) {
 
 // The adopted state may never have been committed, so it is written under the new epoch before it is used.
 Leading& Replica::lead(Changes opening) {
-  Leading& leading = role_.emplace<Leading>(Leading{.last_proposed = context_.now});
+  Leading& leading = role_.emplace<Leading>(Leading{.since = context_.now, .last_proposed = context_.now});
   leader_.reset();
   recovery_ = Recovery::kRecovered;
   standby_ = false;
@@ -81,6 +81,7 @@ void Replica::write_record(Changes changes) {
 }
 
 void Replica::start_commit(Leading& leading, bool proposed) {
+  store_commit();
   ++leading.beat;
   leading.pending = {context_.now, proposed};
 }

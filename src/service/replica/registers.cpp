@@ -101,6 +101,10 @@ void Registers::placement_changed(const std::vector<RegionId>& expected, Instant
   for (const RegionId region : expected) act(open({region}), [](Replica& replica) { replica.expect(); });
 }
 
+void Registers::started_from_old_placement(Instant now) {
+  act_on_all(now, [](Replica& replica) { replica.started_from_old_placement(); });
+}
+
 void Registers::retire(Instant now) {
   context_->retiring = true;
   act_on_all(now, [](Replica& replica) { replica.retire(); });
@@ -161,6 +165,10 @@ std::span<const Peer> Registers::peers(RegionId region) const { return slots_.at
 
 std::span<const Peer> Registers::all_peers(RegionId region) const {
   return slots_.at(region)->replica.all_peers();
+}
+
+bool Registers::has_passed_over_a_member(RegionId region) const {
+  return !slots_.at(region)->replica.passed_over().empty();
 }
 
 bool Registers::follows(RegionId region, NodeId leader) const {

@@ -43,6 +43,8 @@ class Registers {
   void suspect_leader(RegionId region, Instant now, int unanswered = 0);
   // preferred_nodes has changed.
   void placement_changed(const std::vector<RegionId>& expected, Instant now);
+  // What preferred_nodes gave at first was out of date even then.
+  void started_from_old_placement(Instant now);
   // The process is about to stop: hand over every leadership, and take no more.
   void retire(Instant now);
   // An operator's word that the disks within reach may stand in for those that are gone. Returns what was
@@ -75,6 +77,8 @@ class Registers {
   // While leading: what is known of the active followers.
   std::span<const Peer> peers(RegionId region) const;
   std::span<const Peer> all_peers(RegionId region) const;  // The standbys too.
+  // While leading: a vouch has left a member out of reach, which may still be answering vehicles.
+  bool has_passed_over_a_member(RegionId region) const;
 
   // Whether this node's replica is an active follower that has recovered, and takes that node for its leader.
   bool follows(RegionId region, NodeId leader) const;

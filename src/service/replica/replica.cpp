@@ -1,11 +1,21 @@
 // A replica's dispatch, its knowledge of the roster, and its way to the disk and the wire.
 #include "replica/replica.h"
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "replica/timing.h"
 
 namespace harborline::replica {
+namespace {
+
+// The other region of a handoff would miss custody's changes, and tracks are made again.
+bool would_be_lost_unseen(const Change& change) {
+  constexpr std::array kTables{Table::kHeld, Table::kHome, Table::kOutbox, Table::kChannel, Table::kWorking};
+  return !contains(kTables, change.key.table);
+}
+
+}  // namespace
 
 Replica::Replica(Context& context, StoredReplica stored)
     : context_(context), region_(stored.region), preferred_(context.environment.preferred_nodes(region_)) {
@@ -25,6 +35,7 @@ Replica::Replica(Context& context, StoredReplica stored)
     if (has_copy_)
       copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
     leader_epoch_ = version.epoch;
+    if (has_copy_ && version_in(committed_) < version.record()) unmarked_ = version.record();
   } else if (!stored.header.empty()) {
     note("its stored header is unreadable, so it counts as blank");
   }
@@ -49,6 +60,7 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   const Roster roster = read(message.roster());
   if (roster.is_newer_than(roster_)) learn(roster);
   if (sender.fitness != Fitness::kFailedDisk) consulted_.insert(from);
+  generations_[from] = roster.generation;
   if (auto* leading = std::get_if<Leading>(&role_); leading && roster.is_twin_of(roster_))
     leading->has_twin_roster = true;
   if (!roster_.is_newer_than(roster)) {
@@ -64,6 +76,7 @@ void Replica::learn(const Roster& roster) {
   if (leader_ && !roster_.has(*leader_)) leader_.reset();
   if (!roster_.has(context_.self)) {
     leave();
+    if (rank_of(context_.self, preferred_) < std::min(kMembers, preferred_.size())) expect();
   } else if (std::holds_alternative<Out>(role_) || std::holds_alternative<Leading>(role_)) {
     lose_leader();
   }
@@ -88,7 +101,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   if (!roster_.has(from)) return;
 
   if (message.has_append()) return on_append(from, message.append());
-  if (message.has_prepare()) return on_prepare(from, message.prepare());
+  if (message.has_prepare()) return on_prepare(sender, message.prepare());
   if (message.has_invite()) return on_invite(from);
   if (message.has_vouch()) return on_vouch(from, read(message.vouch()));
   if (message.has_release()) return on_release(message.release());
@@ -144,12 +157,24 @@ void Replica::disk_failed() {
 }
 
 void Replica::expect() {
-  if (roster_.nodes.empty() && std::holds_alternative<Out>(role_)) lose_leader();
+  if (knows_no_member() && std::holds_alternative<Out>(role_) && !is_leaving()) lose_leader();
 }
 
 void Replica::placement_changed() {
   preferred_ = context_.environment.preferred_nodes(region_);
   if (auto* leading = std::get_if<Leading>(&role_)) rank_peers(*leading);
+}
+
+// It took over without asking the nodes that it now knows of.
+void Replica::started_from_old_placement() {
+  if (!has_copy_ || !is_sole_member()) return;
+  const Recovery before = std::exchange(recovery_, Recovery::kRecovering);
+  if (awaited_outsiders().empty()) {
+    recovery_ = before;
+    return;
+  }
+  note("started from an old cluster file, so its disk may be old too");
+  lose_leader();
 }
 
 void Replica::tick() {
@@ -176,9 +201,15 @@ std::optional<Version> Replica::version() const {
   return has_copy_ ? std::optional(copy_.version()) : std::nullopt;
 }
 
-// A node that knows no roster asks the preferred nodes. Members elsewhere find it by themselves.
+// A roster of revoked nodes says only which generations have been used.
+bool Replica::knows_no_member() const {
+  return std::ranges::all_of(roster_.nodes,
+                             [this](NodeId node) { return context_.environment.is_revoked(node); });
+}
+
+// A node that knows no member asks the preferred nodes. Members elsewhere find it by themselves.
 std::vector<NodeId> Replica::other_members() const {
-  std::vector<NodeId> nodes = roster_.nodes.empty() ? preferred_ : roster_.nodes;
+  std::vector<NodeId> nodes = knows_no_member() ? preferred_ : roster_.nodes;
   nodes.resize(std::min(nodes.size(), kMembers + 1));
   std::erase(nodes, context_.self);
   return nodes;
@@ -192,11 +223,17 @@ std::vector<NodeId> Replica::outsiders() const {
 }
 
 // In any larger roster another member shows an old disk the newer one. A sole member must ask the nodes that
-// it would have invited.
+// it would have invited, and so must a pair of which one is blank.
 std::vector<NodeId> Replica::awaited_outsiders() const {
-  if (recovery_ == Recovery::kRecovered || membership().voters().size() != 1) return {};
+  if (recovery_ == Recovery::kRecovered) return {};
+  const auto* following = std::get_if<Following>(&role_);
+  const auto is_blank = [](const auto& entry) { return entry.second.sender.recovery == Recovery::kBlank; };
+  const bool has_blank =
+      recovery_ == Recovery::kBlank || (following && std::ranges::any_of(following->endorsements, is_blank));
+  const std::size_t voters = membership().voters().size();
+  if (voters != 1 && (voters != 2 || !has_blank)) return {};
   std::vector<NodeId> nodes = outsiders();
-  nodes.resize(std::min(nodes.size(), kMembers - 1));
+  nodes.resize(std::min(nodes.size(), kMembers - voters));
   std::erase_if(nodes, [this](NodeId node) { return consulted_.contains(node); });
   return nodes;
 }
@@ -255,8 +292,15 @@ void Replica::store(Write kind, Changes changes) {
                   .header = schema::serialize(header()),
                   .sync = kind != Write::kHold,
                   .superseded = std::exchange(superseded_, nullptr)};
+  if (version_in(committed_) >= unmarked_) unmarked_.reset();
+  if (std::ranges::any_of(changes, would_be_lost_unseen)) unmarked_ = copy_.version().record();
   if (!changes.empty()) write.changes = std::make_shared<const Changes>(std::move(changes));
   last_write_ = context_.disk.write(std::move(write), context_.now);
+}
+
+// A header names a commit only from the next write on, and a region that comes to rest has no next write.
+void Replica::store_commit() {
+  if (unmarked_ && version_in(committed_) >= unmarked_) store();
 }
 
 Bytes Replica::sign(pb::Message& message) const {

@@ -38,6 +38,7 @@ class Replica {
   // The cluster file gives the region to this node, which looks for it if it knows nothing of it.
   void expect();
   void placement_changed();
+  void started_from_old_placement();
   void retire();
   std::string vouch(VouchRecord record);
   void tick();
@@ -55,6 +56,7 @@ class Replica {
   bool follows(NodeId leader) const { return is_active_follower() && leader_ == leader; }
   bool is_stranded(Instant now) const;
   bool is_in_every_quorum() const { return membership().voters().size() <= 2; }
+  std::vector<NodeId> passed_over() const;
 
   std::optional<Route> route() const;
   std::optional<ReplicaStatus> status(Instant now) const;
@@ -90,6 +92,7 @@ class Replica {
   void on_invite(NodeId from);
   std::optional<Version> version() const;
   Membership membership() const { return membership_.updated(roster_); }
+  bool knows_no_member() const;
   std::vector<NodeId> other_members() const;
   bool is_sole_member() const { return membership_.voters() == std::vector{context_.self}; }
   std::vector<NodeId> outsiders() const;
@@ -99,6 +102,7 @@ class Replica {
   enum class Write : std::uint8_t { kHold, kSync, kWipeAndSync };
   pb::Header header() const;
   void store(Write kind = Write::kSync, Changes changes = {});
+  void store_commit();
   bool is_synced() const { return context_.disk.is_synced(last_write_); }
   Bytes sign(pb::Message& message) const;
   void send(NodeId to, pb::Message message);
@@ -140,7 +144,7 @@ class Replica {
   void ask_for_promise(const Standing& standing, NodeId node);
   void withdraw();
   Instant last_append_of(NodeId node);
-  void on_prepare(NodeId from, const pb::Prepare& prepare);
+  void on_prepare(const Sender& sender, const pb::Prepare& prepare);
   void on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise);
   void count_promises(Standing& standing, bool is_news);
   const pb::Patch* newest_patch(const Promises& promises) const;
@@ -185,6 +189,8 @@ class Replica {
   Leading& lead_on_word(Changes opening);
   Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
   bool is_served(Instant now) const;
+  bool has_lease(NodeId passed_over) const;
+  Changes forget_the_silenced(const Leading& leading) const;
 
   // status.cpp
   void describe(const Following& following, ReplicaStatus& status) const;
@@ -205,6 +211,7 @@ class Replica {
   pb::Committed committed_;
   Copy copy_;
   WriteId last_write_{};
+  std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
   std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
   std::vector<Held> held_;                       // At most one of each kind for each node.
 
@@ -213,6 +220,7 @@ class Replica {
   std::variant<Out, Following, Standing, Leading> role_;
   Roster roster_;               // The newest heard of, which may be ahead of the copy's.
   std::set<NodeId> consulted_;  // They have spoken since this process started, and knew no newer roster.
+  std::map<NodeId, std::uint64_t> generations_;  // Of the roster that each knew when it last spoke.
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
   Instant leader_heard_;

@@ -71,6 +71,7 @@ struct Leading {
     bool has_heard(const Peer& peer) const { return peer.answered_serial > after_serial; }
   };
 
+  Instant since;
   std::vector<Peer> peers;  // Best ranked first.
   std::size_t active = 0;   // So many of them get every round.
   std::uint64_t beat = 0;

@@ -9,7 +9,7 @@ namespace harborline::replica {
 
 std::optional<Route> Replica::route() const {
   if (std::holds_alternative<Out>(role_)) return std::nullopt;
-  Route route{region_, leader_epoch_, leader_, roster_.nodes};
+  Route route{region_, leader_epoch_, leader_, knows_no_member() ? std::vector<NodeId>{} : roster_.nodes};
   std::ranges::sort(route.members, {}, [this](NodeId node) {
     return std::tuple(node != leader_, rank_of(node, preferred_), node);
   });
@@ -54,7 +54,7 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
 void Replica::describe(const Following& following, ReplicaStatus& status) const {
   status.role = recovery_ == Recovery::kRecovered ? Role::kFollower : Role::kRecovering;
   if (!following.given_up && !following.tested_disk) return;
-  if (roster_.nodes.empty()) {
+  if (knows_no_member()) {
     status.trouble =
         "has no copy, and no node that it has asked knows the region: start a member, "
         "restore its data or, if every copy is lost, vouch";
@@ -103,6 +103,8 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
   }
   const auto lost =
       std::ranges::find_if(leading.peers, [now](const Peer& peer) { return peer.is_lost(now); });
+  std::vector<NodeId> unleased = passed_over();
+  std::erase_if(unleased, [this](NodeId node) { return has_lease(node); });
   if (!status.has_majority && !is_synced()) {
     status.trouble = "can't commit, as its own disk doesn't finish a write";
   } else if (!status.has_majority && !status.waiting_on.empty()) {
@@ -113,6 +115,11 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
     status.trouble =
         "a member knew of commits that are lost, as two disks were old at once. Flags may be missing, so its "
         "vehicles have no weight until you vouch";
+  } else if (!unleased.empty()) {
+    status.trouble = fmt::format(
+        "{} has not heard of the vouch and may be answering vehicles, so scenes are marked truncated: start "
+        "it, or replace it",
+        names(unleased));
   } else if (lost != leading.peers.end()) {
     status.trouble = fmt::format(
         "{} is absent or its disk is unfit, and no spare has taken its place: mend it, or add a node",

@@ -2,6 +2,7 @@
 // lose a commit: one that only the disks out of reach had.
 #include <functional>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
@@ -81,6 +82,11 @@ void Replica::decide_vouch(VouchRecord record) {
     if (!has_sound_disk(entry) && read(entry.second.doubt.version()).record() > copy_.version().record())
       return note(fmt::format("the vouch is dropped: the newer copy of {} has not come", name(entry.first)));
   }
+  Changes opening;
+  for (const NodeId member : other_members()) {
+    if (!heard.contains(member))
+      opening.push_back({{Table::kPassedOver, raw(member)}, encode(!is_in_every_quorum())});
+  }
   std::erase_if(heard, std::not_fn(has_sound_disk));
   const auto partner = std::ranges::max_element(heard, {}, version_at);
   if (!has_copy_ || (partner != heard.end() &&
@@ -99,7 +105,8 @@ void Replica::decide_vouch(VouchRecord record) {
   if (second) roster_.nodes.push_back(second->node);
   promise_ = Epoch{raw(highest) + kVouchLeap};
   note(fmt::format("restarts from this disk, on {}'s word", record.by));
-  Leading& leading = lead_on_word(vouch_for_own_copy(std::move(record), promise_));
+  std::ranges::move(vouch_for_own_copy(std::move(record), promise_), std::back_inserter(opening));
+  Leading& leading = lead_on_word(std::move(opening));
   if (second) {
     leading.peers.front().heard(*second, 0);
     leading.peers.front().admit_at_beat = 0;
@@ -114,8 +121,8 @@ std::string Replica::found_afresh(VouchRecord record) {
   const auto* following = std::get_if<Following>(&role_);
   std::vector<NodeId> unheard = other_members();
   std::erase_if(unheard, [&](NodeId node) {
-    return roster_.nodes.empty() ? consulted_.contains(node)
-                                 : following && following->endorsements.contains(node);
+    if (knows_no_member()) return consulted_.contains(node);
+    return context_.environment.is_revoked(node) || (following && following->endorsements.contains(node));
   });
   if (const auto& failure = context_.disk.failure()) throw Error("this node's disk has failed: {}", *failure);
   if (!unheard.empty()) {
@@ -145,6 +152,32 @@ Changes Replica::vouch_for_own_copy(VouchRecord record, Epoch epoch) const {
   record.epoch = copy_.version().epoch;
   record.sequence = copy_.version().sequence;
   return {{{Table::kVouch, raw(epoch)}, stored(record)}, {{Table::kLoss}, std::nullopt}};
+}
+
+std::vector<NodeId> Replica::passed_over() const {
+  std::vector<NodeId> nodes;
+  for (auto entry = state().lower_bound({Table::kPassedOver});
+       entry != state().end() && entry->first.table == Table::kPassedOver; ++entry)
+    nodes.push_back(static_cast<NodeId>(entry->first.id));
+  return nodes;
+}
+
+// One of a pair has none, since it counts on being in every quorum.
+bool Replica::has_lease(NodeId passed_over) const {
+  return decode<bool>(state().at({Table::kPassedOver, raw(passed_over)})).value_or(false);
+}
+
+// A member that was passed over answers vehicles until it learns of the vouch, or its lease ends.
+Changes Replica::forget_the_silenced(const Leading& leading) const {
+  Changes changes;
+  for (const NodeId node : passed_over()) {
+    const auto known = generations_.find(node);
+    if ((known != generations_.end() && known->second >= roster_.generation) ||
+        context_.environment.is_revoked(node) ||
+        (has_lease(node) && context_.now - leading.since >= kSurelySilentAfter))
+      changes.push_back({{Table::kPassedOver, raw(node)}, std::nullopt});
+  }
+  return changes;
 }
 
 bool Replica::is_served(Instant now) const {

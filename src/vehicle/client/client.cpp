@@ -70,15 +70,17 @@ bool PlacedScene::stale() const { return freshness.stale(BootClock::now()); }
 
 class Client::Connection final : Driver, FrameMemory {
  public:
-  Connection(const wire::Credentials& credentials, std::unique_ptr<FrameFile> frames, const Options& options)
+  Connection(const wire::Credentials& credentials, std::unique_ptr<FrameFile> frames,
+             const std::vector<wire::PublicKey>& revoked_keys, const Options& options)
       : frames_(std::move(frames)),
         certificate_(credentials.certificate),
-        kept_contacts_(credentials.seeds),
+        kept_{credentials.seeds, revoked_keys},
         core_(credentials, *this,
               {.wants_held = true,
                .wants_uncertainty = options.uncertainty,
                .memory = frames_ ? static_cast<FrameMemory*>(this) : nullptr,
-               .earlier_frames_unknown = !frames_}),
+               .earlier_frames_unknown = !frames_,
+               .revoked_keys = revoked_keys}),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   // A forked child has none of the threads, and its copies of their locks may be held for good.
@@ -156,14 +158,20 @@ class Client::Connection final : Driver, FrameMemory {
   void keep_contacts(Instant now) {
     const std::vector<wire::Contact>& contacts = core_.steering().contacts;
     const auto is_kept = [this](const wire::Contact& one) {
-      return contains(kept_contacts_, one.node, &wire::Contact::node);
+      return contains(kept_.contacts, one.node, &wire::Contact::node);
     };
-    if (!frames_ || now < keep_contacts_at_ || std::ranges::all_of(contacts, is_kept)) return;
+    const std::set<wire::PublicKey>& revoked = core_.revoked_keys();
+    const bool has_moved =
+        arrived_.held && now >= keep_contacts_at_ && !std::ranges::all_of(contacts, is_kept);
+    if (!frames_ || (!has_moved && revoked.size() == kept_.revoked_keys.size())) return;
     if (writing_contacts_.valid() && writing_contacts_.wait_for(0s) != std::future_status::ready) return;
-    keep_contacts_at_ = now + kKeepContactsEvery;
-    kept_contacts_ = contacts;
+    if (has_moved) {
+      keep_contacts_at_ = now + kKeepContactsEvery;
+      kept_.contacts = contacts;
+    }
+    kept_.revoked_keys.assign(revoked.begin(), revoked.end());
     writing_contacts_ =
-        std::async(std::launch::async, write_contacts, contacts_beside(*frames_), certificate_, contacts);
+        std::async(std::launch::async, write_contacts, contacts_beside(*frames_), certificate_, kept_);
   }
 
   void run(const std::stop_token& stop) {
@@ -174,10 +182,12 @@ class Client::Connection final : Driver, FrameMemory {
       core_.tick(now);
       socket_.flush();
       sleep = std::min(core_.next_deadline(), now + kLongestSleep) - now;
-      if (!arrived_.held) continue;
       keep_contacts(now);
-      publish(lock);
+      if (arrived_.held) publish(lock);
     }
+    // What it learnt during the last write is still to be kept.
+    if (writing_contacts_.valid()) writing_contacts_.wait();
+    keep_contacts(BootClock::now());
   }
 
   const pid_t owner_ = getpid();
@@ -185,7 +195,7 @@ class Client::Connection final : Driver, FrameMemory {
   std::condition_variable arrival_;
   std::unique_ptr<FrameFile> frames_;
   wire::Certificate certificate_;
-  std::vector<wire::Contact> kept_contacts_;
+  KnownNodes kept_;
   Instant keep_contacts_at_;
   std::future<bool> writing_contacts_;
   Core core_;
@@ -206,12 +216,11 @@ Client::Client(const std::filesystem::path& credentials, const Options& options)
   auto frames = options.frame_file.empty() ? default_frame_file(credentials)
                                            : std::make_unique<FrameFile>(options.frame_file);
   if (!frames || frames->has_gaps()) std::this_thread::sleep_for(kLongestLease);
-  if (frames) {
-    for (const wire::Contact& contact : read_contacts(contacts_beside(*frames), read.certificate)) {
-      if (!contains(read.seeds, contact.node, &wire::Contact::node)) read.seeds.push_back(contact);
-    }
+  const KnownNodes known = frames ? read_contacts(contacts_beside(*frames), read.certificate) : KnownNodes{};
+  for (const wire::Contact& contact : known.contacts) {
+    if (!contains(read.seeds, contact.node, &wire::Contact::node)) read.seeds.push_back(contact);
   }
-  connection_ = std::make_unique<Connection>(read, std::move(frames), options);
+  connection_ = std::make_unique<Connection>(read, std::move(frames), known.revoked_keys, options);
 }
 
 Client::~Client() {

@@ -9,27 +9,27 @@ constexpr std::string_view kKind = "contacts";
 
 struct Stored {
   wire::Signature owner{};
-  std::vector<wire::Contact> contacts;
+  KnownNodes nodes;
 
-  void fields(auto& io) { io(owner, contacts); }
+  void fields(auto& io) { io(owner, nodes); }
 };
 
 }  // namespace
 
-std::vector<wire::Contact> read_contacts(const std::filesystem::path& path, const wire::Certificate& owner) {
+KnownNodes read_contacts(const std::filesystem::path& path, const wire::Certificate& owner) {
   try {
     auto stored = wire::read_key_file<Stored>(path, kKind);
     if (stored.owner != owner.signature) return {};
-    return std::move(stored.contacts);
+    return std::move(stored.nodes);
   } catch (const std::runtime_error&) {
     return {};
   }
 }
 
 bool write_contacts(const std::filesystem::path& path, const wire::Certificate& owner,
-                    const std::vector<wire::Contact>& contacts) {
+                    const KnownNodes& nodes) {
   try {
-    wire::write_key_file(path, kKind, Stored{owner.signature, contacts});
+    wire::write_key_file(path, kKind, Stored{owner.signature, nodes});
     return true;
   } catch (const std::runtime_error&) {
     return false;

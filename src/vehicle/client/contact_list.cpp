@@ -12,6 +12,7 @@ ContactList::ContactList(std::vector<wire::Contact> seeds, std::uint64_t random)
   std::rotate(seeds_.begin(), seeds_.begin() + static_cast<std::ptrdiff_t>(random % seeds_.size()),
               seeds_.end());
   steering_ = {kNoRegion, 0, seeds_};
+  newest_node_ = std::ranges::max(seeds_, {}, &wire::Contact::node).node;
 }
 
 bool ContactList::steer(wire::Steering steering) {
@@ -19,6 +20,7 @@ bool ContactList::steer(wire::Steering steering) {
   if (steering.region == steering_.region && steering.digest == steering_.digest) return false;
   if (steering.contacts.front().node != first().node) first_in_doubt_ = false;
   steering_ = std::move(steering);
+  newest_node_ = std::max(newest_node_, std::ranges::max(steering_.contacts, {}, &wire::Contact::node).node);
   fallback_turn_ = 0;
   return true;
 }

@@ -14,6 +14,9 @@ class ContactList {
   // False if it changes nothing.
   bool steer(wire::Steering steering);
   const wire::Steering& steering() const { return steering_; }
+  const std::vector<wire::Contact>& seeds() const { return seeds_; }
+  // The highest number that any seed or contact has had.
+  NodeId newest_node() const { return newest_node_; }
 
   // Whether a seed or a contact has been replaced, by its word.
   bool is_outdated_by(const wire::Succession& succession) const;
@@ -40,6 +43,7 @@ class ContactList {
   bool is_contact(NodeId node) const;
 
   std::vector<wire::Contact> seeds_;
+  NodeId newest_node_{};
   std::vector<wire::Contact> leads_;  // The next is last.
   wire::Steering steering_;
   std::size_t fallback_turn_ = 0;

@@ -44,7 +44,10 @@ Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions opt
       options_(options),
       sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
       contacts_(credentials.seeds, driver.random()),
-      next_sequence_(static_cast<std::uint32_t>(driver.random())) {}
+      next_sequence_(static_cast<std::uint32_t>(driver.random())) {
+  if (!options_.revoked_keys) return;
+  for (const wire::PublicKey& key : *options_.revoked_keys) sealer_.shut_out(key);
+}
 
 void Core::prepare(std::optional<wire::Steering> steering, Instant now) {
   if (follow(steering, now)) {
@@ -68,11 +71,13 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   budget_.note_report();
   send_new(pending, now);
   if (now >= introduce_at_) introduce(1, now);
+  if (now >= ask_for_dismissals_at_) ask_for_dismissals(now);
   return std::nullopt;
 }
 
 void Core::on_datagram(ByteView datagram, Instant now) {
   if (const auto notice = wire::parse_notice(datagram)) return on_notice(*notice);
+  if (const auto dismissals = wire::parse_dismissals(datagram)) return on_dismissals(*dismissals);
   std::optional<Sealer::Opened> opened = sealer_.open(datagram);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
@@ -156,7 +161,9 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
       .wants_held = options_.wants_held,
       .wants_uncertainty = options_.wants_uncertainty,
       .wants_city = options_.memory != nullptr && !city_,
-      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{}};
+      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{},
+      .newest_node = contacts_.newest_node(),
+      .dismissals_known = dismissals_known()};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
@@ -213,6 +220,32 @@ void Core::on_notice(const wire::Notice& notice) {
   if (notice.run == run() && contacts_.is_outdated_by(notice.succession) &&
       notice.is_genuine(sealer_.certificate()))
     contacts_.replace(notice.succession);
+}
+
+std::optional<std::uint16_t> Core::dismissals_known() const {
+  if (!options_.revoked_keys) return std::nullopt;
+  return static_cast<std::uint16_t>(std::min<std::size_t>(sealer_.revoked().size(), UINT16_MAX));
+}
+
+// The node that serves it may be the revoked one, which won't say so.
+void Core::ask_for_dismissals(Instant now) {
+  ask_for_dismissals_at_ = now + kIntroduceEvery;
+  const std::optional<std::uint16_t> known = dismissals_known();
+  if (!known) return;
+  for (const wire::Contact& seed : contacts_.seeds()) {
+    if (seed.node != contacts_.first().node) transmit(seed, encode(*known));
+  }
+}
+
+void Core::on_dismissals(const wire::Dismissals& dismissals) {
+  std::vector<wire::Dismissal> news = dismissals.list;
+  std::erase_if(news, [this](const wire::Dismissal& one) { return sealer_.revoked().contains(one.key); });
+  if (dismissals.run != run() || news.empty() || !wire::verify(dismissals.authority, sealer_.certificate()))
+    return;
+  for (const wire::Dismissal& dismissal : news) {
+    if (!dismissal.is_signed_by(dismissals.authority)) return;
+    sealer_.shut_out(dismissal.key);
+  }
 }
 
 void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now) {

@@ -11,6 +11,7 @@
 #include "client/round_trip.h"
 #include "client/sealer.h"
 #include "model/records.h"
+#include "wire/dismissal.h"
 #include "wire/scene_codec.h"
 
 namespace harborline::client {
@@ -43,6 +44,8 @@ struct CoreOptions {
   // An earlier run may have delivered frames of which nothing is known. Each segment then starts with a scene
   // that is not degraded.
   bool earlier_frames_unknown = false;
+  // The revoked keys that it knows of. With these, even none, it asks the nodes for the rest.
+  std::optional<std::vector<wire::PublicKey>> revoked_keys;
 };
 
 // All that a vehicle's client decides, with no I/O and no clock.
@@ -63,6 +66,7 @@ class Core {
   Instant next_deadline() const;
 
   const wire::Steering& steering() const { return contacts_.steering(); }
+  const std::set<wire::PublicKey>& revoked_keys() const { return sealer_.revoked(); }
   // Every answer has it in the clear, so that many cores can share a socket.
   wire::RunId run() const { return sealer_.run(); }
 
@@ -104,6 +108,9 @@ class Core {
   void introduce(std::size_t first_contact, Instant now);
   bool follow(std::optional<wire::Steering>& steering, Instant now);
   void on_notice(const wire::Notice& notice);
+  std::optional<std::uint16_t> dismissals_known() const;
+  void ask_for_dismissals(Instant now);
+  void on_dismissals(const wire::Dismissals& dismissals);
   void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
   void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
@@ -128,6 +135,7 @@ class Core {
   absl::flat_hash_map<std::string, Order> orders_;
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
+  Instant ask_for_dismissals_at_ = Instant::min();
   Instant ask_seed_at_ = Instant::max();
   Duration seed_gap_{};
   Instant seeds_ignored_until_ = Instant::min();  // Shortly after the last scene, degraded or not.

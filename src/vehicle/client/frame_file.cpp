@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sodium.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -69,6 +70,23 @@ bool end_with_gap(int file) {
   return has_one || ftruncate(file, whole + kEntryBytes) == 0;
 }
 
+// A gap that the disk can't take is noted in shared memory, which lasts until the machine restarts.
+std::string note_for(const std::filesystem::path& path) {
+  std::error_code unknown;
+  return fmt::format(
+      "/harborline-gap-{:016x}",
+      hash_of(std::filesystem::weakly_canonical(std::filesystem::absolute(path), unknown).string()));
+}
+
+bool open_note(const std::filesystem::path& path, int flags) {
+  const int note = shm_open(note_for(path).c_str(), O_RDONLY | O_NONBLOCK | flags, 0444);
+  if (note >= 0) close(note);
+  return note >= 0;
+}
+
+bool has_noted_gap(const std::filesystem::path& path) { return open_note(path, 0); }
+void note_gap(const std::filesystem::path& path) { open_note(path, O_CREAT); }
+
 // Where it went. The kernel picks the place, so programs that share the file need no lock.
 std::optional<off_t> append(int file, Entry entry) {
   if (size_of(file) % kEntryBytes != 0 && !end_with_gap(file)) return std::nullopt;
@@ -87,6 +105,10 @@ bool raise_entry(int file, off_t offset, const Entry& entry) {
 
 FrameFile::FrameFile(const std::filesystem::path& path, Outlasts outlasts)
     : path_(std::filesystem::absolute(path)), file_(open_or_create(path)) {
+  if (has_noted_gap(path_)) {
+    others_have_gaps_ = !end_with_gap(fileno(file_.get())) || fsync(fileno(file_.get())) != 0;
+    if (!others_have_gaps_) shm_unlink(note_for(path_).c_str());
+  }
   for_each_entry(fileno(file_.get()), [this](const std::optional<Entry>& entry, off_t offset) {
     if (entry) {
       frames_[entry->key] = std::max(frames_[entry->key], entry->frame);
@@ -102,6 +124,7 @@ FrameFile::FrameFile(const std::filesystem::path& path, Outlasts outlasts)
 
 // One that can't be written now may have stopped taking frames, and marks too, while its run went on.
 void FrameFile::consult(const std::filesystem::path& path) {
+  others_have_gaps_ |= has_noted_gap(path);
   if (access(path.c_str(), F_OK) != 0) return;
   others_have_gaps_ |= access(path.c_str(), R_OK | W_OK) != 0;
   const FileHandle other(std::fopen(path.c_str(), "re"), close_file);
@@ -131,7 +154,7 @@ void FrameFile::keep(const FrameSeries& series, FrameNumber frame) {
     if (const std::optional<off_t> offset = append(file, entry)) {
       slots_[entry.key] = *offset;
     } else {
-      end_with_gap(file);
+      leave_gap();
     }
   }
   const std::lock_guard lock(mutex_);
@@ -139,12 +162,16 @@ void FrameFile::keep(const FrameSeries& series, FrameNumber frame) {
   asked_.notify_one();
 }
 
+void FrameFile::leave_gap() {
+  if (!end_with_gap(fileno(file_.get()))) note_gap(path_);
+}
+
 void FrameFile::sync_when_asked(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (asked_.wait(lock, stop, [this] { return sync_due_; })) {
     sync_due_ = false;
     lock.unlock();
-    if (fsync(fileno(file_.get())) != 0) end_with_gap(fileno(file_.get()));
+    if (fsync(fileno(file_.get())) != 0) leave_gap();
     lock.lock();
   }
 }
@@ -169,6 +196,7 @@ std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& crede
       continue;
     }
   }
+  note_gap(folders.front() / name);
   return nullptr;
 }
 

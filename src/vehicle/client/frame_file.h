@@ -35,6 +35,7 @@ class FrameFile final : public FrameMemory {
   void keep(const FrameSeries& series, FrameNumber frame) override;
 
  private:
+  void leave_gap();
   void sync_when_asked(const std::stop_token& stop);
 
   std::filesystem::path path_;
@@ -49,7 +50,8 @@ class FrameFile final : public FrameMemory {
   std::jthread syncer_;
 };
 
-// Beside the credentials or, if that can't be written, in the user's folder for state. Null if neither can.
+// Beside the credentials or, if that can't be written, in the user's folder for state. Null if neither can,
+// and the next run then finds a gap.
 std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials);
 
 }  // namespace harborline::client

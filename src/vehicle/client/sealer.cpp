@@ -14,7 +14,9 @@ Sealer::Sealer(const wire::SecretKey& key, const wire::Certificate& certificate,
 void Sealer::seal(const wire::Contact& to, RegionId region, ByteView message, Bytes& out) {
   Link* link = link_to(to);
   if (link == nullptr) return;
-  if (message.empty() || (link->ticket && link->ticket->region != region)) link->ticket.reset();
+  if (revoked_.contains(to.key)) message = {};
+  if (message.size() <= sizeof(std::uint16_t) || (link->ticket && link->ticket->region != region))
+    link->ticket.reset();
   const wire::Header header =
       link->ticket ? wire::Header{*link->ticket} : wire::CertifiedHeader{region, run_, certificate_};
   wire::seal_message(header, message, link->keys.send, counter_, random_, out);
@@ -27,7 +29,7 @@ std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
   const auto sealed = wire::parse_datagram(datagram);
   const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
   const Link* link = header != nullptr && header->run == run_ ? find(header->node) : nullptr;
-  if (!sealed || link == nullptr) return std::nullopt;
+  if (!sealed || link == nullptr || revoked_.contains(link->key)) return std::nullopt;
   const auto piece = wire::open_piece(*sealed, link->keys.receive, buffer);
   const auto message = piece ? reassembler_.add(raw(link->node), *piece, joined) : std::nullopt;
   if (!message) return std::nullopt;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "wire/credentials.h"
 #include "wire/reassembler.h"
 
@@ -21,7 +23,7 @@ class Sealer {
   VehicleId vehicle() const { return certificate_.identity.vehicle; }
 
   // Appends the message's datagrams. They carry the certificate unless a ticket is held for this node and
-  // region. An empty message only introduces the vehicle.
+  // region. A message of up to two bytes only introduces the vehicle.
   void seal(const wire::Contact& to, RegionId region, ByteView message, Bytes& out);
   // An answer, once this datagram completes one. Its scene is valid until this thread's next call.
   std::optional<Opened> open(ByteView datagram);
@@ -29,6 +31,10 @@ class Sealer {
   // A ticket is good for one region, since a node's threads share nothing.
   void keep_ticket(NodeId node, RegionId region, wire::Ticket ticket);
   void drop_ticket(NodeId node);
+
+  // Nothing under such a key is opened. It is sent only introductions, which draw an heir's notice.
+  void shut_out(const wire::PublicKey& revoked) { revoked_.insert(revoked); }
+  const std::set<wire::PublicKey>& revoked() const { return revoked_; }
 
  private:
   struct Link {
@@ -48,6 +54,7 @@ class Sealer {
   wire::RunId run_;
   std::uint32_t counter_ = 0;
   std::vector<Link> links_;
+  std::set<wire::PublicKey> revoked_;
   wire::Reassembler reassembler_;
 };
 

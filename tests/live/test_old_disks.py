@@ -1,11 +1,13 @@
-"""Open bugs of old disks, and of regions that have lost every copy."""
+"""Old disks, and regions that have lost every copy."""
 
 import shutil
 import subprocess
 import time
 
 import convoy
-from open_bug import with_control
+import pytest
+from client_kit import enrol, kit, next_scene
+from machines import Machines
 from rig import Cluster, eventually
 from trial import copy_disk, end, swap_disk
 
@@ -30,7 +32,7 @@ def alarmed(cluster):
     return [region["region"] for region in cluster.status()["regions"] if region["alarms"]]
 
 
-@with_control("RS1: a former member names nodes that are revoked, so the region can't begin again")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_region_whose_machines_were_all_replaced_begins_again(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=6) as cluster:
         cluster.settle()
@@ -54,7 +56,7 @@ def test_a_region_whose_machines_were_all_replaced_begins_again(tmp_path, city, 
         assert cluster.status()["regions"][0]["leader"], cluster.run("status", check=False).stdout
 
 
-@with_control("RS2: an old disk and a former member's blank one elect a second leader")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_backup_from_a_cluster_of_two_needs_no_operator(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=2) as cluster:
         end(cluster, "n0")
@@ -75,7 +77,7 @@ def test_a_backup_from_a_cluster_of_two_needs_no_operator(tmp_path, city, trigge
         assert alarmed(cluster) == []
 
 
-@with_control("RS3: a node restored with its cluster file, from when it was alone, leads by itself")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=1) as cluster:
         convoy.drive_honestly(cluster, seconds=1).finish()
@@ -101,3 +103,32 @@ def test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight(tmp_path, cit
             for process in nodes:
                 process.kill()
                 process.wait()
+
+
+def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others(tmp_path, city):
+    with Machines(tmp_path, city, nodes=1) as cluster:
+        key = enrol(cluster, tmp_path)
+        cluster.stop("n0")
+        image = shutil.copytree(cluster.machine("n0"), tmp_path / "image")
+        cluster.start("n0")
+        cluster.settle()
+        for node in ("n1", "n2"):
+            cluster.run("nodes add", node)
+            cluster.deploy(node)
+            cluster.start(node)
+        eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {3})
+        with kit.Client(key) as client:
+            assert next_scene(client, east=200)
+        cluster.stop("n0", "n1", "n2")
+        shutil.rmtree(cluster.machine("n0"))
+        image.rename(cluster.machine("n0"))
+        cluster.start("n0")
+        with kit.Client(key) as client:
+            assert next_scene(client, east=2250, tries=20) is None
+            # The command brings the newer cluster file, in which the node is no longer alone.
+            eventually(lambda: "until it hears from n1, n2" in cluster.run("status", check=False).stdout)
+            assert next_scene(client, east=2250, tries=10) is None
+            for node in ("n1", "n2"):
+                cluster.start(node)
+            assert next_scene(client, east=2250)
+        assert alarmed(cluster) == []

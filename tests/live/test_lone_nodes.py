@@ -1,17 +1,17 @@
-"""Open bugs of nodes that go on answering vehicles when the cluster has left them behind."""
+"""Nodes that go on answering vehicles when the cluster has left them behind."""
 
 import shutil
 import time
 
 import convoy
+import pytest
 from client_kit import enrol, kit, next_scene
 from machines import Machines
 from network import WiredCluster
-from open_bug import with_control
 from rig import eventually
 
 
-@with_control("L7: a region of two members has no lease, so a vouch across a cut leaves scenes unmarked")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_scenes_are_marked_while_the_other_member_answers_beyond_a_cut(tmp_path, city, trigger):
     def answer(client, east, objects=()):
         client.submit(kit.Report(time.time(), *convoy.lat_lon(east, 0), 90, 0, objects))
@@ -41,7 +41,7 @@ def test_scenes_are_marked_while_the_other_member_answers_beyond_a_cut(tmp_path,
                         assert not is_dropped_in_silence()
 
 
-@with_control("L8: vehicles are not told that a seed's key is revoked")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_vehicle_takes_no_scene_from_a_revoked_seed(tmp_path, city, trigger):
     heirs = ["n1", "n2", "n3"]
     with Machines(tmp_path, city, nodes=1) as cluster:
@@ -60,7 +60,8 @@ def test_a_vehicle_takes_no_scene_from_a_revoked_seed(tmp_path, city, trigger):
         cluster.run("revoke", "--node", "n0")
         cluster.stop("n0")
 
-        with kit.Client(enrolled_before if trigger else enrol(cluster, tmp_path, "after")) as client:
+        key = enrolled_before if trigger else enrol(cluster, tmp_path, "after")
+        with kit.Client(key) as client:
             served = eventually(lambda: next_scene(client, east=200))
             cluster.stop(*heirs)
             shutil.rmtree(cluster.machine("n0"))
@@ -70,3 +71,5 @@ def test_a_vehicle_takes_no_scene_from_a_revoked_seed(tmp_path, city, trigger):
             for _ in range(100):
                 scene = next_scene(client, east=2250, tries=1)
                 assert scene is None or scene.segment == served.segment
+        with kit.Client(key) as restarted:
+            assert next_scene(restarted, east=2250, tries=10) is None
