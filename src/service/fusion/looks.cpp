@@ -2,6 +2,7 @@
 
 #include "base/vectorised.h"
 #include "fusion/view_codec.h"
+#include "fusion/wholes.h"
 
 namespace harborline::fusion {
 namespace {
@@ -19,8 +20,6 @@ constexpr float kKnownVelocityMps = 1.5F;
 // A track that nobody has listed for this long gets no look, or for the second if two witnesses had it.
 constexpr Duration kGoneAfter = 350ms;
 constexpr Duration kWitnessedGoneAfter = 500ms;
-// A person this far outside a group's box may still be of it.
-constexpr float kGroupMarginM = 0.6F;
 
 // What the looks of one view share.
 struct Onlooker {
@@ -131,12 +130,10 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   set_hearsay_apart(track, ballot, look);
 }
 
-// With no axis, the box may lie any way.
-bool group_holds(Size size, Vec2 axis, Vec2 offset) {
-  const float longest_m = std::max(size.length, size.width);
-  if (norm_squared(offset) > square(std::min(longest_m, tracker::kLongestGroupM) / 2 + kGroupMarginM))
-    return false;
-  return tracker::box_holds(size, axis, offset, kGroupMarginM);
+// Whether others may list the object in parts.
+bool is_long(const Look& look) {
+  return size_or_typical(look.claim.size, look.claim.kind).length >= kLongestCarM ||
+         (look.listing == Listing::kOwnBody && family_of(look.reference.kind) == Family::kLarge);
 }
 
 }  // namespace
@@ -212,32 +209,11 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.confidence = 1;
     settle(slot, look);
   }
-  if (has_groups) excuse_groups(view);
+  if (has_groups) match_groups({room_.data(), end});
+  for (Look& look : std::span(room_.data(), unlisted_.data())) {
+    if (is_long(look)) match_parts(look, unlisted_);
+  }
   return {room_.data(), end};
-}
-
-// Some detectors list people who walk together one by one, and others as one box.
-[[gnu::noinline]] void Looks::excuse_groups(const tracker::View& view) {
-  const auto is_missed_person = [](const Look& look) {
-    return look.listing == Listing::kNone && look.reference.kind == ObjectClass::kPedestrian;
-  };
-  for (const Claim& claim : view.claims) {
-    if (!is_group(claim.kind, claim.size)) continue;
-    const Vec2 axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
-    for (Look& look : unlisted_) {
-      if (is_missed_person(look) && group_holds(claim.size, axis, look.reference.position - claim.position))
-        look.listing = Listing::kExcused;
-    }
-  }
-  for (Look& look : unlisted_) {
-    const trust::Figure group = look.likeliest();
-    if (!is_group(group.kind, group.size)) continue;
-    const auto is_member = [&](const Claim& claim) {
-      return claim.kind == ObjectClass::kPedestrian &&
-             group_holds(group.size, group.axis, claim.position - group.position);
-    };
-    if (std::ranges::any_of(view.claims, is_member)) look.listing = Listing::kExcused;
-  }
 }
 
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {

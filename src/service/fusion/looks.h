@@ -15,8 +15,6 @@ class Looks {
   void list_misses(std::vector<tracker::Miss>& out) const;
 
  private:
-  void excuse_groups(const tracker::View& view);
-
   std::vector<trust::Look> room_;  // It never shrinks, which saves clearing each look.
   std::span<trust::Look> unlisted_;
   std::vector<tracker::Slot> slots_;  // Of those.

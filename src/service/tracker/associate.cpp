@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/vectorised.h"
+#include "model/footprint.h"
 #include "tracker/strips.h"
 
 namespace harborline::tracker {
@@ -76,6 +77,29 @@ void join(Claim& whole, const Claim& part, Vec2 axis) {
   whole.sure |= part.sure;
   whole.confidence = std::max(whole.confidence, part.confidence);
   whole.in_parts = true;
+}
+
+Footprint footprint_of(const Tracks& tracks, Slot slot, Instant time) {
+  const Track& track = tracks[slot];
+  return {tracks.position(slot, time), track.has_heading ? track.axis() : Vec2{}, track.size};
+}
+
+// Whether a sighting that went to one track may stand for another too. Only what other vehicles say of the
+// two decides, since the sighting's own place and sigma are its sender's word.
+bool may_be_one(const Tracks& tracks, Slot taken, Slot missed, Instant time) {
+  Footprint listed = footprint_of(tracks, taken, time);
+  const Footprint other = footprint_of(tracks, missed, time);
+  const int witnesses = tracks[taken].tally.seen_with_trials();
+  if (tracks[missed].tally.seen_with_trials() < 2) {
+    const Track& track = tracks[taken];
+    if (!track.measured && (track.family == Family::kLarge || track.kind == ObjectClass::kUnknown))
+      listed.size.length = kLongestVehicleM;
+    return witnesses == 0 || !tracks[missed].measured || !other.outreaches(listed);
+  }
+  if (is_small(tracks[missed].family)) return true;
+  return witnesses >= 2 &&
+         (are_duplicates(tracks, taken, missed, time) ||
+          std::min(other.distance_to(listed.centre), listed.distance_to(other.centre)) < kOverlapWithinM);
 }
 
 }  // namespace
@@ -344,13 +368,15 @@ void Associator::match(View& view, float slack_m) {
     gather(view, std::span(unmatched_).subspan(first, std::min<std::size_t>(64, unmatched_.size() - first)));
   price_contested(view);
   assign_cheapest_first(view);
-  static_assert(kExcused == kUnclaimed - 1);
   // Those that the sender's last votes were on are in the cache already.
   for (const Claim& claim : view.claims) {
     if (claim.slot != kNoSlot && !was_listed(claim.slot)) tracks_[claim.slot].hint_sums();
   }
-  for (const Option& option : options_)
-    claim_on_[option.slot] -= option.excuses & (claim_on_[option.slot] == kUnclaimed);
+  for (const Option& option : options_) {
+    if (!(option.excuses & (claim_on_[option.slot] == kUnclaimed))) continue;
+    const Slot taken = view.claims[option.claim].slot;
+    if (taken != kNoSlot && may_be_one(tracks_, taken, option.slot, instant_)) excuse(option.slot);
+  }
 }
 
 void Associator::join_parts(View& view) {

@@ -70,6 +70,9 @@ inline constexpr std::array<std::array<float, 4>, 2> kThinSupportCost{
 inline constexpr float kContinuityCost = 0.5F;
 // A sighting excuses the miss of a small object this near. More shelters a phantom in a crowd.
 inline constexpr float kExcuseM = 1;
+// Two vehicles' tracks may be of one object if the centre of either is this near the other's box. More
+// excuses the miss of a vehicle by a sighting of its neighbour.
+inline constexpr float kOverlapWithinM = 0.3F;
 // A pedestrian's box between these lengths is a group's. A longer one excuses no miss beyond the second.
 inline constexpr float kShortestGroupM = 1.4F;
 inline constexpr float kLongestGroupM = 8;

@@ -1,6 +1,7 @@
 #include "trust/findings.h"
 
 #include "base/ramp.h"
+#include "model/footprint.h"
 
 namespace harborline::trust {
 namespace {
@@ -53,6 +54,32 @@ Vec2 error_of(const Figure& claim, const Look& look) {
                                                           : std::max(length_m - 5, 0.0F) / 3;
   const Vec2 axis = reference.axis != Vec2{} ? reference.axis : error * (1 / (norm(error) + 1e-6F));
   return error - axis * std::clamp(dot(error, axis), -slack_m, slack_m);
+}
+
+float stretch(float given_m, float true_m) { return (given_m - true_m) / std::sqrt(given_m * true_m); }
+
+// How far a box's size is from the one that witnesses measure, as a share of it.
+float size_error(const Figure& claim, const Figure& reference) {
+  const Size given = claim.size;
+  const Size real = reference.size;
+  const float girth = given.width > 0 && real.width > 0 ? given.width / real.width - 1 : 0;
+  const float off_centre_m = std::abs(dot(claim.position - reference.position, reference.axis));
+  const bool from_one_end = given.length < real.length && family_of(reference) == Family::kLarge &&
+                            off_centre_m > (real.length - given.length) / 4;
+  if (!from_one_end) return std::max(std::abs(stretch(given.length, real.length)), girth / 2);
+  // A short box at one end of a long vehicle is an honest guess, if it is as wide as that end. With no class,
+  // its width may have been left out.
+  const float face_m =
+      claim.kind == ObjectClass::kUnknown ? std::max(given.length, given.width) : given.width;
+  return std::max(face_m > 0 && real.width > 0 ? -stretch(face_m, real.width) : 0, girth) / 2;
+}
+
+// The same where witnesses give only a vehicle's class: how far the box is short of the least that it could
+// be.
+float shortfall(const Figure& claim, Family family) {
+  const float least_m =
+      typical_size(family == Family::kLarge ? ObjectClass::kTruck : ObjectClass::kCar).width;
+  return std::max(-stretch(std::max(claim.size.length, claim.size.width), least_m), 0.0F);
 }
 
 // Whether the two are boxes of one sort that share so much ground that they can't be two objects.
@@ -144,6 +171,7 @@ struct Surroundings {
 
 Surroundings surroundings_of(std::span<const Look> looks, const Look& look, const Figure& claim) {
   constexpr float kFarthestM = 16;  // From the centre of the longest vehicle.
+  const Footprint claimed{claim.position, claim.axis, claim.size};
   Surroundings near;
   for (const Look& other : looks) {
     const Figure& real = other.reference;
@@ -151,13 +179,18 @@ Surroundings surroundings_of(std::span<const Look> looks, const Look& look, cons
     if (norm_squared(apart) > square(kFarthestM) || &other == &look ||
         (other.others.seen < 2 && other.listing != Listing::kOwnBody))
       continue;
-    if (confusable(real, claim)) near.like_m = std::min(near.like_m, norm(apart));
-    if (is_small(real)) continue;
-    const Size size{longest_m(other), size_or_typical(real.size, real.kind).width};
-    const float along_m = real.axis == Vec2{} ? norm(apart) : std::abs(dot(apart, real.axis));
-    near.vehicle_m =
-        std::min(near.vehicle_m, norm({std::max(along_m - size.length / 2, 0.0F),
-                                       std::max(std::abs(cross(apart, real.axis)) - size.width / 2, 0.0F)}));
+    const Footprint ground{
+        real.position, real.axis, {longest_m(other), size_or_typical(real.size, real.kind).width}};
+    const bool outreaches = claim.size.length > 0 && claimed.outreaches(ground);
+    if (confusable(real, claim))
+      near.like_m =
+          std::min(near.like_m, std::max(norm(apart), outreaches ? claimed.overhang_of(ground) : 0));
+    // A piece is no longer than its vehicle, and lies along it.
+    const bool no_piece = outreaches && claim.size.length >= kLongestCarM &&
+                          (claim.size.length > ground.size.length + kShortestCarM ||
+                           std::abs(cross(claim.axis, real.axis)) > kTurnedSine[1]);
+    if (!is_small(real) && !no_piece)
+      near.vehicle_m = std::min(near.vehicle_m, ground.distance_to(claim.position));
   }
   return near;
 }
@@ -231,9 +264,13 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
     if (best == missed_.end()) return false;
     const std::size_t first = findings_.against.size();
     find_alterations(examination, looks[*best], lone.claim, rates, nullptr, best_kinship.jumped);
-    for (Finding& finding : std::span(findings_.against).subspan(first))
+    float strongest = 0;
+    for (Finding& finding : std::span(findings_.against).subspan(first)) {
+      strongest = std::max(strongest, finding.strength());
       finding.cues[kEvidence] *= best_kinship.sureness;
-    missed_.erase(best);
+    }
+    // A sighting that is plainly wrong for the object, and may be of another, leaves the miss standing.
+    if (strongest < 1 || strongest * best_kinship.sureness >= 1) missed_.erase(best);
     return true;
   });
 }
@@ -332,7 +369,6 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
       (*tallies)[rate].add(std::min(variance, kMostVariances * rates[rate]), 1, kRateTraits[rate].memory);
   };
 
-  const float length_m = size_or_typical(reference.size, reference.kind).length;
   const float growth = error_growth(range_m, longest_m(look));
   const float error_m2 = norm_squared(error_of(claim, look));
   // A box that is fitted to a sliver of a car lies well off it. The view is known only if the two didn't
@@ -348,21 +384,14 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
 
   if (!is_small(*family) && claim.size.length > 0) {
     const bool measured = look.others.sized >= 2 && reference.size.length > 0;
-    const float stretch = (claim.size.length - length_m) / std::sqrt(claim.size.length * length_m);
-    const float girth =
-        claim.size.width > 0 && reference.size.width > 0 ? claim.size.width / reference.size.width - 1 : 0;
-    // A short box at one end of a long vehicle is an honest guess.
-    const float off_centre_m = std::abs(dot(claim.position - reference.position, reference.axis));
-    const bool from_one_end =
-        stretch < 0 && *family == Family::kLarge && off_centre_m > (length_m - claim.size.length) / 4;
-    const float error = std::max(from_one_end ? 0 : std::abs(stretch), girth / 2);
-    if (measured) {
-      if (error * error > square(kResizedSigmas[0]) * rates[kSizeVariance])
-        find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
-      tally(kSizeVariance, error * error);
-    }
+    const float error = measured ? size_error(claim, reference) : shortfall(claim, *family);
+    if (error * error > square(kResizedSigmas[0]) * rates[kSizeVariance])
+      find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
+    if (measured) tally(kSizeVariance, error * error);
   }
-  if (!confusable(claim, reference)) find(Lie::kReclassified, kStrongestError);
+  // A report doesn't name its sender's class.
+  if (look.listing != Listing::kOwnBody && !confusable(claim, reference))
+    find(Lie::kReclassified, kStrongestError);
   if (claim.has_velocity && reference.has_velocity) {
     const Vec2 wrong = claim.velocity - reference.velocity;
     if (norm_squared(wrong) > square(kWrongVelocityMps[0]))
