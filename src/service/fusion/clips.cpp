@@ -43,36 +43,6 @@ const Look* nearest(std::span<const Look> looks, Vec2 place, float within_m, aut
   return best;
 }
 
-// Those that contradict the suspect come first.
-std::vector<Testimony> testimonies(const Moment& moment, const Look& subject, FlagKind kind) {
-  const tracker::Tracks& tracks = moment.tracker.tracks();
-  const tracker::Slot slot = tracks.find(subject.object);
-  const Identity& suspect = moment.examination.sender;
-  std::vector<Testimony> against;
-  std::vector<Testimony> along;
-  for (const tracker::Voter& voter : moment.tracker.voters().all()) {
-    if (!voter.counted || voter.sender.group == suspect.group ||
-        (voter.sender.on_trial && !suspect.on_trial) ||
-        norm_squared(voter.standpoint - subject.reference.position) > square(kFarthestWitnessM))
-      continue;
-    const auto is_on_it = [&](const tracker::Vote& one) {
-      return one.slot == slot && tracks.holds(slot, one.generation);
-    };
-    const auto sighting = std::ranges::find_if(voter.sightings, is_on_it);
-    const auto miss = std::ranges::find_if(voter.misses, is_on_it);
-    const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting
-                                : miss != voter.misses.end()      ? &*miss
-                                                                  : nullptr;
-    if (vote == nullptr || vote->standing < tracker::Standing::kWitness) continue;
-    (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
-        .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
-    if (against.size() == kMaxTestimonies) break;
-  }
-  along.resize(std::min(along.size(), kMaxTestimonies - against.size()));
-  against.insert(against.end(), along.begin(), along.end());
-  return against;
-}
-
 // The boxes that come nearest to the line of sight.
 std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 place, const Look* subject) {
   const Vec2 line = place - examination.position;
@@ -113,7 +83,10 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
                         .fov_deg = 2 * reach.half_fov_deg,
                         .occluders = occluders(examination, place, subject)};
   if (subject == nullptr) return sample;
-  sample.witnesses = testimonies(moment, *subject, kind);
+  const Denial* denial = is_listed(*subject) ? moment.denials.find(subject->claim.position) : nullptr;
+  sample.witnesses = denial != nullptr
+                         ? denial->witnesses
+                         : testimonies(moment.tracker, moment.tracker.voter().sender, *subject, kind);
   if (is_real(*subject)) sample.reference = sighting_of(subject->reference);
   const Look* claimed = is_listed(*subject)          ? subject
                         : kind == FlagKind::kAltered ? nearest(examination.looks, place, within_m, is_lone)
@@ -123,6 +96,35 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
 }
 
 }  // namespace
+
+std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracker::Sender& suspect,
+                                   const Look& subject, FlagKind kind) {
+  const tracker::Tracks& tracks = tracker.tracks();
+  const tracker::Slot slot = tracks.find(subject.object);
+  std::vector<Testimony> against;
+  std::vector<Testimony> along;
+  for (const tracker::Voter& voter : tracker.voters().all()) {
+    if (!voter.counted || voter.sender.group == suspect.group ||
+        (voter.sender.on_trial && !suspect.on_trial) ||
+        norm_squared(voter.standpoint - subject.reference.position) > square(kFarthestWitnessM))
+      continue;
+    const auto is_on_it = [&](const tracker::Vote& one) {
+      return one.slot == slot && tracks.holds(slot, one.generation);
+    };
+    const auto sighting = std::ranges::find_if(voter.sightings, is_on_it);
+    const auto miss = std::ranges::find_if(voter.misses, is_on_it);
+    const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting
+                                : miss != voter.misses.end()      ? &*miss
+                                                                  : nullptr;
+    if (vote == nullptr || vote->standing < tracker::Standing::kWitness) continue;
+    (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
+        .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
+    if (against.size() == kMaxTestimonies) break;
+  }
+  along.resize(std::min(along.size(), kMaxTestimonies - against.size()));
+  against.insert(against.end(), along.begin(), along.end());
+  return against;
+}
 
 std::vector<Clips::Clip>::iterator Clips::find(Vec2 position, FlagKind kind) {
   const auto distance_m = [&](const Clip& clip) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "fusion/denials.h"
 #include "model/evidence.h"
 #include "tracker/tracker.h"
 #include "trust/judge.h"
@@ -15,8 +16,14 @@ struct Moment {
   const trust::Examination& examination;
   const trust::Verdict& verdict;
   const trust::Dossier& dossier;
+  const Denials& denials;
   Instant now;
 };
+
+// The witnesses of a look's object, outside the suspect's group. Those that contradict the suspect come
+// first.
+std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracker::Sender& suspect,
+                                   const trust::Look& subject, FlagKind kind);
 
 // One vehicle's clips.
 class Clips {

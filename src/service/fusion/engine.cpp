@@ -1,5 +1,6 @@
 #include "fusion/engine.h"
 
+#include "base/codec.h"
 #include "fusion/view_codec.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
@@ -27,6 +28,7 @@ Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
 Engine::Engine(const City& city, RegionId region, const trust::SensorModel& model,
                std::unique_ptr<trust::Observer> observer)
     : city_(city),
+      region_(region),
       area_(city.tracked_area(region)),
       tracker_(region, city.region_count()),
       judge_(city, model, std::move(observer)),
@@ -62,6 +64,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
   const tracker::Fit fit =
       tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
+  held.denials.begin(view, now);
   const bool in_doubt =
       doubt_.any() && doubt_.may_be_seen(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
   const trust::Examination examination{arrival.sender,
@@ -70,7 +73,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                        arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                        elapsed_s,
                                        {fit.close, fit.astray},
-                                       looks.fill(tracker_, view, area_, now),
+                                       looks.fill(tracker_, view, area_, held.denials, now),
                                        &held.standing,
                                        &held.walls,
                                        clock_.travel(vehicle, view.instant()),
@@ -83,7 +86,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
 
   const bool weightless = verdict.lost || arrival.weightless;
   Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
-                      held.clips.record({tracker_, examination, verdict, dossier, now}),
+                      held.clips.record({tracker_, examination, verdict, dossier, held.denials, now}),
                       std::move(verdict.events)};
   if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
@@ -114,11 +117,39 @@ float Engine::last_reach_m() const {
 bool Engine::write_last_view(const Area& area, Bytes& out) const { return write_view(last_view_, area, out); }
 
 bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
-                       const std::optional<Stamp>& committed, Instant now) {
+                       const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder) {
+  last_denials_.clear();
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
   tracker_.locate_aligned(foreign_view, now);
+  if (holder) write_denials(foreign_view, *holder, now);
   tracker_.update(foreign_view, committed, now);
   return true;
+}
+
+void Engine::write_denials(const tracker::View& view, RegionId holder, Instant now) {
+  const auto is_ours_alone = [&](Vec2 place) {
+    if (city_.tracked_area(holder).contains(place) || doubt_.may_be_seen(place)) return false;
+    const auto segment = city_.segment_at(place);
+    return segment && city_.segment(*segment).region == region_;
+  };
+  const auto is_disputed = [&](const tracker::Claim& claim) {
+    if (claim.slot == tracker::kNoSlot) return false;
+    const tracker::Ballot& ballot = tracker_.tracks()[claim.slot].tally.ballot;
+    return ballot.missed >= 2 && ballot.missed > ballot.seen && is_ours_alone(claim.position);
+  };
+  if (std::ranges::none_of(view.claims, is_disputed)) return;
+  const std::span<const trust::Look> all = looks.fill(tracker_, view, area_, {}, now);
+  for (const trust::Look& look : all) {
+    if (last_denials_.size() == trust::kMaxPairs) return;
+    if (!is_denied(look, all) || !is_ours_alone(look.claim.position)) continue;
+    last_denials_.push_back(
+        encode(Denial{look.claim.position, look.claim.velocity, look.others, look.since_witnessed_s,
+                      testimonies(tracker_, view.sender, look, FlagKind::kPhantom)}));
+  }
+}
+
+void Engine::hear_denial(VehicleId vehicle, ByteView denial, Instant now) {
+  if (const auto held = held_.find(vehicle); held != held_.end()) held->second.denials.add(denial, now);
 }
 
 void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now) {

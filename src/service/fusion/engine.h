@@ -46,9 +46,13 @@ class Engine {
   // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
   bool write_last_view(const Area& area, Bytes& out) const;
   // Fuses a neighbour's view. It replaces the vehicle's last, even one of the same instant. False if
-  // malformed.
+  // malformed. `holder` is the region that judged it, if one did.
   bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
-                 const std::optional<Stamp>& committed, Instant now);
+                 const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder = {});
+  // What witnesses here deny in that view, where its holder has no votes. Each is for the holder's
+  // hear_denial.
+  std::span<const Bytes> last_denials() const { return last_denials_; }
+  void hear_denial(VehicleId vehicle, ByteView denial, Instant now);
   // Sees that the next scenes show the sightings of a view that casts no votes.
   void show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now);
 
@@ -95,13 +99,16 @@ class Engine {
     Instant measured;
     Load load;
     Clips clips;
+    Denials denials;
     trust::StandingViews standing;
     trust::StandingWalls walls;
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
+  void write_denials(const tracker::View& view, RegionId holder, Instant now);
 
   const City& city_;
+  RegionId region_;
   const Area& area_;
   tracker::Tracker tracker_;
   trust::Judge judge_;
@@ -113,6 +120,7 @@ class Engine {
   std::uint32_t finds_proposed_ = 0;
   std::uint32_t finds_committed_ = 0;
   tracker::View last_view_;
+  std::vector<Bytes> last_denials_;
 };
 
 }  // namespace harborline::fusion

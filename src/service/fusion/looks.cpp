@@ -139,7 +139,7 @@ bool is_long(const Look& look) {
 }  // namespace
 
 HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
-                                                  const Area& area, Instant now) {
+                                                  const Area& area, const Denials& denials, Instant now) {
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
@@ -170,12 +170,17 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   for (const Claim& claim : view.claims) {
     fetch(2);
     has_groups |= is_group(claim.kind, claim.size);
-    if (claim.slot == tracker::kNoSlot || !area.contains(claim.position)) continue;
+    if (claim.slot == tracker::kNoSlot) continue;
+    const bool inside = area.contains(claim.position);
+    const Denial* denial = inside ? nullptr : denials.find(claim.position);
+    if (!inside && denial == nullptr) continue;
     Look& look = *end++;
     look_at(onlooker, claim.slot, matches.was_listed(claim.slot), look);
     // With fewer witnesses nothing is judged by the shape.
     if (look.others.seen >= 2) take_shape(onlooker.forecast.tracks[claim.slot].tally, look);
     settle(claim.slot, look);
+    if (denial != nullptr)
+      std::tie(look.others, look.since_witnessed_s) = std::pair{denial->others, denial->since_witnessed_s};
     look.listing = claim.age_s > 0  ? Listing::kExcused
                    : claim.own_body ? Listing::kOwnBody
                                     : Listing::kListed;

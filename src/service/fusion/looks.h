@@ -1,6 +1,7 @@
 // Sets a located view beside what the other vehicles say, track by track, in the judge's terms.
 #pragma once
 
+#include "fusion/denials.h"
 #include "tracker/tracker.h"
 #include "trust/look.h"
 
@@ -8,9 +9,10 @@ namespace harborline::fusion {
 
 class Looks {
  public:
-  // A claim outside `area` gets no look, since votes on it may not have come here. Valid until the next.
+  // Votes on a claim outside `area` may not have come here, so it gets a look only if another region has
+  // denied it. Valid until the next call.
   std::span<trust::Look> fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
-                              Instant now);
+                              const Denials& denials, Instant now);
   // The votes that the judge has written into the looks.
   void list_misses(std::vector<tracker::Miss>& out) const;
 

@@ -112,6 +112,16 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
   }
 }
 
+void Neighbours::answer(const fusion::Engine& engine, RegionId holder, VehicleId vehicle) {
+  for (const Bytes& packed : engine.last_denials()) {
+    Neighbour& neighbour = neighbours_[holder];
+    pb::Denial& denial = *neighbour.outgoing.mutable_views()->add_denials();
+    denial.set_vehicle(raw(vehicle));
+    denial.mutable_packed()->assign(reinterpret_cast<const char*>(packed.data()), packed.size());
+    owe_reply(neighbour);
+  }
+}
+
 void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const Departure& departure,
                              bool dropped, Instant now) {
   Neighbour& neighbour = neighbours_[from];
@@ -241,6 +251,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_last(own.last);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
   batch.clear_views();
+  batch.clear_denials();
   batch.clear_complete_to_age_us();
   neighbour.owed_reply = false;
   neighbour.sent = now.mono;

@@ -38,6 +38,8 @@ class Neighbours {
   // Queues the report that the engine fused last.
   void share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
              const std::optional<Stamp>& stamp, bool only_shown);
+  // Queues the denials of the view that it fused last, for the holder that sent it.
+  void answer(const fusion::Engine& engine, RegionId holder, VehicleId vehicle);
   // With `dropped`, the batch's views were not fused.
   void account_for(RegionId from, const pb::ViewBatch& batch, const Departure& departure, bool dropped,
                    Instant now);

@@ -158,6 +158,9 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
     if (!departure.time_confirmed) time_line_.note(date_of(view), measured, false, now.mono);
     fuse_view(from, view, measured, until, now);
   }
+  if (now.mono >= until) return;
+  for (const pb::Denial& denial : batch.denials())
+    engine_.hear_denial(VehicleId{denial.vehicle()}, schema::bytes_in(denial.packed()), now.mono);
 }
 
 void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now) {
@@ -178,7 +181,9 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   if (view.only_shown() || verdict != Verdict{Novelty::kNew})
     return engine_.show_view(vehicle, GroupId{view.group()}, sightings, measured, now.mono);
   if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
-  engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono);
+  engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono,
+                    view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);
+  neighbours_.answer(engine_, from, vehicle);
   if (weight) engine_.expire_by(vehicle, weight_until);
   ++counters_.views;
 }
