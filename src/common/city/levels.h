@@ -22,7 +22,8 @@ struct Levels {
   // Two road users may be on one level.
   constexpr bool meets(Levels other) const { return (bits & other.bits) != 0; }
   // They are surely on one level.
-  constexpr bool is_surely(Levels other) const { return *this == other && std::has_single_bit(bits); }
+  constexpr bool is_surely(Levels other) const { return *this == other && is_one(); }
+  constexpr bool is_one() const { return std::has_single_bit(bits); }
   constexpr Levels operator|(Levels other) const { return {static_cast<std::uint8_t>(bits | other.bits)}; }
   bool operator==(const Levels&) const = default;
 

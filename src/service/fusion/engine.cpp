@@ -23,6 +23,11 @@ Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
   return {verdict.pairs_in_view, static_cast<std::uint32_t>(dossier.pairs.size()) - second_tier, second_tier};
 }
 
+void mark_stacked(const City& city, tracker::View& view) {
+  if (!city.has_levels_near(view.standpoint, kTrackingMarginM)) return;
+  for (tracker::Claim& claim : view.claims) claim.stacked = !city.levels_at(claim.position).is_one();
+}
+
 }  // namespace
 
 Engine::Engine(const City& city, RegionId region, const trust::SensorModel& model,
@@ -47,6 +52,7 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   place_report(arrival.sender, arrival.report, arrival.position,
                city_.plane().north_heading_deg(arrival.position), arrival.measured, last_view_);
   if (alignment.is_possible()) last_view_.realign(alignment);
+  mark_stacked(city_, last_view_);
 }
 
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
@@ -120,6 +126,7 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
                        const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder) {
   last_denials_.clear();
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
+  mark_stacked(city_, foreign_view);
   tracker_.locate_aligned(foreign_view, now);
   if (holder) write_denials(foreign_view, *holder, now);
   tracker_.update(foreign_view, committed, now);

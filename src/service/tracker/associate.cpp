@@ -27,6 +27,15 @@ bool alike(const Claim& claim, const Track& track) {
   return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
 }
 
+// Where one way passes over another, what is of another sort, or lies across a vehicle, is on the other
+// level.
+bool is_above_or_below(const Claim& claim, const Track& track) {
+  if (!claim.stacked) return false;
+  const bool crosses = claim.has_heading && track.has_heading && !is_small(track.family) &&
+                       std::abs(cross(kDirections[claim.heading], track.axis())) > kCrossingSine;
+  return crosses || !alike(claim, track);
+}
+
 // The square of how far an offset goes beyond `slack_m` each way along the axis.
 float squared_overhang(Vec2 offset, Vec2 axis, float slack_m) {
   return square(std::max(std::abs(dot(offset, axis)) - slack_m, 0.0F)) + square(cross(offset, axis));
@@ -158,6 +167,7 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   const Vec2 offset = claim.position - position;
   const float squared_m = norm_squared(offset);
   Option option{.slot = slot, .claim = index};
+  if (is_above_or_below(claim, track)) return option;
   if (claim.own_body && track.is_occupied_by_another(view.sender.vehicle, now_)) {
     // A newcomer on a held spot takes that track, though it lists more vehicles there to make room.
     if (squared_m < square(kSameSpotM)) option.cost = holds_a_spot_ ? kUnlikeCost + kExtentCost : 0;
@@ -262,7 +272,7 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
     const auto [squared_m, slot, index] = candidate;
     const bool alone =
         ((suitors[slot] ^ 1) | (choices[index].close ^ 1) | (claim_on[slot] ^ kUnclaimed)) == 0;
-    const Mask sure = mask_if((squared_m < square(kUnlikeGateM)) & alone &
+    const Mask sure = mask_if((squared_m < square(kUnlikeGateM)) & alone & !claims[index].stacked &
                               ((choices[index].all == 1) | (tracks[slot].tally.ballot.seen >= 2)));
     // Both start one below zero.
     claims[index].slot += sure & (slot + 1);
@@ -357,7 +367,7 @@ void Associator::match(View& view, float slack_m) {
     Claim& claim = view.claims[index];
     if (const Slot known = std::exchange(claim.slot, kNoSlot); known != kNoSlot && claim_on_[known] < 0) {
       const Vec2 position = tracks_.position(known, instant_);
-      const bool sure = norm_squared(claim.position - position) < square(kUnlikeGateM);
+      const bool sure = norm_squared(claim.position - position) < square(kUnlikeGateM) && !claim.stacked;
       const Option option = sure ? Option{0, known, index} : price(view, index, known, position);
       if (option.cost < kNoFit) take(view, option);
     }

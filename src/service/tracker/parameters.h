@@ -48,6 +48,8 @@ inline constexpr float kMostRestoredM2 = 150;
 // The gate between classes that no detector confuses, unless their lengths are within the share.
 inline constexpr float kUnlikeGateM = 1.1F;
 inline constexpr float kSameBoxShare = 0.3F;
+// Under a bridge or on it, vehicles whose axes differ by more than this are two. Less splits one that turns.
+inline constexpr float kCrossingSine = 0.6F;
 // A claim that near a witnessed track is of it, if neither has a rival this near. More prices more claims.
 inline constexpr float kRivalM = 1.7F;
 // A box fits in a longer one if it sticks out by less than this. It is a part if shorter than the share.
@@ -154,7 +156,10 @@ inline constexpr Duration kTrackLifetime = 1300ms;
 // The same for one that witnesses deny while its sender is silent, since only the sender's next report can be
 // judged by their votes. More catches slower liars, and keeps more ghosts' tracks. Scenes don't show them.
 inline constexpr Duration kDeniedLifetime = 5s;
-// The same during an outage, and for the second time after it.
+// An object has gone once nobody has listed it for this long, and two witnesses miss it in clear view. Less
+// lets a lapse that all share pass for that.
+inline constexpr Duration kVacatedAfter = 250ms;
+// A track's lifetime during an outage, and for the second time after it.
 inline constexpr Duration kOutageLifetime = 2550ms;
 inline constexpr Duration kTimeToReturn = 500ms;
 // Restored tracks may have been carried on for this much too long or too short a time.

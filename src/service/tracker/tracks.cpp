@@ -50,8 +50,11 @@ void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 
 void age(Track& track, Instant now) {
   // It is kept through an outage, but what turns up in its place may be another thing.
-  if (now - track.seen > kTrackLifetime && !track.denied) track.seen_by_two = track.seen_by_three = kLongAgo;
+  const bool long_gone = now - track.seen > kTrackLifetime && !track.denied;
+  // The same goes for a place that witnesses have seen empty, while nobody said otherwise.
   const Ballot& ballot = track.tally.ballot;
+  const bool vacated = track.tally.reporters == 0 && ballot.covered >= 2 && now - track.seen > kVacatedAfter;
+  if (long_gone || vacated) track.seen_by_two = track.seen_by_three = kLongAgo;
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
   if (seen >= 3 && seen > ballot.covered) {

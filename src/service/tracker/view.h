@@ -47,6 +47,7 @@ struct Claim {
   bool sure = false;       // Its confidence is at least its profile's least.
   bool by_extent = false;  // Its box fits its track's, though their centres are apart.
   bool in_parts = false;   // It is the box round several that the vehicle listed.
+  bool stacked = false;    // The map has more than one level at its place.
   bool apart = false;      // The holder knows its track from another on nearly the same spot.
 };
 

@@ -217,7 +217,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     if (survey_.entangled() && is_on_the_sensor(look, examination.position)) continue;
     if (is_witnessed(look.others)) {
       if (look.listing == Listing::kNone) missed_.push_back(index);
-      if (claims(look)) find_alterations(examination, look, look.claim, rates, tallies, false);
+      if (claims(look)) find_alterations(examination, look, look, rates, tallies, false);
       findings_.agreeing += look.listing == Listing::kExcused ? 1 : 0;
     } else if (claims(look)) {
       lone_.push_back(index);
@@ -263,7 +263,7 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
     }
     if (best == missed_.end()) return false;
     const std::size_t first = findings_.against.size();
-    find_alterations(examination, looks[*best], lone.claim, rates, nullptr, best_kinship.jumped);
+    find_alterations(examination, looks[*best], lone, rates, nullptr, best_kinship.jumped);
     float strongest = 0;
     for (Finding& finding : std::span(findings_.against).subspan(first)) {
       strongest = std::max(strongest, finding.strength());
@@ -345,8 +345,9 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
                                .isolation = ramp(near.like_m, kEchoM, 2 * kEchoM)});
 }
 
-void Finder::find_alterations(const Examination& examination, const Look& look, const Figure& claim,
+void Finder::find_alterations(const Examination& examination, const Look& look, const Look& listed,
                               const Rates& rates, Tallies* tallies, bool jumped) {
+  const Figure& claim = listed.claim;
   const Figure& reference = look.reference;
   const float range_m = norm(reference.position - examination.position);
   const auto family = family_of(reference);
@@ -356,6 +357,7 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   }
   const std::size_t before = findings_.against.size();
   const auto find = [&](Lie lie, float strength) {
+    if (survey_.may_be_stacked(claim, reference)) return;
     if (strength > kDrift)
       strength *= apartness(examination.looks, look, reference,
                             [](const Look& other) { return other.others.seen > 0; });
@@ -390,7 +392,7 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
     if (measured) tally(kSizeVariance, error * error);
   }
   // A report doesn't name its sender's class.
-  if (look.listing != Listing::kOwnBody && !confusable(claim, reference))
+  if (listed.listing != Listing::kOwnBody && !confusable(claim, reference))
     find(Lie::kReclassified, kStrongestError);
   if (claim.has_velocity && reference.has_velocity) {
     const Vec2 wrong = claim.velocity - reference.velocity;

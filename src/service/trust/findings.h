@@ -45,7 +45,7 @@ class Finder {
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void count_other_misses();
   void find_phantom(const Examination& examination, const Look& look);
-  void find_alterations(const Examination& examination, const Look& look, const Figure& claim,
+  void find_alterations(const Examination& examination, const Look& look, const Look& listed,
                         const Rates& rates, Tallies* tallies, bool jumped);
 
   bool vanished(const Look& look) const { return forgotten_ || look.before == Before::kListed; }

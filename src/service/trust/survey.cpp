@@ -151,6 +151,11 @@ Levels Survey::levels_of(const Figure& figure) const {
   return city_.levels_at(figure.position, follows_road ? std::optional(figure.axis) : std::nullopt);
 }
 
+bool Survey::may_be_stacked(const Figure& claim, const Figure& reference) const {
+  return levels_ && !levels_of(claim).is_surely(levels_of(reference)) &&
+         !(city_.levels_at(claim.position).is_one() && city_.levels_at(reference.position).is_one());
+}
+
 bool Survey::view_of(const Examination& examination, std::size_t index, Family family, sight::View& view) {
   using namespace sight;
   const Figure& figure = examination.looks[index].reference;

@@ -39,6 +39,8 @@ class Survey {
   bool blinded() const { return blinded_; }
   // That may be so, and then nobody can say which box is whose.
   bool entangled() const { return entangled_; }
+  // Whether a sighting and a reference may be of two objects, one above the other.
+  bool may_be_stacked(const Figure& claim, const Figure& reference) const;
 
  private:
   // An object in range that two others are sure of, and the vehicle didn't list.
