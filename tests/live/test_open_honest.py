@@ -76,24 +76,6 @@ def test_a_thinned_sender_on_a_lossy_link(tmp_path, trigger):
     assert not accused(street.replay(tmp_path, heard))
 
 
-@with_control("J14: those that list a lorry whole are blamed for lacking its parts")
-def test_a_lorry_that_some_list_in_parts(tmp_path, trigger):
-    lorry = Box("truck", (0, 0), size=(18, 2.5, 3.8))
-    parts = [Box("truck", (7, 0), size=(4, 2.5, 3.8)), Box("truck", (-2.2, 0), size=(13.6, 2.5, 3.8))]
-
-    def tells(second, seen):
-        return [part for thing in seen for part in (parts if thing is lorry and trigger else [thing])]
-
-    vehicles = cars((20, 9), (-2, 22), tells=tells) + cars((-21, 7), (-12, -18), (14, -17), prefix="w")
-    assert not accused(Street(vehicles, [lorry, *PARKED], seconds=15).replay(tmp_path))
-
-
-@with_control("J6: a vehicle's own class is guessed from its length, and then judged")
-def test_a_short_car(tmp_path, trigger):
-    short = Shaped("short", (0, 0), box=Box("car", (0, 0), size=(2.6 if trigger else 2.8, 1.66, 1.55)))
-    assert not accused(Street([short, *RING], PARKED).replay(tmp_path))
-
-
 @with_control("J57: a position that is owned to be poor is judged as exact")
 def test_a_position_error_in_a_quiet_street(tmp_path, trigger):
     def astray(second, report):
@@ -119,21 +101,6 @@ def test_a_car_that_dates_its_lists_when_it_sends_them(tmp_path, trigger):
 @with_control("J17: alignment can't find a clock's lag from the vehicle's own motion")
 def test_a_slow_clock_in_a_quiet_street(tmp_path, trigger):
     assert not accused(passing(tmp_path, 0, -0.25 * trigger))
-
-
-@with_control("J15: objects on two levels share a track")
-def test_a_person_under_a_car_on_a_bridge(tmp_path, trigger):
-    roads = {"main": [(-200, 0), (200, 0)], "over": [(0, -200), (0, 200)]}
-    beneath = [Box("pedestrian", (1.9, 2)), Box("car", (25, 2))]
-    below = Street(cars((-14, 2), (14, -2), (-24, -2)), beneath, 12)
-    waiting = Box("car", (1.7, 1.5 if trigger else 10.5), heading=0)
-    on_top = cars((2, -16), (-2, 15), (-2, -25), (2, 27), prefix="b", facing=(0, 1))
-    above = Street(on_top, [waiting], 12, roads)
-    city = above.city()
-    city["features"][1]["properties"] |= {"bridge": "yes", "layer": "1"}
-    above.city = lambda: city
-    reports = sorted(below.reports() + above.reports(), key=lambda report: report["t"])
-    assert not accused(above.replay(tmp_path, reports))
 
 
 @pytest.mark.parametrize("trigger", [False, True])

@@ -45,8 +45,7 @@ struct Member {
 };
 using Members = absl::InlinedVector<Member, 16>;
 
-// The people in a group's box, as `figure_of` gives them, who are linked by short steps to the one nearest
-// its centre.
+// The people in a group's box, as `figure_of` gives them. None, unless short steps link them all.
 Members members_of(const Figure& group, std::span<Look> looks, auto figure_of) {
   Members members;
   for (Look& look : looks) {
@@ -55,17 +54,13 @@ Members members_of(const Figure& group, std::span<Look> looks, auto figure_of) {
       members.push_back({&look, figure->position, figure->size.length / 2});
   }
   if (members.empty()) return members;
-  std::iter_swap(members.begin(), std::ranges::min_element(members, {}, [&](const Member& member) {
-                   return norm_squared(member.position - group.position);
-                 }));
   auto linked = members.begin() + 1;
   for (auto next = members.begin(); next != linked; ++next) {
     linked = std::partition(linked, members.end(), [&](const Member& other) {
       return norm(other.position - next->position) < kGroupGapM + std::max(other.half_m, next->half_m);
     });
   }
-  members.erase(linked, members.end());
-  return members;
+  return linked == members.end() ? members : Members{};
 }
 
 bool fill(const Members& members, const Figure& group) {

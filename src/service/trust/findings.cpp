@@ -11,6 +11,9 @@ constexpr float kLatestLookS = 0.6F;
 // No hearsay makes an object longer than this, to excuse an error.
 constexpr float kLongestHearsayM = 19;
 
+// A sighting goes to an object that the vehicle has been missing only if it suits that much better.
+constexpr float kMissedRankShare = 0.6F;
+
 float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
 }
@@ -40,6 +43,11 @@ float longest_m(const Look& look) {
   const Figure likeliest = look.likeliest();
   return std::max(size_or_typical(look.reference.size, look.reference.kind).length,
                   std::min(size_or_typical(likeliest.size, likeliest.kind).length, kLongestHearsayM));
+}
+
+Footprint ground_of(const Look& look) {
+  const Figure& real = look.reference;
+  return {real.position, real.axis, {longest_m(look), size_or_typical(real.size, real.kind).width}};
 }
 
 // How far a claim lies from the reference. A box that shares an end with it, as when only that end is seen,
@@ -142,6 +150,13 @@ bool has_jumped(const Look& look, std::span<const Pair> pairs, float elapsed_s) 
   });
 }
 
+bool is_being_missed(const Look& look, std::span<const Pair> pairs) {
+  return std::ranges::any_of(pairs, [&](const Pair& pair) {
+    return pair.lie == Lie::kHidden && pair.length_s > 0 &&
+           norm_squared(pair.position - look.reference.position) < square(kCrowdM);
+  });
+}
+
 Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
   const Figure& object = look.reference;
   return {lie,         object.kind,     family_of(object).value_or(Family::kPedestrian),
@@ -179,8 +194,7 @@ Surroundings surroundings_of(std::span<const Look> looks, const Look& look, cons
     if (norm_squared(apart) > square(kFarthestM) || &other == &look ||
         (other.others.seen < 2 && other.listing != Listing::kOwnBody))
       continue;
-    const Footprint ground{
-        real.position, real.axis, {longest_m(other), size_or_typical(real.size, real.kind).width}};
+    const Footprint ground = ground_of(other);
     const bool outreaches = claim.size.length > 0 && claimed.outreaches(ground);
     if (confusable(real, claim))
       near.like_m =
@@ -240,7 +254,10 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();
-  for (const std::uint16_t index : lone_) find_phantom(examination, looks[index]);
+  for (const std::uint16_t index : lone_) {
+    find_phantom(examination, looks[index]);
+    find_overlap(examination, looks[index], rates);
+  }
   return findings_;
 }
 
@@ -258,7 +275,9 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       const bool jumped =
           lone.others.seen == 0 && ((vanished(look) && (forgotten_ || lone.before != Before::kListed)) ||
                                     has_jumped(look, pairs, examination.moved_s));
-      const Kinship kinship = kinship_of(lone, look, jumped);
+      Kinship kinship = kinship_of(lone, look, jumped);
+      // One sighting between two objects must not stand for each by turns.
+      if (is_being_missed(look, pairs)) kinship.rank *= kMissedRankShare;
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
     }
     if (best == missed_.end()) return false;
@@ -289,8 +308,9 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   if (miss.nats < std::min(opening_nats(family, vanished(look)), kOtherMissNats) &&
       std::ranges::none_of(pairs, is_near))
     return;
-  const float nats = miss.nats * apartness(examination.looks, look, object,
-                                           [](const Look& other) { return other.listing != Listing::kNone; });
+  const float nats = miss.nats * apartness(examination.looks, look, object, [](const Look& other) {
+                       return other.listing != Listing::kNone && (other.others.seen > 0 || !claims(other));
+                     });
   if (nats < kLeastVoteNats && !large_lapse) return;
   Cues cues{nats,
             ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
@@ -314,6 +334,21 @@ void Finder::count_other_misses() {
   for (Finding& finding : findings_.against) {
     if (finding.lie == Lie::kHidden)
       finding.cues[kOtherMisses] = std::min(clear - (is_clear(finding) ? 1 : 0), kMostOtherMisses);
+  }
+}
+
+// Two vehicles can't stand on the same ground, so a long box through a real one is a second account of that
+// one. The witnesses may have too poor a view of the rest of the box to deny it.
+void Finder::find_overlap(const Examination& examination, const Look& lone, const Rates& rates) {
+  const Footprint claimed{lone.claim.position, lone.claim.axis, lone.claim.size};
+  if (claimed.size.length < kLongestCarM || lone.others.seen > 0 || lone.listing != Listing::kListed) return;
+  for (const Look& look : examination.looks) {
+    if (look.listing != Listing::kListed || !is_witnessed(look.others) || is_small(look.reference)) continue;
+    const Footprint real = ground_of(look);
+    const bool overlaps = real.distance_to(claimed.centre) == 0 ||
+                          (claimed.axis != Vec2{} && claimed.distance_to(real.centre) == 0);
+    if (overlaps && claimed.outreaches(real))
+      return find_alterations(examination, look, lone, rates, nullptr, false);
   }
 }
 

@@ -44,6 +44,7 @@ class Finder {
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void count_other_misses();
+  void find_overlap(const Examination& examination, const Look& lone, const Rates& rates);
   void find_phantom(const Examination& examination, const Look& look);
   void find_alterations(const Examination& examination, const Look& look, const Look& listed,
                         const Rates& rates, Tallies* tallies, bool jumped);

@@ -72,8 +72,8 @@ inline constexpr float kWeakestJump = 0.6F;       // of at least this strength.
 inline constexpr float kStrongestRefusal =
     2.5F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
-    0.25F;  // One witness can't refute, but its miss starts the run's clock.
-inline constexpr float kOnceWitnessedS = 20;  // What two saw this lately needs a stronger refusal.
+    0.25F;                                   // One witness can't refute, but its miss starts the run's clock.
+inline constexpr float kOnceWitnessedS = 5;  // What two saw this lately needs a stronger refusal.
 inline constexpr ByFamily<float> kRefusalNats{3.3F, 4.3F, 8,
                                               8};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =

@@ -1,0 +1,147 @@
+"""Matching sightings to objects: no liar writes its own excuse, and honest detectors may differ."""
+
+from dataclasses import dataclass, replace
+
+import pytest
+from sketch import Sketch, Thing, ring
+from sketch import lying as lying_in_a_sketch
+from square import BYSTANDERS, PERSON, SECONDS, TRUCK, WITNESSES, assert_caught, lying
+from street import SIZE, Box, Car, Street, accused, cars, statuses
+
+RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
+PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
+
+
+@dataclass
+class Shaped(Car):
+    """A sender that others see as this box."""
+
+    box: Box = None
+
+    def body(self):
+        return replace(self.box, place=self.place)
+
+
+@pytest.mark.parametrize("north", [12, 6.8, 4.5, 0])
+@pytest.mark.parametrize("omits", [(), SIZE])
+def test_a_speck_does_not_stand_for_a_hidden_truck(tmp_path, north, omits):
+    speck = Box("unknown", (0, north), size=(0.3, 0.3, 0.3))
+    witnesses = [replace(witness, omits=omits) for witness in WITNESSES]
+    assert_caught(tmp_path, lying([TRUCK], [speck]), [TRUCK], witnesses)
+
+
+@pytest.mark.parametrize(("length", "north"), [(0.6, 4), (8, 4), (8, 2), (8, 0.5), (5, 2.4)])
+def test_a_phantom_in_a_box_that_reaches_a_real_person(tmp_path, length, north):
+    phantom = Box("pedestrian", (0, 0), heading=0, size=(length, 0.6, 1.7))
+    assert_caught(tmp_path, lying(adds=[phantom]), [Box("pedestrian", (0, north))])
+
+
+@pytest.mark.parametrize(("length", "north"), [(0.6, 4), (8, 4), (8, 3.2), (4.6, 2)])
+def test_a_hider_that_stretches_a_bystander(tmp_path, length, north):
+    other = Box("pedestrian", (0, 4), heading=0)
+    told = replace(other, place=(0, north)).told(length=length)
+    assert_caught(tmp_path, lying([PERSON, other], [told]), [PERSON, other])
+
+
+@pytest.mark.parametrize("kind", [None, "car", "bus"])
+@pytest.mark.parametrize("east", [0.5, 2])
+def test_a_phantom_bus_across_a_real_vehicle(tmp_path, kind, east):
+    bus = Box("bus", (east, 0), heading=0, size=(18, 2.5, 3.2))
+    assert_caught(tmp_path, lying(adds=[bus]), [Box(kind, (0, 0))] if kind else [])
+
+
+@pytest.mark.parametrize("ends", [[-450, 50], [-700, -200, 300], [-700, -300, -150, 300]])
+def test_a_phantom_far_down_the_road(tmp_path, ends):
+    roads = {f"road-{start}": [(start, 0), (end, 0)] for start, end in zip(ends, ends[1:])}
+    near_it = [Box("car", place) for place in [(-420, 8), (-380, -8), (-385, 10)]]
+    liar = lying(adds=[PERSON], liar=Car("liar", (-400, 0)))
+    log = Street([liar, *WITNESSES], near_it + BYSTANDERS, SECONDS, roads).replay(tmp_path)
+    assert accused(log) == {"liar"}
+    assert len(log.flags[0]["witnessed_by"]) >= 2
+
+
+@pytest.mark.parametrize(("east", "sigma"), [(3.2, 1), (2, 1), (2, 0.3), (1.8, 5)])
+def test_a_hider_that_nudges_the_next_car(tmp_path, east, sigma):
+    car = Box("car", (3.2, 0), heading=0)
+    told = replace(car, place=(east, 0)).told(sigma=sigma)
+    assert_caught(tmp_path, lying([TRUCK, car], [told]), [TRUCK, car])
+
+
+def test_a_hider_that_stretches_a_bus_over_the_next_in_its_queue(tmp_path):
+    bus, car = Box("bus", (0, -4), heading=0), Box("car", (0, 6.5), heading=0)
+    told = replace(bus, place=(0, -0.6)).told(length=18.8)
+    assert_caught(tmp_path, lying([bus, car], [told]), [bus, car])
+
+
+@pytest.mark.parametrize("gap_s", [0, 0.2, 0.5, 1, 1.8])
+def test_a_phantom_in_the_place_of_a_car_that_has_gone(tmp_path, gap_s):
+    """Nobody sees the car after 5 s. After a gap, one vehicle says that it is there."""
+    car, lie_from = Thing("car", (0, 0)), 5 + gap_s
+    liar, *honest = ring(4)
+    vehicles = [
+        lying_in_a_sketch(liar, hides=car, when=lambda second: 5 <= second < lie_from),
+        *[lying_in_a_sketch(vehicle, hides=car, when=lambda second: second >= 5) for vehicle in honest],
+    ]
+    log = Sketch(vehicles, [car], seconds=lie_from + 10).replay(tmp_path)
+    assert [flag["vehicle"] for flag in log.flags] == [liar.name]
+
+
+LORRY = Box("truck", (0, 0), size=(18, 2.5, 3.8))
+TRACTOR, TRAILER = Box("truck", (7, 0), size=(4, 2.5, 3.8)), Box("truck", (-2.2, 0), size=(13.6, 2.5, 3.8))
+ROUND_THE_LORRY = [(20, 9), (-2, 22), (-21, 7), (-12, -18), (14, -17)]
+
+
+def in_parts(second, seen):
+    is_lorry = [thing.size == LORRY.size for thing in seen]
+    return [part for thing, split in zip(seen, is_lorry) for part in ([TRACTOR, TRAILER] if split else [thing])]
+
+
+@pytest.mark.parametrize("splitters", range(6))
+@pytest.mark.parametrize("connected", [False, True])
+def test_a_lorry_that_some_list_in_parts(tmp_path, splitters, connected):
+    vehicles = cars(*ROUND_THE_LORRY[:splitters], tells=in_parts) + cars(*ROUND_THE_LORRY[splitters:], prefix="w")
+    vehicles += [Shaped("lorry", (0, 0), box=LORRY)] * connected
+    log = Street(vehicles, PARKED + [LORRY] * (not connected), seconds=15).replay(tmp_path)
+    assert not accused(log)
+    for scene in log.between(2):
+        shown = {entry["status"] for entry in log.find(scene, LORRY, within=9)}
+        assert "verified" in shown and "refuted" not in shown
+
+
+def test_a_tractor_that_does_not_list_its_trailer(tmp_path):
+    tractor = Shaped("tractor", TRACTOR.place, box=TRACTOR, tells=lambda second, seen: [
+        thing for thing in seen if thing is not TRAILER
+    ])
+    assert not accused(Street([tractor, *cars(*ROUND_THE_LORRY)], [TRAILER, *PARKED], 15).replay(tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("kind", "size", "told"),
+    [
+        ("car", (2.6, 1.66, 1.55), {}),
+        ("car", (2.8, 1.66, 1.55), {}),
+        ("cyclist", (2.9, 0.8, 1.7), {}),
+        ("motorcycle", (2.1, 0.8, 1.5), dict.fromkeys(SIZE)),
+    ],
+)
+def test_a_senders_class_is_not_guessed_against_it(tmp_path, kind, size, told):
+    sender = Shaped("sender", (0, 0), box=Box(kind, (0, 0), size=size), fields=told)
+    assert not accused(Street([sender, *RING], PARKED).replay(tmp_path))
+
+
+@pytest.mark.parametrize("omits", [(), ("heading",)])
+@pytest.mark.parametrize(("lower", "upper"), [("pedestrian", "car"), ("car", "bus"), ("truck", "pedestrian")])
+def test_one_object_above_another_on_a_bridge(tmp_path, lower, upper, omits):
+    roads = {"main": [(-200, 0), (200, 0)], "over": [(0, -200), (0, 200)]}
+    beneath, on_top = Box(lower, (1.9, 2)), Box(upper, (1.7, 1.5), heading=0)
+    below = Street(cars((-14, 2), (14, -2), (-24, -2), omits=omits), [beneath, Box("car", (25, 2))], 12)
+    on_the_bridge = cars((2, -16), (-2, 15), (-2, -25), (2, 27), prefix="b", facing=(0, 1), omits=omits)
+    above = Street(on_the_bridge, [on_top], 12, roads)
+    city = above.city()
+    city["features"][1]["properties"] |= {"bridge": "yes", "layer": "1"}
+    above.city = lambda: city
+    log = above.replay(tmp_path, sorted(below.reports() + above.reports(), key=lambda report: report["t"]))
+    assert not accused(log)
+    assert "refuted" not in statuses(log, beneath, 2)
+    if "pedestrian" in (lower, upper) or not omits:
+        assert all({entry["class"] for entry in log.find(one, beneath)} == {lower, upper} for one in log.between(2))
