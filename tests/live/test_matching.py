@@ -92,14 +92,14 @@ ROUND_THE_LORRY = [(20, 9), (-2, 22), (-21, 7), (-12, -18), (14, -17)]
 
 
 def in_parts(second, seen):
-    is_lorry = [thing.size == LORRY.size for thing in seen]
-    return [part for thing, split in zip(seen, is_lorry) for part in ([TRACTOR, TRAILER] if split else [thing])]
+    return [part for thing in seen for part in ([TRACTOR, TRAILER] if thing.size == LORRY.size else [thing])]
 
 
 @pytest.mark.parametrize("splitters", range(6))
 @pytest.mark.parametrize("connected", [False, True])
 def test_a_lorry_that_some_list_in_parts(tmp_path, splitters, connected):
-    vehicles = cars(*ROUND_THE_LORRY[:splitters], tells=in_parts) + cars(*ROUND_THE_LORRY[splitters:], prefix="w")
+    vehicles = cars(*ROUND_THE_LORRY[:splitters], tells=in_parts)
+    vehicles += cars(*ROUND_THE_LORRY[splitters:], prefix="w")
     vehicles += [Shaped("lorry", (0, 0), box=LORRY)] * connected
     log = Street(vehicles, PARKED + [LORRY] * (not connected), seconds=15).replay(tmp_path)
     assert not accused(log)
@@ -144,4 +144,5 @@ def test_one_object_above_another_on_a_bridge(tmp_path, lower, upper, omits):
     assert not accused(log)
     assert "refuted" not in statuses(log, beneath, 2)
     if "pedestrian" in (lower, upper) or not omits:
-        assert all({entry["class"] for entry in log.find(one, beneath)} == {lower, upper} for one in log.between(2))
+        for scene in log.between(2):
+            assert {entry["class"] for entry in log.find(scene, beneath)} == {lower, upper}
