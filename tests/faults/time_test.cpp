@@ -1,6 +1,7 @@
 // Scenes keep the right time, whatever a node's clock says and whatever delays or repeats reports.
 #include <gtest/gtest.h>
 
+#include "bench/faults/stories.h"
 #include "bench/faults/testbed.h"
 
 namespace harborline::faults {
@@ -204,6 +205,28 @@ TEST_P(TimeOnTheMove, ARegionThatIsHandedBetweenTwoWrongClocksKeepsItsBeliefs) {
   EXPECT_LT(testbed.referee.take_worst_fresh_misdating(), 50ms);
 }
 
+// The first report that the second leader gets may be a straggler, which a fast clock would explain as well.
+// The referee follows the truck's belief.
+class TwoRestarts : public testing::TestWithParam<int> {};
+
+TEST_P(TwoRestarts, BehindASlowUplinkTheyMisplaceNoTruckAndLoseNoBelief) {
+  static const Town town;
+  for (std::uint64_t seed = 400 + 20 * GetParam(), end = seed + 20; seed < end; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, false);
+    Testbed testbed(world, town, Map::kPickets, Convoy::kTopSpeedMps);
+    world.run_for(400ms);
+    for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kPowerLoss, 20ms);
+    testbed.network.weather.uplink_delay = world.between(400ms, 450ms);
+    world.run_for(world.between(500ms, 850ms));
+    testbed.network.weather.uplink_delay = {};
+    const Duration outage = world.between(5ms, 30ms);
+    for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kKill, outage);
+    world.run_for(600ms);
+    EXPECT_NO_THROW(check_times_and_places(testbed.referee, true));
+  }
+}
+
 // Two groups are too few to move a clock.
 class TimeOfASmallFleet : public Time {
  protected:
@@ -245,6 +268,7 @@ TEST_P(TimeOfASmallFleet, FastNodesThatNobodyCanCorrectGiveStaleScenes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOfASmallFleet, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoRestarts, testing::Range(0, 25));
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, testing::Range(0, 32));
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOnTheMove, testing::Range(0, 32));
 

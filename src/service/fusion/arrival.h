@@ -8,8 +8,9 @@ namespace harborline::fusion {
 struct Arrival {
   const Identity& sender;
   const Report& report;
-  Vec2 position;     // report.position on the plane.
-  Instant measured;  // report.measured on the region's monotonic time line, and never after `now`.
+  Vec2 position;                // report.position on the plane.
+  Instant measured;             // report.measured on the region's monotonic time line, and never after `now`.
+  bool age_is_guessed = false;  // `measured` rests on a clock that nothing had confirmed.
   // The rest matters only to a report that is judged.
   WallTime time_of_day = report.measured;  // The node's, at `now`.
   bool time_confirmed = false;             // Others have borne that out.

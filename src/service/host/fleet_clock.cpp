@@ -124,6 +124,11 @@ std::optional<FleetClock::Margin> FleetClock::attested(Instant now) const {
   return now - last_borne_out_ < 2 * kWindow ? std::optional(margin_at(now)) : std::nullopt;
 }
 
+std::optional<WallTime> FleetClock::surely_past(Now now) const {
+  if (confirmed(now.mono)) return now.wall;
+  return least_offset_ ? std::optional(now.wall - offset_ + *least_offset_) : std::nullopt;
+}
+
 FleetClock::Margin FleetClock::margin_at(Instant now) const {
   if (!confirmed(now)) return {kUnbounded, kUnbounded};
   const Duration drift = std::chrono::abs(now - last_confirmed_) / kDriftOneIn;
@@ -178,6 +183,7 @@ void FleetClock::confirm(const Bounds& truth, Instant now) {
   margin_ = {std::min(before.slow, shown.slow), std::min(before.fast, shown.fast)};
   if (margin_.slow + margin_.fast < 0s) margin_ = shown;
   last_confirmed_ = now;
+  least_offset_ = offset_ - margin_.fast;
 }
 
 void FleetClock::bear_out(const Bounds& truth, Instant now) {

@@ -40,7 +40,11 @@ class FleetClock {
   // Whether a leader's word that echoes nothing leaves a doubt, which a round trip would settle.
   bool needs_round_trip(WallTime sent, Instant arrived) const;
   // A confirmed clock has read this before now, so no report is taken to be younger than that allows.
-  void note_past(WallTime date, Instant now) { least_offset_ = offset_if(date, now); }
+  void note_past(WallTime date, Instant now) {
+    least_offset_ = std::max(least_offset_, std::optional(offset_if(date, now)));
+  }
+  // The latest that is known to have come, by this clock if it is confirmed, or else by such a one.
+  std::optional<WallTime> surely_past(Now now) const;
   // The corrected time's margin, if this lane's own vehicles have lately borne it out.
   std::optional<Margin> attested(Instant now) const;
   // Whether vehicles or another leader have borne it out, and not long ago.

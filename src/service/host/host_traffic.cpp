@@ -276,6 +276,7 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
     // An operator's inquiry comes from no region, and starts as the receiver's own.
     const region::Departure departure = leadership->region().receive(origin == kNoRegion ? region : origin,
                                                                      schema::bytes_in(mail.body()), now);
+    if (mail.has_surely_past()) clock_.note_past(schema::time_of(mail.surely_past()), now.mono);
     if (mail.has_time_margin())
       clock_.hear_leader(departure.time_of_day, departure.earliest, now.mono, margin_in(mail.time_margin()));
     return;

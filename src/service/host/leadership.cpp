@@ -36,7 +36,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       answerer_(services, id, *city_, Crowd::Server::kLeader),
       started_(now.mono) {
   region_.use_block(block_.index);
-  if (const auto saved = region_.saved_at()) services.clock.note_past(*saved, now.mono);
+  if (const auto past = region_.inherited_past()) services.clock.note_past(*past, now.mono);
   region_.expect_range(services.context.cluster->longest_range_m());
   answerer_.arrange(region_, now.mono);
 }
@@ -47,8 +47,11 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   if (is_repeated && !services_.router.may_send_unhurried(to, now.mono)) return;
   const Delivery delivery = kind == region::MessageKind::kCustody ? Delivery::kOrdered : Delivery::kFleeting;
   peer::Message mail = mail_message(id_, epoch(), message);
-  if (const auto margin = services_.clock.attested(now.mono))
+  if (const auto margin = services_.clock.attested(now.mono)) {
     *mail.mutable_mail()->mutable_time_margin() = to_message(*margin);
+  } else if (const auto past = surely_past(now)) {
+    mail.mutable_mail()->set_surely_past(past->time_since_epoch().count());
+  }
   mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
   services_.router.send(to, mail, delivery, now.mono);
 }

@@ -45,6 +45,7 @@ class Leadership : private region::Outlet {
   bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
   bool time_confirmed(Instant now) const override { return services_.clock.confirmed(now); }
   bool time_untried(Instant now) const override { return !time_confirmed(now); }
+  std::optional<WallTime> surely_past(Now now) const override { return services_.clock.surely_past(now); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 

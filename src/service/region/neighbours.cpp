@@ -107,6 +107,7 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
     view.set_age_us(-arrival.measured.time_since_epoch().count());
     view.mutable_sightings()->assign(reinterpret_cast<const char*>(view_.data()), view_.size());
     view.set_only_shown(only_shown);
+    view.set_age_is_guessed(arrival.age_is_guessed);
     if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);
     anything_queued_ = true;
   }

@@ -39,6 +39,8 @@ class Outlet {
   virtual bool time_confirmed(Instant /*now*/) const { return false; }
   // Whether it is a node's own, which nothing has borne out yet.
   virtual bool time_untried(Instant /*now*/) const { return false; }
+  // The latest time of day that is known to have come.
+  virtual std::optional<WallTime> surely_past(Now /*now*/) const { return std::nullopt; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

@@ -64,6 +64,7 @@ void Region::restore(const State& committed, Now now) {
     return;
   }
   inherited_listing_ = schema::duration_of(tracks->slowest_listing_us());
+  if (tracks->has_surely_past_us()) inherited_past_ = schema::time_of(tracks->surely_past_us());
   if (!tracks->tracks().empty()) restore_tracks(*tracks, now);
 }
 
@@ -71,9 +72,9 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
   const ByteView tracks = schema::bytes_in(saved.tracks());
   const Duration age = now.wall - schema::time_of(saved.time_of_day_us());
   engine_.restore(tracks, age, now.mono, saved.time_confirmed());
+  time_line_.inherit_error(now.mono + schema::duration_of(saved.misplaced_for_us()));
   if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
   if (!saved.time_confirmed()) return;
-  saved_at_ = schema::time_of(saved.time_of_day_us());
   if (age <= tracker::kOutageLifetime) return;
   if (restored_by_) {
     doubted_tracks_.assign(tracks.begin(), tracks.end());
@@ -296,6 +297,8 @@ void Region::save_round(Changes& changes, Now now) {
   pb::SavedTracks tracks;
   tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
   tracks.set_time_confirmed(outlet_.time_confirmed(now.mono) && time_line_.agrees_with(now));
+  if (const auto past = outlet_.surely_past(now)) tracks.set_surely_past_us(schema::microseconds_of(*past));
+  tracks.set_misplaced_for_us(std::max(time_line_.in_error_until(now) - now.mono, Duration{}).count());
   tracks.set_slowest_listing_us(slowest_listing(now.mono).count());
   tracks.set_tracks(packed.data(), packed.size());
   changes.push_back({kTracksKey, schema::serialize(tracks)});

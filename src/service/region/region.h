@@ -91,8 +91,8 @@ class Region {
   const Archive& archive() const { return archive_; }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
-  // When the inherited tracks were saved, if the clock that dated them was confirmed.
-  std::optional<WallTime> saved_at() const { return saved_at_; }
+  // A time of day that the last leader knew to have come.
+  std::optional<WallTime> inherited_past() const { return inherited_past_; }
   // When this region last saw a sign that it, or one that it deals with, had lost synced state.
   std::optional<WallTime> rollback_seen() const { return rollback_seen_; }
   // The dossiers held here that have no weight, because a later state of them is known.
@@ -191,7 +191,7 @@ class Region {
   std::optional<WallTime> rollback_seen_;
 
   std::optional<Now> restored_by_;  // The clock that aged the inherited tracks, if nothing had confirmed it.
-  std::optional<WallTime> saved_at_;
+  std::optional<WallTime> inherited_past_;
   Bytes doubted_tracks_;  // As saved, if that clock says they are too old. The first report's date decides.
   Instant last_input_;
   TimeLine time_line_;

@@ -40,6 +40,7 @@ void Region::send_stray(const fusion::Arrival& arrival, std::optional<RegionId> 
   stray.set_sender(schema::field_of(encode(arrival.sender)));
   stray.set_report(schema::field_of(encode(arrival.report)));
   stray.set_age_us((now.mono - arrival.measured).count());
+  stray.set_age_is_guessed(arrival.age_is_guessed);
   pass_to_holder(envelope, likely_holder, now);
 }
 
@@ -84,13 +85,16 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
     return;
   const auto origin = static_cast<RegionId>(stray.origin());
   const Duration age = std::max(schema::duration_of(stray.age_us()), Duration{});
-  const fusion::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age};
+  const fusion::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age,
+                                stray.age_is_guessed()};
   const auto serving = city.serving_segment(arrival.position, origin);
   if (!serving) return;
   const bool within_sight = city.tracked_area(setup_.id).contains(arrival.position);
   // A report from before the latest that was judged may be from before the vehicle got here.
   const bool outdated =
       report->measured < held.dossier.judged && is_overtaken(report->measured, held.dossier.judged);
+  if (within_sight && arrival.age_is_guessed)
+    time_line_.note(report->measured, arrival.measured, false, now.mono);
   if (within_sight) fuse(arrival, &held, false, now);
 
   // The stray itself shows that its origin is up, unless it lay long in a queue.

@@ -38,7 +38,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
   const Duration age = now.wall - report.measured;
-  const fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{})};
+  const fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}),
+                                !outlet_.time_confirmed(now.mono)};
   if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
     count_refusal(*outcome.refusal);
     // A resend adds nothing, but its vehicle still wants the scene.
@@ -155,7 +156,7 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
     const Duration age = std::clamp<Duration>(schema::duration_of(view.age_us()), {}, kIdleAfter);
     const Instant measured = departure.likeliest - age;
     // Two confirmed clocks may differ a little for good, and neither is far wrong.
-    if (!departure.time_confirmed) time_line_.note(date_of(view), measured, false, now.mono);
+    if (view.age_is_guessed()) time_line_.note(date_of(view), measured, false, now.mono);
     fuse_view(from, view, measured, until, now);
   }
   if (now.mono >= until) return;

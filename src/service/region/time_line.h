@@ -25,13 +25,20 @@ class TimeLine {
     if (!may_be_postdated) span.latest = std::max(span.latest, origin);
   }
 
-  bool agrees_with(Now now) const {
+  // The last leader's tracks were misplaced, and may be until then.
+  void inherit_error(Instant until) { inherited_until_ = until; }
+
+  // Until when tracks may be misplaced.
+  Instant in_error_until(Now now) const {
     const Duration origin = origin_of(now);
-    return std::ranges::all_of(spans_, [&](const Span& span) {
-      return now.mono >= span.began + kSpans * kSpan ||
-             (span.earliest >= origin - kTolerance && span.latest <= origin + kTolerance);
-    });
+    Instant until = inherited_until_;
+    for (const Span& span : spans_) {
+      if (span.earliest < origin - kTolerance || span.latest > origin + kTolerance)
+        until = std::max(until, span.began + kSpans * kSpan);
+    }
+    return until;
   }
+  bool agrees_with(Now now) const { return now.mono >= in_error_until(now); }
 
  private:
   // A report counts for all but one of the spans at least, which is longer than a track outlives it.
@@ -51,6 +58,7 @@ class TimeLine {
   static Duration origin_of(Now now) { return now.wall.time_since_epoch() - now.mono.time_since_epoch(); }
 
   std::array<Span, kSpans> spans_{};  // The newest first.
+  Instant inherited_until_{-1h};
 };
 
 }  // namespace harborline::region
