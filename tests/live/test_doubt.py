@@ -62,10 +62,7 @@ def test_a_person_behind_a_long_box_is_not_refuted(tmp_path, screen, east):
 VAN = Box("car", (0, 3.5), size=(5, 2, 1.9))
 
 
-@pytest.mark.parametrize(
-    "screen, east",
-    [(LORRY, 6), pytest.param(VAN, 1.2, marks=open_bug("J13: a car with no heading is laid along the road"))],
-)
+@pytest.mark.parametrize("screen, east", [(LORRY, 6), (VAN, 1.2)])
 def test_a_box_with_no_heading_may_lie_across_the_road(tmp_path, screen, east):
     person, street = behind(screen, east, omits=("heading",), facing=(0, 1))
     assert_unharmed(street.replay(tmp_path), person)
@@ -86,6 +83,18 @@ def test_one_vehicle_cannot_shrink_a_shadow(tmp_path, flagged, omits, lie):
     person, street = behind(bus, 4.5, omits=omits)
     liar = replace(LIAR, omits=omits, tells=retelling(bus, **lie))
     street.vehicles.insert(0, flagged_first(liar) if flagged else liar)
+    assert_unharmed(street.replay(tmp_path), person, ["liar"])
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+@pytest.mark.parametrize(
+    "omits, lie",
+    [(("heading",), {"heading": 0}), ((*SIZE, "heading"), {"length": 2.8, "width": 1, "height": 1.1})],
+    ids=["turned", "shrunk"],
+)
+def test_one_vehicle_cannot_shrink_the_shadow_of_a_van(tmp_path, omits, lie, trigger):
+    person, street = behind(VAN, 1.8, omits=omits)
+    street.vehicles.insert(0, replace(LIAR, omits=omits, tells=retelling(VAN, **lie if trigger else {})))
     assert_unharmed(street.replay(tmp_path), person, ["liar"])
 
 

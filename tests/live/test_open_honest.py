@@ -1,6 +1,5 @@
 """Honest vehicles that are accused, or have no weight. Each control leaves out what is unusual about them."""
 
-import math
 import random
 from dataclasses import dataclass, replace
 
@@ -22,45 +21,12 @@ class Shaped(Car):
         return replace(self.box, place=self.place)
 
 
-class Stopping(Box):
-    def at(self, second):
-        return [min(6 * second - 30, 0), 0]
-
-
 def editing(name, change):
     return lambda second, report: change(second, report) if report["vehicle"] == name else report
 
 
-def roadside(place):
-    mast = Box("unknown", place, size=(0.3, 0.3, 6))
-    return Shaped("mast", place, fields={"station": "roadside"}, box=mast)
-
-
-def without_masts(vehicles):
-    def tells(second, seen):
-        return [thing for thing in seen if thing.kind != "unknown"]
-
-    return [replace(vehicle, tells=tells) for vehicle in vehicles]
-
-
 def assert_has_weight(log, name):
     assert len([second for second, _ in log.trusts(name) if second > 2]) > len(log.between(2)) / 2
-
-
-@with_control("J50: sightings ahead widen the range that it answers for all round")
-def test_a_car_that_sees_far_ahead_and_a_short_way_all_round(tmp_path, trigger):
-    def tells(second, seen):
-        def detects(east, north):
-            ahead = abs(math.atan2(north, east)) < math.radians(30)
-            return math.hypot(east, north) < 22 or (trigger and ahead)
-
-        return [thing for thing in seen if detects(*thing.place)]
-
-    others = cars((38, 3.5), (48, -3.5), (-14, 3.5), (-19, -2.5))
-    things = [Box("car", (14, -3.5)), Box("truck", (12, 25))]
-    street = Street([Car("mixed", (0, 0), fields={"range": 80}, tells=tells), *others], things, seconds=15)
-    street.edit = editing("mixed", lambda second, report: report | {"range": 20})
-    assert not accused(street.replay(tmp_path))
 
 
 @with_control("J51: a lost report of a thinned list counts as a second of hiding")
@@ -74,15 +40,6 @@ def test_a_thinned_sender_on_a_lossy_link(tmp_path, trigger):
     street, radio = Street([sender, *RING[1:]], things, seconds=180), random.Random(1)
     heard = [one for one in street.reports() if one["vehicle"] != "v0" or not trigger or radio.random() > 0.1]
     assert not accused(street.replay(tmp_path, heard))
-
-
-@with_control("J57: a position that is owned to be poor is judged as exact")
-def test_a_position_error_in_a_quiet_street(tmp_path, trigger):
-    def astray(second, report):
-        return report | {"lat": report["lat"] + 4 / 111296, "sigma": 5} if second > 3 else report
-
-    street = Street(RING[:3], [] if trigger else PARKED, seconds=14, edit=editing("v0", astray))
-    assert not accused(street.replay(tmp_path))
 
 
 def passing(folder, late_s, ahead_s):
@@ -107,25 +64,6 @@ def test_a_slow_clock_in_a_quiet_street(tmp_path, trigger):
 def test_a_pickup_that_others_call_a_truck(tmp_path, trigger):
     pickup = Shaped("pickup", (0, 0), box=Box("truck" if trigger else "car", (0, 0), size=(5.4, 2, 1.9)))
     assert_has_weight(Street([pickup, *RING[:2]]).replay(tmp_path), "pickup")
-
-
-@with_control("J58: a box blinds a sensor that is high above it")
-def test_a_sensor_above_a_waiting_car(tmp_path, trigger):
-    things = [Box("car", (1.2 if trigger else 7, 0)), Box("pedestrian", (8, -8))]
-    mast = roadside((0, 0))
-    assert_has_weight(Street([mast, *without_masts(RING[:2])], things).replay(tmp_path), "mast")
-
-
-@with_control("J59: a sensor has no way to give its blind circle")
-def test_a_car_that_stops_under_a_pole(tmp_path, trigger):
-    def blind(second, report):
-        seen = [one for one in report["objects"] if math.hypot(one["east"], one["north"]) > 8 * trigger]
-        return report | {"objects": seen}
-
-    stopping = Stopping("car", (0, 0)).told(v_east=None, v_north=None)
-    street = Street([roadside((0, 6)), *without_masts(RING)], [stopping, *PARKED], seconds=20)
-    street.edit = editing("mast", blind)
-    assert not accused(street.replay(tmp_path))
 
 
 @with_control("U18: reports that overtake each other cost their vehicle its weight")

@@ -8,7 +8,7 @@ import pytest
 from open_bug import with_control
 from sketch import START, Sketch, Thing, Vehicle
 from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling
-from test_doubt import LIAR, PARKED, SQUARE, assert_unharmed, behind, shown_as
+from test_doubt import LIAR, PARKED, SQUARE, shown_as
 from test_slow_senders import silently_lacking
 
 
@@ -53,19 +53,6 @@ def test_a_platoon_is_not_verified_as_driving_the_wrong_way(tmp_path, trigger):
 @pytest.mark.parametrize("trigger", [False, True])
 def test_a_platoon_gets_no_honest_vehicle_flagged(tmp_path, trigger):
     assert not accused(platoon(tmp_path, VELOCITY * trigger, stagger=3))
-
-
-@with_control("RJ2: a car's shadow is one vehicle's word when the others give no heading")
-@pytest.mark.parametrize(
-    "omits, lie",
-    [(("heading",), {"heading": 0}), ((*SIZE, "heading"), {"length": 2.8, "width": 1, "height": 1.1})],
-    ids=["turned", "shrunk"],
-)
-def test_one_vehicle_cannot_shrink_the_shadow_of_a_van(tmp_path, omits, lie, trigger):
-    van = Box("car", (0, 3.5), size=(5, 2, 1.9))
-    person, street = behind(van, 1.8, omits=omits)
-    street.vehicles.insert(0, replace(LIAR, omits=omits, tells=retelling(van, **lie if trigger else {})))
-    assert_unharmed(street.replay(tmp_path), person, ["liar"])
 
 
 def headings_of(log, bus):

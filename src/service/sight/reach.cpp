@@ -13,8 +13,23 @@ constexpr float kBehindDeg = 125;
 
 // Of a precedent. Faster follows fog sooner, and lets a liar shed its range.
 constexpr float kFadeMps = 2;
+constexpr float kFadeDegPerS = 4;
 constexpr float kFadePerS = 0.1F;
+constexpr float kRoomFadePerS = 0.0005F;
 constexpr float kFullListShare = 0.5F;
+// No sender has room for fewer objects.
+constexpr float kShortestFullList = 20;
+// Sensors that see far ahead and far behind may leave a wider gap than this to each side.
+constexpr float kWidestGapDeg = 100;
+
+// A blind circle's radius, in heights of its sensor, and its greatest.
+constexpr float kBlindHeights = 2;
+constexpr float kWidestBlindM = 16;
+// A sighting shows that a place is seen once it has stood there for a few of these, since a tracker may carry
+// an object on for a moment.
+constexpr float kShownAfterS = 1;
+constexpr float kInwardFadeMps = 0.02F;
+constexpr float kInwardMarginM = 0.2F;
 
 struct SecondGreatest {
   float first = 0;
@@ -54,10 +69,36 @@ float Reach::inside_deg(Vec2 offset) const {
   return half_fov_deg >= 180 ? 180 : half_fov_deg - degrees_off(ahead, offset);
 }
 
+bool Reach::is_shown(Vec2 offset, std::span<const Listed> listed) const {
+  const float range_m2 = norm_squared(offset);
+  if (range_m2 <= square(claimed_m) && degrees_off(ahead, offset) <= claimed_half_deg) return true;
+  const Bearing place = bearing_of(offset);
+  std::array<int, 2> gaps{UINT16_MAX, UINT16_MAX};  // To the nearest sighting each way round.
+  const auto add = [&](Bearing seen) {
+    gaps = {std::min<int>(gaps[0], static_cast<Bearing>(seen - place)),
+            std::min<int>(gaps[1], static_cast<Bearing>(place - seen))};
+  };
+  for (const Listed& object : listed) {
+    if (!object.confirmed || norm_squared(object.offset) < range_m2) continue;
+    const Bearing seen = bearing_of(object.offset);
+    add(seen);
+    if (symmetric) add(static_cast<Bearing>(2 * ahead - seen));
+  }
+  return static_cast<float>(gaps[0] + gaps[1]) <= kWidestGapDeg * kBearingsPerDegree;
+}
+
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
                std::span<const Listed> listed, float step_s, Precedent& precedent) {
   Reach reach{.ahead = bearing_of(ahead.value_or(Vec2{})),
               .half_fov_deg = std::max(report.fov_deg, profile.min_fov_deg) / 2};
+  // A claim that it has just narrowed, and goes on seeing past, still holds.
+  precedent.claimed_m =
+      std::max({precedent.claimed_m - kFadeMps * step_s, report.range_m, profile.min_range_m});
+  precedent.claimed_half_deg =
+      std::max(precedent.claimed_half_deg - kFadeDegPerS * step_s, reach.half_fov_deg);
+  reach.claimed_m = precedent.claimed_m;
+  reach.claimed_half_deg = precedent.claimed_half_deg;
+  reach.symmetric = ahead.has_value();
   SecondGreatest farthest;
   SecondGreatest confirmed;
   SecondGreatest widest;
@@ -73,6 +114,9 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   reach.listed_m = std::max(std::sqrt(farthest.second), profile.min_range_m);
   precedent.confirmed_m = std::max(precedent.confirmed_m - kFadeMps * step_s, std::sqrt(confirmed.second));
   precedent.listed = std::max(precedent.listed * (1 - kFadePerS * step_s), static_cast<float>(listed.size()));
+  precedent.longest =
+      std::max({precedent.longest * (1 - kRoomFadePerS * step_s), precedent.listed, kShortestFullList});
+  reach.room = static_cast<int>(std::lround(precedent.longest) - std::ssize(listed));
   // A list that is far shorter than its sender's others was not cut for want of room.
   if (static_cast<float>(listed.size()) < kFullListShare * precedent.listed)
     reach.listed_m = std::max(reach.listed_m, precedent.confirmed_m);
@@ -83,6 +127,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   const Reach seen = field_seen(listed);
   if (!ahead || seen.half_fov_deg <= reach.half_fov_deg + kSeenPastDeg) {
     reach.ahead = seen.ahead;
+    reach.symmetric = false;
     reach.half_fov_deg = seen.half_fov_deg;
   } else {
     reach.half_fov_deg = widest.second;
@@ -90,6 +135,21 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   if (reach.half_fov_deg > kBehindDeg && seen.half_fov_deg > report.fov_deg / 2 + kSeenPastDeg)
     reach.half_fov_deg = 180;
   return reach;
+}
+
+BlindCircle blind_circle_of(float sensor_height_m, std::span<const Listed> listed, float step_s,
+                            Precedent& precedent) {
+  const float widest_m = std::min(kBlindHeights * sensor_height_m, kWidestBlindM);
+  const auto learn = [&](bool large, float& inward_m) {
+    float seen_m = 0;
+    for (const Listed& object : listed) {
+      if (object.confirmed && object.standing && (large || !object.large))
+        seen_m = std::max(seen_m, widest_m - norm(object.offset));
+    }
+    inward_m += std::max((seen_m - inward_m) * step_s / kShownAfterS, -kInwardFadeMps * step_s);
+    return widest_m - inward_m - kInwardMarginM;
+  };
+  return {learn(true, precedent.inward_large_m), learn(false, precedent.inward_m)};
 }
 
 }  // namespace harborline::sight

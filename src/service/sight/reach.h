@@ -14,6 +14,8 @@ struct Listed {
   Vec2 offset;
   float radius_m = 0;
   bool confirmed = false;  // Another vehicle sees it too.
+  bool standing = false;
+  bool large = false;
 };
 
 struct Reach {
@@ -21,20 +23,45 @@ struct Reach {
   float listed_m = 0;  // To its second farthest object, so that one stray sighting decides nothing.
   Bearing ahead = 0;
   float half_fov_deg = 180;
+  // Beyond these, which it claims or is enrolled for, it answers only where its own sightings lie round.
+  float claimed_m = 0;
+  float claimed_half_deg = 180;
+  bool symmetric = false;  // Its heading is known, so what it sees on one side it would see on the other.
+  int room = 0;            // For how many more objects its list is known to have room.
 
   // How far inside the field of view the place lies. Negative outside it.
   float inside_deg(Vec2 offset) const;
+  // Whether it claims to see the place, or has confirmed sightings that are farther off on both sides of it.
+  bool is_shown(Vec2 offset, std::span<const Listed> listed) const;
 };
 
-// What a vehicle has lately shown that it can do. Both fade as it reports.
+// What a vehicle has lately shown that it can do. They fade as it reports.
 struct Precedent {
   float confirmed_m = 0;  // How far it has seen what others see.
   float listed = 0;       // The length of its list.
+  float longest = 0;      // The same, fading far more slowly, since the room in a list hardly changes.
+  // The range and the half field that it has claimed.
+  float claimed_m = 0;
+  float claimed_half_deg = 0;
+  // How far into its blind circle a roadside sensor has seen something stand: a truck or bus, and anything
+  // lower.
+  float inward_large_m = 0;
+  float inward_m = 0;
 };
 
 // What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead`
 // is its heading, if it knows one.
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
                std::span<const Listed> listed, float step_s, Precedent& precedent);
+
+// A sensor on a pole looks outwards, and may see nothing round its foot.
+struct BlindCircle {
+  float large_m = 0;  // For a truck or a bus.
+  float other_m = 0;
+};
+
+// The largest that a sensor of this height may have, less what its sightings have shown that it sees.
+BlindCircle blind_circle_of(float sensor_height_m, std::span<const Listed> listed, float step_s,
+                            Precedent& precedent);
 
 }  // namespace harborline::sight

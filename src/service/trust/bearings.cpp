@@ -3,6 +3,10 @@
 namespace harborline::trust {
 namespace {
 
+constexpr float kFitsM = 1;           // A sighting this near an object lies on it.
+constexpr float kOwnedSigmas = 3;     // The farthest that a position is out, by its own sigma.
+constexpr int kMostShiftsTried = 24;  // More finds a shift among more objects, and costs more.
+
 void count_lost(float lost_s, Dossier& dossier) {
   float& total_s = dossier.bearings.lost_s;
   // Bounded, so that a record can recover in bounded time.
@@ -10,6 +14,36 @@ void count_lost(float lost_s, Dossier& dossier) {
   if (total_s <= kFreeLostS) return;
   dossier.broad.add(lost_s / kReportS, 1);
   dossier.trust = std::min(dossier.trust, dossier.broad.mean());
+}
+
+// How many of the report's sightings lie on objects that witnesses see, once this is added to them.
+int fitting(std::span<const Look> looks, Vec2 shift) {
+  return static_cast<int>(std::ranges::count_if(looks, [&](const Look& claimed) {
+    return claims(claimed) && std::ranges::any_of(looks, [&](const Look& real) {
+             return real.others.seen >= 2 &&
+                    norm_squared(claimed.claim.position + shift - real.reference.position) < square(kFitsM);
+           });
+  }));
+}
+
+// A vehicle that owns to a poor position is believed if one shift within it makes more of its report fit.
+// That takes two sightings, where any other vehicle needs four to be lost.
+bool owns_to_a_misfit(const Examination& examination) {
+  const float sigma_m = examination.report.sigma_m;
+  if (sigma_m <= examination.sender.profile.max_sigma_m || examination.fit.close >= kLeastAstray)
+    return false;
+  const std::span<const Look> looks = examination.looks;
+  const int needed = std::max(fitting(looks, {}) + 1, 2);
+  int tries = kMostShiftsTried;
+  for (const Look& claimed : looks) {
+    for (const Look& real : claims(claimed) ? looks : std::span<const Look>{}) {
+      const Vec2 shift = real.reference.position - claimed.claim.position;
+      if (real.others.seen < 2 || norm(shift) < 2 * kFitsM || norm(shift) > kOwnedSigmas * sigma_m) continue;
+      if (fitting(looks, shift) >= needed) return true;
+      if (--tries == 0) return false;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -33,7 +67,7 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   // A make with many ghosts has sightings astray in reports that fit.
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
-  if (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) {
+  if ((astray >= kLeastAstray && astray > static_cast<float>(fit.close)) || owns_to_a_misfit(examination)) {
     count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);
     bearings.recovery_s = kRecoveryS;
     return;

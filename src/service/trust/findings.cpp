@@ -18,10 +18,6 @@ float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
 }
 
-bool claims(const Look& look) {
-  return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
-}
-
 bool is_small(const Figure& figure) { return is_small(family_of(figure).value_or(Family::kPedestrian)); }
 
 // Whether it is a vehicle's box that may touch the judged vehicle's own.

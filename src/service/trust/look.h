@@ -85,6 +85,10 @@ struct Look {
   }
 };
 
+inline bool claims(const Look& look) {
+  return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
+}
+
 // How a whole report fitted the witnesses' objects, after alignment.
 struct Fit {
   int close = 0;   // Sightings that lie on an object that witnesses see.

@@ -33,25 +33,10 @@ struct alignas(64) Figures {
 };
 
 // The bits of a look's traits.
-enum Trait : std::int32_t {
-  kOwn = 1,
-  kRefuted = 2,
-  kSolid = 4,
-  kMissed = 8,
-  kSeen = 16,
-  kSized = 32,
-  kAgreed = 64
-};
+enum Trait : std::int32_t { kOwn = 1, kRefuted = 2, kSolid = 4, kMissed = 8, kSeen = 16, kSized = 32 };
 
 Vec2 road_of(const Examination& examination) {
   return examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
-}
-
-// Whether two witnesses see it, and nothing of its box is one vehicle's word.
-bool is_agreed(const Look& look) {
-  const Hearsay& hearsay = look.hearsay;
-  return (look.others.seen >= 2) & (hearsay.axis == Vec2{}) & (hearsay.size.length == 0) &
-         (hearsay.kind == ObjectClass::kUnknown);
 }
 
 bool is_solid(const Look& look) {
@@ -90,7 +75,7 @@ void copy_look(const Look& look, std::size_t lane, Figures& figures) {
   figures.kind[lane] = raw(figure.kind);
   figures.traits[lane] = (look.listing == Listing::kOwnBody) * kOwn + is_refuted(others) * kRefuted +
                          is_solid(look) * kSolid + (others.missed > 0) * kMissed + (others.seen > 0) * kSeen +
-                         (others.sized >= 2) * kSized + is_agreed(look) * kAgreed;
+                         (others.sized >= 2) * kSized;
 }
 
 // A look-up in a short table, as a chain of choices, which has vector instructions.
@@ -119,10 +104,15 @@ int matter_of(int traits, int family) {
          mask_if((traits & (kOwn | kRefuted)) == 0);
 }
 
-// The result has bit 0 for a likely overlap, and bit 1 for a sure one.
+// The result has a bit for each lane whose box is a vehicle that a witness sees, and holds the sensor.
 int make_boxes(const Figures& __restrict figures, int count, Vec2 sensor, Vec2 road,
                Shadows::Boxes& __restrict boxes) {
-  int overlaps = 0;
+  static constexpr auto kBits = [] {
+    Shadows::Lanes<int> bits{};
+    for (std::size_t lane = 0; lane < bits.size(); ++lane) bits[lane] = 1 << lane;
+    return bits;
+  }();
+  int holders = 0;
 #pragma GCC unroll 1
   for (int lane = 0; lane < int{Shadows::kLanes}; ++lane) {
     const Size given{figures.length[lane], figures.width[lane], figures.height[lane]};
@@ -155,9 +145,8 @@ int make_boxes(const Figures& __restrict figures, int count, Vec2 sensor, Vec2 r
     const auto [length_m, holds_sensor] = clear_of_sensor(centre, axis, whole_m, width_m);
 
     const int matter = matter_of(traits, family) & mask_if(lane < count);
-    const int sure = mask_if((traits & kAgreed) != 0);
     const int witnessed = mask_if(matter == raw(Matter::kVehicle)) & mask_if((traits & kSeen) != 0);
-    overlaps |= holds_sensor & witnessed & (1 | (2 & sure));
+    holders |= holds_sensor & witnessed & kBits[lane];
     boxes.x[lane] = centre.x;
     boxes.y[lane] = centre.y;
     boxes.axis_x[lane] = axis.x;
@@ -169,7 +158,7 @@ int make_boxes(const Figures& __restrict figures, int count, Vec2 sensor, Vec2 r
     boxes.slack_m[lane] = slack_m / 2 + unoriented * (length_m - width_m) / 4;
     boxes.matter[lane] = matter & ~holds_sensor;
   }
-  return overlaps;
+  return holders;
 }
 
 Family largest_family(const Look& look, const Figure& likeliest, const Figure& own) {
@@ -191,8 +180,8 @@ Size largest_size(const Look& look, const Figure& likeliest, const Figure& own, 
   return size_of(lesser(greater(lanes_of(likeliest.size), lanes_of(least)), lanes_of(kLargest[raw(family)])));
 }
 
-// A box that may lie any way may fill a disc, whose shadow is that of a screen at the disc's near edge. A
-// tall one's shadow ends, on each side, at the first lower thing that the vehicle is known to see past it.
+// A box that may lie any way may fill a disc, whose shadow is that of a screen at the disc's near edge. The
+// shadow ends, on each side, at the first thing no taller that the vehicle is known to see past it.
 std::optional<sight::Box> screen_for(Vec2 centre, Size size, Matter matter, const Examination& examination) {
   const float range_m = norm(centre);
   if (range_m < kOwnHalfLengthM) return std::nullopt;
@@ -202,16 +191,16 @@ std::optional<sight::Box> screen_for(Vec2 centre, Size size, Matter matter, cons
   const float sine = std::min(radius_m / range_m, kWidestSine);
   std::array<float, 2> tangents{};  // Of the shadow's edges, against `side` and along it.
   tangents.fill(sine / std::sqrt(1 - square(sine)));
-  for (const Look& look :
-       size.height > kLargest[raw(Family::kCar)].height ? examination.looks : std::span<Look>{}) {
+  const float lower_m = std::min(size.height, kLargest[raw(Family::kPedestrian)].height);
+  for (const Look& look : examination.looks) {
     if (look.listing != Listing::kListed || look.others.seen < 2) continue;
     const Figure seen = look.likeliest();
     const Size box = size_or_typical(seen.size, seen.kind);
     const Vec2 offset = seen.position - examination.position;
     const float along_m = dot(offset, way);
     const float across_m = std::abs(dot(offset, side));
-    if (box.height > kLargest[raw(Family::kPedestrian)].height || norm(offset) < range_m + radius_m ||
-        along_m <= 0 || across_m * range_m < along_m * size.width / 2)
+    if (box.height > lower_m || norm(offset) < range_m + radius_m || along_m <= 0 ||
+        across_m * range_m < along_m * size.width / 2)
       continue;
     float& tangent = tangents[dot(offset, side) > 0];
     tangent = std::min(tangent, (across_m + box.length / 2) / along_m);
@@ -226,12 +215,8 @@ std::optional<sight::Box> screen_for(Vec2 centre, Size size, Matter matter, cons
 
 }  // namespace
 
-bool is_covered(const Examination& examination, const Look& look, float own_length_m) {
+bool is_listed_over_the_sensor(const Examination& examination, const Look& look) {
   const Size size = size_or_typical(look.claim.size, look.claim.kind);
-  if (look.listing == Listing::kOwnBody) {
-    const float seen_m = size_or_typical(look.reference.size, look.reference.kind).length;
-    return std::max(size.length, look.others.seen >= 2 ? seen_m : 0) > 2 * own_length_m;
-  }
   const Vec2 axis = look.claim.axis != Vec2{} ? look.claim.axis : road_of(examination);
   return lists(look) &&
          clear_of_sensor(look.claim.position - examination.position, axis, size.length, size.width)
@@ -261,23 +246,22 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
     if (holds_sensor != 0) return std::nullopt;
     return sight::Box{centre, axis, {length_m, size.width, size.height}, 0, matter};
   }
-  // A car is left along the road, with its slack. Its disc would hide more phantoms than the judge can spare.
-  if (family == Family::kCar) return std::nullopt;
   return screen_for(centre, size, matter, examination);
 }
 
-HARBORLINE_VECTORISED Overlap add_occluders(const Examination& examination, Shadows& shadows) {
+HARBORLINE_VECTORISED void add_occluders(const Examination& examination, Shadows& shadows,
+                                         std::vector<std::uint32_t>& holders) {
   const Vec2 road = road_of(examination);
+  const std::span<const Look> looks = examination.looks;
   Figures figures{};
-  int overlaps = 0;
-  for (std::span<const Look> rest = examination.looks; !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), Shadows::kLanes);
-    for (std::size_t lane = 0; lane < count; ++lane) copy_look(rest[lane], lane, figures);
-    overlaps |=
+  holders.clear();
+  for (std::size_t first = 0; first < looks.size(); first += Shadows::kLanes) {
+    const std::size_t count = std::min(looks.size() - first, Shadows::kLanes);
+    for (std::size_t lane = 0; lane < count; ++lane) copy_look(looks[first + lane], lane, figures);
+    unsigned lanes =
         make_boxes(figures, static_cast<int>(count), examination.position, road, shadows.add_block(count));
-    rest = rest.subspan(count);
+    for (; lanes != 0; lanes &= lanes - 1) holders.push_back(first + std::countr_zero(lanes));
   }
-  return {(overlaps & 1) != 0, (overlaps & 2) != 0};
 }
 
 }  // namespace harborline::trust

@@ -6,24 +6,25 @@
 
 namespace harborline::trust {
 
-// Whether another vehicle that a witness sees holds the sensor. A box that does so casts no shadow.
-struct Overlap {
-  bool likely = false;
-  bool sure = false;  // Two witnesses see it, and the overlap rests on no hearsay.
-};
-
 // A thinned list's earlier sightings still stand.
 inline bool lists(const Look& look) {
   return look.listing == Listing::kListed ||
          (look.listing == Listing::kExcused && look.claim.position != Vec2{});
 }
 
-// Adds the likeliest box of each look, in their order, to shadows that have none yet.
-Overlap add_occluders(const Examination& examination, sight::Shadows& shadows);
+// Whether two witnesses see it, and nothing of its box is one vehicle's word.
+inline bool is_agreed(const Look& look) {
+  const Hearsay& hearsay = look.hearsay;
+  return look.others.seen >= 2 && hearsay.axis == Vec2{} && hearsay.size.length == 0 &&
+         hearsay.kind == ObjectClass::kUnknown;
+}
 
-// Whether the vehicle itself lists a box over its sensor, or two witnesses take it for one over twice its
-// length.
-bool is_covered(const Examination& examination, const Look& look, float own_length_m);
+// Adds the likeliest box of each look, in their order, to shadows that have none yet. A box that holds the
+// sensor casts no shadow. `holders` gets the looks of those that are vehicles, and that a witness sees.
+void add_occluders(const Examination& examination, sight::Shadows& shadows,
+                   std::vector<std::uint32_t>& holders);
+
+bool is_listed_over_the_sensor(const Examination& examination, const Look& look);
 
 // Doubt never counts against a vehicle, so an object whose size or heading is in doubt casts the largest
 // shadow that it may have. Nothing if its likeliest box does that, or if no two vehicles see it, since a

@@ -4,14 +4,19 @@
 #include "base/masks.h"
 #include "base/ramp.h"
 #include "trust/occluders.h"
+#include "trust/pose.h"
 #include "trust/standing_walls.h"
 
 namespace harborline::trust {
 namespace {
 
-// A vehicle that shares this many sightings with others is not blinded by a box that overlaps it.
-constexpr int kSightingsOfTheSighted = 12;
-constexpr int kSightingsOfTheBlind = 4;  // The same on its own word.
+// From this far inside a list, its end explains no miss.
+constexpr float kListEdgeM = 2;
+// An object may show on both sides of a blind sector that is no wider.
+constexpr float kWidestSpannedDeg = 60;
+
+// The vote that something with no class or size is not a car. It takes away its shadow, and refutes nothing.
+constexpr float kNoCarNats = 0.1F;
 
 // How long a view stands: one of an object that is hidden, and one of an object that shows. A truck's stands
 // half as long. Longer casts fewer rays, and is later to notice that a view has opened or closed.
@@ -110,24 +115,25 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
     if (!lists(look)) continue;
     listed_.push_back({look.claim.position - examination.position,
                        size_or_typical(look.reference.size, look.reference.kind).length / 2,
-                       look.others.seen > 0});
+                       look.others.seen > 0, norm_squared(look.reference.velocity) < square(kCreepMps),
+                       family_of(look.reference) == Family::kLarge});
     shared += look.others.seen > 0 ? 1 : 0;
   }
-  const auto ahead = examination.ahead == Vec2{} ? std::nullopt : std::optional(examination.ahead);
-  reach_ = sight::reach_of(examination.report, examination.sender.profile, ahead, listed_,
-                           std::min(examination.elapsed_s, kLongestStepS), dossier.precedent);
+  const std::optional<Vec2> ahead = heading_of(examination);
+  const float step_s = std::min(examination.elapsed_s, kLongestStepS);
+  const float height_m = sensor_height_m(examination);
+  reach_ = sight::reach_of(examination.report, examination.sender.profile, ahead, listed_, step_s,
+                           dossier.precedent);
+  blind_ = examination.sender.station == Station::kRoadside
+               ? sight::blind_circle_of(height_m, listed_, step_s, dossier.precedent)
+               : sight::BlindCircle{};
   levels_.reset();
   if (city_.has_levels_near(examination.position, kLookRangeM))
     levels_ = city_.levels_at(examination.position, ahead);
 
-  const Size own = size_or_typical(examination.report.size, ObjectClass::kCar);
-  shadows_.stand(own.height + kMastM);
-  const Overlap overlap = add_occluders(examination, shadows_);
-  overlapped_ = overlap.likely;
-  const auto covers = [&](const Look& look) { return is_covered(examination, look, own.length); };
-  blinded_ = shared < (overlap.likely ? kSightingsOfTheSighted : kSightingsOfTheBlind) &&
-             (overlap.sure || std::ranges::any_of(examination.looks, covers));
-  entangled_ = blinded_ || (overlap.likely && shared < kSightingsOfTheSighted);
+  shadows_.stand(height_m);
+  add_occluders(examination, shadows_, holders_);
+  blinding_ = blinding_of(examination, holders_, shared);
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
@@ -161,14 +167,20 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const Figure& figure = examination.looks[index].reference;
   const Vec2 offset = figure.position - examination.position;
   const float range_m = norm(offset);
-  if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < 1) return false;
-  const float inside_deg = reach_.inside_deg(offset);
+  const float least_m = std::max(family == Family::kLarge ? blind_.large_m : blind_.other_m, 1.0F);
+  if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < least_m) return false;
+  float inside_deg = reach_.inside_deg(offset);
+  const float blind_deg = 360 - 2 * reach_.half_fov_deg;
+  if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
+    return false;
   Exposure exposure;
-  if (inside_deg <= kFieldMarginDeg) return false;
   if (!shadows_.expose(index, optics_, exposure, twins_[index])) {
     let_stand(examination.looks[index], family, {.hidden = true});
     return false;
   }
+  // An object can't hide in a blind sector that is narrower than it is.
+  if (range_m < reach_.claimed_m) inside_deg = std::max(inside_deg, (exposure.span_deg - blind_deg) / 2);
+  if (inside_deg <= kFieldMarginDeg) return false;
   if (levels_ && !levels_->is_surely(levels_of(examination.looks[index].likeliest()))) return false;
   std::ranges::copy(exposure.shares, view.begin());
   view[kExpected] = exposure.expected;
@@ -178,10 +190,11 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
   view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
-  view[kInsideListM] = std::clamp(reach_.listed_m - range_m, -10.0F, 10.0F);
+  view[kInsideListM] = std::clamp(reach_.listed_m - range_m, uncut_ ? kListEdgeM : -10.0F, 10.0F);
   view[kInsideFieldDeg] = std::min(inside_deg, 45.0F);
   // A list may have been cut short only if it ends before the object.
-  view[kListLength] = view[kInsideListM] < 2 ? std::min(static_cast<float>(listed_.size()), 40.0F) : 0;
+  view[kListLength] =
+      view[kInsideListM] < kListEdgeM ? std::min(static_cast<float>(listed_.size()), 40.0F) : 0;
   view[kFamily] = raw(family);
   view[kMeasured] = figure.size.length > 0 ? 1 : 0;
   return true;
@@ -258,6 +271,12 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
   }
   unlisted_.resize(unlisted - unlisted_.data());
   chosen_.resize(chosen - chosen_.data());
+  const auto is_beyond_the_list = [&](const Unlisted& other) {
+    return norm_squared(other.offset) > square(reach_.listed_m);
+  };
+  // A sensor that lacks much of what lies beyond its list may not see so far just now.
+  uncut_ = std::ranges::count_if(unlisted_, is_beyond_the_list) <=
+           std::min<std::ptrdiff_t>(reach_.room, std::ssize(listed_) / 2);
 }
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
@@ -271,7 +290,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
              holds(kMissBesideLong) > 0.3F, holds(kMissBehindPeople) > 0.1F};
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
-  if (blinded_ || overlapped_) return;
+  if (blinding_.blinded || blinding_.overlapped) return;
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   unkept_.views.clear();
   standing_.open(examination.standing != nullptr ? *examination.standing : unkept_,
@@ -282,11 +301,13 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool missed = look.listing == Listing::kNone;
     const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
     if (!missed && !sampled) continue;
-    // No make is bound to list clutter. But what has no size either may be a car, if this vehicle has dropped
-    // it.
+    // No make is bound to list clutter. But what has no size either may be a car: one that this vehicle has
+    // dropped, or one whose shadow another would hide behind.
     const auto known = family_of(look.reference);
-    if (!known && (look.reference.size.length > 0 || !is_witnessed(look.others) || !missed)) continue;
-    const Family family = known.value_or(Family::kPedestrian);
+    const bool lone = look.others.seen < 2;
+    if (!known && (look.reference.size.length > 0 || !(lone || is_witnessed(look.others)) || !missed))
+      continue;
+    const Family family = known.value_or(lone ? Family::kCar : Family::kPedestrian);
     const StandingView* standing = standing_view(look);
     if (standing != nullptr && (standing->hidden || !sampled)) {
       vote(look, index, *standing);
@@ -314,7 +335,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
       continue;
     }
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : 0,
+    const float unknown_nats = lone && nats >= kCoveredNats ? kNoCarNats : 0;
+    const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats,
                             .miss = miss_of(view, nats, rates[rate < kMissOverLower ? rate : kMissOpen])};
     let_stand(look, family, seen);
     vote(look, index, seen);

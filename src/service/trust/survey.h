@@ -3,6 +3,7 @@
 
 #include "city/city.h"
 #include "sight/reach.h"
+#include "trust/blinding.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
 #include "trust/standing_views.h"
@@ -35,12 +36,10 @@ class Survey {
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
   const Miss& miss(std::size_t look) const { return misses_[look]; }
-  // Two witnesses, or the vehicle itself, put a box over its sensor, so nobody can say what it sees.
-  bool blinded() const { return blinded_; }
-  // That may be so, and then nobody can say which box is whose.
-  bool entangled() const { return entangled_; }
   // Whether a sighting and a reference may be of two objects, one above the other.
   bool may_be_stacked(const Figure& claim, const Figure& reference) const;
+  bool blinded() const { return blinding_.blinded; }
+  bool entangled() const { return blinding_.entangled; }
 
  private:
   // An object in range that two others are sure of, and the vehicle didn't list.
@@ -64,13 +63,14 @@ class Survey {
   const City& city_;
   Observer* observer_;
   sight::Reach reach_;
+  sight::BlindCircle blind_;
+  bool uncut_ = false;  // Its list had room for all that witnesses see beyond its end.
   sight::Optics optics_;
   // Shared by a thread's regions, so that it stays in the cache. Only run() uses it.
   static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
-  bool blinded_ = false;
-  bool entangled_ = false;
-  bool overlapped_ = false;  // By a box that others see, so nobody can say what it ought to see.
+  Blinding blinding_;
+  std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   StandingIndex standing_;

@@ -1,0 +1,18 @@
+// Whether another vehicle's box lies over a sensor, so that nobody can say what it sees.
+#pragma once
+
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+struct Blinding {
+  bool overlapped = false;  // By a box that others see, so it answers for no miss.
+  bool blinded = false;     // And it lists so little that it has no say.
+  bool entangled = false;   // That may be so, and then nobody can say which box is whose.
+};
+
+// `holders` are the looks whose likeliest boxes hold the sensor, and `shared` counts the vehicle's sightings
+// that others have too.
+Blinding blinding_of(const Examination& examination, std::span<const std::uint32_t> holders, int shared);
+
+}  // namespace harborline::trust

@@ -1,0 +1,49 @@
+#include "trust/pose.h"
+
+#include <algorithm>
+
+#include "trust/parameters.h"
+
+namespace harborline::trust {
+namespace {
+
+// A heading that is this far from what witnesses see is not the vehicle's. Above this speed it drives
+// forwards.
+constexpr float kOtherHeadingCosine = 0.8F;
+constexpr float kNotReversingMps = 6;
+// Of the height that witnesses give a vehicle, the least that it may have.
+constexpr float kLeastHeightShare = 0.85F;
+
+}  // namespace
+
+const Look* own_body(const Examination& examination) {
+  const auto found = std::ranges::find(examination.looks, Listing::kOwnBody, &Look::listing);
+  return found == examination.looks.end() ? nullptr : &*found;
+}
+
+std::optional<Vec2> heading_of(const Examination& examination) {
+  Vec2 ahead = examination.ahead;
+  if (const Look* body = own_body(examination); body != nullptr && body->others.seen >= 2) {
+    const Figure& seen = body->reference;
+    if (seen.has_velocity && norm(seen.velocity) > kNotReversingMps) {
+      const Vec2 way = seen.velocity * (1 / norm(seen.velocity));
+      if (dot(ahead, way) < kOtherHeadingCosine) ahead = way;
+    } else if (const float along = dot(ahead, seen.axis);
+               ahead != Vec2{} && seen.axis != Vec2{} && std::abs(along) < kOtherHeadingCosine) {
+      ahead = seen.axis * std::copysign(1.0F, along);
+    }
+  }
+  return ahead == Vec2{} ? std::nullopt : std::optional(ahead);
+}
+
+float sensor_height_m(const Examination& examination) {
+  float height_m = size_or_typical(examination.report.size, ObjectClass::kCar).height;
+  if (const Look* body = own_body(examination); body != nullptr && body->others.seen >= 2) {
+    const float seen_m = size_or_typical(body->reference.size, body->reference.kind).height;
+    height_m =
+        std::max(height_m, kLeastHeightShare * std::min(seen_m, typical_size(ObjectClass::kCar).height));
+  }
+  return height_m + kMastM;
+}
+
+}  // namespace harborline::trust

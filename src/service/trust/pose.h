@@ -1,0 +1,14 @@
+// How a vehicle's sensor stands. Its own word holds unless two witnesses see otherwise.
+#pragma once
+
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+// The look at the vehicle itself. A roadside sensor has none.
+const Look* own_body(const Examination& examination);
+
+std::optional<Vec2> heading_of(const Examination& examination);
+float sensor_height_m(const Examination& examination);
+
+}  // namespace harborline::trust
