@@ -1,12 +1,15 @@
 """Open bugs of the operator's commands."""
 
+import json
+import shutil
 import time
 
 import convoy
-from liars import states
+from liars import catch, states
 from network import VEHICLES, WiredCluster
 from open_bug import with_control
-from rig import harborline
+from rig import Cluster, eventually, harborline
+from trial import end
 
 
 @with_control("XO1: a node that missed a revocation takes the revoked operator's vouch, and the rest follow")
@@ -26,3 +29,44 @@ def test_a_revoked_operator_rolls_no_region_back(tmp_path, city, trigger):
         cluster.run("status", "--wait", 15, check=False)
         time.sleep(2)
         assert states(cluster) == {"hider-1": "confirmed", "inventor-1": "open"}
+
+
+def dossier(cluster, vehicle):
+    return json.loads(cluster.run("dossier", vehicle, "--json").stdout)
+
+
+@with_control("XO2: a dossier that is made afresh numbers its flags from 1 again")
+def test_a_flag_after_a_lost_dossier_has_an_id_of_its_own(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        cluster.run("flags clear", "hider-1", "--reason", "a false flag")
+        time.sleep(14)  # It is parked at its home, which is not where it was flagged.
+        home = dossier(cluster, "hider")["holder"]
+        assert home != cluster.segment("road-0")["region"]
+        members = next(one["replicas"] for one in cluster.status()["regions"] if one["region"] == home)
+        time.sleep(4)
+        end(cluster, *members)
+        for node in members if trigger else members[:1]:
+            shutil.rmtree(cluster.folder(node) / "data")
+        cluster.run("up", "--timeout", 3, check=False)
+        for reason in ("the disks are lost", "the loss is accepted"):
+            cluster.run("vouch", "--all-stuck", "--reason", reason)
+            time.sleep(2)
+        convoy.drive_honestly(cluster).finish()
+        if dossier(cluster, "hider")["behind"]:
+            cluster.run("dossier", "hider", "--restore", "checked")
+        cluster.drive(convoy.write_reports(tmp_path / "again.jsonl", (1, 8)), tmp_path / "again.log").finish()
+        eventually(lambda: dossier(cluster, "hider")["flags"] == 1)
+        own = sorted(state == "cleared" for flag, state in states(cluster).items() if "hider" in flag)
+        assert own == [False, True], states(cluster)
+
+
+@with_control("XO3: a flag that the setting held is still held once the setting is off")
+def test_flags_can_be_worked_off_once_they_are_no_longer_all_held(trio, trigger):
+    if trigger:
+        trio.run("publish", "--hold-all-flags")
+    catch(trio, ["bus"])
+    trio.run("publish", "--no-hold-all-flags")
+    time.sleep(2)
+    assert dossier(trio, "bus")["work_off_in_s"] is not None

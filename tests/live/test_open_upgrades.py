@@ -1,0 +1,54 @@
+"""Open bugs of the upgrade and of the way back. HARBORLINE_RELEASED is as in test_upgrade.py."""
+
+import json
+import shutil
+
+import convoy
+import pytest
+from liars import states
+from open_bug import open_bug, with_control
+from rig import PROGRAM, Cluster
+from test_from_0_4_0 import RELEASED
+
+
+def released(version):
+    return RELEASED.get(version) or pytest.skip(f"it needs {version} in HARBORLINE_RELEASED")
+
+
+def upgrade(cluster):
+    cluster.run("down")
+    cluster.program = PROGRAM
+    cluster.run("up")
+    cluster.settle()
+    cluster.run("publish")
+
+
+@with_control("XO4: the upgrade leaves each node a cluster file that the copies don't replace")
+def test_copies_that_are_put_back_over_the_folders_undo_an_upgrade(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=3, program=released("0.3.0")) as cluster:
+        cluster.run("down")
+        copies = shutil.copytree(cluster.dir, tmp_path / "copies")
+        upgrade(cluster)
+        cluster.run("down")
+        if not trigger:
+            shutil.rmtree(cluster.dir)
+        shutil.copytree(copies, cluster.dir, dirs_exist_ok=True)  # As `tar x` or `cp -a` puts them back.
+        cluster.program = released("0.3.0")
+        cluster.run("up")
+
+
+@with_control("XO5: `dossier` overlooks a revocation that 0.3.0 made")
+def test_a_vehicle_that_was_revoked_before_the_upgrade_is_shown_revoked(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=3, program=released("0.3.0" if trigger else "0.4.0")) as cluster:
+        convoy.drive_honestly(cluster).finish()
+        cluster.run("revoke", "--vehicle", "w1")
+        upgrade(cluster)
+        assert json.loads(cluster.run("dossier", "w1", "--json").stdout)["revoked"]
+
+
+@pytest.mark.parametrize("version", ["0.3.0", pytest.param("0.4.0", marks=open_bug("XO6: they stay open"))])
+def test_an_upgrade_holds_the_flags_as_its_steps_say(tmp_path, city, version):
+    with Cluster(tmp_path, city, nodes=3, program=released(version)) as cluster:
+        convoy.catch_liars(cluster)
+        upgrade(cluster)
+        assert set(states(cluster).values()) == {"held"}
