@@ -22,6 +22,7 @@ nodes that replaced them or were added. `Mesh::announce_or_dismiss` and the list
 file nor a dismissal, though they hold a quorum of every region.
 
 **Fix.** A join also takes the nodes that only the loser lists, and places the regions again. If the winner has given such a node's id,
-name or address to another, the node is dismissed instead. No node can sign, so it is told once the next file is published.
+name or address to another, the node is dismissed instead. No node can sign, so at first it ran on until the next file was
+published. It is now shown the joined file when it calls, and stops by that. A key that either file revokes is never shown it.
 
 **Test.** `tests/live/test_rival_nodes.py`, and the three tests of added nodes in `tests/cluster/rivals_test.cpp`.

@@ -20,6 +20,8 @@ that it dialled links to it, for cluster files alone, and then knows it. Taking 
 stranger's announcements would hold up operators' orders, and its pieces would fill memory.
 
 If every address in the operator's file has been given up, nothing can be dialled, and they must be given a newer `cluster`.
+No design avoids that: the file is all that a command knows of where nodes are, and no node knows where an operator is. `status` now says so when no node answers,
+which `test_an_operator_whose_nodes_have_all_moved_is_told_to_copy_a_newer_file` checks.
 
 **Test.** `test_an_idle_operator_finds_the_nodes_that_replaced_theirs` in `tests/live/test_old_cluster_files.py`, and `HeirTest` in
 `tests/link/mesh_test.cpp`.

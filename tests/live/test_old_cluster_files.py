@@ -30,6 +30,18 @@ def test_an_idle_operator_finds_the_nodes_that_replaced_theirs(tmp_path, city):
         assert (thief / "cluster").read_bytes() == stolen
 
 
+def test_an_operator_whose_nodes_have_all_moved_is_told_to_copy_a_newer_file(tmp_path, city):
+    with Machines(tmp_path, city, nodes=3) as cluster:
+        maria = tmp_path / "maria"
+        cluster.run("operators add", "maria", "--out", maria)
+        for index, node in enumerate(cluster.names):
+            cluster.replace(node, f"127.0.0.1:{BASE_PORT + 10 + 2 * index}")
+        said = harborline("status", "--dir", maria, check=False).stdout
+        assert "copy a newer `cluster`" in " ".join(said.split())
+        shutil.copy(cluster.dir / "cluster", maria)
+        harborline("status", "--wait", 10, "--dir", maria)
+
+
 @pytest.mark.parametrize("moved", [False, True])
 def test_a_node_with_a_damaged_cluster_file_catches_up_after_many_changes(tmp_path, city, moved):
     with Machines(tmp_path, city, nodes=3) as cluster:

@@ -77,6 +77,9 @@ struct Cluster {
   // For each revoked key of a node or operator, the authority's word to its holder, who is told nothing else.
   // In a draft the signature is blank.
   std::map<wire::PublicKey, wire::Signature> dismissals;
+  // Of those, the nodes that were shut out only because a rival file gave their place to another. Nobody has
+  // signed that, so they may be shown the files themselves. It is not stored.
+  std::set<wire::PublicKey> displaced;
   bool hold_all_flags = false;  // No flag is worked off by evidence.
   std::map<MakeId, std::string> trial_makes;
   std::map<GroupId, std::string> trial_groups;

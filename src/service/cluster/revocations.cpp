@@ -46,6 +46,10 @@ bool knows(const Cluster& cluster, const Node& node) {
   return (listed != nullptr && listed->key == node.key) || cluster.dismissals.contains(node.key);
 }
 
+void displace(Cluster& cluster, const Node& node) {
+  if (cluster.dismissals.try_emplace(node.key).second) cluster.displaced.insert(node.key);
+}
+
 // A node that only the other lists may hold a quorum, and as a stranger it would serve on and hear of no
 // revocation. So it is listed, or else dismissed if its id, name or address has gone to another.
 void take_nodes(Cluster& cluster, const Cluster& other) {
@@ -55,10 +59,10 @@ void take_nodes(Cluster& cluster, const Cluster& other) {
              (own.name == node.name || (own.host == node.host && own.endpoint.port == node.endpoint.port));
     };
     if (const Node* listed = cluster.find(node.id)) {
-      if (listed->key != node.key) cluster.dismissals.try_emplace(node.key);
+      if (listed->key != node.key) displace(cluster, node);
       continue;
     }
-    if (std::ranges::any_of(cluster.nodes, is_in_its_place)) cluster.dismissals.try_emplace(node.key);
+    if (std::ranges::any_of(cluster.nodes, is_in_its_place)) displace(cluster, node);
     cluster.nodes.push_back(node);
     for (const Act& act : other.history) {
       if (act.kind == kNodeAdded && act.subject == node.name && !contains(cluster.history, act))
@@ -90,7 +94,10 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
 void take_revocations(Cluster& cluster, const Cluster& other) {
   take_sole_keys(cluster, other);
   cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
-  cluster.dismissals.insert(other.dismissals.begin(), other.dismissals.end());
+  for (const auto& [key, signature] : other.dismissals) {
+    if (!other.displaced.contains(key) && cluster.displaced.erase(key) > 0) cluster.dismissals.erase(key);
+    cluster.dismissals.emplace(key, signature);
+  }
   // A file that 0.4.0 signed has no dismissals, but it marks its revoked nodes and names its revoked
   // operators.
   for (const Node& node : other.nodes) {

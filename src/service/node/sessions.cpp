@@ -44,11 +44,18 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
 void Sessions::dismiss(link::Admitted caller) {
   if (dismissing_ == kMaxSessions) return;
   ++dismissing_;
+  const auto on_message = [this, edition = file_.edition](link::Connection& connection,
+                                                          const link::Message& message) {
+    if (file_.edition != edition) return connection.abort("the cluster file has changed");
+    if (message.kind == link::MessageKind::kWantCluster) exchange_.hear(connection, message);
+  };
   const auto connection = std::make_shared<link::Connection>(
       std::move(caller.socket), caller.agreement, link::kWithOperators,
-      link::Connection::Handlers{
-          .on_closed = [this](link::Connection&, const std::string&) { --dismissing_; }});
+      link::Connection::Handlers{on_message,
+                                 [this](link::Connection&, const std::string&) { --dismissing_; }});
   connection->start();
+  // It stops once it has joined the files itself.
+  if (file_.cluster->displaced.contains(caller.hello.caller)) return exchange_.announce(*connection);
   link::dismiss(*connection, caller.hello.caller, *file_.cluster);
 }
 

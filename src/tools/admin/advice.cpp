@@ -26,7 +26,11 @@ std::string silence_of(const Survey& survey, const NodeView& view) {
   for (const NodeView& other : survey.nodes) {
     if (other.status) longest_up = std::max(longest_up.value_or(0s), other.status->uptime);
   }
-  if (!longest_up) return cause + " No other node answers either, so it is not known since when.";
+  if (!longest_up) {
+    return cause +
+           " No other node answers either, so it is not known since when. If every node has moved, copy a "
+           "newer `cluster` file into this directory.";
+  }
   return fmt::format("{} No peer that answers has heard it since they started, at {} or later.", cause,
                      utc_text(survey.taken - *longest_up));
 }
