@@ -6,6 +6,7 @@ import shutil
 import convoy
 import pytest
 from liars import states
+from machines import is_served
 from open_bug import open_bug, with_control
 from rig import PROGRAM, Cluster
 from test_from_0_4_0 import RELEASED
@@ -52,3 +53,22 @@ def test_an_upgrade_holds_the_flags_as_its_steps_say(tmp_path, city, version):
         convoy.catch_liars(cluster)
         upgrade(cluster)
         assert set(states(cluster).values()) == {"held"}
+
+
+@with_control("XO10: the way back to 0.3.0 leaves vehicles on a library that its nodes don't answer")
+def test_an_upgraded_vehicle_is_served_after_going_back(tmp_path, city, trigger):
+    old = released("0.3.0" if trigger else "0.4.0")
+    with Cluster(tmp_path, city, nodes=3, program=old) as cluster:
+        cluster.run("enrol", "car", "--out", tmp_path)
+        cluster.run("down")
+        copies = shutil.copytree(cluster.dir, tmp_path / "copies")
+        upgrade(cluster)
+        assert is_served(tmp_path / "car.key")
+        cluster.run("down")
+        shutil.rmtree(cluster.dir)
+        shutil.copytree(copies, cluster.dir)
+        cluster.program = old
+        cluster.run("up")
+        for kept in tmp_path.glob("car.key.frames*"):
+            kept.unlink()
+        assert is_served(tmp_path / "car.key")

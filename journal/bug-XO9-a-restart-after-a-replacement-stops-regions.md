@@ -1,0 +1,21 @@
+# XO9: one restart within 8 s of `nodes replace` stops every region until a vouch
+
+Found by an independent tester.
+
+**Promise.** Killing or restarting a node may delay answers. Three nodes serve on with one down. `status` names the nodes that a region waits for, and says what to do.
+
+**How it showed.** On three nodes, a running n2 is replaced, and its heir is started. Four seconds later n1 crashes and is started again. No region is served from then on, though all three nodes answer.
+`status` shows n2 as `up`, and says that the others wait for n2: "start what is down". The n2 that it means is the revoked one. It showed in every run.
+`status --wait` had not yet returned 0, so the operator was warned against taking a node away, but a crash does not wait for that.
+
+Larger clusters stopped in the same way in 5 of 14 runs of random faults and operators' commands. In those, two members of a region had been revoked or replaced, without `--force`
+and without `status --wait` having returned 0, and another then restarted. In one, a revoked member still had its seat after 29 s.
+
+**Control.** If `status --wait` has returned 0 before the crash, every region is served. **0.4.0** passes the same steps: its heir is seated after 2.4 s, and that of 0.5.0 after 8.3 s.
+
+**Cause.** `choose_move` keeps a silent member for `kSurelySilentAfter`, since it may be answering vehicles alone. That holds even for one that is revoked and has handed over and stopped.
+It also waits until all the rest are steady. Until then the region needs the revoked node after a restart, and it can never answer. The advice names nodes by name alone, and an heir has its predecessor's.
+
+**Fix: none yet.**
+
+**Test.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` in `tests/live/test_open_operators.py`.
