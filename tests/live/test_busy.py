@@ -5,9 +5,7 @@ import time
 from network import VEHICLES, WiredCluster
 from platoons import Platoons
 from rig import Cluster
-from trial import CALM_S, Trial, campaign_only, cpu_s, end, pause, simulated, starve
-
-pytestmark = campaign_only
+from trial import CALM_S, Trial, cpu_s, end, pause, simulated, starve
 
 
 def test_a_crowded_junctions_packed_scenes_survive_loss_stalls_and_takeovers(tmp_path):

@@ -9,7 +9,7 @@ from continuity import WithTracers, assert_continuous
 from convoy import START
 from network import VEHICLES, WiredCluster
 from test_campaign import COUNT, FIRST, Nemesis
-from trial import HEALS_IN_S, Trial, campaign_only, end, pause
+from trial import HEALS_IN_S, Trial, end, pause
 
 SEEDS = range(FIRST, FIRST + max(1, COUNT // 3))
 
@@ -37,7 +37,6 @@ def test_a_link_between_two_leaders_is_cut_for_a_moment_again_and_again(tmp_path
     assert_marks_end(trial)
 
 
-@campaign_only
 @pytest.mark.parametrize("seed", SEEDS)
 def test_liars_change_region_and_lose_their_leaders_every_second(tmp_path: Path, seed: int) -> None:
     traffic, draw = WithTracers(tmp_path, 30, count=8, speed=15, region_m=15), random.Random(seed)
@@ -60,7 +59,6 @@ def test_liars_change_region_and_lose_their_leaders_every_second(tmp_path: Path,
     assert assert_continuous(trial.record, traffic.lies)["stamps of liars under suspicion"] > 20
 
 
-@campaign_only
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_faults_lose_nothing_that_should_carry_over(tmp_path: Path, seed: int) -> None:
     traffic = WithTracers(tmp_path, 40, count=8, region_m=100)

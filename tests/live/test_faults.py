@@ -10,7 +10,7 @@ import pytest
 from convoy import START, lat_lon
 from platoons import THIN_SEGMENT, Platoons
 from rig import PROGRAM, Cluster, eventually
-from trial import Trial, campaign_only, copy_disk, end, flagged_vehicles, pause, paused, starve, swap_disk
+from trial import Trial, copy_disk, end, flagged_vehicles, pause, paused, starve, swap_disk
 
 
 @pytest.fixture(scope="module")
@@ -42,7 +42,7 @@ def test_leaders_and_followers_are_killed_stopped_and_paused(cluster, traffic):
     trial.assert_every_liar_caught()
 
 
-@pytest.mark.parametrize("fault", ["killed", pytest.param("paused", marks=campaign_only)])
+@pytest.mark.parametrize("fault", ["killed", "paused"])
 def test_a_leader_left_alone_gives_no_weight_and_goes_on_answering(cluster, traffic, fault):
     with Trial(cluster, traffic) as trial:
         trial.at(2.5)
@@ -138,7 +138,7 @@ def test_a_liar_that_is_handed_off_every_second_while_nodes_die_is_caught(tmp_pa
         trial.assert_every_liar_caught()
 
 
-@pytest.mark.parametrize("disk", ["blank", "copied hot", pytest.param("copied cold", marks=campaign_only)])
+@pytest.mark.parametrize("disk", ["blank", "copied hot", "copied cold"])
 def test_a_leader_returns_with_a_bad_disk_and_is_then_needed(cluster, traffic, disk):
     with Trial(cluster, traffic) as trial:
         trial.at(1)
@@ -178,7 +178,6 @@ def test_an_old_disk_and_a_lagging_follower_do_not_outvote_the_one_good_copy(tmp
     alone.wait()
 
 
-@campaign_only
 def test_a_node_that_was_replaced_returns_and_harms_nothing(tmp_path):
     traffic = Platoons(tmp_path, seconds=44, count=3)
     with Cluster(tmp_path, traffic.city, nodes=4) as cluster:
@@ -237,7 +236,6 @@ def test_drive_is_paused_and_a_second_drive_finds_every_dossier_as_it_was(cluste
     assert all(scene["frame"] > highest.get(scene["segment"], 0) for scene in second.record.scenes)
 
 
-@campaign_only
 @pytest.mark.parametrize("starved", ["vehicles", "nodes", "both"])
 def test_starved_vehicles_and_nodes_cost_only_time(cluster, traffic, starved):
     with Trial(cluster, traffic) as trial:

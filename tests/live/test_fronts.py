@@ -12,9 +12,7 @@ import pytest
 from convoy import START
 from network import VEHICLES, WiredCluster
 from test_campaign import COUNT, FIRST, Nemesis
-from trial import Trial, campaign_only, end, paused, simulated, swap_disk
-
-pytestmark = campaign_only
+from trial import Trial, end, paused, simulated, swap_disk
 
 VEHICLE_COUNT = 280
 FAULT_S = 1.5

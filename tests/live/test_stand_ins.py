@@ -8,9 +8,7 @@ from network import VEHICLES, WiredCluster
 from platoons import THIN_SEGMENT, Platoons
 from promises import is_fresh
 from rig import Cluster
-from trial import Trial, campaign_only, end
-
-pytestmark = campaign_only
+from trial import Trial, end
 
 COUNTER_BITS = 28
 # A follower that was slow to come back is lent nothing until it has kept up for this long.

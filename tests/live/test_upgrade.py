@@ -1,6 +1,6 @@
 """A cluster of each release is stopped, with flags, and started again by this program.
 
-HARBORLINE_RELEASED has the paths of their programs, between colons. `scripts/fault-campaign` builds them.
+HARBORLINE_RELEASED has the paths of their programs, between colons. `scripts/build-releases` builds them.
 """
 
 import json
@@ -22,7 +22,7 @@ RELEASED = {
     for path in os.environ.get("HARBORLINE_RELEASED", "").split(":")
     if path
 }
-pytestmark = pytest.mark.skipif(not RELEASED, reason="left to scripts/fault-campaign")
+pytestmark = pytest.mark.skipif(not RELEASED, reason="it needs HARBORLINE_RELEASED")
 
 FIRST_LIARS = {"hider0", "inventor0"}
 

@@ -10,7 +10,7 @@ from test_upgrade import RELEASED
 SECOND_RELEASE = next((path for version, path in RELEASED.items() if "0.2.0" in version), None)
 
 
-@pytest.mark.skipif(not SECOND_RELEASE, reason="left to scripts/fault-campaign")
+@pytest.mark.skipif(not SECOND_RELEASE, reason="it needs 0.2.0 in HARBORLINE_RELEASED")
 def test_a_cluster_that_was_never_calibrated_catches_as_a_new_one_does(tmp_path, founder=SECOND_RELEASE):
     walker = Thing("pedestrian", (0, 0))
     first, *others = ring(5)

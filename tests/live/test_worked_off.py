@@ -8,7 +8,7 @@ import convoy
 import pytest
 from browser import console, open_page
 
-pytestmark = pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="left to scripts/fault-campaign")
+pytestmark = pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="it takes 11 minutes")
 
 PARKS_AT_S = 12
 PARKED_FOR_S = 630

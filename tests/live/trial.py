@@ -11,7 +11,6 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import promises
-import pytest
 from convoy import START
 from platoons import THIN_SEGMENT
 from rig import ROOT, eventually, harborline
@@ -22,7 +21,6 @@ CALM_S = 2
 HEALS_IN_S = 1
 
 SEEDS = os.environ.get("HARBORLINE_SEEDS")
-campaign_only = pytest.mark.skipif(not SEEDS, reason="left to scripts/fault-campaign")
 
 
 class Trial:
