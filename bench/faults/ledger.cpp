@@ -47,7 +47,7 @@ std::string pairs_of(const trust::Dossier& dossier) {
 
 float suspicion_in(const trust::Dossier& dossier) {
   float nats = dossier.slow_sum;
-  for (const trust::Pair& pair : dossier.pairs) nats += pair.sum;
+  for (const trust::Pair& pair : dossier.pairs) nats += pair.sum();
   return nats;
 }
 

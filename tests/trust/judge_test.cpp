@@ -126,6 +126,37 @@ TEST(Judge, CatchesLiesThatAreToldInPieces) {
   EXPECT_LT(Bench().seconds_to_catch(hopping), 12);
 }
 
+TEST(Judge, KeepsAPairsEvidenceThroughTrueReportsAndTakeovers) {
+  Dossier dossier;
+  float guilt = 0;
+  int lapses = 0;
+  for (; dossier.open_flags.empty() && lapses < 20; ++lapses) {
+    Bench heir;
+    heir.dossier = dossier;
+    heir.play(0.3, {hidden()});
+    heir.play(0.1, {truck()});
+    dossier = read_dossier(stored(heir.dossier)).value();
+    ASSERT_EQ(dossier.pairs.size(), 1);
+    const Pair& pair = dossier.pairs[0];
+    EXPECT_GT(pair.guilt(), std::exchange(guilt, pair.guilt()));
+    EXPECT_EQ(pair.second_tier(), pair.sum() >= kPromotion);
+    if (pair.second_tier()) {
+      EXPECT_LE(dossier.trust, std::max(pair.score(), kDownWeightedBelow) + 0.01F);
+    }
+  }
+  EXPECT_TRUE(lapses > 3 && lapses < 15) << lapses;
+}
+
+TEST(Judge, BanksNoCreditForASteadyLieWhileAPairIsKept) {
+  Bench bench;
+  for (int lapse = 0; lapse < 10; ++lapse) {
+    bench.play(0.3, {hidden()});
+    bench.play(1.7, {truck()});
+  }
+  ASSERT_GT(bench.dossier.pairs.at(0).alpha(), 2);
+  EXPECT_LE(bench.seconds_to_catch(always(hidden())), Bench().seconds_to_catch(always(hidden())));
+}
+
 TEST(Judge, ForgivesThreeGhostsThatFallNearEachOther) {
   Bench bench;
   for (const float east_m : {0.0F, 1.1F, 0.0F}) {

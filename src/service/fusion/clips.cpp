@@ -151,7 +151,7 @@ std::vector<FlagEvidence> Clips::record(const Moment& moment) {
     if (clip.samples.size() == kMaxEvidenceSamples) clip.samples.pop_front();
     EvidenceSample& sample =
         clip.samples.emplace_back(moment.now, sample_of(moment, pair.position, pair.kind())).second;
-    sample.sum = pair.sum;
+    sample.sum = pair.sum();
     sample.pair_score = pair.score();
   }
   clips_ = std::move(open);

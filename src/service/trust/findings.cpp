@@ -313,10 +313,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
             norm(object.velocity - examination.ahead * examination.report.speed_mps),
             norm(object.position - examination.position)};
   std::ranges::transform(miss.shown_percent, &cues[kShown], [](float percent) { return percent / 100; });
-  const float by_size = family == Family::kLarge ? 1 : family == Family::kCar ? kCarsReturn : 0;
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
-  finding.steadiness = by_size * ramp(miss.flicker, kSteadyMissRates[0], kSteadyMissRates[1]) *
-                       ramp(nats * cues[kFirmness], kSteadyNats[0], kSteadyNats[1]);
   finding.sudden = vanished(look);
   const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.
   finding.pace = is_witnessed(look.others) && outvoted && nats >= kLeastVoteNats ? 1 : 0;

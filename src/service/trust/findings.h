@@ -14,9 +14,7 @@ struct Finding {
   Vec2 position;
   Vec2 velocity;
   Cues cues{};
-  float ago_s = 0;  // The sighting was this long before the report, and witnesses have only now looked.
-  // From 0 to 1: how far honest sensors hold such an object without flicker, so that a short miss counts.
-  float steadiness = 0;
+  float ago_s = 0;      // The sighting was this long before the report, and witnesses have only now looked.
   bool sudden = false;  // The vehicle listed the object in this place in its last report, as far as is known.
   float pace = 1;       // The share of its time that counts.
   float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.

@@ -14,7 +14,9 @@ inline float opening_nats(Family family, bool vanished) {
   return kOpeningNats[vanished ? 1 : 0][raw(family)];
 }
 
-// A vehicle's standing disagreement about one object. The screen and the second tier read the same run.
+// A vehicle's standing disagreement about one object. Evidence is log odds of a lie, in units of a
+// conviction. It comes in runs, and the pair keeps it from one run to the next for as long as its sum is
+// above zero.
 struct Pair {
   Lie lie{};
   ObjectClass object{};
@@ -24,26 +26,34 @@ struct Pair {
   bool interrupted = false;  // By a silence, so that the run's length says nothing of the vehicle's make.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
-  Cues cues{};           // Means over the run's last limit. Old looks fade as new ones come.
-  float strength = 0;    // Of the run. At 1, it convicts once it has lasted its horizon.
-  float sum = 0;         // The screen's cumulative sum, in seconds of clear disagreement.
-  float length_s = 0;    // Of the current run.
-  float limit_s = 1;     // That the run was last measured against.
-  float quiet_s = 0;     // Of reports since the vehicle last disagreed.
-  float doubted_s = 0;   // Of disagreement that counts only if all the witnesses uphold it. It isn't stored.
-  float returns = 0;     // The account of runs that come back. It flags at 1.
-  float steadiness = 0;  // The least in the current run.
+  Cues cues{};          // Means over the run's last limit. Old looks fade as new ones come.
+  float strength = 0;   // Of the run. At 1, it convicts once it has lasted its horizon.
+  float piece = 0;      // The run's evidence as one piece of a longer lie, which outlasts it.
+  float length_s = 0;   // Of the current run.
+  float limit_s = 1;    // That the run was last measured against.
+  float quiet_s = 0;    // Of reports since the vehicle last disagreed.
+  float doubted_s = 0;  // Of disagreement that counts only if all the witnesses uphold it. It isn't stored.
+  float kept = 0;       // The pieces of the runs that have ended.
+  float agreed_s = 0;   // Between those runs and since.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 
   FlagKind kind() const { return flag_kind_of(lie); }
   float limits() const { return length_s / limit_s; }
   // The run's strength, as far as it has lasted.
   float weight() const { return strength * std::min(limits() / kHorizon, 1.0F); }
-  // The Beta's beta over its alpha. A run must be both strong and long to reach 1, which convicts.
-  float guilt() const { return std::max(std::min(weight(), limits()), returns); }
-  bool second_tier() const { return serial != 0 || guilt() >= kPromotion; }
-  // The mean of its Beta.
-  float score() const { return 1 / (1 + guilt()); }
+  // Its evidence as a steady lie. A run must be both strong and long to reach 1.
+  float run_guilt() const { return std::min(weight(), limits()); }
+
+  // The screen: the cumulative sum of what each look added, less a drift for each that agreed.
+  float sum() const { return kept + std::max(piece, run_guilt()) - kDriftPerS * agreed_s; }
+  bool second_tier() const { return serial != 0 || sum() >= kPromotion; }
+
+  // The second tier's Beta. Agreement counts only against pieces, so it banks no credit for a steady lie.
+  float alpha() const { return 1 + kAgreementPerS * agreed_s; }
+  float beta() const { return std::max(kept + piece, run_guilt() * alpha()); }
+  float score() const { return alpha() / (alpha() + beta()); }
+  // At 1 the score is a half, which convicts.
+  float guilt() const { return beta() / alpha(); }
 
   // Adds a look that stands for this long.
   void lengthen(const Cues& look, float span_s);

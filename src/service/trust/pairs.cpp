@@ -15,6 +15,8 @@ constexpr float kSwerveShare =
 // A run that all the witnesses have upheld for this long goes on by the word of those that are left.
 constexpr float kUpheldS = 0.5F;
 constexpr float kMostDoubted = 0.75F;  // Of its limit, that a run gains once they are back and uphold it.
+// A pair's sum counts for so little clear disagreement that old lapses can't keep a new one out.
+constexpr float kSumWorthS = 0.2F;
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
@@ -54,7 +56,7 @@ class Update {
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       const Pair& pair = pairs_[index];
       const bool spent =
-          pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.returns <= 0;
+          pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.sum() <= 0;
       if (spent) continue;
       // Only a report that witnesses contradict convicts, so that every flag names them.
       const bool open = pair.serial == 0 && witnessed_[index];
@@ -74,9 +76,8 @@ class Update {
   bool is_flood() const { return std::max(scales_.step_s, moved_s_) <= kFloodStepS; }
 
   bool convicts(const Pair& pair) const {
-    return scales_.method == Method::kTwoTiers
-               ? pair.guilt() >= 1 - 1e-4F
-               : scales_.method == Method::kScreenAlone && pair.sum >= pair.limit_s;
+    return scales_.method == Method::kTwoTiers ? pair.guilt() >= 1 - 1e-4F
+                                               : scales_.method == Method::kScreenAlone && pair.sum() >= 1;
   }
 
   // How far the place is from the pair's, as a share of its gate. A phantom need not move as it claims to.
@@ -129,7 +130,8 @@ class Update {
       return static_cast<int>(pairs_.size()) - 1;
     }
     const auto worth = [](const Pair& pair) {
-      return pair.sum + pair.returns + (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
+      return (strength_of(pair.lie, pair.cues) - kDrift) * pair.length_s + kSumWorthS * pair.sum() +
+             (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
     };
     const auto weakest = std::ranges::min_element(pairs_, {}, worth);
     if (worth(*weakest) >= (finding.strength() - kDrift) * scales_.step_s * 2) return -1;
@@ -162,7 +164,6 @@ class Update {
     pair.family = finding.family;
     pair.position = finding.position + finding.velocity * finding.ago_s;
     pair.velocity = finding.velocity;
-    pair.steadiness = begins ? finding.steadiness : std::min(pair.steadiness, finding.steadiness);
     if (begins) pair.sudden = finding.sudden;
     pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
@@ -195,7 +196,7 @@ class Update {
     pair.limit_s = scales_.limit_s(pair.lie, pair.family);
     pair.lengthen(look, span_s);
     pair.strength = scales_.strength_of(pair);
-    pair.sum = std::min(pair.sum + (strength_of(pair.lie, look) - kDrift) * span_s, kHorizon * pair.limit_s);
+    pair.piece = scales_.piece_of(pair);
   }
 
   // For a pair against which this report has nothing.
@@ -237,7 +238,7 @@ class Update {
       if (nearest->before == Before::kUnlisted) return;
       lengthen(pair, {}, step_s);
       pair.quiet_s = 0;
-      if (pair.sum <= 0) end_run(pair);
+      if (pair.strength <= kDrift) end_run(pair);
       return;
     }
     // An object that is gone may be one that only the missing witnesses see.
@@ -248,12 +249,13 @@ class Update {
                              : pair.lie == Lie::kHidden ? 0
                                                         : kLongestBlipS;
     if (pair.quiet_s > patience_s) {
-      if (listed && pair.length_s > 0)
-        pair.returns += pair.steadiness * (kReturnShare + std::min(pair.limits(), 1.0F) / 2);
+      // A miss that was never seen to end may be a matter of sight.
+      if (!listed && !phantom) pair.piece = 0;
       end_run(pair);
     }
     if (pair.length_s > 0) return;
-    pair.returns = std::max(pair.returns - kReturnDrainPerS * step_s, 0.0F);
+    pair.agreed_s += step_s * (listed || phantom ? 1 : kUnseenAgreement);
+    if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;
   }
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
@@ -279,7 +281,8 @@ class Update {
       long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) - kLongRunS[0];
     pair.cues = {};
     pair.interrupted = false;
-    pair.strength = pair.sum = pair.length_s = pair.doubted_s = 0;
+    pair.kept += pair.piece;
+    pair.strength = pair.piece = pair.length_s = pair.doubted_s = 0;
   }
 
   std::span<const Look> looks_;

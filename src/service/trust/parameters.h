@@ -115,7 +115,7 @@ inline constexpr std::size_t kMaxPairs =
 inline constexpr float kPairGateM = 2;  // Within which a pair finds its object again.
 inline constexpr float kPromotion =
     0.3F;                              // The share of a conviction at which a pair enters the second tier.
-inline constexpr float kDrift = 0.2F;  // What a second of agreement takes off the screen's sum, in seconds.
+inline constexpr float kDrift = 0.2F;  // A look of no more strength than this is no disagreement.
 inline constexpr float kLongestPauseS = 1.25F;  // That a phantom's run goes on through.
 inline constexpr float kEchoM = 2;  // So near a like object, a sighting that comes and goes is an echo of it.
 inline constexpr float kMovedMissNats = 4;       // From which the miss of a moved object counts as the move.
@@ -130,14 +130,23 @@ inline constexpr float kLongestCreepS = 5;    // so it is carried on through no 
 inline constexpr float kPairMemoryS = 4;      // Of reports that say nothing against it.
 inline constexpr float kFlaggedMemoryS = 30;  //
 
-// The accounts for lies told in pieces, in convictions. Each flags at 1.
-inline constexpr float kReturnShare =
-    0.07F;  // That a large object adds to its pair by vanishing from the open again.
-inline constexpr float kCarsReturn = 0.4F;  // A car adds this share of that.
-inline constexpr float kSteadyMissRates[]{
-    0.06F, 0.025F};  // Of a kind of view, from where returns count to where in full.
-inline constexpr float kSteadyNats[]{4.2F, 5.2F};  // The same for the odds of seeing.
-inline constexpr float kReturnDrainPerS = 0.06F;   //
+// Lies told in pieces. Evidence is in convictions.
+inline constexpr float kDriftPerS = 0.04F;      // Of agreement, off a pair's sum. Less keeps more pairs.
+inline constexpr float kAgreementPerS = 0.13F;  // Onto its Beta. Less convicts of rarer lapses.
+inline constexpr float kUnseenAgreement = 4;  // A missed object that has left is forgotten this much faster.
+inline constexpr float kKeptShare = 0.5F;  // Of any run's guilt. More lets two long errors add up to a flag.
+inline constexpr ByFamily<float> kVanishing{0, 0, 0.085F, 0.17F};  // For one report, from a clear view.
+inline constexpr float kLapseGrowth = 16;        // A lapse of x limits adds this * x^1.5 times as much,
+inline constexpr float kLongestLapse = 3.2F;     // up to this.
+inline constexpr float kSteadyNats[]{5.5F, 8};   // The odds of seeing from which it counts, and in full.
+inline constexpr float kOpenNats[]{4.2F, 5.2F};  // The same where nothing could be in the way,
+inline constexpr float kOpenShare = 0.65F;       // for this share.
+inline constexpr float kSteadyMissRates[]{0.06F, 0.025F};  // The same for the make's misses in the open.
+inline constexpr float kUnknownOnset = 0.4F;    // What a vanishing counts for until those are known.
+inline constexpr float kUnlistedShare = 0.3F;   // And if it didn't begin with a vanishing.
+inline constexpr float kOtherMissDoubt = 0.3F;  // For each other miss in the same reports.
+
+// The slow sum, which gathers a vehicle's runs about all objects and flags at 1.
 // From which the miss of a vehicle counts towards the slow sum, and in full. Then the same for any other run.
 inline constexpr float kCountedStrength[2][2]{{0.25F, 0.5F}, {0.8F, 1.2F}};
 inline constexpr float kFreeShare = 0.2F;  // Of a run, which the vehicle's slow sum doesn't take.

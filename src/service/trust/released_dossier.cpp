@@ -61,7 +61,6 @@ Pair pair_of(const ReleasedPair& old, std::uint32_t serial) {
                       (1 / kVelocitySteps),
           .cues = lie == Lie::kHidden ? open_view(kClearNats) : Cues{kHorizon},
           .strength = kHorizon,
-          .sum = share,
           .length_s = std::max(share * limit_s, kReportS),
           .limit_s = limit_s,
           .quiet_s = std::max(old.quiet_s, 0.0F),

@@ -79,4 +79,20 @@ float Scales::plain_strength(const Pair& pair) const {
          std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, learnt, model.usual), 1.0F);
 }
 
+float Scales::piece_of(const Pair& pair) const {
+  const float kept = kKeptShare * std::min(pair.run_guilt(), 1.0F);
+  if (pair.lie != Lie::kHidden || pair.length_s < kReportS / 2) return kept;
+  const Cues& cues = pair.cues;
+  const float open = kOpenShare * ramp(cues[kShownPlainly], kPlainShare[0], kPlainShare[1]) *
+                     ramp(cues[kEvidence], kOpenNats[0], kOpenNats[1]);
+  const float view = std::max(ramp(cues[kEvidence], kSteadyNats[0], kSteadyNats[1]) * cues[kShown], open) *
+                     ramp(cues[kFirmness], kFirm[0], kFirm[1]) * (pair.sudden ? 1 : kUnlistedShare) /
+                     (1 + kOtherMissDoubt * cues[kOtherMisses]);
+  const float onset = learnt[kMissOpen] == 0 ? kUnknownOnset : 1;
+  const float length = std::min(kLapseGrowth * pair.limits() * std::sqrt(pair.limits()), kLongestLapse);
+  const float steadiness =
+      ramp(rates[kMissOpen], kSteadyMissRates[0], kSteadyMissRates[1]) * rarity(pair.lie, pair.family);
+  return std::max(kept, kVanishing[raw(pair.family)] * view * steadiness * (onset + length));
+}
+
 }  // namespace harborline::trust

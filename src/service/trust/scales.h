@@ -28,6 +28,8 @@ struct Scales {
   // its moment, so one in plain view convicts whatever they say.
   float fitted_strength(const Pair& pair) const;
   float plain_strength(const Pair& pair) const;
+  // What a run leaves to its pair. Honest sensors seldom lose a vehicle in a clear view, even for one report.
+  float piece_of(const Pair& pair) const;
 };
 
 }  // namespace harborline::trust

@@ -11,8 +11,7 @@ namespace harborline::trust {
 
 // A vehicle's view of an object that it didn't list.
 struct Miss {
-  float nats = 0;     // The odds that an honest sensor would have seen it. Zero if they are poor.
-  float flicker = 1;  // How often honest sensors miss such an object, if it is in the open.
+  float nats = 0;  // The odds that an honest sensor would have seen it. Zero if they are poor.
   std::array<std::uint8_t, kShownCues> shown_percent{};
 };
 

@@ -35,13 +35,16 @@ constexpr float kCueSteps = 200;
 enum class Rounding : std::int8_t { kDown = -1, kNearest, kUp };
 constexpr double kRoundingReach = 0.48;
 constexpr std::array<std::pair<float Pair::*, Rounding>, 7> kPairNumbers{
-    {{&Pair::sum, Rounding::kUp},
+    {{&Pair::agreed_s, Rounding::kDown},
      {&Pair::length_s, Rounding::kUp},
      {&Pair::limit_s, Rounding::kDown},
      {&Pair::quiet_s, Rounding::kNearest},
-     {&Pair::returns, Rounding::kUp},
+     {&Pair::kept, Rounding::kUp},
      {&Pair::strength, Rounding::kUp},
-     {&Pair::steadiness, Rounding::kUp}}};
+     {&Pair::piece, Rounding::kUp}}};
+
+// Release 0.4.0 has no such bit, and other numbers in the places of `agreed_s` and `piece`.
+constexpr int kHasBeta = 1 << 12;
 
 // A run that has ended has none.
 std::size_t cues_of(const Pair& pair) {
@@ -56,7 +59,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
     out.Add(static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5)));
   };
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
-          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11);
+          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta);
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
   put(pair.position.y - vehicle.y, kStepsPerM);
@@ -102,10 +105,9 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
             .serial = static_cast<std::uint32_t>(next())};
   pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
-  for (const auto& [number, rounding] : kPairNumbers) {
-    pair.*number = get(kStepsPerUnit);
-    numbers.require(pair.*number >= 0 || number == &Pair::sum);
-  }
+  for (const auto& [number, rounding] : kPairNumbers) pair.*number = get(kStepsPerUnit);
+  if ((kinds & kHasBeta) == 0) pair.agreed_s = pair.piece = 0;
+  for (const auto& [number, rounding] : kPairNumbers) numbers.require(pair.*number >= 0);
   pair.limit_s = std::max(pair.limit_s, kReportS);
   for (float& cue : std::span(pair.cues).first(cues_of(pair))) cue = numbers.from_zero(get(kCueSteps));
   return pair;

@@ -49,9 +49,8 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
   return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.75F};
 }
 
-Miss miss_of(const sight::View& view, float nats, float flicker) {
+Miss miss_of(const sight::View& view, float nats) {
   using namespace sight;
-  const bool open = std::min(view[kExpectedWider], view[kFlatWide]) >= 0.95F && view[kInsideListM] >= 0;
   const float plainly =
       view[kInsideListM] < 0
           ? 0
@@ -59,7 +58,6 @@ Miss miss_of(const sight::View& view, float nats, float flicker) {
   const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
   return {
       nats,
-      open ? flicker : 1,
       {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
        percent(view[kPeopleCentre]), percent(view[kMiddleWider]), percent(view[kRound]), percent(plainly)}};
 }
@@ -337,7 +335,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
     const float unknown_nats = lone && nats >= kCoveredNats ? kNoCarNats : 0;
     const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats,
-                            .miss = miss_of(view, nats, rates[rate < kMissOverLower ? rate : kMissOpen])};
+                            .miss = miss_of(view, nats)};
     let_stand(look, family, seen);
     vote(look, index, seen);
   }

@@ -180,7 +180,7 @@ Json Presenter::pair(const trust::Pair& disagreement) const {
                                                   : "screened"},
             {"kind", name_of(disagreement.kind())},
             {"class", name_of(disagreement.object)},
-            {"sum", rounded(disagreement.sum, 100)},
+            {"sum", rounded(disagreement.sum(), 100)},
             {"pair_score", rounded(disagreement.score(), 100)}};
   json.update(place(disagreement.position));
   return json;
