@@ -1,0 +1,13 @@
+# XV8: over a slow link `drive`'s log lacks most scenes, and it exits with 0
+
+Found by an independent tester. **Open.** It is what is left of [V7](bug-V7-feed-lost-in-silence.md).
+
+- **Promise:** a log has a scene for each 100 ms in which a segment had a reporting vehicle. `drive` says how much it lacks, and exits with 1.
+- **How it shows:** 80 vehicles of the town drive for a minute. For 50 s of it, `drive`'s link to the node carries only 2 Mbit/s. For 40 s the log has about a quarter of the
+  scenes, so it lacks over half of all. `drive` says "100.00% answered fresh" and exits with 0. `check` passes the log.
+- **How often:** every time, if the link recovers some seconds before the end.
+- **Control:** with no limit on the link, the log has every scene.
+- **Cause,** from reading: `Connection::send` drops scenes while 8 MiB wait, and takes some whenever there is room. `FeedGaps` in src/tools/drive/feed_gaps.cpp counts a hole only
+  if it lasts over 2 s, and never adds up shorter ones.
+- **Fix:** none yet.
+- **Test:** `test_drive_has_or_owns_up_to_the_scenes_that_a_slow_link_could_not_carry` in tests/live/test_open_connectors.py.
