@@ -1,4 +1,4 @@
-"""Open bugs in which one planned handover ends a liar's run."""
+"""Open bugs in which one short fault ends a liar's run, or keeps it from beginning."""
 
 import signal
 from dataclasses import replace
@@ -8,7 +8,7 @@ from open_bug import with_control
 from rig import Cluster
 from sketch import Log, Sketch, Thing, lying, ring
 from street import Box, Street, cars
-from trial import end
+from trial import end, pause
 
 PARKED = [Box("car", place) for place in [(-32, -22), (30, -25), (38, 12), (-35, 15), (0, -38)]]
 LIAR, *WITNESSES = cars((-20, -3), (15, 9), (-6, 18), (4, -17), (17, -8))
@@ -68,3 +68,22 @@ def test_a_phantoms_run_goes_on_through_a_handover_among_slow_witnesses(tmp_path
     teller = lying(teller, adds=Thing("pedestrian", (8, -6)), when=lambda second: second >= LIES_FROM_S)
     sketch = Slow([teller, *witnesses], [Thing("truck", (0, 0)), *PARKED[:4]], seconds=14, noise_m=0.1)
     assert_caught_as_if_it_stayed(tmp_path, sketch, trigger, by_s=4.2)
+
+
+@with_control("XC8: a miss that begins in a report that is not judged never counts as a vanishing")
+@pytest.mark.parametrize("kind", ["pedestrian", "car"])
+def test_a_hider_that_begins_while_scenes_are_degraded_is_caught(tmp_path, trigger, kind):
+    """Both followers are paused from 1 s before the lie until 0.5 s into it."""
+    target = Box(kind, (0, 0))
+    street = Street([liar(hides=target), *WITNESSES], [target, *PARKED], seconds=12)
+    street.write_with_a_region_for_each_road(tmp_path)
+    with Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster:
+        leader = cluster.segment("main")["leader"]
+        drive = cluster.drive(tmp_path / "sent.jsonl", tmp_path / "log.jsonl")
+        if trigger:
+            drive.wait_until(LIES_FROM_S - 1)
+            if drive.elapsed() > LIES_FROM_S - 0.5:
+                pytest.skip("a busy machine made the pause late")
+            pause(cluster, *(node for node in cluster.names if node != leader), seconds=1.5)
+        log = Log(drive.finish()["scene"], street.ground)
+    assert LIAR.name in log.caught()
