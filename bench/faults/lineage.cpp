@@ -15,6 +15,8 @@ constexpr Duration kKeepFor = 60s;
 Lineage::Hashes Lineage::hash_of(const State& state) {
   Hashes hashes;
   for (const auto& [key, value] : state) {
+    // A takeover that rests on a vouch adds it to the record, with no proposal.
+    if (key.table == Table::kVouch) continue;
     Hash& hash = key.table == Table::kWorking ? hashes.working : hashes.record;
     hash = mix(((hash + raw(key.table)) * 31 + key.id) * 31 + key.part, value);
   }

@@ -199,8 +199,8 @@ void Machine::call(Lane& lane, const Input& input) {
 }
 
 void Machine::wake(Lane& lane, Duration wait) {
-  const Duration due =
-      ties_.world.now() + std::max(wait, Duration{}) + ties_.world.between(Duration{}, wake_delay_);
+  const Duration due = ties_.world.now() + std::max(wait, Duration{}) +
+                       ties_.world.between(Duration{}, wake_delay_) + overload_;
   if (!running_ || (lane.wakes_at && *lane.wakes_at <= due)) return;
   lane.wakes_at = due;
   while_running(due - ties_.world.now(), [this, &lane, due] {

@@ -39,6 +39,8 @@ class Machine final : public Station {
   void retire();
   void fail_disk();
   void set_disk_delay(Duration delay) { disk_delay_ = delay; }
+  // Its lanes get a turn only this much later, so reports queue up, go unjudged and are shed.
+  void set_overload(Duration wait) { overload_ = wait; }
   void set_clock_error(Duration error) { clocks_.error = error; }
   void adopt(std::shared_ptr<const cluster::Cluster> cluster);
   void ask(const host::OperatorRequest& request);
@@ -82,6 +84,7 @@ class Machine final : public Station {
   Disk disk_;
   Duration disk_delay_ = 1ms;
   Duration wake_delay_;
+  Duration overload_{};
   std::vector<std::unique_ptr<Lane>> lanes_;
 
   bool running_ = false;

@@ -22,6 +22,7 @@ struct Options {
   std::uint64_t most_failures = 20;
   unsigned soak_minutes = 0;
   std::size_t crowd = SIZE_MAX;
+  bool strain = false;
   bool trace = false;
 };
 
@@ -33,6 +34,7 @@ int checked(int result, const char* call) {
 bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tally& tally) {
   World world(seed, options.trace);
   world.crowd_limit = options.crowd;
+  world.strained = options.strain;
   try {
     options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : play(world, town);
   } catch (const std::exception& breach) {
@@ -127,6 +129,7 @@ int run(int argc, char** argv) {
                  "Instead of faults, this many minutes of vehicles coming and going");
   app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");
   app.add_flag("--trace", options.trace, "Print each fault, takeover, handoff and flag, and the nodes' logs");
   CLI11_PARSE(app, argc, argv);
 

@@ -27,8 +27,9 @@ Nemesis::Nemesis(Testbed& testbed)
 
 void Nemesis::rage(Duration end, Fault first_kind) {
   const double share = world_.between(0.15, 0.7);
+  const Fault last_kind = world_.strained ? Fault::kNewMap : Fault::kInquiry;
   while (kinds_.empty()) {
-    for (std::size_t kind = raw(first_kind); kind < kFaultNames.size(); ++kind) {
+    for (std::size_t kind = raw(first_kind); kind <= raw(last_kind); ++kind) {
       if (world_.chance(share)) kinds_.push_back(static_cast<Fault>(kind));
     }
   }
@@ -128,6 +129,11 @@ void Nemesis::inflict(Fault fault, Duration span) {
       return vehicle.pause(span);
     case Fault::kVehicleSilence:
       return silence(span);
+    case Fault::kOverload:
+      machine.set_overload(world_.scattered(10ms, 150ms));
+      return undo_after(span, [&machine] { machine.set_overload({}); });
+    case Fault::kNewMap:
+      return publish_map();
     default:
       return inquire();
   }
@@ -260,6 +266,33 @@ void Nemesis::drain(Duration span) {
   world_.trace("n{} is drained", drained);
   set_standing(cluster::Standing::kDrained);
   undo_after(span, [set_standing] { set_standing(cluster::Standing::kActive); });
+}
+
+// The roads stay as they are, so that the referee's map holds. Regions start afresh all the same.
+void Nemesis::publish_map() {
+  cluster::Cluster next = *testbed_.cluster;
+  next.city = std::make_shared<const City>(*next.city);
+  ++next.map_generation;
+  ++next.version;
+  publish(next);
+}
+
+void Nemesis::lose_most_disks(Duration span) {
+  const int first = world_.below(kMachines);
+  const int lost = 3 + world_.below(2);
+  for (int turn = 0; turn < kMachines; ++turn) {
+    Machine& machine = testbed_.machines[(first + turn) % kMachines];
+    take_down(machine, world_.between(span / 2, span));
+    if (turn >= lost) continue;
+    world_.tally.count(Fault::kBlankDisk);
+    machine.replace_disk({});
+  }
+}
+
+void Nemesis::vouch(Machine& machine, RegionId region) {
+  world_.tally.count(Fault::kVouch);
+  world_.trace("an operator vouches for r{} at n{}", raw(region), machine.number());
+  machine.ask({.body = host::Vouch{region, "its other disks are lost"}});
 }
 
 void Nemesis::publish(const cluster::Cluster& cluster) {

@@ -21,6 +21,9 @@ class Nemesis {
   void maroon(const Machine& machine, Duration span);
   void stop_all(Duration span);
   void silence(Duration span);
+  // These two go beyond that. Every machine stops, and three or four come back blank.
+  void lose_most_disks(Duration span);
+  void vouch(Machine& machine, RegionId region);
 
   // When the last fault so far is undone.
   Duration calm_at() const { return calm_at_; }
@@ -40,6 +43,7 @@ class Nemesis {
   void spoil_weather(Duration span);
   void slow_uplink(Duration span);
   void drain(Duration span);
+  void publish_map();
   void publish(const cluster::Cluster& cluster);
   void inquire();
   Duration clock_error(char kind, std::uint64_t number);

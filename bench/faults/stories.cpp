@@ -20,6 +20,7 @@ constexpr Duration kStandInWithin = 1s;
 // Of lying in a calm, and of lying while handed off or losing its leader every second.
 constexpr Duration kCatchWithin = 3s;
 constexpr Duration kCatchHuntedWithin = 8s;
+constexpr Duration kLull = 7s;
 constexpr Duration kDatedWithin = 10ms;
 constexpr Duration kFreshDatedWithin = 75ms;
 // A clock that is behind by just what the radio delays looks right until a round trip is quick.
@@ -153,6 +154,41 @@ void night(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(dawn + world.between(300ms, 2s));
 }
 
+bool has_same_records(const Machine& one, const Machine& other) {
+  return std::ranges::equal(one.disk(), other.disk(), [](const auto& own, const auto& others) {
+    return Lineage::hash_of(own.second.state).record == Lineage::hash_of(others.second.state).record;
+  });
+}
+
+// Most disks are lost in a lull, when each has every record, so a vouch for any that is left must lose none.
+// The operator asks again and again, also while a region is on its way back.
+void vouching(Testbed& testbed, Nemesis& nemesis) {
+  World& world = testbed.world;
+  world.run_for(world.between(1s, 5s));
+  for (Vehicle& vehicle : testbed.vehicles) vehicle.fall_silent(kLull);
+  world.run_for(kLull - 1s);
+  const auto is_like_the_first = [&](const Machine& machine) {
+    return machine.all_synced() && has_same_records(machine, testbed.machines[0]);
+  };
+  require(std::ranges::all_of(testbed.machines, is_like_the_first), "standbys catch up: not in a lull");
+  nemesis.lose_most_disks(world.scattered(20ms, 2s));
+  std::vector<Machine*> kept;
+  for (Machine& machine : testbed.machines) {
+    if (!machine.disk().empty()) kept.push_back(&machine);
+  }
+  world.run_for(nemesis.calm_at() - world.now() + world.between(Duration{}, 2s));
+  Machine& vouched = *kept[world.below(kept.size())];
+  await(world, world.now() + kRecoverWithin, [&] {
+    nemesis.vouch(vouched, static_cast<RegionId>(world.below(testbed.ledger.region_count())));
+    for (std::size_t region = 0; region < testbed.ledger.region_count(); ++region) {
+      if (testbed.leader_of(static_cast<RegionId>(region)) == nullptr)
+        nemesis.vouch(vouched, static_cast<RegionId>(region));
+    }
+    return testbed.flaw();
+  });
+  nemesis.rage(world.now() + world.between(1s, 3s));
+}
+
 enum class Story : std::uint8_t {
   kStorm,
   kAmbush,
@@ -162,13 +198,15 @@ enum class Story : std::uint8_t {
   kStranding,
   kOutage,
   kLoss,
-  kNight
+  kNight,
+  kVouching  // Only in a strained run.
 };
-constexpr std::array<std::string_view, 9> kStoryNames{"storm",     "ambush", "handoffs", "hunt", "parking",
-                                                      "stranding", "outage", "loss",     "night"};
-constexpr std::array<int, kStoryNames.size()> kStoryPercent{56, 15, 2, 5, 10, 5, 2, 1, 4};
+constexpr std::array<std::string_view, 10> kStoryNames{
+    "storm", "ambush", "handoffs", "hunt", "parking", "stranding", "outage", "loss", "night", "vouching"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{56, 15, 2, 5, 10, 5, 2, 1, 4, 0};
 
 Story draw_story(World& world) {
+  if (world.strained && world.chance(0.1)) return Story::kVouching;
   std::size_t story = 0;
   for (int left = world.below(100); left >= kStoryPercent.at(story); ++story) left -= kStoryPercent.at(story);
   return static_cast<Story>(story);
@@ -211,6 +249,8 @@ void play(World& world, const Town& town) {
     nemesis.rage(world.now() + world.between(1s, 4s));
   } else if (story == Story::kNight) {
     night(testbed, nemesis);
+  } else if (story == Story::kVouching) {
+    vouching(testbed, nemesis);
   } else if (story == Story::kStranding) {
     stranding(testbed, nemesis);
   } else if (story <= Story::kHunt) {

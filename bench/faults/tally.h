@@ -34,15 +34,21 @@ enum class Fault : std::uint8_t {
   kVehiclePause,
   kVehicleSilence,
   kInquiry,
+  // These strike only in a strained run.
+  kOverload,
+  kNewMap,
+  // This is no part of a storm.
+  kVouch,
 };
-inline constexpr std::array<std::string_view, raw(Fault::kInquiry) + 1> kFaultNames{
+inline constexpr std::array<std::string_view, raw(Fault::kVouch) + 1> kFaultNames{
     "kill",          "power loss",      "crash in mid-step",
     "retirement",    "city power cut",  "old disk",
     "blank disk",    "disk failure",    "slow disk",
     "pause",         "partition",       "one-way partition",
     "broken link",   "bad weather",     "slow uplink",
     "clock jump",    "drain",           "vehicle clock jump",
-    "vehicle pause", "vehicle silence", "operator's inquiry"};
+    "vehicle pause", "vehicle silence", "operator's inquiry",
+    "overload",      "new map",         "vouch"};
 
 enum class Event : std::uint8_t {
   kCommit,

@@ -24,7 +24,10 @@ std::shared_ptr<const City> ring_road(int segments, std::uint16_t regions) {
   auto city = std::make_shared<const City>(std::move(plan));
   // A city builds its areas on first use, and each run is a process of its own.
   for (int index = 0; index < segments; ++index) city->scene_area(static_cast<SegmentId>(index));
-  for (int index = 0; index < regions; ++index) city->tracked_area(static_cast<RegionId>(index));
+  for (int index = 0; index < regions; ++index) {
+    city->tracked_area(static_cast<RegionId>(index));
+    city->regions_that_see_into(static_cast<RegionId>(index), kRingRadiusM);
+  }
   return city;
 }
 

@@ -81,6 +81,7 @@ class World {
 
   Tally tally;
   std::size_t crowd_limit = SIZE_MAX;  // Every machine's.
+  bool strained = false;               // Clocks drift, and there are more kinds of fault.
 
  private:
   static constexpr int kLivelock = 100'000;
@@ -105,12 +106,25 @@ class World {
 struct Clocks {
   static constexpr WallTime kStart{std::chrono::seconds{1'800'000'000}};
 
-  Now read(const World& world) const { return {booted + world.now(), kStart + error + world.now()}; }
-  Duration until(Instant instant, const World& world) const { return instant - read(world).mono; }
-  void reboot(World& world) { booted = Instant{world.between(Duration{10s}, Duration{1000s})}; }
+  // Two may drift apart by twice this.
+  static constexpr double kMostDrift = 0.0005;
+
+  Now read(const World& world) const {
+    return {booted + world.now() + from_seconds(seconds(world.now()) * drift), kStart + error + world.now()};
+  }
+  Duration until(Instant instant, const World& world) const {
+    const Duration span = instant - read(world).mono;
+    // A slow clock must have got there by then.
+    return drift < 0 && span > 0s && span < 1h ? span + span / 1000 + 1us : span;
+  }
+  void reboot(World& world) {
+    booted = Instant{world.between(Duration{10s}, Duration{1000s})};
+    if (world.strained) drift = world.chance(0.5) ? kMostDrift : -kMostDrift;
+  }
 
   Instant booted;
   Duration error{};  // Of the time of day.
+  double drift = 0;  // Of the monotonic clock.
 };
 
 }  // namespace harborline::faults

@@ -15,7 +15,8 @@ inline constexpr Duration kCheckpointAfter = 1250ms;
 // Between a commit and an early one that a flag or a waiting vehicle asks for. It bounds what they can cost.
 inline constexpr Duration kEarlyCommitGap = 20ms;
 // A leader whose latest committed write was sent this long ago may have been replaced, and gives no weight.
-inline constexpr Duration kTrustLease = 250ms;
+// It is under 250 ms by more than a clock can drift.
+inline constexpr Duration kTrustLease = 249ms;
 // The same for a neighbour that got its stamp from that leader. Under 300 ms, so that an old weight is gone
 // by then however long its view was held up. Shorter drops witnesses over a boundary when a commit or a
 // report is late.
