@@ -17,9 +17,9 @@ constexpr int kGlancesOfGoodService = 3;
 // From a takeover until the followers could stand in, and from a loss of two machines until they do.
 constexpr Duration kLoansWithin = 100ms;
 constexpr Duration kStandInWithin = 1s;
-// Of lying in a calm, and of lying while handed off or losing its leader every second.
+// Of lying with a weight, and the most that outages may add.
 constexpr Duration kCatchWithin = 3s;
-constexpr Duration kCatchHuntedWithin = 8s;
+constexpr Duration kCatchHuntedWithin = kCatchWithin + 500ms;
 constexpr Duration kLull = 7s;
 constexpr Duration kDatedWithin = 10ms;
 constexpr Duration kFreshDatedWithin = 75ms;
@@ -82,6 +82,7 @@ void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
     if (!testbed.referee.caught_at()) return "liars are caught: not one that changes hands every second";
     return std::nullopt;
   });
+  require(testbed.referee.lied_with_weight() <= kCatchWithin, "liars are caught: only after {} ms with a weight", testbed.referee.lied_with_weight() / 1ms);
   world.tally.slowest_hunted_catch =
       testbed.referee.caught_at().value_or(deadline) - testbed.convoy.lie_begins();
 }
