@@ -13,6 +13,9 @@ of `replay`.
 **Cause,** from reading the code. `Tracker::locate` lets sightings stand for the sender's latest gap (`next_within`). After a short gap they lapse before a long one ends,
 and `is_shown` then keeps the track for only 300 or 600 ms.
 
-**Fix:** none yet.
+**Fix.** Sightings stand for the longest gap of the sender's last 10 s (`Cadence`), and a thinned sender's for 1.1 s. A gap in the scenes lasts for the longest that has recurred.
 
-**Test.** `test_what_a_sender_of_changing_rate_sees_stays_in_the_scene` in tests/live/test_open_judge_fixes.py.
+A sender that has kept to 10 Hz for over 10 s and then waits a second looks, until its next report, like one that has stopped. Its objects linger for the usual 300 or 600 ms, that once.
+Keeping every sender's for 1.1 s would leave a second of ghosts behind each vehicle that stops.
+
+**Tests.** `SlowSender.ThoughItsRateChanges`, and `test_what_a_sender_of_changing_rate_sees_stays_in_the_scene` in tests/live/test_thinned_senders.py.

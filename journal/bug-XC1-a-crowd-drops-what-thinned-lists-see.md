@@ -15,6 +15,8 @@ cars are missing in every run.
 does not list the same objects. `Tracker::show` casts no vote, so `add_standing_sightings` has nothing new to carry on, and the old sighting runs out. No gap is noted, since nothing was dropped.
 Neighbours treat the view in the same way. The judge then sees a miss as well, as for the lost report of [J51](bug-J51-thinned-list-on-a-lossy-link.md).
 
-**Fix:** none yet.
+**Fix.** A thinned sender's report is always judged. One that can only be shown, because a later one came first, keeps its objects in scenes until they are due again.
 
-**Test.** `test_what_a_thinned_list_leaves_out_stays_in_a_crowd` in tests/live/test_open_slow_senders.py, expected to fail.
+**Cost.** A lane that is behind saves nothing on thinned senders.
+
+**Test.** `test_what_a_thinned_list_leaves_out_stays_in_a_crowd` in tests/live/test_thinned_senders.py.

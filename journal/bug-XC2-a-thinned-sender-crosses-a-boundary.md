@@ -13,6 +13,6 @@ a second, fresh and unmarked scenes of the cars' own segment lack some of them. 
 **Cause,** from reading the code. The new region has the sender's standing sightings only from views, and `write_view` leaves out what is beyond its tracked area, 80 m from its roads. So `add_standing_sightings` there
 carries on only the near ones. Its first view then replaces the whole vote in the old region, through `Tracker::locate_aligned`, and the far objects have no reporter until they are listed again. A handoff notes no gap.
 
-**Fix:** none yet.
+**Fix.** A view says whether its sender is thinned, and the region that gets it carries on the standing sightings that it leaves out, by the same rules. If no view comes, a thinned sender's sightings stand for 1.1 s.
 
-**Test.** `test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary` in tests/live/test_open_slow_senders.py, expected to fail.
+**Test.** `test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary` in tests/live/test_thinned_senders.py.

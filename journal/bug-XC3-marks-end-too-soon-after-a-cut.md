@@ -13,6 +13,9 @@ cut heals, and for the next 0.6 s the watcher's fresh, unmarked scenes lack up t
 **Cause,** from reading the code. [TC5's fix](bug-TC5-a-new-leader-drops-slow-senders-objects.md) makes a gap last for `slowest_listing`. `Region::note_rival` takes that from the leader's own voters, which forget a vehicle after about 2 s of silence.
 The vehicles that the gap is about are just those that the leader does not hear, and the follower never says how slow they are. The same should follow for thinned senders, and for the neighbours' scenes.
 
-**Fix:** none yet.
+**Fix.** The slowest listing is kept for as long as another node may be answering, and for the gap after that.
 
-**Test.** `test_what_slow_senders_see_stays_when_a_cut_heals` in tests/live/test_open_slow_senders.py, expected to fail.
+**What was tried.** Taking every such gap to have a thinned sender in it would also cover one that sets out during the cut. It added a second of marks to each fault, and three tests of the promised 250 ms failed.
+What such a newcomer sees was never in the leader's scenes, and comes with its next report.
+
+**Tests.** `SlowSender.AfterAFollowerHasAnsweredItAlone`, and `test_what_slow_senders_see_stays_when_a_cut_heals` in tests/live/test_thinned_senders.py.

@@ -18,6 +18,13 @@ The scenes are not degraded. For 8 s they are marked truncated, which says only 
 **Cause,** from reading the code. `trust::Doubt` is fed only by `Neighbours::without_votes`. When a member may be answering the region's own vehicles, `Leadership::watch_members` calls `Region::note_rival`,
 which marks scenes and keeps tracks alive, but puts nothing in doubt. The same should hold at the neighbours, since this leader's batches still carry votes, and for witnesses whose reports are dropped in overload.
 
-**Fix:** none yet.
+**Fix.** `Absentees` (region/absentees.h) finds the region's own vehicles that were reporting when a member fell silent or a takeover came, and have no vote now. One disc holds their last places, and grows by 20 m a second.
+What they could see from it is in doubt, here and at the neighbours, until they are heard again or for 2.35 s after the member's lease has run out.
 
-**Tests.** The three `test_a_cut_off_follower_...` tests in tests/live/test_open_cut_witnesses.py, expected to fail.
+**Why not the whole region.** A dead follower looks like one that is cut off. Each crash would then stop all verifying and catching in several regions for 8 s. In a crash the vehicles go on reporting, so none is absent.
+
+**Limits.** A vehicle that sets out beside the follower during the cut, or that stays cut off after its lease, is like one with no radio. Shed reports put nothing in doubt: a lane in overload serves its vehicles in turn, and doubt would end its judging.
+
+**Cost.** A vehicle that stops for good during a fault leaves doubt round its place for up to 10 s.
+
+**Tests.** `OwnWitnessesTest` in tests/region/doubt_test.cpp, and the three `test_a_cut_off_follower_...` tests in tests/live/test_cut_witnesses.py.

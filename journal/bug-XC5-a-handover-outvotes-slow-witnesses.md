@@ -12,6 +12,6 @@ hands over. Half a second later she is `verified`, with an existence of up to 0.
 **Cause,** from reading the code. Votes are not saved, so a new leader has only those of the quick senders until the slow ones report. `Region::work` knows that, by `relisted_by_`, but only marks scenes truncated, and
 `weigh_existence` and `is_borne_out` go by the votes that are there. `Tracker::locate` also takes a sender that it has not met for one at 10 Hz, so a slow witness's first vote has weight for only 260 ms.
 
-**Fix:** none yet.
+**Fix.** A witness that the new leader has yet to hear, or whose first vote has lapsed, is [an absentee](bug-XC4-witnesses-cut-off-with-a-follower.md). Its second report's vote stands for the one gap that is known.
 
-**Test.** `test_a_handover_does_not_get_a_phantom_verified_whose_deniers_are_slow` in tests/live/test_open_cut_witnesses.py, expected to fail.
+**Tests.** `OwnWitnessesTest.NorUntilANewLeaderHasHeardItsSlowDeniers`, and `test_a_handover_does_not_get_a_phantom_verified_whose_deniers_are_slow` in tests/live/test_cut_witnesses.py.

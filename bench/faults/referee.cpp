@@ -7,7 +7,6 @@ namespace {
 constexpr Duration kFreshWithin = 150ms;
 constexpr Duration kOldWeightWithin = 300ms;
 constexpr Duration kConfirmedWithin = 250ms;
-constexpr Duration kLongestFeedGap = 100ms;
 constexpr int kFewestWitnesses = 2;
 
 // A belief this strong, in a truck that the last leader saw or showed this lately, must not be back near the
@@ -96,9 +95,7 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
   for (const Contributor& contributor : record.vehicles) {
     if (!contributor.stamp) continue;
     check_stamp(contributor.vehicle, *contributor.stamp, scene, stream);
-    const Duration since = world_.now() - std::exchange(last_weighed_[contributor.vehicle], world_.now());
-    if (contributor.vehicle == liar_ && !caught_at_ && since <= kLongestFeedGap)
-      lied_with_weight_ += std::clamp(world_.now() - convoy_.lie_begins(), {}, since);
+    last_weighed_[contributor.vehicle] = world_.now();
   }
 }
 

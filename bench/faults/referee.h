@@ -26,8 +26,6 @@ class Referee {
   Duration last_weighed(VehicleId vehicle) const;
   // When a flag of the liar's was first published.
   std::optional<Duration> caught_at() const { return caught_at_; }
-  // For how long scenes gave it a weight between its first lie and that flag.
-  Duration lied_with_weight() const { return lied_with_weight_; }
   // The furthest that any scene's time has been from the truth, since the last call.
   Duration take_worst_misdating() { return std::exchange(worst_misdating_, {}); }
   // The same for scenes that are not marked stale, on the feed or as a vehicle reads them.
@@ -83,7 +81,6 @@ class Referee {
   std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
-  Duration lied_with_weight_{};
   Duration worst_misdating_{};
   Duration worst_fresh_misdating_{};
   float worst_misplacement_m_ = 0;

@@ -17,9 +17,10 @@ constexpr int kGlancesOfGoodService = 3;
 // From a takeover until the followers could stand in, and from a loss of two machines until they do.
 constexpr Duration kLoansWithin = 100ms;
 constexpr Duration kStandInWithin = 1s;
-// Of lying with a weight, and the most that outages may add.
+// Of lying, and the most that each outage may add.
 constexpr Duration kCatchWithin = 3s;
-constexpr Duration kCatchHuntedWithin = kCatchWithin + 500ms;
+constexpr Duration kOutageAdds = 500ms;
+constexpr Duration kLongestHunt = 8s;
 constexpr Duration kLull = 7s;
 constexpr Duration kDatedWithin = 10ms;
 constexpr Duration kFreshDatedWithin = 75ms;
@@ -75,16 +76,18 @@ Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration with
 
 void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
   World& world = testbed.world;
-  const Duration deadline = testbed.convoy.lie_begins() + kCatchHuntedWithin;
+  const Duration deadline = testbed.convoy.lie_begins() + kLongestHunt;
   world.run_for(world.between(Duration{}, 1s));
   if (kills) nemesis.hunt(deadline);
   await(world, deadline, [&]() -> std::optional<std::string> {
     if (!testbed.referee.caught_at()) return "liars are caught: not one that changes hands every second";
     return std::nullopt;
   });
-  require(testbed.referee.lied_with_weight() <= kCatchWithin, "liars are caught: only after {} ms with a weight", testbed.referee.lied_with_weight() / 1ms);
-  world.tally.slowest_hunted_catch =
-      testbed.referee.caught_at().value_or(deadline) - testbed.convoy.lie_begins();
+  const Duration taken = testbed.referee.caught_at().value_or(deadline) - testbed.convoy.lie_begins();
+  const auto outages = static_cast<int>(world.tally.faults.at(raw(Fault::kKill)));
+  require(taken <= kCatchWithin + outages * kOutageAdds,
+          "liars are caught: only after {} ms, with {} outages", taken / 1ms, outages);
+  world.tally.slowest_hunted_catch = taken;
 }
 
 // Faults strike just as the liar is about to be flagged, when a lost or late message costs most.
@@ -92,7 +95,7 @@ void ambush(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
   const double guilt = world.between(0.85, 1);
   const auto nearly_convicts = [guilt](const trust::Pair& pair) { return pair.guilt() >= guilt; };
-  await(world, testbed.convoy.lie_begins() + kCatchHuntedWithin, [&]() -> std::optional<std::string> {
+  await(world, testbed.convoy.lie_begins() + kCatchWithin, [&]() -> std::optional<std::string> {
     const Ledger::Record* liar = testbed.ledger.find(testbed.liar);
     if (liar != nullptr && std::ranges::any_of(liar->working.pairs, nearly_convicts)) return std::nullopt;
     return "liars are caught: not even with no faults";

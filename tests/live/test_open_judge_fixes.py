@@ -9,7 +9,6 @@ from open_bug import with_control
 from sketch import START, Sketch, Thing, Vehicle
 from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling
 from test_doubt import LIAR, PARKED, SQUARE, shown_as
-from test_slow_senders import silently_lacking
 
 
 def tick(second):
@@ -90,16 +89,6 @@ def test_a_liar_cannot_stay_lost_for_free_by_misfitting_now_and_then(tmp_path, t
 
     log = Street([replace(liar, tells=tells), *honest], parked, seconds=45).replay(tmp_path)
     assert accused(log) == {"v0"}
-
-
-@with_control("RJ5: a sender's sightings stand only for as long as its last gap")
-def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigger):
-    """It reports once a second. The trigger is one more report, 0.2 s after every second one of those."""
-    walker = Thing("pedestrian", (10, 8))
-    ticks = (0, 10, 12) if trigger else (0, 10)
-    slow = Vehicle("slow", (0, 0), sends=lambda second: tick(second) % 20 in ticks)
-    log = Sketch([slow, Vehicle("watcher", (200, 0))], [walker], seconds=12).replay(tmp_path)
-    assert not silently_lacking(log, [walker], "main", 3, 11)
 
 
 @pytest.mark.parametrize("trigger", [False, True])

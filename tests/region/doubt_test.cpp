@@ -129,6 +129,63 @@ TEST_F(DoubtTest, ThreeLiarsDoNotVerifyAPhantomWhoseDeniersAreCutOff) {
   EXPECT_EQ(object_at(sites[0].scenes.back(), afar).value().status, Status::kVerified);
 }
 
+// The cars are an idler in the east, five deniers, and three liars in the west.
+class OwnWitnessesTest : public DoubtTest {
+ protected:
+  static constexpr Vec2 kPhantom{-15, 9};
+
+  void start_the_lie(float deniers_east_m, int every) {
+    cars = {{"a", {-50, 20}}, {"b", {-50, -6}}, {"c", {-52, 6}}, {"idler", {300, 0}}};
+    for (const std::size_t liar : {0, 1, 2})
+      cars[liar].tamper = [](std::vector<Thing>& seen) {
+        seen.push_back({ObjectClass::kPedestrian, kPhantom});
+      };
+    for (const float north : {-18.0F, -6.0F, 6.0F, 18.0F, 30.0F})
+      cars.push_back({std::to_string(north), {deniers_east_m, north}, 45, every});
+    std::rotate(cars.begin(), cars.begin() + 3, cars.end());
+  }
+  bool was_verified() const {
+    return std::ranges::any_of(sites[0].scenes, [](const SceneRecord& record) {
+      const auto object = object_at(record, kPhantom);
+      return object && object->status == Status::kVerified;
+    });
+  }
+};
+
+TEST_F(OwnWitnessesTest, NoPhantomIsVerifiedWhileItsDeniersMayBeWithAFollower) {
+  for (const std::size_t site : {0, 1}) {
+    start_the_lie(site == 0 ? -3 : 3, 1);
+    const std::vector<Car> all = cars;
+    cars.resize(6);
+    play(2s);
+    cars = all;
+    cars.erase(cars.begin() + 1, cars.begin() + 6);
+    for (int turn = 0; turn < 40; ++turn, play(100ms)) sites.at(site).region->note_rival(now.mono);
+    EXPECT_FALSE(was_verified()) << site;
+    cars.clear();
+    play(12s);
+  }
+}
+
+TEST_F(OwnWitnessesTest, NorUntilANewLeaderHasHeardItsSlowDeniers) {
+  start_the_lie(-3, 10);
+  const std::vector<Car> all = cars;
+  cars.resize(6);
+  play(3s);
+  cars = all;
+  play(2100ms);
+  sites[0].scenes.clear();
+  fail_over(0);
+  play(3s);
+  EXPECT_FALSE(was_verified());
+}
+
+TEST_F(DoubtTest, AFaultThatKeepsNoWitnessAwayDelaysNoCatch) {
+  gather(-250, 2s);
+  for (int turn = 0; turn < 30; ++turn, gather(-250, 100ms, true)) sites[0].region->note_rival(now.mono);
+  EXPECT_TRUE(sites[0].stamp_of("liar").value().down_weighted());
+}
+
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   start_a_steady_lie();
   play(1700ms);

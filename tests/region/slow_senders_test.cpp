@@ -76,6 +76,27 @@ TEST_P(SlowSender, AfterACutThatLostItsView) {
   expect_whole_scenes();
 }
 
+TEST_P(SlowSender, AfterAFollowerHasAnsweredItAlone) {
+  play(4s);
+  const Car sender = cars[0];
+  cars.erase(cars.begin());
+  for (int turn = 0; turn < 31; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
+  cars.insert(cars.begin(), sender);
+  expect_whole_scenes();
+}
+
+TEST_P(SlowSender, ThoughItsRateChanges) {
+  cars[0].tamper = nullptr;
+  play(2s);
+  for (int turn = 0; turn < 3; ++turn) {
+    cars[0].every = 1;
+    play(300ms);
+    cars[0].every = 10;
+    play(700ms);
+    for (const Site& site : sites) EXPECT_TRUE(object_at(site.scenes.back(), kParked));
+  }
+}
+
 TEST_P(SlowSender, WhatItSawGoesOnceItHasStopped) {
   play(4100ms);
   cars.erase(cars.begin());

@@ -67,6 +67,10 @@ class Engine {
   // The votes of these regions' vehicles are not coming in. Where those could see, nobody is blamed or
   // credited, and nothing is verified or refuted.
   void lack_witnesses_of(std::span<const trust::Absence> regions) { doubt_.set_missing(regions); }
+  bool has_vote(VehicleId vehicle, Instant now) {
+    const tracker::Voter* voter = tracker_.voters().find(vehicle);
+    return voter != nullptr && now <= voter->expires;
+  }
   // How long the slowest of the vehicles lately heard takes to list all that it sees, as of the last round.
   Duration slowest_listing() const { return slowest_listing_; }
 

@@ -50,11 +50,12 @@ struct Head {
   std::uint8_t lists_within = 0;
   bool displaced = false;
   bool on_trial = false;
+  bool thinned = false;
   std::uint16_t claims = 0;
 
   void fields(auto& io) {
     io(standpoint, alignment, weight, ahead, interval, next_within, lists_within, displaced, on_trial,
-       claims);
+       thinned, claims);
   }
 };
 
@@ -120,7 +121,8 @@ HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& are
             static_cast<std::uint8_t>(view.next_within / kIntervalStep),
             static_cast<std::uint8_t>(view.lists_within / kIntervalStep),
             view.displaced,
-            view.sender.on_trial};
+            view.sender.on_trial,
+            view.sender.thinned};
   // Areas overlap by more than a small correction.
   const float reach_m =
       (kSmallCorrectionM - norm(view.alignment.shift)) / (std::abs(view.alignment.turn_rad) + 1e-9F);
@@ -171,6 +173,7 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
       std::clamp<Duration>(head.next_within * kIntervalStep, view.interval, tracker::kLongestInterval);
   view.lists_within = head.lists_within * kIntervalStep;
   view.displaced = head.displaced;
+  view.sender.thinned = head.thinned;
   view.claims.clear();
   for (std::size_t at = 0; at < claims.size(); at += sizeof(PackedClaim)) {
     PackedClaim packed;

@@ -147,6 +147,9 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.batches_heard = 0;
   }
   neighbour.leader_left = batch.last();
+  neighbour.absentees.reset();
+  if (const pb::Whereabouts& disc = batch.absentees(); batch.has_absentees())
+    neighbour.absentees = {{disc.x(), disc.y()}, disc.radius_m()};
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   // Views may have died with the last leader, and what a thinned list left standing always does.
@@ -190,12 +193,19 @@ bool Neighbours::complete(Instant now) const {
 }
 
 // The first votes lapse well before the last, so a late batch is enough.
-std::span<const trust::Absence> Neighbours::without_votes(Instant now) {
+std::span<const trust::Absence> Neighbours::without_votes(const std::optional<trust::Whereabouts>& own,
+                                                          Instant now) {
   without_votes_.clear();
+  if (own)
+    without_votes_.push_back(
+        {self_, std::max(listened_to_m_, now < range_noted_until_ + kWarnFor ? range_m_ : 0), own});
   for (const auto& [region, neighbour] : neighbours_) {
-    if (awaits(neighbour) && (now < neighbour.votes_from || now >= neighbour.votes_until ||
-                              now - neighbour.heard > kViewsDueWithin))
-      without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_});
+    if (!awaits(neighbour)) continue;
+    const bool lacks_all =
+        now < neighbour.votes_from || now >= neighbour.votes_until || now - neighbour.heard > kViewsDueWithin;
+    if (lacks_all || neighbour.absentees)
+      without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_,
+                                lacks_all ? std::nullopt : neighbour.absentees});
   }
   return without_votes_;
 }
@@ -250,8 +260,15 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_just_took_over(own.just_took_over);
   batch.set_slowest_listing_us(own.slowest_listing.count());
   batch.set_last(own.last);
+  if (own.absentees) {
+    pb::Whereabouts& disc = *batch.mutable_absentees();
+    disc.set_x(own.absentees->centre.x);
+    disc.set_y(own.absentees->centre.y);
+    disc.set_radius_m(own.absentees->radius_m);
+  }
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
   batch.clear_views();
+  batch.clear_absentees();
   batch.clear_denials();
   batch.clear_complete_to_age_us();
   neighbour.owed_reply = false;

@@ -23,6 +23,7 @@ struct Attestation {
   bool just_took_over = false;
   Duration slowest_listing{};
   bool last = false;
+  std::optional<trust::Whereabouts> absentees;
 };
 
 // Until when the stamps in a neighbour's batch give weight.
@@ -52,8 +53,9 @@ class Neighbours {
   // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
   void note_range(float range_m, Vec2 standpoint, Instant now);
   bool complete(Instant now) const;
-  // Those whose vehicles may be looking, and whose votes don't count here now. Valid until the next call.
-  std::span<const trust::Absence> without_votes(Instant now);
+  // Those whose vehicles may be looking, and whose votes don't count here now. `own` is where this region's
+  // are. Valid until the next call.
+  std::span<const trust::Absence> without_votes(const std::optional<trust::Whereabouts>& own, Instant now);
   bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be.
@@ -84,6 +86,7 @@ class Neighbours {
     Completeness reports;
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
+    std::optional<trust::Whereabouts> absentees;  // By its last batch.
   };
 
   bool awaits(const Neighbour& neighbour) const;

@@ -41,7 +41,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
   }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
   if (raw(setup.epoch) > 1) inherit_gap(now.mono);
-  engine_.lack_witnesses_of(neighbours_.without_votes(now.mono));
+  engine_.lack_witnesses_of(neighbours_.without_votes(std::nullopt, now.mono));
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.
@@ -101,8 +101,13 @@ void Region::check_clock_that_restored(WallTime date, Instant now) {
 }
 
 void Region::note_rival(Instant now) {
-  own_reports_.note_gap(now, slowest_listing(now));
-  if (setup_.durable) engine_.note_outage(now);
+  // The vehicles that it answers are not heard here, so how slow they were must last as long as the gap.
+  rivals_listing_ = slowest_listing(now);
+  rivals_relisted_by_ = now + incomplete_for(rivals_listing_);
+  own_reports_.note_gap(now, rivals_listing_);
+  if (!setup_.durable) return;
+  engine_.note_outage(now);
+  absentees_.note_fault(holdings_, now);
 }
 
 void Region::note_unheard_member(Instant now) {
@@ -111,12 +116,14 @@ void Region::note_unheard_member(Instant now) {
 }
 
 void Region::inherit_gap(Instant now) {
+  absentees_.note_fault(holdings_, now);
   inherited_gap_until_ = now + kIncompleteFor;
   relisted_by_ = now + incomplete_for(inherited_listing_);
 }
 
 Duration Region::slowest_listing(Instant now) const {
-  return std::max(engine_.slowest_listing(), now < relisted_by_ ? inherited_listing_ : Duration{});
+  return std::max({engine_.slowest_listing(), now < relisted_by_ ? inherited_listing_ : Duration{},
+                   now < rivals_relisted_by_ ? rivals_listing_ : Duration{}});
 }
 
 void Region::stop_leading(bool members_in_touch, Now now) {
@@ -178,11 +185,13 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
 Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
-  engine_.lack_witnesses_of(neighbours_.without_votes(now.mono));
+  const auto absentees = absentees_.find(holdings_, engine_, now);
+  engine_.lack_witnesses_of(neighbours_.without_votes(absentees, now.mono));
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono)) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
-  const Attestation own = attest(now.mono);
+  Attestation own = attest(now.mono);
+  own.absentees = absentees;
   const bool own_complete = now.mono >= relisted_by_ && own_reports_.complete(now.mono);
   if (now.mono < frames_held_until_) {
     next = frames_held_until_;

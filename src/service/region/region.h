@@ -1,5 +1,6 @@
 #pragma once
 
+#include "region/absentees.h"
 #include "region/admission.h"
 #include "region/archive.h"
 #include "region/framer.h"
@@ -197,6 +198,9 @@ class Region {
   TimeLine time_line_;
   Instant newest_measured_;
   Completeness own_reports_;
+  Duration rivals_listing_{};  // The slowest since another node may have begun to answer.
+  Instant rivals_relisted_by_ = Instant::min();
+  Absentees absentees_;
   Instant inherited_gap_until_ = Instant::min();
   Duration inherited_listing_{};          // The last leader's slowest.
   Instant relisted_by_ = Instant::min();  // Its vehicles have then told this one all that they see.

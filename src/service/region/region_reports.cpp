@@ -104,7 +104,8 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
 
   std::optional<Stamp> stamp;
   const bool may_judge = held != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
-  const bool only_shown = may_judge && hurried && now.mono < held->judge_by &&
+  // What a thinned list has, its next will not.
+  const bool only_shown = may_judge && hurried && !arrival.sender.thinned && now.mono < held->judge_by &&
                           std::ranges::none_of(held->dossier.pairs, &trust::Pair::second_tier);
   if (only_shown) {
     ++counters_.unjudged_reports;

@@ -1,5 +1,6 @@
 #include "tracker/tracker.h"
 
+#include "base/contains.h"
 #include "tracker/follow.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
@@ -52,10 +53,16 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
   voter.judged_here = true;
   // The lesser of two gaps, so that one lost report lengthens no vote.
   const Duration gap = view.measured - voter.measured;
-  view.interval = std::clamp(std::min(gap, voter.last_gap), kShortestInterval, kLongestInterval);
-  view.next_within = std::clamp(gap, kShortestInterval, kLongestInterval);
-  view.lists_within =
-      view.interval + (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
+  const bool has_one_gap = voter.last_gap == 0s && gap <= 2 * kLongestInterval;
+  view.interval =
+      std::clamp(has_one_gap ? gap : std::min(gap, voter.last_gap), kShortestInterval, kLongestInterval);
+  if (gap <= 2 * kLongestInterval) voter.cadence.note(gap, now);
+  // A thinned sender need send nothing until an object is due.
+  view.next_within = view.sender.thinned ? kLongestInterval
+                                         : std::clamp(std::max(gap, voter.cadence.longest()),
+                                                      kShortestInterval, kLongestInterval);
+  view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
+                      (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
@@ -81,6 +88,8 @@ void Tracker::locate_aligned(View& view, Instant now) {
     if (claim.slot != kNoSlot && claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
   }
   locate_misses(view);
+  // Its new holder knows nothing of what it listed beyond that region's tracked area.
+  if (view.sender.thinned) add_standing_sightings(view);
 }
 
 void Tracker::locate_misses(View& view) {
@@ -112,7 +121,8 @@ void Tracker::add_standing_sightings(View& view) {
   for (const SeenVote& vote : voter_->sightings) {
     const Slot slot = vote.slot;
     if (view.claims.size() == kMaxClaims || step_s < 0) return;
-    if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body)
+    if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body ||
+        contains(view.misses, slot, &Miss::slot))
       continue;
     const float age_s = vote.claim.age_s + step_s;
     const bool person = vote.claim.kind == ObjectClass::kPedestrian;
@@ -258,6 +268,12 @@ void Tracker::show(View& view, Instant now) {
   associator_.match(view);
   spawn_unmatched(view, now);
   keep_shown(view, now);
+  if (!view.sender.thinned) return;
+  // No later report need list them for a while.
+  for (const Claim& claim : view.claims) {
+    if (claim.slot != kNoSlot && claim.age_s == 0)
+      tracks_[claim.slot].rounds_to_show = static_cast<std::uint8_t>(std::ceil(kThinnedVehicleS / kReportS));
+  }
 }
 
 bool Tracker::stands_for(Slot slot, Vec2 place, Instant time, float within_m) const {

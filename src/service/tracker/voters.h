@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/records.h"
+#include "tracker/cadence.h"
 #include "tracker/tracks.h"
 
 namespace harborline::tracker {
@@ -18,7 +19,8 @@ struct Voter {
   Instant expires;                  // Its votes then lose their weight.
   Instant stands_until = kLongAgo;  // Its next report may take until then, so its sightings still show.
   Duration lists_within{};
-  Duration last_gap{};    // Between its last two reports.
+  Duration last_gap{};  // Between its last two reports.
+  Cadence cadence;
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
   bool displaced = false;

@@ -6,10 +6,16 @@
 
 namespace harborline::trust {
 
+struct Whereabouts {
+  Vec2 centre;
+  float radius_m = 0;
+};
+
 // A region whose vehicles' votes are not coming in.
 struct Absence {
   RegionId region{};
-  float range_m = 0;  // None of them sees further.
+  float range_m = 0;                // None of them sees further.
+  std::optional<Whereabouts> only;  // If only some are missing.
 };
 
 // The witnesses that are left may be a minority, so what they say of a place in doubt counts neither against
@@ -32,6 +38,8 @@ class Doubt {
   }
 
  private:
+  bool is_within(float range_m, Vec2 place, const Absence& absent) const;
+
   const City& city_;
   std::vector<Absence> missing_;
 };

@@ -1,4 +1,4 @@
-"""Open bugs in which a leader decides by the witnesses that a fault has left it in its own region."""
+"""A leader decides nothing by the few witnesses that a fault has left it. `trigger=False` is the control."""
 
 import signal
 from contextlib import ExitStack, nullcontext
@@ -6,7 +6,6 @@ from dataclasses import replace
 
 import pytest
 from network import WiredCluster
-from open_bug import with_control
 from rig import Cluster
 from sketch import Log, Sketch, Vehicle, lying
 from street import statuses
@@ -15,7 +14,6 @@ from test_slow_senders import once_a_second
 from trial import end
 
 ONE_ROAD = {"main": [(0, 0), (500, 0)]}
-XC4 = "XC4: witnesses that are cut off with a follower of their own region put nothing in doubt"
 
 
 def play(folder, sketch, cut_from, cut):
@@ -42,15 +40,13 @@ def play(folder, sketch, cut_from, cut):
     return Log([one for one in log.records if one["second"] < sketch.seconds - 2.5], sketch.ground)
 
 
-@with_control(XC4)
-def test_a_cut_off_follower_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, trigger):
+def test_a_cut_off_follower_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, trigger=True):
     log = play(tmp_path, steady_liar(seconds=16), 5.4, trigger)
     trusts = [trust for second, trust in log.trusts("liar") if second > 5]
     assert trusts[-1] <= min(trusts)
 
 
-@with_control(XC4)
-def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, trigger):
+def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, trigger=True):
     """The walker comes at 5 s. Five honest vehicles see her, and two others hide her."""
 
     def tells(second, seen):
@@ -73,13 +69,11 @@ def colluders(witnesses, seconds):
 FIVE = [*NEXT_DOOR, Vehicle("east4", (282, 9), fields=NEAR)]
 
 
-@with_control(XC4)
-def test_a_cut_off_follower_does_not_get_a_phantom_verified(tmp_path, trigger):
+def test_a_cut_off_follower_does_not_get_a_phantom_verified(tmp_path, trigger=True):
     assert "verified" not in statuses(play(tmp_path, colluders(FIVE, 12), 3, trigger), WALKER, 6)
 
 
-@with_control("XC5: a new leader decides by the quick senders until the slow ones have reported")
-def test_a_handover_does_not_get_a_phantom_verified_whose_deniers_are_slow(tmp_path, trigger):
+def test_a_handover_does_not_get_a_phantom_verified_whose_deniers_are_slow(tmp_path, trigger=True):
     sketch = colluders([replace(one, sends=once_a_second(0)) for one in FIVE], 10)
     sketch.write_with_a_region_for_each_road(tmp_path)
     with Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster:

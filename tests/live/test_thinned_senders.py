@@ -1,11 +1,10 @@
-"""Open bugs in which fresh, unmarked scenes lack what only a slow or thinned sender sees."""
+"""Fresh, unmarked scenes keep what only a slow or thinned sender sees. `trigger=False` is the control."""
 
 import time
 from contextlib import ExitStack, nullcontext
 
 from client_kit import enrol, kit
 from network import WiredCluster
-from open_bug import with_control
 from sketch import Log, Sketch, Thing, Vehicle
 from test_crowd import OneCoreCluster
 from test_slow_senders import once_a_second, play, silently_lacking
@@ -21,8 +20,7 @@ def thinned(cars, *motion, **fields):
     return Vehicle("thinned", *motion, fields={"thinned": True, **fields}, tells=tells)
 
 
-@with_control("XC1: a report that is only shown renews none of a thinned list's sightings")
-def test_what_a_thinned_list_leaves_out_stays_in_a_crowd(tmp_path, trigger):
+def test_what_a_thinned_list_leaves_out_stays_in_a_crowd(tmp_path, trigger=True):
     """The node stalls for 50 ms at a time, as on a busy machine. The control has the stalls and no crowd."""
     cars = [Thing("car", (-245 + 10 * tick, 12)) for tick in range(10)]
     places = [(9 * (seat % 20), 8 * (seat // 20) - 40) for seat in range(260 if trigger else 3)]
@@ -39,8 +37,7 @@ def test_what_a_thinned_list_leaves_out_stays_in_a_crowd(tmp_path, trigger):
     assert not silently_lacking(log, cars, "main", 2, 8.5)
 
 
-@with_control("XC2: a thinned list's standing sightings are lost when its sender changes region")
-def test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary(tmp_path, trigger):
+def test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary(tmp_path, trigger=True):
     """The boundary is at 250 m. The control starts 50 m further back, and never reaches it."""
     start = 200 if trigger else 150
     cars = [Thing("car", (start - 80 + 6 * tick, 12)) for tick in range(10)]
@@ -48,8 +45,7 @@ def test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary(tmp_pat
     assert not silently_lacking(play(tmp_path, Sketch(vehicles, cars, seconds=12)), cars, "main", 3, 11)
 
 
-@with_control("XC3: a leader forgets how slow the vehicles are that a cut-off follower answers")
-def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, trigger):
+def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, trigger=True):
     """Ten senders take turns beside a follower, which is twice cut off for 4 s with them."""
     sketch = Sketch([], roads={"main": [(-250, 0), (250, 0)]})
     sketch.write_with_a_region_for_each_road(tmp_path)
@@ -83,3 +79,12 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, trigger):
     if not walkers:
         raise RuntimeError("no scene to judge")
     assert min(walkers) >= len(slow)
+
+
+def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigger=True):
+    """It reports once a second. The trigger is one more report, 0.2 s after every second one of those."""
+    walker = Thing("pedestrian", (10, 8))
+    ticks = (0, 10, 12) if trigger else (0, 10)
+    slow = Vehicle("slow", (0, 0), sends=lambda second: int(second * 10 + 1e-3) % 20 in ticks)
+    log = Sketch([slow, Vehicle("watcher", (200, 0))], [walker], seconds=12).replay(tmp_path)
+    assert not silently_lacking(log, [walker], "main", 3, 11)
