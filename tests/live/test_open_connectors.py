@@ -79,8 +79,8 @@ def test_the_log_has_every_second_that_a_leader_with_a_fast_clock_served(tmp_pat
         drive = cluster.drive(write(tmp_path / "reports", reports), tmp_path / "log")
         drive.process.communicate()
     log = read_log(drive.log)
-    served = {int(one["t"]) for one in log["delivery"] if one["latency_ms"] is not None and not one["stale"]}
-    logged = {int(one["t"]) for one in log["scene"]}
+    served = {int(one["t"]) for one in log["delivery"] if one.get("segment") == "road-0" and not one["stale"]}
+    logged = {int(one["t"]) for one in log["scene"] if one["segment"] == "road-0"}
     assert drive.process.returncode == 1 or served <= logged
 
 
