@@ -12,6 +12,6 @@ Found by an independent tester. It is what is left of [M14](bug-m14-vehicle-filt
 
 **Cause.** `FlagFilter` and the options of `flags` and `revoke` use the empty string for an option that was not given.
 
-**Fix: none yet.**
+**Fix.** Once the command line is parsed, an empty value for any option is an error. Only the group and make of `enrol` and `rekey` take one, which means none.
 
-**Test.** `test_a_clear_by_an_empty_name_clears_nobody` in `tests/live/test_open_operators.py`.
+**Test.** `test_an_empty_value_does_not_pass_for_an_option_that_was_left_out` in `tests/live/test_settings.py`.

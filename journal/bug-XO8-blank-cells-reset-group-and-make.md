@@ -11,6 +11,6 @@ the default make, and the command exits with 0. So it is no longer on trial, and
 
 **Cause.** `application_in` in src/tools/admin/fleet_list.cpp skips a blank `station`, `thinned` or profile cell, and takes a blank `group` or `make` for a value.
 
-**Fix: none yet.**
+**Fix.** One function reads every optional cell, and a blank one says nothing.
 
-**Test.** `test_rekeying_from_a_list_keeps_what_its_blank_cells_leave_unsaid` in `tests/live/test_open_operators.py`.
+**Test.** `test_rekeying_from_a_list_keeps_what_its_blank_cells_leave_unsaid` in `tests/live/test_settings.py`.

@@ -72,22 +72,6 @@ def test_flags_can_be_worked_off_once_they_are_no_longer_all_held(trio, trigger)
     assert dossier(trio, "bus")["work_off_in_s"] is not None
 
 
-@with_control("XO7: an empty filter is taken for none, so the clear takes every vehicle's flags")
-def test_a_clear_by_an_empty_name_clears_nobody(trio, trigger):
-    catch(trio, ["bus", "van"])
-    trio.run("flags clear", "--vehicle", "" if trigger else "tram", "--open", "--reason", "why", check=False)
-    assert "cleared" not in states(trio).values()
-
-
-@with_control("XO8: a blank group or make resets it, where any other blank cell keeps its value")
-def test_rekeying_from_a_list_keeps_what_its_blank_cells_leave_unsaid(trio, tmp_path, trigger):
-    trio.run("enrol", "bus", "--group", "transit", "--make", "acme", "--thinned", "--out", tmp_path)
-    listing = tmp_path / "stolen.csv"
-    listing.write_text("name,group,make,thinned\nbus,,,\n" if trigger else "name,thinned\nbus,\n")
-    (bus,) = json.loads(trio.run("rekey", "--csv", listing, "--out", tmp_path, "--json").stdout)["vehicles"]
-    assert (bus["group"], bus["make"], bus["thinned"]) == ("transit", "acme", True)
-
-
 @with_control("XO9: a replaced node keeps its seat for seconds after its heir is up")
 def test_a_restart_just_after_a_replacement_stops_no_region_for_good(trio, trigger):
     convoy.drive_honestly(trio).finish()

@@ -3,6 +3,7 @@
 import json
 
 import convoy
+from liars import catch, states
 
 
 def test_a_publication_keeps_holding_every_flag_until_it_is_told_not_to(trio, city):
@@ -39,3 +40,25 @@ def test_up_never_ignores_another_model_map_or_size_in_silence(trio, city, tmp_p
     trio.run("publish", "--city", other)
     assert "another map" in trio.run("up", "--city", city, "--nodes", 3).stderr
     assert "another map" not in trio.run("up", "--city", other).stderr
+
+
+def test_an_empty_value_does_not_pass_for_an_option_that_was_left_out(trio):
+    catch(trio, ["bus", "van"])
+    for option in ("--vehicle", "--group", "--make", "--segment"):
+        result = trio.run("flags clear", option, "", "--open", "--reason", "why", check=False)
+        assert result.returncode == 2 and f"{option} was given an empty value" in result.stderr
+    assert "cleared" not in states(trio).values()
+    for command, option in (("revoke", "--node"), ("revoke", "--operator"), ("publish", "--sensor-model")):
+        assert trio.run(command, option, "", check=False).returncode == 2
+
+
+def test_rekeying_from_a_list_keeps_what_its_blank_cells_leave_unsaid(trio, tmp_path):
+    def rekeyed(*arguments):
+        (bus,) = json.loads(trio.run("rekey", *arguments, "--out", tmp_path, "--json").stdout)["vehicles"]
+        return bus["group"], bus["make"], bus["thinned"]
+
+    trio.run("enrol", "bus", "--group", "transit", "--make", "acme", "--thinned", "--out", tmp_path)
+    listing = tmp_path / "stolen.csv"
+    listing.write_text("name,group,make,thinned\nbus,,,\n")
+    assert rekeyed("--csv", listing) == ("transit", "acme", True)
+    assert rekeyed("bus", "--group", "") == ("", "acme", True)

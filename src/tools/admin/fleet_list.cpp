@@ -90,15 +90,17 @@ Application application_in(TableRow row, const Columns& columns, std::string_vie
     throw Error("{}the row has {} cells, and the header {}", origin, row.cells.size(), columns.count);
   row.cells.resize(columns.count);
   Application application{.name = row.cells[*columns.name], .origin = origin};
-  if (columns.group) application.group = row.cells[*columns.group];
-  if (columns.make) application.make = row.cells[*columns.make];
-  if (columns.station && !row.cells[*columns.station].empty())
-    application.station = station_in(row.cells[*columns.station], origin);
-  if (columns.thinned && !row.cells[*columns.thinned].empty())
-    application.thinned = truth_in(row.cells[*columns.thinned], "thinned", origin);
+  // A blank cell says nothing, so an enrolled vehicle keeps what it has.
+  const auto cell = [&](std::optional<std::size_t> column) {
+    return column && !row.cells[*column].empty() ? std::optional(row.cells[*column]) : std::nullopt;
+  };
+  application.group = cell(columns.group);
+  application.make = cell(columns.make);
+  if (const auto station = cell(columns.station)) application.station = station_in(*station, origin);
+  if (const auto thinned = cell(columns.thinned)) application.thinned = truth_in(*thinned, "thinned", origin);
   for (std::size_t field = 0; field < kProfileFields.size(); ++field) {
-    if (const auto column = columns.profile[field]; column && !row.cells[*column].empty())
-      application.profile[field] = number_in(row.cells[*column], kProfileFields[field].name, origin);
+    if (const auto number = cell(columns.profile[field]))
+      application.profile[field] = number_in(*number, kProfileFields[field].name, origin);
   }
   return application;
 }

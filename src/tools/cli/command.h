@@ -10,6 +10,9 @@ namespace harborline::cli {
 // Runs a parsed command, and returns the exit status. It throws Error for a fault that the user can mend.
 using Action = std::function<int()>;
 
+// The type of an option for which an empty value means none. Any other option refuses one.
+inline constexpr const char* kTextOrNone = "TEXT|''";
+
 // A subcommand. Each file in this folder defines its own at namespace scope, which registers it.
 struct Command {
   // `declare` adds the options, and returns what to run once they are parsed.

@@ -34,8 +34,10 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
       app.add_option("--csv", options->csv, "Many vehicles, with a column for each option below");
   app.add_option("name", options->one.name, "One vehicle")->excludes(csv);
   app.add_option("--group", options->one.group, "Vehicles of one group are not independent witnesses")
+      ->type_name(kTextOrNone)
       ->excludes(csv);
   app.add_option("--make", options->one.make, "The kind of sensor, which has its own sensor model")
+      ->type_name(kTextOrNone)
       ->excludes(csv);
   app.add_option_function<std::string>(
          "--station",

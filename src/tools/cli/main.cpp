@@ -26,6 +26,15 @@ namespace {
 // Status 1 is left for a verdict, such as a breach that `check` found.
 constexpr int kFailed = 2;
 
+// A script's unset variable must not pass for an option that was left out, such as a filter of `flags clear`.
+void refuse_empty_values(const CLI::App& app) {
+  for (const CLI::Option* option : app.get_options()) {
+    if (option->get_type_name() != kTextOrNone && std::ranges::any_of(option->results(), &std::string::empty))
+      throw Error("{} was given an empty value", option->get_name());
+  }
+  for (const CLI::App* part : app.get_subcommands({})) refuse_empty_values(*part);
+}
+
 int run(int argc, char** argv) {
   if (sodium_init() < 0) throw Error("libsodium could not start");
   CLI::App app("Fuses vehicles' reports into trust-weighted scenes, and catches the ones that lie.",
@@ -50,6 +59,7 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{}", app.help());
     return kFailed;
   }
+  refuse_empty_values(app);
   return actions.at(app.get_subcommands().front())();
 }
 
