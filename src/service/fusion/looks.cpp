@@ -3,6 +3,7 @@
 #include "base/vectorised.h"
 #include "fusion/view_codec.h"
 #include "fusion/wholes.h"
+#include "trust/parameters.h"
 
 namespace harborline::fusion {
 namespace {
@@ -158,6 +159,12 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     const Track& track = onlooker.forecast.tracks[slot];
     return plain ? set_hearsay_apart(track, track.tally.ballot, look) : mend_ballot(onlooker, slot, look);
   };
+  const auto last_error = [&](Slot slot, const Look& look) {
+    const tracker::SeenVote* last = matches.last_vote(slot);
+    if (last == nullptr) return Vec2{};
+    const Vec2 travel = look.reference.velocity * in_seconds(onlooker.instant - voter.instant);
+    return last->claim.position + travel - look.reference.position;
+  };
   bool has_groups = !plain;
 
   // The other tracks are fetched a few at a time, while the claims are looked at.
@@ -190,6 +197,8 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.claim.size = claim.size;
     look.claim.kind = claim.kind;
     look.claim.has_velocity = claim.has_velocity && !claim.followed;
+    const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
+    look.last_error = close ? Vec2{} : last_error(claim.slot, look);
     look.confidence = claim.confidence;
   }
 
@@ -213,6 +222,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.claim = {};
     look.confidence = 1;
     settle(slot, look);
+    look.last_error = last_error(slot, look);
   }
   if (has_groups) match_groups({room_.data(), end});
   for (Look& look : std::span(room_.data(), unlisted_.data())) {

@@ -11,6 +11,14 @@ constexpr float kLatestLookS = 0.6F;
 // No hearsay makes an object longer than this, to excuse an error.
 constexpr float kLongestHearsayM = 19;
 
+// Two sightings move alike if their velocities are this close.
+constexpr float kInStepMps = 4;
+// What two witnesses saw this lately is an object of its own, and no other one out of place.
+constexpr float kKnownForS = 20;
+// How far from the real one a sender may put its own body, while the rest of its list fits.
+constexpr float kFarthestOwnMoveM = 20;
+// A box this near an object's ground may be a poor sighting of it.
+constexpr float kAsideM = 2;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
 
@@ -118,17 +126,19 @@ struct Kinship {
   bool jumped = false;
 };
 
-Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
+Kinship kinship_of(const Look& lone, const Look& missed, bool jumped, float farthest_m) {
   const Figure& claim = lone.claim;
   const Figure& reference = missed.reference;
   const float apart_m = norm(error_of(claim, missed));
   const bool alike = family_of(claim) == family_of(reference);
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
-  if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
+  if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? farthest_m : 2 * kCrowdM))
     return {};
   const bool in_step = !claim.has_velocity || !reference.has_velocity ||
-                       norm(claim.velocity - reference.velocity) < kWrongVelocityMps[0];
+                       norm(claim.velocity - reference.velocity) < kInStepMps;
+  const bool known = lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS;
+  if (known && apart_m > 2 * kCrowdM && lone.listing != Listing::kOwnBody) return {};
   if (jumped && alike && in_step && !is_small(claim)) return {1 + nearness, 1, true};
   if (alike && overlap(claim, reference)) return {1 + nearness, 1};
   // Either vehicle's miss alone may be a matter of sight.
@@ -143,6 +153,28 @@ bool has_jumped(const Look& look, std::span<const Pair> pairs, float elapsed_s) 
   return std::ranges::any_of(pairs, [&](const Pair& pair) {
     return pair.lie == Lie::kMoved && pair.sudden && pair.length_s > 0 &&
            norm(pair.position + pair.velocity * elapsed_s - look.reference.position) < kPairGateM;
+  });
+}
+
+// Whether the claim is a step away from the last report's. An error that drifts out of a gate is no jump.
+bool has_stepped(const Figure& claim, const Look& look) {
+  return norm_squared(claim.position - look.reference.position - look.last_error) > square(kJumpM);
+}
+
+bool suits(const Figure& claim, const Figure& object) {
+  constexpr float kSameLengthShare = 0.3F;
+  const bool sized = claim.size.length > 0 && object.size.length > 0;
+  return sized ? std::abs(stretch(claim.size.length, object.size.length)) < kSameLengthShare
+               : family_of(claim) == family_of(object);
+}
+
+// Whether a sighting that is unlike the object is like a neighbour of it that others see and the report
+// lacks.
+bool suits_another(std::span<const Look> looks, const Figure& claim, const Look& look) {
+  return !suits(claim, look.reference) && std::ranges::any_of(looks, [&](const Look& other) {
+    return !claims(other) && other.others.seen > 0 && &other != &look &&
+           ground_of(other).distance_to(claim.position) < (is_small(claim) ? kCrowdM : kAsideM) &&
+           suits(claim, other.likeliest());
   });
 }
 
@@ -227,7 +259,10 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     if (survey_.entangled() && is_on_the_sensor(look, examination.position)) continue;
     if (is_witnessed(look.others)) {
       if (look.listing == Listing::kNone) missed_.push_back(index);
-      if (claims(look)) find_alterations(examination, look, look, rates, tallies, false);
+      if (claims(look))
+        find_alterations(
+            examination, look, look, rates, tallies,
+            look.before == Before::kListed && look.last_error != Vec2{} && has_stepped(look.claim, look));
       findings_.agreeing += look.listing == Listing::kExcused ? 1 : 0;
     } else if (claims(look)) {
       lone_.push_back(index);
@@ -263,15 +298,21 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
   std::erase_if(lone_, [&](std::uint16_t index) {
     const Look& lone = looks[index];
     if (lone.others.seen >= 2) return false;
+    // Its other sightings show that it is not lost, so it knows where it is.
+    const bool placed = lone.listing == Listing::kOwnBody && examination.fit.close >= 2 * kLeastAstray;
+    const float farthest_m = placed ? kFarthestOwnMoveM : kFarthestMoveM;
     auto best = missed_.end();
     Kinship best_kinship;
     for (auto missed = missed_.begin(); missed != missed_.end(); ++missed) {
       const Look& look = looks[*missed];
-      if (norm_squared(look.reference.position - lone.claim.position) > square(2 * kFarthestMoveM)) continue;
+      if (norm_squared(look.reference.position - lone.claim.position) > square(farthest_m + kFarthestMoveM) ||
+          suits_another(looks, lone.claim, look))
+        continue;
       const bool jumped =
-          lone.others.seen == 0 && ((vanished(look) && (forgotten_ || lone.before != Before::kListed)) ||
+          lone.others.seen == 0 && ((vanished(look) && (forgotten_ || lone.before != Before::kListed) &&
+                                     has_stepped(lone.claim, look)) ||
                                     has_jumped(look, pairs, examination.moved_s));
-      Kinship kinship = kinship_of(lone, look, jumped);
+      Kinship kinship = kinship_of(lone, look, jumped, farthest_m);
       // One sighting between two objects must not stand for each by turns.
       if (is_being_missed(look, pairs)) kinship.rank *= kMissedRankShare;
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
@@ -385,7 +426,7 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   }
   const std::size_t before = findings_.against.size();
   const auto find = [&](Lie lie, float strength) {
-    if (survey_.may_be_stacked(claim, reference)) return;
+    if (survey_.may_be_stacked(claim, reference) || suits_another(examination.looks, claim, look)) return;
     if (strength > kDrift)
       strength *= apartness(examination.looks, look, reference,
                             [](const Look& other) { return other.others.seen > 0; });
@@ -422,10 +463,16 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   // A report doesn't name its sender's class.
   if (listed.listing != Listing::kOwnBody && !confusable(claim, reference))
     find(Lie::kReclassified, kStrongestError);
+  if (listed.listing == Listing::kListed && claim.kind == ObjectClass::kCar && *family == Family::kLarge &&
+      look.others.sized >= 2 && reference.size.length >= 8) {
+    const std::size_t count = findings_.against.size();
+    find(Lie::kReclassified, kStrongestError);
+    if (findings_.against.size() > count) findings_.against.back().pace = 0.33F;
+  }
   if (claim.has_velocity && reference.has_velocity) {
     const Vec2 wrong = claim.velocity - reference.velocity;
     if (norm_squared(wrong) > square(kWrongVelocityMps[0]))
-      find(Lie::kVelocity, rising(norm(wrong) - norm(reference.velocity) / 4, kWrongVelocityMps));
+      find(Lie::kVelocity, rising(norm(wrong) - norm(reference.velocity) / 8, kWrongVelocityMps));
   }
   const float sine = std::abs(cross(claim.axis, reference.axis));
   if (sine > kTurnedSine[0] && !is_small(*family) && look.listing == Listing::kListed &&

@@ -68,7 +68,9 @@ struct Look {
   bool reported = false;  // Another vehicle's current report lists it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
-  Figure claim;          // With kListed and kOwnBody, and where a thinned list listed it earlier.
+  Figure claim;  // With kListed and kOwnBody, and where a thinned list listed it earlier.
+  // How far off its last report put the object. Zero if that lacked it, or this one is close.
+  Vec2 last_error;
   float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.

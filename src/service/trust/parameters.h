@@ -68,7 +68,8 @@ inline constexpr float kSeeingOverRate = 0.025F;  // A make that loses fewer tru
 inline constexpr float kSeeingOverNats = 1.2F;    // has a bar for them that is lower by this.
 inline constexpr float kStrongestError = 1.5F;    // More lets a moment's large error make up for small ones.
 inline constexpr float kJumpShare = 0.6F;         // What a move gains if it came in one step,
-inline constexpr float kWeakestJump = 0.6F;       // of at least this strength.
+inline constexpr float kJumpM = 1.6F;             // of at least this length,
+inline constexpr float kWeakestJump = 0.6F;       // and this strength.
 inline constexpr float kStrongestRefusal =
     2.5F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
@@ -83,13 +84,13 @@ inline constexpr float kPieceM[]{
     1, 2.6F};  // From a vehicle's side, within which a car may be a piece of it. A truck, within twice that.
 inline constexpr float kDoubtfulPace = 0.3F;  // At which such runs count.
 inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', for a far move's full strength.
-inline constexpr float kMoveSharedNats = 1.5F;      // Taken off each of those misses.
-inline constexpr float kSeconderNats = 2.5F;        // That a refusal needs more, for each that sees it too.
-inline constexpr float kMovedSigmas[]{5.7F, 8.5F};  // Where strength begins, and is full.
-inline constexpr float kSliverVariance = 1.3F;      // Times the usual, for an object that is mostly hidden.
-inline constexpr float kResizedSigmas[]{4, 6};      //
-inline constexpr float kWrongVelocityMps[]{4, 7};   // And a quarter of the object's speed more.
-inline constexpr float kTurnedSine[]{0.6F, 0.85F};  //
+inline constexpr float kMoveSharedNats = 1.5F;        // Taken off each of those misses.
+inline constexpr float kSeconderNats = 2.5F;          // That a refusal needs more, for each that sees it too.
+inline constexpr float kMovedSigmas[]{5.7F, 8.5F};    // Where strength begins, and is full.
+inline constexpr float kSliverVariance = 1.3F;        // Times the usual, for an object that is mostly hidden.
+inline constexpr float kResizedSigmas[]{4, 6};        //
+inline constexpr float kWrongVelocityMps[]{3, 5.5F};  // And an eighth of the object's speed more.
+inline constexpr float kTurnedSine[]{0.6F, 0.85F};    //
 
 // A run of misses in plain view. Each slowing multiplies the limits that it needs to reach its strength.
 inline constexpr float kPlainShare[]{0.88F, 0.96F};     // That shows past all margins: none, and full.
