@@ -199,6 +199,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.claim.has_velocity = claim.has_velocity && !claim.followed;
     const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
     look.last_error = close ? Vec2{} : last_error(claim.slot, look);
+    look.was_own_body = false;
     look.confidence = claim.confidence;
   }
 
@@ -223,6 +224,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.confidence = 1;
     settle(slot, look);
     look.last_error = last_error(slot, look);
+    look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
   if (has_groups) match_groups({room_.data(), end});
   for (Look& look : std::span(room_.data(), unlisted_.data())) {

@@ -119,6 +119,10 @@ float refusal_of(const Look& look) {
                     kStrongestRefusal);
 }
 
+bool in_step(const Figure& one, const Figure& other) {
+  return !one.has_velocity || !other.has_velocity || norm(one.velocity - other.velocity) < kInStepMps;
+}
+
 // Whether a lone sighting is of an object that its report lacks.
 struct Kinship {
   float rank = 0;      // Zero if it is not.
@@ -126,20 +130,18 @@ struct Kinship {
   bool jumped = false;
 };
 
-Kinship kinship_of(const Look& lone, const Look& missed, bool jumped, float farthest_m) {
+Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
   const Figure& claim = lone.claim;
   const Figure& reference = missed.reference;
   const float apart_m = norm(error_of(claim, missed));
   const bool alike = family_of(claim) == family_of(reference);
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
-  if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? farthest_m : 2 * kCrowdM))
+  if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
     return {};
-  const bool in_step = !claim.has_velocity || !reference.has_velocity ||
-                       norm(claim.velocity - reference.velocity) < kInStepMps;
   const bool known = lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS;
-  if (known && apart_m > 2 * kCrowdM && lone.listing != Listing::kOwnBody) return {};
-  if (jumped && alike && in_step && !is_small(claim)) return {1 + nearness, 1, true};
+  if (known && apart_m > 2 * kCrowdM) return {};
+  if (jumped && alike && in_step(claim, reference) && !is_small(claim)) return {1 + nearness, 1, true};
   if (alike && overlap(claim, reference)) return {1 + nearness, 1};
   // Either vehicle's miss alone may be a matter of sight.
   const float refusal_nats = std::max(
@@ -175,6 +177,14 @@ bool suits_another(std::span<const Look> looks, const Figure& claim, const Look&
     return !claims(other) && other.others.seen > 0 && &other != &look &&
            ground_of(other).distance_to(claim.position) < (is_small(claim) ? kCrowdM : kAsideM) &&
            suits(claim, other.likeliest());
+  });
+}
+
+bool may_lie_on_a_neighbour(std::span<const Look> looks, const Look& missed) {
+  return std::ranges::any_of(looks, [&](const Look& look) {
+    return claims(look) && family_of(look.claim) == family_of(missed.reference) &&
+           norm_squared(look.claim.position - missed.reference.position) < square(kFarthestMoveM) &&
+           in_step(look.claim, missed.reference);
   });
 }
 
@@ -281,7 +291,8 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_miss(examination, index, dossier.pairs);
     // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
     const Look& look = looks[index];
-    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.moved_s))
+    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.moved_s) &&
+        may_lie_on_a_neighbour(looks, look))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();
@@ -298,21 +309,21 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
   std::erase_if(lone_, [&](std::uint16_t index) {
     const Look& lone = looks[index];
     if (lone.others.seen >= 2) return false;
-    // Its other sightings show that it is not lost, so it knows where it is.
-    const bool placed = lone.listing == Listing::kOwnBody && examination.fit.close >= 2 * kLeastAstray;
-    const float farthest_m = placed ? kFarthestOwnMoveM : kFarthestMoveM;
     auto best = missed_.end();
     Kinship best_kinship;
     for (auto missed = missed_.begin(); missed != missed_.end(); ++missed) {
       const Look& look = looks[*missed];
-      if (norm_squared(look.reference.position - lone.claim.position) > square(farthest_m + kFarthestMoveM) ||
+      if (norm_squared(look.reference.position - lone.claim.position) > square(kFarthestOwnMoveM) ||
           suits_another(looks, lone.claim, look))
         continue;
-      const bool jumped =
-          lone.others.seen == 0 && ((vanished(look) && (forgotten_ || lone.before != Before::kListed) &&
-                                     has_stepped(lone.claim, look)) ||
-                                    has_jumped(look, pairs, examination.moved_s));
-      Kinship kinship = kinship_of(lone, look, jumped, farthest_m);
+      const bool went_on = has_jumped(look, pairs, examination.moved_s);
+      const bool stepped =
+          vanished(look) && (forgotten_ || lone.before != Before::kListed) && has_stepped(lone.claim, look);
+      // The rest of its list shows that it is not lost, so it knows where it is.
+      const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
+                                 examination.fit.close >= 2 * kLeastAstray;
+      Kinship kinship = left_its_body ? Kinship{3, 1, true}
+                                      : kinship_of(lone, look, lone.others.seen == 0 && (stepped || went_on));
       // One sighting between two objects must not stand for each by turns.
       if (is_being_missed(look, pairs)) kinship.rank *= kMissedRankShare;
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
@@ -463,12 +474,6 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
   // A report doesn't name its sender's class.
   if (listed.listing != Listing::kOwnBody && !confusable(claim, reference))
     find(Lie::kReclassified, kStrongestError);
-  if (listed.listing == Listing::kListed && claim.kind == ObjectClass::kCar && *family == Family::kLarge &&
-      look.others.sized >= 2 && reference.size.length >= 8) {
-    const std::size_t count = findings_.against.size();
-    find(Lie::kReclassified, kStrongestError);
-    if (findings_.against.size() > count) findings_.against.back().pace = 0.33F;
-  }
   if (claim.has_velocity && reference.has_velocity) {
     const Vec2 wrong = claim.velocity - reference.velocity;
     if (norm_squared(wrong) > square(kWrongVelocityMps[0]))

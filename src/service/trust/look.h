@@ -71,7 +71,8 @@ struct Look {
   Figure claim;  // With kListed and kOwnBody, and where a thinned list listed it earlier.
   // How far off its last report put the object. Zero if that lacked it, or this one is close.
   Vec2 last_error;
-  float confidence = 1;  // As the vehicle gave it.
+  bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
+  float confidence = 1;       // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
   float miss_nats = 0;   // How surprising the miss of a real object would be. Zero casts no vote.

@@ -14,8 +14,8 @@ inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 4, 2.7F, 2.3F},      // Hidden.
     {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
     {4, 4, 2.25F, 2.6F},        // Moved.
-    {6, 6, 2.9F, 2.9F},         // Resized.
-    {3.2F, 3.2F, 2.8F, 2.8F},   // Reclassified.
+    {6, 6, 2.6F, 2.6F},         // Resized.
+    {3.2F, 3.2F, 2.6F, 2.6F},   // Reclassified.
     {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
     {8, 8, 8, 8},               // Turned.
 }};
