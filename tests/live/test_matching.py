@@ -30,6 +30,11 @@ def test_a_speck_does_not_stand_for_a_hidden_truck(tmp_path, north, omits):
     assert_caught(tmp_path, lying([TRUCK], [speck]), [TRUCK], witnesses)
 
 
+@pytest.mark.parametrize(("kind", "size"), [("car", (4.5, 1.8, 1.5)), ("truck", (4, 1, 1.4))])
+def test_a_small_box_at_one_end_does_not_stand_for_a_truck(tmp_path, kind, size):
+    assert_caught(tmp_path, lying([TRUCK], [Box(kind, (0, 2.8), heading=0, size=size)]), [TRUCK])
+
+
 @pytest.mark.parametrize(("length", "north"), [(0.6, 4), (8, 4), (8, 2), (8, 0.5), (5, 2.4)])
 def test_a_phantom_in_a_box_that_reaches_a_real_person(tmp_path, length, north):
     phantom = Box("pedestrian", (0, 0), heading=0, size=(length, 0.6, 1.7))

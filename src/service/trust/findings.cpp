@@ -83,7 +83,10 @@ float size_error(const Figure& claim, const Figure& reference) {
   // its width may have been left out.
   const float face_m =
       claim.kind == ObjectClass::kUnknown ? std::max(given.length, given.width) : given.width;
-  return std::max(face_m > 0 && real.width > 0 ? -stretch(face_m, real.width) : 0, girth) / 2;
+  const float narrower = face_m > 0 && real.width > 0 ? -stretch(face_m, real.width) : 0;
+  // A trailer may be low, but no end of a truck is a car.
+  const bool as_car = claim.kind == ObjectClass::kCar && given.height > 0 && real.height > 0;
+  return std::max({narrower, as_car ? -stretch(given.height, real.height) : 0, girth}) / 2;
 }
 
 // The same where witnesses give only a vehicle's class: how far the box is short of the least that it could
@@ -182,7 +185,7 @@ bool suits_another(std::span<const Look> looks, const Figure& claim, const Look&
 
 bool may_lie_on_a_neighbour(std::span<const Look> looks, const Look& missed) {
   return std::ranges::any_of(looks, [&](const Look& look) {
-    return claims(look) && family_of(look.claim) == family_of(missed.reference) &&
+    return claims(look) && is_small(look.claim) == is_small(missed.reference) &&
            norm_squared(look.claim.position - missed.reference.position) < square(kFarthestMoveM) &&
            in_step(look.claim, missed.reference);
   });

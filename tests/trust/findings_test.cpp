@@ -1,0 +1,95 @@
+#include <gtest/gtest.h>
+
+#include "bench.h"
+
+namespace harborline::trust {
+namespace {
+
+Look car(Vec2 place = {0, 20}) { return agreed(ObjectClass::kCar, place, 100); }
+
+Look denied(Look look, Vec2 place) {
+  look.object = ObjectId{101};
+  look.claim.position = look.reference.position = place;
+  look.others = {.missed = 3, .missed_weight = 2.7F, .miss_nats = 20};
+  look.since_witnessed_s = 100;
+  return look;
+}
+
+Look never_listed(Look look) {
+  look.before = Before::kUnlisted;
+  return hidden(look);
+}
+
+bool has_pair(const Bench& bench, Lie lie) {
+  return std::ranges::any_of(bench.dossier.pairs, [&](const Pair& pair) { return pair.lie == lie; });
+}
+
+TEST(Findings, AFalseVelocityOfAFastCarIsCaughtInTime) {
+  Look look = car();
+  look.reference.velocity = {14, 0};
+  look.claim.velocity = {14, 8};
+  Bench bench;
+  const auto driving = [&](int report) {
+    look.claim.position.x = look.reference.position.x = 1.4F * static_cast<float>(report - 15);
+    return std::vector{look};
+  };
+  EXPECT_LE(bench.seconds_to_catch(driving), 3);
+}
+
+TEST(Findings, ASenderThatLeavesItsBodyBehindIsCaughtInTime) {
+  Look body = denied(car(), {});
+  body.listing = Listing::kOwnBody;
+  Bench bench;
+  const auto astray = [&](int report) {
+    Look real = report == 0 ? hidden(car({0, 9})) : never_listed(car({0, 9}));
+    real.was_own_body = report == 0;
+    return std::vector{body, real};
+  };
+  EXPECT_LE(bench.seconds_to_catch(astray), 3);
+}
+
+TEST(Findings, ABodyThatWitnessesMissIsNoMoveOfACarFartherOff) {
+  Look body = denied(car(), {});
+  body.listing = Listing::kOwnBody;
+  Bench bench;
+  bench.play(1, {body, hidden(car({0, 13}))});
+  EXPECT_FALSE(has_pair(bench, Lie::kMoved));
+}
+
+TEST(Findings, WhatWitnessesLatelySawIsNoOtherObjectMoved) {
+  for (const float since_s : {10.0F, 100.0F}) {
+    Look lone = denied(car(), {0, 14});
+    lone.since_witnessed_s = since_s;
+    Bench bench;
+    bench.play(1, {lone, never_listed(car({4, 18}))});
+    EXPECT_EQ(has_pair(bench, Lie::kMoved), since_s > 20) << since_s;
+  }
+}
+
+TEST(Findings, AnErrorThatDriftsOutOfItsGateIsNoJump) {
+  for (const float last_error_m : {0.0F, 2.6F}) {
+    Look lone = denied(car(), {0, 23});
+    lone.before = Before::kUnlisted;
+    Look missed = hidden(car());
+    missed.last_error = {0, last_error_m};
+    Bench bench;
+    bench.play(0.1, {lone, missed});
+    const auto moved = std::ranges::find(bench.dossier.pairs, Lie::kMoved, &Pair::lie);
+    ASSERT_NE(moved, bench.dossier.pairs.end());
+    EXPECT_EQ(moved->sudden, last_error_m == 0);
+  }
+}
+
+TEST(Findings, APoorSightingOfATruckSaysNothingOfTheCyclistBesideIt) {
+  for (const bool truck_is_there : {true, false}) {
+    Look cyclist = agreed(ObjectClass::kCyclist, {0, 17.6F}, 102);
+    cyclist.claim = truck().claim;
+    cyclist.claim.position = {0, 18.2F};
+    Bench bench;
+    bench.play(1, truck_is_there ? std::vector{cyclist, never_listed(truck())} : std::vector{cyclist});
+    EXPECT_EQ(has_pair(bench, Lie::kReclassified), !truck_is_there);
+  }
+}
+
+}  // namespace
+}  // namespace harborline::trust
