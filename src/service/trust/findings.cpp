@@ -183,14 +183,6 @@ bool suits_another(std::span<const Look> looks, const Figure& claim, const Look&
   });
 }
 
-bool may_lie_on_a_neighbour(std::span<const Look> looks, const Look& missed) {
-  return std::ranges::any_of(looks, [&](const Look& look) {
-    return claims(look) && is_small(look.claim) == is_small(missed.reference) &&
-           norm_squared(look.claim.position - missed.reference.position) < square(kFarthestMoveM) &&
-           in_step(look.claim, missed.reference);
-  });
-}
-
 bool is_being_missed(const Look& look, std::span<const Pair> pairs) {
   return std::ranges::any_of(pairs, [&](const Pair& pair) {
     return pair.lie == Lie::kHidden && pair.length_s > 0 &&
@@ -294,8 +286,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_miss(examination, index, dossier.pairs);
     // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
     const Look& look = looks[index];
-    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.moved_s) &&
-        may_lie_on_a_neighbour(looks, look))
+    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.moved_s))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();
