@@ -91,6 +91,17 @@ def test_a_phantom_in_the_place_of_a_car_that_has_gone(tmp_path, gap_s):
     assert [flag["vehicle"] for flag in log.flags] == [liar.name]
 
 
+def test_a_person_whom_all_have_just_lost_is_not_refuted(tmp_path):
+    person = Thing("pedestrian", (0, 0))
+    finder, *rest = ring(4)
+    vehicles = [
+        lying_in_a_sketch(finder, hides=person, when=lambda second: 5 <= second < 5.5),
+        *[lying_in_a_sketch(vehicle, hides=person, when=lambda second: 5 <= second < 7) for vehicle in rest],
+    ]
+    log = Sketch(vehicles, [person], seconds=9).replay(tmp_path)
+    assert "refuted" not in statuses(log, person, 2) and not log.flags
+
+
 LORRY = Box("truck", (0, 0), size=(18, 2.5, 3.8))
 TRACTOR, TRAILER = Box("truck", (7, 0), size=(4, 2.5, 3.8)), Box("truck", (-2.2, 0), size=(13.6, 2.5, 3.8))
 ROUND_THE_LORRY = [(20, 9), (-2, 22), (-21, 7), (-12, -18), (14, -17)]

@@ -98,7 +98,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =
       choose(mask_if(track.tally.ballot.seen < 2),
-             in_seconds(onlooker.now - (listed_before ? track.seen_by_three : track.seen_by_two)), 0.0F);
+             in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
   look.miss_nats = 0;
   look.covered = false;
   take_ballot(track.tally.ballot, look.others);
@@ -121,7 +121,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   }
   take_ballot(ballot, look.others);
   if (&others != &track.tally || ballot.seen >= 2)
-    look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_three);
+    look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_two_more());
   if (&others != &track.tally && ballot.seen > 0) {
     take_shape(others, look);
     const Floats motion = others.motion_at(onlooker.instant);

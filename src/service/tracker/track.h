@@ -94,6 +94,8 @@ struct alignas(kCacheLineBytes) Track {
   const FamilyParameters& parameters() const { return kByFamily[raw(family)]; }
   Vec2 axis() const { return kDirections[heading]; }
   bool needs_dating() const { return restored && misdated; }
+  // When two witnesses last saw it besides one that lists it, unless it has gone since.
+  Instant seen_by_two_more() const { return std::min(seen_by_two, seen_by_three); }
   bool is_long() const { return size.length >= kLongestCarM; }
   bool is_occupied_by_another(VehicleId vehicle, Instant now) const {
     return now < occupied_until && occupant != vehicle;

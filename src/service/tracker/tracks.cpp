@@ -51,10 +51,11 @@ void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 void age(Track& track, Instant now) {
   // It is kept through an outage, but what turns up in its place may be another thing.
   const bool long_gone = now - track.seen > kTrackLifetime && !track.denied;
-  // The same goes for a place that witnesses have seen empty, while nobody said otherwise.
+  // So it may where witnesses have seen the place empty. That may be a lapse, so scenes still refute nothing.
   const Ballot& ballot = track.tally.ballot;
   const bool vacated = track.tally.reporters == 0 && ballot.covered >= 2 && now - track.seen > kVacatedAfter;
-  if (long_gone || vacated) track.seen_by_two = track.seen_by_three = kLongAgo;
+  if (long_gone || vacated) track.seen_by_two = kLongAgo;
+  if (long_gone) track.seen_by_three = kLongAgo;
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
   if (seen >= 3 && seen > ballot.covered) {

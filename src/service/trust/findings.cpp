@@ -1,24 +1,18 @@
 #include "trust/findings.h"
 
 #include "base/ramp.h"
-#include "model/footprint.h"
+#include "trust/likeness.h"
 
 namespace harborline::trust {
 namespace {
 
 // A late look is at a sighting no older than this.
 constexpr float kLatestLookS = 0.6F;
-// No hearsay makes an object longer than this, to excuse an error.
-constexpr float kLongestHearsayM = 19;
 
-// Two sightings move alike if their velocities are this close.
-constexpr float kInStepMps = 4;
 // What two witnesses saw this lately is an object of its own, and no other one out of place.
 constexpr float kKnownForS = 20;
 // How far from the real one a sender may put its own body, while the rest of its list fits.
 constexpr float kFarthestOwnMoveM = 20;
-// A box this near an object's ground may be a poor sighting of it.
-constexpr float kAsideM = 2;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
 
@@ -26,86 +20,12 @@ float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
 }
 
-bool is_small(const Figure& figure) { return is_small(family_of(figure).value_or(Family::kPedestrian)); }
-
 // Whether it is a vehicle's box that may touch the judged vehicle's own.
 bool is_on_the_sensor(const Look& look, Vec2 sensor) {
   const Figure& figure = claims(look) ? look.claim : look.reference;
   const float half_m = size_or_typical(figure.size, figure.kind).length / 2;
   return !is_small(figure) &&
          norm(figure.position - sensor) < std::min(half_m, kLongestCarM) + kLongestCarM / 2;
-}
-
-// Whether a detector could give both classes to one object.
-bool confusable(const Figure& one, const Figure& other) {
-  return one.kind == ObjectClass::kUnknown || other.kind == ObjectClass::kUnknown ||
-         is_small(one) == is_small(other);
-}
-
-// A longer object is harder to place, so hearsay may excuse an error.
-float longest_m(const Look& look) {
-  const Figure likeliest = look.likeliest();
-  return std::max(size_or_typical(look.reference.size, look.reference.kind).length,
-                  std::min(size_or_typical(likeliest.size, likeliest.kind).length, kLongestHearsayM));
-}
-
-Footprint ground_of(const Look& look) {
-  const Figure& real = look.reference;
-  return {real.position, real.axis, {longest_m(look), size_or_typical(real.size, real.kind).width}};
-}
-
-// How far a claim lies from the reference. A box that shares an end with it, as when only that end is seen,
-// or a vehicle's own position at its bumper, is in the right place.
-Vec2 error_of(const Figure& claim, const Look& look) {
-  const Figure& reference = look.reference;
-  const Vec2 error = claim.position - reference.position;
-  const float length_m = longest_m(look);
-  const bool sized = claim.size.length > 0 && reference.size.length > 0;
-  const float slack_m = look.listing == Listing::kOwnBody ? length_m / 2
-                        : sized                           ? std::abs(length_m - claim.size.length) / 2
-                                                          : std::max(length_m - 5, 0.0F) / 3;
-  const Vec2 axis = reference.axis != Vec2{} ? reference.axis : error * (1 / (norm(error) + 1e-6F));
-  return error - axis * std::clamp(dot(error, axis), -slack_m, slack_m);
-}
-
-float stretch(float given_m, float true_m) { return (given_m - true_m) / std::sqrt(given_m * true_m); }
-
-// How far a box's size is from the one that witnesses measure, as a share of it.
-float size_error(const Figure& claim, const Figure& reference) {
-  const Size given = claim.size;
-  const Size real = reference.size;
-  const float girth = given.width > 0 && real.width > 0 ? given.width / real.width - 1 : 0;
-  const float off_centre_m = std::abs(dot(claim.position - reference.position, reference.axis));
-  const bool from_one_end = given.length < real.length && family_of(reference) == Family::kLarge &&
-                            off_centre_m > (real.length - given.length) / 4;
-  if (!from_one_end) return std::max(std::abs(stretch(given.length, real.length)), girth / 2);
-  // A short box at one end of a long vehicle is an honest guess, if it is as wide as that end. With no class,
-  // its width may have been left out.
-  const float face_m =
-      claim.kind == ObjectClass::kUnknown ? std::max(given.length, given.width) : given.width;
-  const float narrower = face_m > 0 && real.width > 0 ? -stretch(face_m, real.width) : 0;
-  // A trailer may be low, but no end of a truck is a car.
-  const bool as_car = claim.kind == ObjectClass::kCar && given.height > 0 && real.height > 0;
-  return std::max({narrower, as_car ? -stretch(given.height, real.height) : 0, girth}) / 2;
-}
-
-// The same where witnesses give only a vehicle's class: how far the box is short of the least that it could
-// be.
-float shortfall(const Figure& claim, Family family) {
-  const float least_m =
-      typical_size(family == Family::kLarge ? ObjectClass::kTruck : ObjectClass::kCar).width;
-  return std::max(-stretch(std::max(claim.size.length, claim.size.width), least_m), 0.0F);
-}
-
-// Whether the two are boxes of one sort that share so much ground that they can't be two objects.
-bool overlap(const Figure& claim, const Figure& reference) {
-  const Vec2 apart = claim.position - reference.position;
-  const float length_m = reference.size.length > 0
-                             ? reference.size.length
-                             : std::min(typical_size(reference.kind).length, kLongestCarM - 1);
-  if (reference.axis == Vec2{}) return norm(apart) < kCrowdM;
-  return std::abs(dot(apart, reference.axis)) < std::max(0.75F * length_m, kCrowdM) &&
-         std::abs(cross(apart, reference.axis)) < kCrowdM;
 }
 
 // The strength with which the others say that nothing is there.
@@ -120,10 +40,6 @@ float refusal_of(const Look& look) {
       kSeconderNats * (others.seen + (look.since_witnessed_s < kOnceWitnessedS ? 2.5F : 0.0F));
   return std::clamp((others.miss_nats - kSharedNats * others.missed) / needed_nats, kLoneRefusal,
                     kStrongestRefusal);
-}
-
-bool in_step(const Figure& one, const Figure& other) {
-  return !one.has_velocity || !other.has_velocity || norm(one.velocity - other.velocity) < kInStepMps;
 }
 
 // Whether a lone sighting is of an object that its report lacks.
@@ -166,23 +82,6 @@ bool has_stepped(const Figure& claim, const Look& look) {
   return norm_squared(claim.position - look.reference.position - look.last_error) > square(kJumpM);
 }
 
-bool suits(const Figure& claim, const Figure& object) {
-  constexpr float kSameLengthShare = 0.3F;
-  const bool sized = claim.size.length > 0 && object.size.length > 0;
-  return sized ? std::abs(stretch(claim.size.length, object.size.length)) < kSameLengthShare
-               : family_of(claim) == family_of(object);
-}
-
-// Whether a sighting that is unlike the object is like a neighbour of it that others see and the report
-// lacks.
-bool suits_another(std::span<const Look> looks, const Figure& claim, const Look& look) {
-  return !suits(claim, look.reference) && std::ranges::any_of(looks, [&](const Look& other) {
-    return !claims(other) && other.others.seen > 0 && &other != &look &&
-           ground_of(other).distance_to(claim.position) < (is_small(claim) ? kCrowdM : kAsideM) &&
-           suits(claim, other.likeliest());
-  });
-}
-
 bool is_being_missed(const Look& look, std::span<const Pair> pairs) {
   return std::ranges::any_of(pairs, [&](const Pair& pair) {
     return pair.lie == Lie::kHidden && pair.length_s > 0 &&
@@ -209,37 +108,6 @@ float apartness(std::span<const Look> looks, const Look& look, const Figure& fig
       nearest_m2 = apart_m2;
   }
   return ramp(std::sqrt(nearest_m2), kCrowdM, 2 * kCrowdM);
-}
-
-// How far a sighting is from real objects.
-struct Surroundings {
-  float like_m = 2 * kEchoM;         // From the centre of one that it could be mistaken for.
-  float vehicle_m = 2 * kPieceM[1];  // From the side of a vehicle.
-};
-
-Surroundings surroundings_of(std::span<const Look> looks, const Look& look, const Figure& claim) {
-  constexpr float kFarthestM = 16;  // From the centre of the longest vehicle.
-  const Footprint claimed{claim.position, claim.axis, claim.size};
-  Surroundings near;
-  for (const Look& other : looks) {
-    const Figure& real = other.reference;
-    const Vec2 apart = claim.position - real.position;
-    if (norm_squared(apart) > square(kFarthestM) || &other == &look ||
-        (other.others.seen < 2 && other.listing != Listing::kOwnBody))
-      continue;
-    const Footprint ground = ground_of(other);
-    const bool outreaches = claim.size.length > 0 && claimed.outreaches(ground);
-    if (confusable(real, claim))
-      near.like_m =
-          std::min(near.like_m, std::max(norm(apart), outreaches ? claimed.overhang_of(ground) : 0));
-    // A piece is no longer than its vehicle, and lies along it.
-    const bool no_piece = outreaches && claim.size.length >= kLongestCarM &&
-                          (claim.size.length > ground.size.length + kShortestCarM ||
-                           std::abs(cross(claim.axis, real.axis)) > kTurnedSine[1]);
-    if (!is_small(real) && !no_piece)
-      near.vehicle_m = std::min(near.vehicle_m, ground.distance_to(claim.position));
-  }
-  return near;
 }
 
 }  // namespace
