@@ -4,8 +4,9 @@ Found by a tester of 0.4.0.
 
 **How it showed.** Those that listed a person under a waiting car were blamed for calling a car a person.
 
-**Cause, from reading.** Only the survey of misses knows levels. The tracker joins both levels' sightings.
+**Cause.** Only the survey of misses knows levels. The tracker joins both levels' sightings.
 
-**Fix.** None yet.
+**Fix.** Where the map has two levels, a sighting doesn't join a track of another sort, or a vehicle's that lies across it. So scenes show both the person and the car.
+No alteration is found there unless the headings put both on one level. Two vehicles with no headings, one above the other, are still one object.
 
-**Test.** `test_a_person_under_a_car_on_a_bridge` in `tests/live/test_open_honest.py`, expected to fail.
+**Test.** `test_one_object_above_another_on_a_bridge` in `tests/live/test_matching.py`.

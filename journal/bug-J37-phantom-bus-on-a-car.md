@@ -4,8 +4,11 @@ Found by a tester of 0.4.0.
 
 **How it showed.** An 18 m bus lay across the road, with its centre half a metre from a real car's.
 
-**Cause, from reading.** Each witness's sighting of the car excuses its miss of the bus, and a phantom so near a vehicle's centre has no strength.
+**Cause.** Each witness's sighting of the car excuses its miss of the bus, and a phantom so near a vehicle's centre has no strength.
 
-**Fix.** None yet.
+**Fix.** A sighting excuses no miss of a box that reaches 2.7 m beyond it, and such a box is neither a copy nor a piece of the real vehicle.
 
-**Test.** `test_a_phantom_bus_on_a_real_car` in `tests/live/test_open_excuses.py`, expected to fail.
+That passed the tester's script, and failed where the real vehicle hid most of the bus from the witnesses. Two vehicles can't stand on the same ground, so a long box
+through a witnessed one is now also judged as a second account of it. The flag is then for an altered vehicle.
+
+**Test.** `test_a_phantom_bus_across_a_real_vehicle` in `tests/live/test_matching.py`.

@@ -4,8 +4,13 @@ Found by a tester of 0.4.0.
 
 **How it showed.** It was 400 m down the road, and was refuted there.
 
-**Cause, from reading.** The holder makes no look for a claim outside its area, and the neighbour that refutes it sends nothing back.
+**Cause.** The holder makes no look for a claim outside its area, and the neighbour that refutes it sends nothing back.
 
-**Fix.** None yet.
+**Fix.** The region that owns the place sends the holder its ballot on each such sighting that witnesses deny, with their names (`fusion/denials.h`). The holder judges
+the next report by it. The liar is caught in 8.6 s, and in 8.5 s with one region, since a far phantom's time counts for 30%.
 
-**Test.** `test_a_phantom_far_down_the_road` in `tests/live/test_open_excuses.py`, expected to fail.
+Holding a vehicle to its claimed range was not tried: the range is its own word, and honest sensors see well beyond a region's margin.
+
+**Cost.** A batch of views has a new field, and each view that a region takes in is searched for denied sightings.
+
+**Test.** `test_a_phantom_far_down_the_road` in `tests/live/test_matching.py`.

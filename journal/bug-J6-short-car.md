@@ -4,8 +4,8 @@ Found by a tester of 0.4.0.
 
 **How it showed.** It gave its true length, and was blamed for calling itself a motorcycle.
 
-**Cause, from reading.** Its own class is guessed from its length, and the guess is judged.
+**Cause.** Its own class is guessed from its length, and the guess is judged.
 
-**Fix.** None yet.
+**Fix.** A sender's own body is never judged for its class, which a report doesn't give.
 
-**Test.** `test_a_short_car` in `tests/live/test_open_honest.py`, expected to fail.
+**Test.** `test_a_senders_class_is_not_guessed_against_it` in `tests/live/test_matching.py`.

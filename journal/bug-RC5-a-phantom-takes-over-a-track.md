@@ -9,9 +9,12 @@ is unverified. The flag came after 21.8 and 21.9 s, in 2 runs of 2. 0.4.0 has it
 
 **Control.** After a gap of 1.5 s or more the phantom has a new id, is refuted, and is flagged in about 3 s.
 
-**Cause,** from reading the code. A track lives for 1.3 s unseen, and keeps `seen_by_two`. `refusal_of` (trust/findings.cpp) then counts no denial for `kCorroboratedS`, and asks for more evidence until `kOnceWitnessedS`, which
+**Cause.** A track lives for 1.3 s unseen, and keeps `seen_by_two`. `refusal_of` (trust/findings.cpp) then counts no denial for `kCorroboratedS`, and asks for more evidence until `kOnceWitnessedS`, which
 is 20 s. Three witnesses with a clear view don't make up for that. E11's fix ends this only for a track that has gone unseen for longer.
 
-**Fix:** none yet.
+**Fix.** For the judge, a track is no longer lately witnessed once nobody has listed it for 250 ms and two witnesses miss it in clear view. A liar that leaves
+no gap still has the 3 s in which no denial counts, but a stronger refusal is asked for until 5 s and not 20. On the simulator, flatland and raycast that accused one more honest vehicle.
 
-**Test.** `test_a_phantom_in_the_place_of_a_car_that_has_gone_is_caught` in tests/live/test_open_vanished_objects.py.
+The first attempt ended the scenes' memory too. A real person whom all had lost for half a second was then refuted when one found her again.
+
+**Test.** `test_a_phantom_in_the_place_of_a_car_that_has_gone` and `test_a_person_whom_all_have_just_lost_is_not_refuted` in `tests/live/test_matching.py`.

@@ -103,3 +103,11 @@ def test_calibrate_does_not_pass_a_fleet_with_no_independent_witness(tmp_path):
     files = ["--city", tmp_path / "city", "--reports", tmp_path / "day", "--out", tmp_path / "model"]
     done = harborline("calibrate", *files, check=False)
     assert done.returncode != 0 or "warning" in done.stderr
+
+
+@with_control("a truck that is called a car looks like an honest confusion")
+def test_a_truck_that_is_called_a_car(tmp_path, trigger):
+    box = {"length": 10, "width": 2.5, "height": 3.5}
+    truck = replace(TRUCK, fields=box)
+    told = replace(truck, kind="car" if trigger else "pedestrian")
+    assert seconds_to_catch(tmp_path, liar(hides=truck, adds=told), [truck]) <= 3
