@@ -12,6 +12,8 @@ begins anew, and the catch takes 3.5 to 4.3 s of judged time. It showed in 5 run
 **Cause,** from reading the code. A node that has just started has an unconfirmed clock, and `JudgeClock::mark_from` then takes how far objects have moved from the
 vehicle's own two dates. They carry the pair far from its truck. A handoff to or from any node with an unconfirmed clock should do the same.
 
-**Fix:** none yet.
+**Fix.** Such a node can't tell a vehicle whose dates leapt from its own clock being slow, so it does not choose. Where the two absences differ, the pair is [adrift](bug-TC3-a-long-outage-loses-a-moving-lie.md) by as far as its object goes in the difference.
 
-**Test.** `test_racing_dates_do_not_shake_a_run_off_in_a_restart` in tests/live/test_open_false_dates.py.
+Not judging a postdated report until the clock was confirmed was considered. A node with a slow clock and too few vehicles to correct it would then judge nobody.
+
+**Test.** `test_racing_dates_do_not_shake_a_run_off_in_a_restart` in tests/live/test_false_dates_in_a_restart.py, with dates that race and dates that run backwards.

@@ -18,7 +18,7 @@ Any spell of over 5 s with `null` trust should do the same.
 **Fix.** A report still counts for at most 5 s, but vehicles and objects move on through the whole absence (`JudgeClock::travel`). An object slower than
 0.5 m/s is carried on for only 5 s, or the error in its velocity would lose the pair of a parked truck.
 
-**Left open.** The pair is carried in a straight line. If its object turns or brakes by more than the gate during the outage, the run starts again.
-`SoDoesOneOnAPhantomThatSlowedMeanwhile` shows it, and is expected to fail.
+That carried the pair in a straight line, and lost an object that turned or braked. So after an absence of over 1.25 s a strong run is **adrift** (`cast_adrift` in trust/pairs.cpp). If nothing is where its object should be,
+it takes up a finding of the same lie and class from anywhere that the object could have reached, within a second. Half a second more is then needed to convict, since it may be another object.
 
 **Tests.** tests/fusion/absence_test.cpp and tests/live/test_long_outage.py.

@@ -1,5 +1,4 @@
 // Vehicles and objects move on through a long outage or silence.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fusion/junction.h"
@@ -32,10 +31,9 @@ bool Absence::run_goes_on(float share_of_its_way) {
 
 TEST_P(Absence, ARunOnAMovingPhantomGoesOn) { EXPECT_TRUE(run_goes_on(1)); }
 
-// Expected to fail: journal/bug-TC3-a-long-outage-loses-a-moving-lie.md.
-TEST_P(Absence, SoDoesOneOnAPhantomThatSlowedMeanwhile) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_goes_on(0.5F)), "run_goes_on");
-}
+TEST_P(Absence, SoDoesOneOnAPhantomThatSlowedMeanwhile) { EXPECT_TRUE(run_goes_on(0.5F)); }
+
+TEST_P(Absence, SoDoesOneOnAPhantomThatTurnedBack) { EXPECT_TRUE(run_goes_on(-0.2F)); }
 
 TEST_P(Absence, SoDoesOneOnAHiddenTruckWhoseVelocityIsAllError) {
   for (auto& [name, driver] : drivers)

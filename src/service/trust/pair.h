@@ -33,6 +33,7 @@ struct Pair {
   float limit_s = 1;    // That the run was last measured against.
   float quiet_s = 0;    // Of reports since the vehicle last disagreed.
   float doubted_s = 0;  // Of disagreement that counts only if all the witnesses uphold it. It isn't stored.
+  float adrift_m = 0;   // How far from its place an absence may have left its object. Nor is this.
   float kept = 0;       // The pieces of the runs that have ended.
   float agreed_s = 0;   // Between those runs and since.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.

@@ -17,6 +17,11 @@ constexpr float kUpheldS = 0.5F;
 constexpr float kMostDoubted = 0.75F;  // Of its limit, that a run gains once they are back and uphold it.
 // A pair's sum counts for so little clear disagreement that old lapses can't keep a new one out.
 constexpr float kSumWorthS = 0.2F;
+// An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
+// this.
+constexpr float kUnsureAbsenceS = 0.4F;
+constexpr float kManoeuvreMps2 = 3;
+constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
@@ -25,6 +30,17 @@ bool is_lone(const Look& look) { return look.listing == Listing::kListed && look
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
   pair.length_s += span_s;
+}
+
+// The object of a strong run may have braked, turned or turned back, and the vehicle's dates may have misled.
+void cast_adrift(const Examination& examination, Pair& pair) {
+  const float absent_s = std::max(std::abs(examination.moved_s), examination.elapsed_s);
+  const float unsure_s = std::abs(examination.moved_s - examination.elapsed_s);
+  if ((absent_s <= kLongestPauseS && unsure_s <= kUnsureAbsenceS) || pair.length_s < kUpheldS ||
+      pair.strength < 1)
+    return;
+  const float speed_mps = norm(pair.velocity);
+  pair.adrift_m += std::min(2 * speed_mps, kManoeuvreMps2 * absent_s / 2) * absent_s + speed_mps * unsure_s;
 }
 
 class Update {
@@ -102,6 +118,22 @@ class Update {
     });
   }
 
+  // A run whose object is not where it should be goes on with a like one within its reach, if any.
+  int adrift_pair_for(const Finding& finding) {
+    for (std::size_t index = 0; index < pairs_.size(); ++index) {
+      Pair& pair = pairs_[index];
+      if (tracks_[index] || pair.lie != finding.lie || pair.object != finding.object ||
+          pair.quiet_s > kSoughtForS ||
+          norm(pair.position + pair.velocity * moved_s_ - finding.position) >= pair.adrift_m ||
+          nearest_look(pair) != nullptr)
+        continue;
+      // It may be another, so one look must not convict.
+      pair.length_s = std::min(pair.length_s, std::max(pair.limit_s - kUpheldS, kUpheldS));
+      return static_cast<int>(index);
+    }
+    return -1;
+  }
+
   // The finding's own pair, or a new one, in place of the weakest if need be. Negative if it gets none.
   int pair_for(const Finding& finding) {
     int nearest = -1;
@@ -123,6 +155,7 @@ class Update {
     }
     // A sighting that was charged in its own report is not charged again.
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
+    if (const int adrift = adrift_pair_for(finding); adrift >= 0) return adrift;
     if (finding.lie == Lie::kHidden && finding.cues[kEvidence] < opening_nats(finding.family, finding.sudden))
       return -1;
     if (pairs_.size() < kMaxPairs) {
@@ -143,6 +176,7 @@ class Update {
   void disagree(int index, const Finding& finding) {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
+    pair.adrift_m = 0;
     const bool begins = pair.length_s == 0;
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
@@ -199,8 +233,7 @@ class Update {
     pair.piece = scales_.piece_of(pair);
   }
 
-  // For a pair against which this report has nothing.
-  void follow(Pair& pair) {
+  const Look* nearest_look(const Pair& pair) const {
     const Look* nearest = nullptr;
     float least = 2;
     const bool phantom = pair.lie == Lie::kPhantom;
@@ -211,11 +244,19 @@ class Update {
       const float rank = apart + (phantom && !is_lone(look) ? 1.0F : 0.0F);
       if (rank < least) std::tie(nearest, least) = std::pair(&look, rank);
     }
+    return nearest;
+  }
+
+  // For a pair against which this report has nothing.
+  void follow(Pair& pair) {
+    const Look* nearest = nearest_look(pair);
+    const bool phantom = pair.lie == Lie::kPhantom;
     const float step_s = scales_.step_s;
     pair.position += pair.velocity * moved_s_;
     if (nearest != nullptr) {
       // A track that only this vehicle lists has coasted since its last report.
       const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
+      pair.adrift_m = 0;
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
@@ -282,7 +323,7 @@ class Update {
     pair.cues = {};
     pair.interrupted = false;
     pair.kept += pair.piece;
-    pair.strength = pair.piece = pair.length_s = pair.doubted_s = 0;
+    pair.strength = pair.piece = pair.length_s = pair.doubted_s = pair.adrift_m = 0;
   }
 
   std::span<const Look> looks_;
@@ -303,6 +344,7 @@ class Update {
 
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {
   for (Pair& pair : dossier.pairs) {
+    cast_adrift(examination, pair);
     pair.position += pair.velocity * examination.moved_s;
     carry(pair, scales.step_s);
   }
@@ -310,6 +352,7 @@ void carry_pairs(const Examination& examination, const Scales& scales, Dossier& 
 
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
                                  const Scales& scales, Dossier& dossier) {
+  for (Pair& pair : dossier.pairs) cast_adrift(examination, pair);
   return Update(examination, scales, dossier).run(findings);
 }
 

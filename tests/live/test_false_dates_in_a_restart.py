@@ -1,9 +1,8 @@
-"""An open bug of false dates across a restart. See journal/bug-RJ10-*.md."""
+"""False dates across a restart of every node."""
 
 import json
 
 import pytest
-from open_bug import with_control
 from rig import Cluster
 from sketch import START, Log, Sketch, Thing, lying, ring
 from trial import end
@@ -12,8 +11,8 @@ SPEED = (14, 0)
 LIE_FROM_S, OUTAGE_FROM_S = 4, 5.5
 
 
-@with_control("RJ10: a node whose clock is unconfirmed moves a pair on by the liar's own dates")
-def test_racing_dates_do_not_shake_a_run_off_in_a_restart(tmp_path, trigger):
+@pytest.mark.parametrize("pace", [60, -1])
+def test_racing_dates_do_not_shake_a_run_off_in_a_restart(tmp_path, pace):
     truck = Thing("truck", (-200, 0), SPEED)
     places = [(-240, 20), (-155, -25), (-190, 45), (-220, -40), (-150, 30)]
     liar, *others = ring(5, truck.place, 20, velocity=SPEED)
@@ -21,8 +20,8 @@ def test_racing_dates_do_not_shake_a_run_off_in_a_restart(tmp_path, trigger):
     sketch = Sketch([liar, *others], [truck, *(Thing("car", place, SPEED) for place in places)], seconds=14)
 
     def dated(report):
-        pace = 60 if trigger and report["vehicle"] == liar.name else 1
-        return report | {"arrives": report["t"], "t": START + pace * (report["t"] - START)}
+        own = pace if report["vehicle"] == liar.name else 1
+        return report | {"arrives": report["t"], "t": START + own * (report["t"] - START)}
 
     (tmp_path / "city.geojson").write_text(json.dumps(sketch.city()))
     (tmp_path / "sent.jsonl").write_text("".join(json.dumps(dated(one)) + "\n" for one in sketch.reports()))
