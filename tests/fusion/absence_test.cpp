@@ -48,6 +48,35 @@ TEST_P(Absence, SoDoesOneOnAHiddenTruckWhoseVelocityIsAllError) {
 
 INSTANTIATE_TEST_SUITE_P(Of, Absence, testing::Values(8s, 15s, 40s));
 
+// Neither has weight, as on a node that is cut off. The first might be slow, so its sighting stands for a
+// second.
+TEST(Silence, AnOverdueSightingDoesNotHoldATrackFromAFreshOne) {
+  const City city({53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}, {});
+  const trust::SensorModel model;
+  Engine engine(city, RegionId{0}, model);
+  for (Duration time{}; time <= 1100ms; time += 100ms) {
+    const auto elapsed_s = static_cast<float>(seconds(time));
+    const Vec2 truck{12 * elapsed_s, 10 + 2 * square(elapsed_s)};
+    const Instant now{1h + time};
+    for (const std::uint64_t sender : {1, 2}) {
+      if (sender == 1 && time > 0s) continue;
+      const Vec2 place{-20 * static_cast<float>(sender), 0};
+      const Report report{
+          .measured = from_unix_seconds(1'800'000'000) + time,
+          .position = city.plane().to_lat_lon(place),
+          .objects = {
+              {.kind = ObjectClass::kTruck, .offset = truck - place, .velocity = Vec2{12, 4 * elapsed_s}}}};
+      engine.fuse_unjudged({{VehicleId{sender}, GroupId{sender}}, report, place, now}, now);
+    }
+    engine.end_round(now);
+    std::vector<SceneObject> objects;
+    engine.cut(SegmentId{0}, now, true, objects);
+    for (const SceneObject& object : objects) {
+      EXPECT_TRUE(object.kind != ObjectClass::kTruck || norm(object.position - truck) < 0.5F) << elapsed_s;
+    }
+  }
+}
+
 TEST(Silence, DrivingOnThroughOneIsNoLeap) {
   const City city({53.54, 9.98}, {{"quay", {{0, 0}, {7000, 0}}}}, {});
   const trust::SensorModel model;

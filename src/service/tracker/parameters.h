@@ -145,6 +145,9 @@ inline constexpr float kAstrayWithinM = 10;
 
 // A vote stands for its sender's interval and this much more, which rides out a lost report at 10 Hz.
 inline constexpr Duration kVoteGrace = 160ms;
+// The weight of an overdue sighting is divided by this. More also widens the gate of a track that has no
+// other.
+inline constexpr int kOverdueFading = 16;
 inline constexpr Duration kShortestInterval = 100ms;
 inline constexpr Duration kLongestInterval = 1100ms;
 // ETSI's CPM rules demand an object again after these, to which a report's interval and some error are added.

@@ -13,6 +13,15 @@ Standing standing_of(const Voter& voter) {
 
 bool has_voice(Standing standing) { return standing >= Standing::kWitness; }
 
+// Its sightings were weighed for the age that they would have at most, and are now older.
+void fade(Voter& voter) {
+  voter.fades = Instant::max();
+  for (SeenVote& vote : voter.sightings) {
+    for (const Aspect aspect : {kPlace, kVelocity})
+      vote.weights[aspect] = 1 + vote.weights[aspect] / kOverdueFading;
+  }
+}
+
 }  // namespace
 
 Voter* Voters::find(VehicleId vehicle) {
@@ -182,14 +191,14 @@ void Voters::expire(Instant now) {
   earliest_expiry_ = Instant::max();
   for (Voter& voter : voters_) {
     if (!voter.counted) continue;
-    if (now <= voter.expires) {
-      earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
-    } else if (now <= voter.stands_until) {
-      if (voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
-      earliest_expiry_ = std::min(earliest_expiry_, voter.stands_until);
-    } else {
+    if (now > std::max(voter.expires, voter.stands_until)) {
       lapse(voter);
+      continue;
     }
+    if (now > voter.expires && voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
+    if (now > voter.fades) recount(voter, [&] { fade(voter); });
+    earliest_expiry_ = std::min(
+        earliest_expiry_, now <= voter.expires ? voter.expires : std::min(voter.fades, voter.stands_until));
   }
 }
 

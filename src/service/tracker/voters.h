@@ -16,7 +16,9 @@ struct Voter {
   Instant instant = kLongAgo;   // What its votes describe.
   Instant first_measured;       // Of the reports that have come without a break.
   Instant heard;
-  Instant expires;                  // Its votes then lose their weight.
+  Instant expires;  // Its votes then lose their weight.
+  Instant fades =
+      Instant::max();  // Its next report is then overdue, and fresher sightings place its objects.
   Instant stands_until = kLongAgo;  // Its next report may take until then, so its sightings still show.
   Duration lists_within{};
   Duration last_gap{};  // Between its last two reports.
