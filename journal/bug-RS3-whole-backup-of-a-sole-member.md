@@ -35,7 +35,7 @@ vehicle that has seen the growth, it has the same disk and the same input in bot
 heard of another node, or whose library is older than 0.5.0, are therefore served. If it commits anything meanwhile, even the parking of a dossier, the alarm is raised when the peers return.
 The same goes for a node whose old file already lists the others, as drained. [The promises](../docs/promises.md) state this.
 
-**Cost.** Two bytes in each request, which nodes of 0.4.0 can't read. A cluster that is rolled back to one node on purpose refuses those vehicles until as many nodes have been added again.
+**Cost.** The number has four bits, which 0.4.0 ignores, so it protects only a node numbered under 15. A field of its own was tried, and stranded vehicles after going back to 0.4.0. A cluster that is rolled back to one node on purpose refuses those vehicles until as many nodes have been added again.
 
 **Tests.** `test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight` and `test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others` in
 `tests/live/test_old_disks.py`, and `ASoleMemberStopsLeadingOnceItLearnsThatItsClusterFileWasOld` in `tests/replica/old_copies_test.cpp`.

@@ -15,6 +15,17 @@ The audit shows the vouches under her name, after her revocation. It showed in e
 The others then follow any newer roster in `Replica::learn`, though they have stored the revocation of the operator on whose word it was made.
 The rule against vouching across a partition binds only operators who are still trusted. A stolen key and one cable are enough to erase every record since the cut began.
 
-**Fix: none yet.**
+**Fix.** A roster names the operator and the cluster file of the vouch that it descends from. Each member stores the file's version under which its region last committed.
+If that file had revoked the operator, the vouch came too late: the member objects, and the other side sets its copy aside and goes back to the objector's roster as a blank disk.
+It keeps its promise, so the region's epoch rises above the undone one, and frames with it. If the undone side had committed anything, the alarm is raised, and the flags are all there.
 
-**Test.** `test_a_revoked_operator_rolls_no_region_back` in `tests/live/test_open_operators.py`.
+| option | verdict |
+| --- | --- |
+| refuse every vouch of an operator who is now revoked | Not built. It would undo a sound vouch from long ago when an absent member returns |
+| refuse the roster, and outbid its generation | Not built. Three members that have restarted need the third to elect anyone |
+| **object, and let the other side undo it** | Chosen |
+
+**What no design can do.** Until the cut heals, the cut-off node can't know, and serves on her word. If the region never committed after hearing of the revocation, nothing shows that the vouch came later.
+
+**Tests.** `test_a_revoked_operator_rolls_no_region_back` in `tests/live/test_after_operators.py`, and `AVouchByAnOperatorWhomTheRegionKnewToBeRevokedIsUndone` and
+`AVouchStandsThoughItsOperatorIsRevokedLater` in `tests/replica/old_copies_test.cpp`.

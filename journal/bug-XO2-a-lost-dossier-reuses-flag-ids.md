@@ -18,6 +18,10 @@ If the first flag was confirmed instead, the new one is listed as confirmed by a
 **Cause.** A dossier that its home makes afresh has `flags_raised` of 0, and restoring it does not ask the regions' archives which serials were used.
 `Archive::flag_key` is the vehicle and the serial, so the new record replaces the old. `console::join` applies events by serial, whatever their time.
 
-**Fix: none yet.**
+**Fix.** A dossier that may lack flags skips the serials that they could have had. That is one which an operator restores, or which comes from a region that has accepted a loss, even a newcomer's.
+Its next serial is the number of seconds since 1970 at that time. It remembers what it skipped, so it still takes on the open flags of a lost copy that returns.
+Asking the archives was not built: a silent region would stop the restoring, and a home that has lost everything takes the vehicle for a newcomer with nobody asked.
 
-**Test.** `test_a_flag_after_a_lost_dossier_has_an_id_of_its_own` in `tests/live/test_open_operators.py`.
+**Cost.** Such flags have long ids, such as `hider-1799150001`.
+
+**Tests.** `test_a_flag_after_a_lost_dossier_has_an_id_of_its_own` in `tests/live/test_after_operators.py`, and `AfterALossSerialsSkip...` in `tests/trust/flags_test.cpp`.

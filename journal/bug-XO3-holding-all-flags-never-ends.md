@@ -11,6 +11,7 @@ Its reason still reads "the cluster is set to hold every flag". So a day with th
 
 **Cause.** `raise_flag` and `hold_flags_by_rule` store `HoldCause::kSetting` in the dossier, and nothing takes it away. If that is meant, the runbook is wrong.
 
-**Fix: none yet.**
+**Fix.** The setting's hold ends when the vehicle is next judged without it, and the lists show that at once. Any other cause takes the setting's place, so a long lie or an operator's hold
+stays. Flags that 0.4.0 held for the setting stay held, since it did not note in the dossier whether an operator had held them too.
 
-**Test.** `test_flags_can_be_worked_off_once_they_are_no_longer_all_held` in `tests/live/test_open_operators.py`.
+**Tests.** `test_flags_can_be_worked_off_once_they_are_no_longer_all_held` in `tests/live/test_after_operators.py`, two tests of the setting in `tests/trust/flags_test.cpp`, and one in `tests/console/ledger_test.cpp`.

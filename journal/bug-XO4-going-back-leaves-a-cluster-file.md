@@ -12,6 +12,6 @@ exits with "nodes/n0/cluster: a cluster file of format 2, and this program reads
 **Cause.** Those releases wrote `nodes/NAME/cluster` only on getting a newer file, so the copies have none to replace the one that 0.5.0 wrote. The steps don't say to empty the folders.
 The existing test of copying over them leaves out the upgrade's `publish`.
 
-**Fix: none yet.**
+**Fix.** The steps were wrong, and now say to delete the folders first. The old program can't be changed, and a node must keep its own cluster file or it could lose a revocation.
 
-**Test.** `test_copies_that_are_put_back_over_the_folders_undo_an_upgrade` in `tests/live/test_open_upgrades.py`.
+**Test.** `test_the_copies_undo_an_upgrade` in `tests/live/test_upgrade_steps.py` follows the steps as they now are. It replaces a test that copied over the folders.

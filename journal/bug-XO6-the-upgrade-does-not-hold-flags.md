@@ -10,6 +10,6 @@ Found by an independent tester.
 
 **Cause.** Only `read_released_dossier` sets `HoldCause::kUpgrade`, and it reads the dossiers of 0.3.0 and earlier. The sentence seems left over from the upgrade to 0.4.0, so the page may be what is wrong.
 
-**Fix: none yet.**
+**Fix.** The page was wrong. 0.4.0 already worked flags off, so an upgrade has no reason to hold them. It now says that flags keep their state, and that those of 0.3.0 and earlier are held.
 
-**Test.** `test_an_upgrade_holds_the_flags_as_its_steps_say` in `tests/live/test_open_upgrades.py`.
+**Test.** `test_an_upgrade_holds_only_the_flags_of_releases_that_held_them_all` in `tests/live/test_upgrade_steps.py`. It replaces a test of the old sentence.

@@ -16,6 +16,9 @@ and without `status --wait` having returned 0, and another then restarted. In on
 **Cause.** `choose_move` keeps a silent member for `kSurelySilentAfter`, since it may be answering vehicles alone. That holds even for one that is revoked and has handed over and stopped.
 It also waits until all the rest are steady. Until then the region needs the revoked node after a restart, and it can never answer. The advice names nodes by name alone, and an heir has its predecessor's.
 
-**Fix: none yet.**
+**Fix.** A revoked member counts as lost, and leaves at once. The commit that removes it notes that it may still be answering, as a [vouch](bug-L7-two-members-have-no-lease.md) does, so any leader marks
+its scenes for the rest of the lease. A leader puts off a planned handover until then. Statuses call such a member "the revoked n2".
 
-**Test.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` in `tests/live/test_open_operators.py`.
+**What is left.** In a cluster of three, the heir must have run for 2 s before it is seated, as in 0.4.0. A restart before then needs a `vouch`, since two restarted disks of three are no quorum.
+
+**Tests.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` in `tests/live/test_after_operators.py`, and `ARevokedMemberGivesUpItsSeatAtOnce...` in `tests/replica/old_copies_test.cpp`.

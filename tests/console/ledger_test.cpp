@@ -35,6 +35,23 @@ TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {
   EXPECT_EQ(ledger.open_count(), 2);
 }
 
+TEST(Ledger, TheSettingHoldsAFlagOnlyWhileItIsOn) {
+  host::RegionFlags stored{.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s), flag(kLiar, 3, 3s)}};
+  for (FlagRecord& each : stored.flags) each.hold = HoldCause::kSetting;
+  stored.events = {{.vehicle = kLiar,
+                    .serial = 2,
+                    .kind = FlagEventKind::kHeld,
+                    .hold = HoldCause::kOperator,
+                    .first_serial = 2},
+                   {.vehicle = kLiar, .serial = 3, .kind = FlagEventKind::kWorkedOff, .first_serial = 3}};
+  for (const bool is_on : {false, true}) {
+    const Ledger ledger = join({{RegionId{0}, stored}}, {}, is_on);
+    EXPECT_EQ(ledger.find(kLiar, 1)->state, is_on ? FlagState::kHeld : FlagState::kOpen);
+    EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
+    EXPECT_EQ(ledger.find(kLiar, 3)->state, FlagState::kWorkedOff);
+  }
+}
+
 FlagEvent event(FlagEventKind kind, std::uint32_t first, std::uint32_t last, Duration time) {
   return {.vehicle = kLiar, .serial = last, .time = WallTime{time}, .kind = kind, .first_serial = first};
 }

@@ -364,7 +364,7 @@ void vouch_across_a_cut(Rig& rig, const std::vector<int>& beyond) {
   rig.run(2s);
   vouch(rig, 0);
   rig.run(2s);
-  EXPECT_TRUE(rig.at(0).has_passed_over_a_member(kRegion));
+  EXPECT_FALSE(rig.at(0).passed_over(kRegion).empty());
 }
 
 TEST(OldCopies, OneOfAPairThatAVouchPassedOverIsRememberedUntilItHearsOrIsRevoked) {
@@ -376,7 +376,7 @@ TEST(OldCopies, OneOfAPairThatAVouchPassedOverIsRememberedUntilItHearsOrIsRevoke
     rig.run(3s);
     vouch(rig, 0);
     rig.run(20s);
-    EXPECT_TRUE(rig.at(0).has_passed_over_a_member(kRegion));
+    EXPECT_FALSE(rig.at(0).passed_over(kRegion).empty());
     EXPECT_THAT(rig.status(0).trouble, HasSubstr("node 1 has not heard of the vouch"));
     if (is_revoked) {
       rig.revoked = {1};
@@ -384,7 +384,7 @@ TEST(OldCopies, OneOfAPairThatAVouchPassedOverIsRememberedUntilItHearsOrIsRevoke
       rig.heal();
     }
     rig.run(3s);
-    EXPECT_FALSE(rig.at(0).has_passed_over_a_member(kRegion));
+    EXPECT_TRUE(rig.at(0).passed_over(kRegion).empty());
   }
 }
 
@@ -392,7 +392,74 @@ TEST(OldCopies, MembersWithALeaseThatAVouchPassedOverAreRememberedUntilItEnds) {
   Rig rig(3);
   vouch_across_a_cut(rig, {1, 2});
   rig.run(8s);
-  EXPECT_FALSE(rig.at(0).has_passed_over_a_member(kRegion));
+  EXPECT_TRUE(rig.at(0).passed_over(kRegion).empty());
+}
+
+TEST(OldCopies, AVouchByAnOperatorWhomTheRegionKnewToBeRevokedIsUndone) {
+  for (const int nodes : {3, 5, 6}) {
+    for (const Duration cut : {2s, 45s}) {
+      for (const bool all_restart : {false, true}) {
+        SCOPED_TRACE(testing::Message() << nodes << " " << cut.count() << " " << all_restart);
+        Rig rig(nodes);
+        rig.expects_loss = true;
+        const std::set beyond = nodes == 3 ? std::set{0} : std::set{0, 4};
+        for (int node = 0; node < nodes; ++node) {
+          if (beyond.contains(node)) continue;
+          rig.know_of_revocation.insert(node);
+          for (const int other : beyond) {
+            rig.block(node, other);
+            rig.block(other, node);
+          }
+        }
+        rig.kill(0);
+        rig.start(0);
+        rig.run(2s);
+        commit_flag(rig);
+        vouch(rig, 0);
+        rig.run(cut);
+        for (int node = 0; all_restart && node < nodes; ++node) rig.kill(node);
+        for (int node = 0; all_restart && node < nodes; ++node) rig.start(node);
+        rig.heal();
+        rig.run(20s);
+        EXPECT_TRUE(served(rig).contains(kFlag));
+        EXPECT_TRUE(rig.set_aside.contains(0));
+        EXPECT_EQ(rig.members().size(), std::min(nodes, 5));
+        EXPECT_GT(rig.at(leader_of(rig)).leading(kRegion), Epoch{1000}) << "frames must still rise";
+      }
+    }
+  }
+}
+
+TEST(OldCopies, AVouchStandsThoughItsOperatorIsRevokedLater) {
+  Rig rig(3);
+  rig.expects_loss = true;
+  for (const int node : {1, 2}) rig.kill(node);
+  rig.run(2s);
+  vouch(rig, 0);
+  rig.run(2s);
+  commit_flag(rig);
+  rig.know_of_revocation = {0, 1, 2};
+  rig.start(1);
+  rig.run(6s);
+  rig.start(2);
+  rig.run(6s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+  EXPECT_EQ(rig.members().size(), 3);
+}
+
+TEST(OldCopies, ARevokedMemberGivesUpItsSeatAtOnceAndIsRememberedForItsLease) {
+  Rig rig(4, 1, 3);
+  rig.prefer({0, 1, 2});
+  rig.run(4s);
+  rig.isolate(2);
+  rig.revoked = {2};
+  rig.prefer({0, 1, 3});
+  rig.run(1s);
+  EXPECT_EQ(rig.members(), (std::set{0, 1, 3}));
+  rig.run(6s);
+  EXPECT_EQ(rig.at(0).passed_over(kRegion), std::vector{NodeId{2}});
+  rig.run(2s);
+  EXPECT_TRUE(rig.at(0).passed_over(kRegion).empty());
 }
 
 }  // namespace

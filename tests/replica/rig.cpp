@@ -52,6 +52,10 @@ class Rig::Node final : public Environment {
   std::vector<NodeId> preferred_nodes(RegionId /*region*/) override {
     return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
   }
+  std::uint64_t file_version() override { return rig_.know_of_revocation.contains(index) ? 2 : 1; }
+  bool was_withdrawn(const Word& word, std::uint64_t by) override {
+    return word.file_version == 1 && std::min(by, file_version()) == 2;
+  }
   bool is_revoked(NodeId node) override { return rig_.revoked.contains(raw(node)); }
   void note(RegionId /*region*/, std::string_view event) override {
     if (std::getenv("HARBORLINE_TRACE") == nullptr) return;

@@ -1,3 +1,5 @@
+#include "trust/flags.h"
+
 #include <gmock/gmock.h>
 
 #include "tests/trust/bench.h"
@@ -75,6 +77,40 @@ TEST(Flags, ASettingOrAnOperatorHoldsOneUntilItIsCleared) {
   EXPECT_TRUE(bench.dossier.stamp().held);
   bench.dossier.clear_flags();
   EXPECT_EQ(bench.dossier.stamp().flags, 0);
+}
+
+TEST(Flags, OneThatOnlyTheSettingHeldIsWorkedOffOnceThatIsOff) {
+  for (const bool operator_holds : {false, true}) {
+    Dossier dossier;
+    std::vector<FlagEvent> events;
+    raise_flag({}, 1, true, dossier);
+    work_off({}, kWorkOffS, dossier, events);
+    if (operator_holds) dossier.hold_flags(1, 1);
+    hold_flags_by_rule({}, 0, false, dossier, events);
+    ASSERT_EQ(dossier.open_flags.size(), 1);
+    work_off({}, kWorkOffS, dossier, events);
+    EXPECT_EQ(dossier.open_flags.size(), operator_holds ? 1 : 0);
+  }
+}
+
+TEST(Flags, ALongLieUnderTheSettingStaysHeldOnceThatIsOff) {
+  Dossier dossier;
+  std::vector<FlagEvent> events;
+  raise_flag({}, kHeldLieS, true, dossier);
+  hold_flags_by_rule({}, 0, false, dossier, events);
+  EXPECT_EQ(dossier.open_flags.at(0).hold, HoldCause::kDuration);
+}
+
+TEST(Flags, AfterALossSerialsSkipThoseOfTheLostCopyWhoseFlagsCanStillReturn) {
+  Dossier lost;
+  raise_flag({}, 1, false, lost);
+  Dossier afresh;
+  afresh.skip_serials(WallTime{5000s});
+  afresh = read_dossier(stored(afresh)).value();
+  EXPECT_EQ(raise_flag({}, 1, false, afresh)->serial, 5001);
+  EXPECT_EQ(afresh.count_of_flags(), 1);
+  afresh.merge_flags(lost);
+  EXPECT_THAT(afresh.open_flags, ElementsAre(Field(&OpenFlag::serial, 1), Field(&OpenFlag::serial, 5001)));
 }
 
 TEST(Flags, MergingTakesARivalsNewFlagsOnceAndRevivesNoClosedOne) {

@@ -22,11 +22,13 @@ enum class Table : std::uint8_t {
   kVouch,      // An operator's vouching for disks.
   // Working state. After a power cut it may be missing, or older than the record.
   kWorking,
-  kLoss,        // The register's word that this state lacks commits. An operator's vouch erases it.
-  kDossier,     // A held dossier, as last synced.
-  kOutcomes,    // What the events that the archive has dropped did to a vehicle's flags.
-  kPassedOver,  // A member that a vouch left out of reach, for as long as it may still answer vehicles.
-  kLast = kPassedOver,
+  kLoss,          // The register's word that this state lacks commits. An operator's vouch erases it.
+  kDossier,       // A held dossier, as last synced.
+  kOutcomes,      // What the events that the archive has dropped did to a vehicle's flags.
+  kPassedOver,    // A member that a vouch or a revocation left out, for as long as it may still answer
+                  // vehicles.
+  kAcceptedLoss,  // When an operator last accepted that this state lacks commits.
+  kLast = kAcceptedLoss,
 };
 
 struct Key {

@@ -55,13 +55,15 @@ enum class HoldCause : std::uint8_t {
   kInterrupted,  // A fault cut its episode short, so its length is not known.
   kHistory,      // The vehicle's flags are unlike an honest vehicle's of its make.
   kOperator,
-  kSetting,  // The cluster holds every flag.
-  kUpgrade,  // It was stored by a version that held every flag.
-  kLast = kUpgrade,
+  kOldSetting,  // The setting, as 0.4.0 stored it. An operator may have held the flag too.
+  kUpgrade,     // It was stored by a version that held every flag.
+  kSetting,     // The cluster holds every flag, for as long as it is set to.
+  kLast = kSetting,
 };
 
 constexpr std::string_view name_of(HoldCause cause) {
-  constexpr std::array kNames{"none", "duration", "interrupted", "history", "operator", "setting", "upgrade"};
+  constexpr std::array kNames{"none",     "duration", "interrupted", "history",
+                              "operator", "setting",  "upgrade",     "setting"};
   return kNames[raw(cause)];
 }
 

@@ -30,6 +30,7 @@ struct Gateway::Run {
   std::optional<std::uint32_t> last_sequence;
   bool wants_held = false;
   bool wants_city = false;
+  NodeId newest_node{};
   Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
 };
 
@@ -157,6 +158,7 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   sender_key_ = sender.certificate.key;
   request_.region = region;
   run.last_sequence = request_.sequence;
+  request_.newest_node = run.newest_node = std::max(run.newest_node, request_.newest_node);
   run.wants_held = request_.wants_held;
   run.wants_city = request_.wants_city;
   return &request_;
@@ -175,6 +177,7 @@ void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   Writer writer(answer_);
   writer(run.ticket);
   Answer head = answer;
+  head.dismissals_mark = dismissals_mark_;
   if (!run.wants_held) head.held.reset();
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);

@@ -39,6 +39,7 @@ class Gateway {
   // Appends nothing if the vehicle is not known here.
   void seal(VehicleId vehicle, const Answer& answer, Bytes& out);
 
+  void set_dismissals_mark(std::uint8_t mark) { dismissals_mark_ = mark; }
   // Asks `holder_of` again of every known sender.
   void revocations_changed();
   // Forgets idle senders. Call it about once a second.
@@ -82,6 +83,7 @@ class Gateway {
   Request request_;
   PublicKey sender_key_{};
   RunId sender_run_{};
+  std::uint8_t dismissals_mark_ = 0;
 };
 
 }  // namespace harborline::wire

@@ -67,8 +67,8 @@ struct Request {
   bool wants_city = false;
   Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
   NodeId newest_node{};   // The highest that the client has heard of.
-  std::optional<std::uint16_t> dismissals_known;  // From a client that wants to be told of the rest.
 
+  static constexpr int kHighestNodeTold = 15;
   static constexpr Duration kEchoStep = 10ms;
   static constexpr int kStepsInFlags = 15;
   static constexpr Duration kLongestEchoDelay = (kStepsInFlags + Acknowledged::kMostFurtherSteps) * kEchoStep;
@@ -89,30 +89,25 @@ struct Request {
   }
   // What a vehicle sends ahead of its report. The rest is in the datagram's header.
   void head_fields(auto& io) {
+    constexpr int kSegmentBits = 28;
     const auto all_steps = static_cast<int>(std::clamp(echo_delay, {}, kLongestEchoDelay) / kEchoStep);
     const int steps = std::min(all_steps, kStepsInFlags);
+    const int newest = std::min<int>(raw(newest_node), kHighestNodeTold);
     auto echoed = acknowledged;
-    if (echoed) echoed->further_steps = static_cast<std::uint16_t>(all_steps - steps);
+    if (echoed) {
+      echoed->further_steps = static_cast<std::uint16_t>(all_steps - steps);
+      echoed->segment = SegmentId{raw(echoed->segment) | static_cast<std::uint32_t>(newest) << kSegmentBits};
+    }
     auto flags = static_cast<std::uint8_t>(resent | wants_held << 1 | wants_uncertainty << 2 |
-                                           wants_city << 3 | steps << 4);
-    io(sequence, sent, route_digest, flags);
-    bool echoes = echoed.has_value();
-    bool names_node = newest_node != NodeId{};
-    bool counts = dismissals_known.has_value();
-    flag_byte(io, echoes, names_node, counts);
-    Acknowledged echo = echoed.value_or(Acknowledged{});
-    NodeId newest = names_node ? newest_node : NodeId{};
-    std::uint16_t count = dismissals_known.value_or(0);
-    if (echoes) io(echo);
-    if (names_node) io(newest);
-    if (counts) io(count);
+                                           wants_city << 3 | (echoed ? steps : newest) << 4);
+    io(sequence, sent, route_digest, flags, echoed);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);
-      acknowledged = echoes ? std::optional(echo) : std::nullopt;
-      echo_delay = ((flags >> 4) + (echoes ? echo.further_steps : 0)) * kEchoStep;
-      newest_node = newest;
-      dismissals_known = counts ? std::optional(count) : std::nullopt;
+      newest_node = static_cast<NodeId>(echoed ? raw(echoed->segment) >> kSegmentBits : flags >> 4);
+      if (echoed) echoed->segment = SegmentId{raw(echoed->segment) % (1U << kSegmentBits)};
+      acknowledged = echoed;
+      echo_delay = (echoed ? (flags >> 4) + echoed->further_steps : 0) * kEchoStep;
     }
   }
 };
@@ -145,15 +140,18 @@ struct Answer {
   ByteView scene;                    // From a SceneEncoder. Empty with a refusal.
   std::optional<bool> held;          // Whether the vehicle has a held flag, if its dossier is at hand.
   std::optional<CityId> city;        // Only for a client that asked.
+  std::uint8_t dismissals_mark = 0;  // Of those that the node has. It takes four bits.
 
   // What a node sends between the ticket and the scene.
   void head_fields(auto& io) {
     bool held_known = held.has_value();
     bool is_held = held.value_or(false);
     bool names_city = city.has_value();
-    io(sequence);
-    flag_byte(io, stale, held_known, is_held, names_city);
-    io(refusal, steering);
+    auto flags = static_cast<std::uint8_t>(stale | held_known << 1 | is_held << 2 | names_city << 3 |
+                                           dismissals_mark << 4);
+    io(sequence, flags, refusal, steering);
+    std::tie(stale, held_known, is_held, names_city, dismissals_mark) =
+        std::tuple(flags & 1, flags & 2, flags & 4, flags & 8, flags >> 4);
     if (names_city) io(city.emplace(city.value_or(CityId{})));
     held = held_known ? std::optional(is_held) : std::nullopt;
   }

@@ -2,7 +2,6 @@
 
 #include "cluster/succession.h"
 #include "schema/message.h"
-#include "wire/dismissal.h"
 
 namespace harborline::host {
 namespace {
@@ -24,7 +23,18 @@ Door::Door(Context& context, const wire::SecretKey& key)
           [&context] { return context.driver.random(); },
           [&context](const wire::Certificate& certificate) {
             return context.cluster->certificates.contains(wire::fingerprint_of(certificate));
-          }) {}
+          }) {
+  follow_revocations();
+}
+
+void Door::follow_revocations() {
+  dismissals_.clear();
+  for (const auto& [key, signature] : context_.cluster->dismissals) {
+    if (signature != wire::Signature{}) dismissals_.push_back({key, signature});
+  }
+  gateway_.set_dismissals_mark(wire::mark_of_dismissals(dismissals_.size()));
+  gateway_.revocations_changed();
+}
 
 std::optional<wire::Steering> Door::steering(const Route& route, std::uint32_t client_digest) const {
   wire::Steering steering{.region = route.region, .digest = wire::route_digest(route)};
@@ -65,16 +75,11 @@ void Door::give_notice(const Endpoint& to, ByteView datagram) {
 
 // The node can't tell which it lacks, so a long list begins at a random place.
 void Door::tell_of_dismissals(const Endpoint& to, std::optional<std::uint16_t> known) {
-  const cluster::Cluster& cluster = *context_.cluster;
-  if (!known || *known >= cluster.dismissals.size()) return;
-  std::vector<wire::Dismissal> all;
-  for (const auto& [key, signature] : cluster.dismissals) {
-    if (signature != wire::Signature{}) all.push_back({key, signature});
-  }
-  if (*known >= all.size()) return;
+  const std::vector<wire::Dismissal>& all = dismissals_;
+  if (!known || *known >= all.size()) return;
   const std::size_t first = context_.driver.random() % all.size();
   const std::size_t count = std::min(all.size(), kMostDismissalsAtOnce);
-  wire::Dismissals page{gateway_.sender_run(), cluster.authority};
+  wire::Dismissals page{gateway_.sender_run(), context_.cluster->authority};
   for (std::size_t told = 1; told <= count; ++told) {
     page.list.push_back(all[(first + told) % all.size()]);
     if (told < count && page.list.size() < wire::Dismissals::kMost) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/router.h"
+#include "wire/dismissal.h"
 #include "wire/gateway.h"
 #include "wire/scene_codec.h"
 
@@ -12,6 +13,8 @@ class Door {
   Door(Context& context, const wire::SecretKey& key);
 
   wire::Gateway& gateway() { return gateway_; }
+  // The cluster file has changed.
+  void follow_revocations();
 
   // Nothing if the client's steering, with this digest, is already right.
   std::optional<wire::Steering> steering(const Route& route, std::uint32_t client_digest) const;
@@ -45,6 +48,7 @@ class Door {
   Context& context_;
   wire::Gateway gateway_;
   std::map<SegmentId, Recent> frames_;
+  std::vector<wire::Dismissal> dismissals_;  // Those that are signed.
   Bytes datagrams_;
 };
 

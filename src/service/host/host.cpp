@@ -3,6 +3,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "cluster/revocations.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
@@ -59,9 +60,18 @@ bool Host::is_revoked(NodeId node) {
   return known != nullptr && known->is_revoked();
 }
 
+bool Host::was_withdrawn(const replica::Word& word, std::uint64_t by) {
+  return std::ranges::any_of(context_.cluster->history, [&](const cluster::Act& act) {
+    return act.version > word.file_version && act.version <= by && act.kind == cluster::kOperatorRevoked &&
+           act.subject == word.by;
+  });
+}
+
+// An heir has its predecessor's name.
 std::string Host::node_name(NodeId node) {
   const cluster::Node* known = context_.cluster->find(node);
-  return known != nullptr ? known->name : Environment::node_name(node);
+  if (known == nullptr) return Environment::node_name(node);
+  return known->is_revoked() ? "the revoked " + known->name : known->name;
 }
 
 void Host::note(RegionId region, std::string_view event) {
@@ -104,7 +114,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
     return act.version > context_.cluster->version && act.time < started;
   });
   context_.cluster = std::move(cluster);
-  door_.gateway().revocations_changed();
+  door_.follow_revocations();
   follow_placement(now.mono);
   if (started_from_old_file) registers_.started_from_old_placement(now.mono);
   const float range_m = context_.cluster->longest_range_m();

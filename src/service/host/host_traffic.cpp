@@ -59,7 +59,6 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
       request,
       request.region,
       {{context_.self, context_.lane.address(), from, door_.gateway().sender_key()}, now.mono - waited}};
-  door_.tell_of_dismissals(from, request.dismissals_known);
   if (door_.has_missed_growth(request)) {
     refuse(region_to_charge(request.region), Refusal::kUnserved);
     return door_.answer(request.sender.vehicle, report.caller.path,

@@ -107,7 +107,8 @@ void Leadership::wait_for_predecessors(Instant now) {
 
 // Returns when a member that is being asked now would count as silent.
 Instant Leadership::watch_members(Instant now) {
-  bool absent = services_.registers.has_passed_over_a_member(id_);
+  bool absent = std::ranges::any_of(services_.registers.passed_over(id_),
+                                    [this](NodeId node) { return !has_left(node); });
   members_in_touch_ = !absent;
   Instant next = Instant::max();
   const auto peers = services_.registers.all_peers(id_);

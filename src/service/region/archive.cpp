@@ -20,12 +20,13 @@ constexpr std::size_t kMostRecords = 8192;
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.serial); }
 
 bool was_closed(const FlagRecord& flag, std::span<const FlagOutcome> outcomes) {
-  bool is_held = flag.held();
+  bool is_held = flag.held() && flag.hold != HoldCause::kSetting;
   bool is_worked_off = false;
   for (const FlagOutcome& outcome : outcomes) {
     if (outcome.kind == FlagEventKind::kCleared) {
       if (outcome.serial >= flag.serial) return true;
-    } else if (outcome.serial == flag.serial) {
+    } else if (outcome.serial == flag.serial &&
+               (outcome.kind != FlagEventKind::kHeld || outcome.hold != HoldCause::kSetting)) {
       (outcome.kind == FlagEventKind::kWorkedOff ? is_worked_off : is_held) = true;
     }
   }
@@ -65,7 +66,7 @@ Key Archive::new_key_for(const FlagEvent& event) const {
 void Archive::keep_outcome(const FlagEvent& event, Changes& out) {
   std::vector<FlagOutcome>& kept = outcomes_[event.vehicle];
   const auto is_same = [&](const FlagOutcome& outcome) {
-    return outcome.serial == event.serial && outcome.kind == event.kind;
+    return outcome.serial == event.serial && outcome.kind == event.kind && outcome.hold == event.hold;
   };
   if (std::ranges::any_of(kept, is_same)) return;
   kept.push_back({event.serial, event.kind, event.hold});
@@ -78,7 +79,8 @@ void Archive::drop_old_flags(const IsClosed& is_closed, Changes& out) {
   if (flags_.size() <= kMostRecords) return;
   const std::size_t old = flags_.size() - kMostRecords;
   FlagOutcomes known = outcomes_;
-  for (const FlagEvent& event : events_) known[event.vehicle].push_back({event.serial, event.kind});
+  for (const FlagEvent& event : events_)
+    known[event.vehicle].push_back({event.serial, event.kind, event.hold});
   std::set<Key> dropped;
   for (const FlagRecord& flag : flags_ | std::views::take(old)) {
     if (was_closed(flag, known[flag.vehicle]) || is_closed(flag)) dropped.insert(key_of(flag));

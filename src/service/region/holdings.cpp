@@ -79,6 +79,7 @@ std::map<VehicleId, pb::SavedDossier> working_copies_in(const State& state) {
 void Holdings::restore(const State& state, const custody::Custody& custody, bool doubted, Instant now) {
   awaited_until_ = now + kParkAfter;
   awaited_ = working_copies_in(state);
+  loss_accepted_ = decode<WallTime>(value_of(state, {Table::kAcceptedLoss}));
   has_working_copies_ = state.contains(kWorkingCopiesKey);
   for (auto entry = state.lower_bound({Table::kDossier});
        entry != state.end() && entry->first.table == Table::kDossier; ++entry) {
@@ -92,14 +93,19 @@ void Holdings::restore(const State& state, const custody::Custody& custody, bool
     held->recorded = true;
     held->doubted = doubted;
     resume_evidence(vehicle, *held, {record->epoch(), record->round()});
+    allow_for_loss(*held);
   }
+}
+
+void Holdings::allow_for_loss(Held& held) const {
+  if (loss_accepted_) held.dossier.skip_serials(*loss_accepted_);
 }
 
 bool Holdings::shows_closed(const FlagRecord& flag) const {
   const auto found = index_.find(flag.vehicle);
   if (found == index_.end() || !found->second->is_believed()) return false;
   const trust::Dossier& dossier = found->second->dossier;
-  return flag.serial <= dossier.flags_raised &&
+  return dossier.knows_of(flag.serial) &&
          !contains(dossier.open_flags, flag.serial, &trust::OpenFlag::serial);
 }
 

@@ -64,6 +64,8 @@ class Holdings {
   // Null if the dossier can't be read. It is then kept as it is, and its vehicle has no weight.
   Held* take_in(const custody::Received& received, custody::Hop hop, bool synced, Instant now);
 
+  // For a dossier that comes from this region's own state, and so may lack flags that other regions list.
+  void allow_for_loss(Held& held) const;
   bool shows_closed(const FlagRecord& flag) const;
   Need need(Instant now) const;
   // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
@@ -88,6 +90,7 @@ class Holdings {
   // Working copies of dossiers whose arrival the last leader never synced. They will be sent again.
   std::map<VehicleId, pb::SavedDossier> awaited_;
   Instant awaited_until_;
+  std::optional<WallTime> loss_accepted_;
   bool has_working_copies_ = false;  // In the region's state.
   Changes for_next_sync_;
 };

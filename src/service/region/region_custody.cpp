@@ -67,6 +67,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       held = take_in(*woken, false, now.mono);
       if (held == nullptr) return;
       held->doubted = lacks_commits_;
+      holdings_.allow_for_loss(*held);
     }
   }
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), held, now.mono);

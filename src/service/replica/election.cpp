@@ -224,6 +224,7 @@ Changes Replica::newest_working_state(const Promises& promises) const {
 void Replica::on_refusal(NodeId from, const pb::Refusal& refusal) {
   if (refusal.epoch() != raw(promise_)) return;
   const bool outbid = refusal.promise() > raw(promise_);
+  outbid_by_ = std::max(outbid_by_, Epoch{refusal.promise()});
   if (auto* standing = std::get_if<Standing>(&role_)) {
     standing->tied = true;  // In a tie, enough other promises may still be on their way.
     if (outbid) withdraw();

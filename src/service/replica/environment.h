@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replica/disk.h"
+#include "replica/membership.h"
 
 namespace harborline::replica {
 
@@ -22,6 +23,10 @@ class Environment {
   virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
   // Such a node is gone for good, and so is its disk.
   virtual bool is_revoked(NodeId /*node*/) { return false; }
+  virtual std::uint64_t file_version() { return 0; }
+  // Whether a version of the cluster file that is later than the word's, and at most `by`, revoked its
+  // operator.
+  virtual bool was_withdrawn(const Word& /*word*/, std::uint64_t /*by*/) { return false; }
   // Something that an operator would want in the node's log.
   virtual void note(RegionId region, std::string_view event) = 0;
   // What notes and statuses call a node.

@@ -66,6 +66,8 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   appended_at_[from] = context_.now;
   hear_leader(from, append.alive(), kSilence);
   stand_backoff_ = {};
+  if (append.committed().has_version() && !append.alive().stalled())
+    served_under_ = context_.environment.file_version();
 
   pb::Message reply;
   pb::Ack& ack = *reply.mutable_ack();
@@ -183,7 +185,7 @@ pb::Doubt Replica::own_doubt(const Following& following) const {
   doubt.set_may_stand(has_copy_ && self().fitness < Fitness::kRetiring &&
                       membership().may_lead(context_.self));
   doubt.set_rank(rank_of(context_.self, preferred_));
-  doubt.set_promise(raw(promise_));
+  doubt.set_promise(raw(std::max(promise_, outbid_by_)));
   if (has_copy_) write(copy_.version(), *doubt.mutable_version());
   return doubt;
 }
@@ -199,7 +201,7 @@ void Replica::consider_standing(Following& following) {
     return context_.now - entry.second.heard_at > kEndorsementLife || !roster_.has(entry.first);
   });
   std::vector votes{self().vote()};
-  Epoch highest = promise_;
+  Epoch highest = std::max(promise_, outbid_by_);
   for (const auto& [node, endorsement] : following.endorsements) {
     votes.push_back(endorsement.sender.vote());
     highest = std::max(highest, Epoch{endorsement.doubt.promise()});

@@ -1,4 +1,5 @@
 // What a leader does between the host's proposals: handovers, and changes of membership.
+#include "base/codec.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "replica/replica.h"
@@ -58,7 +59,8 @@ void Replica::govern(Leading& leading) {
 void Replica::plan(Leading& leading) {
   leading.plan_at = context_.now + (context_.retiring ? kRetry : kPlanInterval);
   absent_since_.clear();
-  for (const Peer& peer : leading.peers) {
+  for (Peer& peer : leading.peers) {
+    peer.is_revoked = context_.environment.is_revoked(peer.node);
     if (peer.asked_at && context_.now - *peer.asked_at >= kServed) absent_since_[peer.node] = peer.last_well;
   }
   const bool slow = context_.disk.keeps_stalling(context_.now);
@@ -67,7 +69,10 @@ void Replica::plan(Leading& leading) {
     std::erase_if(peers, [](const Peer& peer) { return peer.fitness != Fitness::kFit; });
   const bool must_go = slow || context_.retiring;
   const auto successor = choose_successor(context_.self, must_go, peers, preferred_, context_.now);
-  if (successor && (must_go || !tolerance_.wants_calm(context_.now))) {
+  // A successor would have to mark its scenes for a whole lease again.
+  const bool awaits_lease =
+      std::ranges::any_of(passed_over(), [this](NodeId node) { return has_lease(node); });
+  if (successor && (must_go || (!tolerance_.wants_calm(context_.now) && !awaits_lease))) {
     leading.handing = {*successor, context_.now + kHandover};
     leading.roll_call.reset();
     return;
@@ -118,13 +123,22 @@ void Replica::try_change(Leading& leading) {
       votes.push_back(peer.vote());
   }
   if (!changing.done().roster.is_quorum(votes) || self().fitness != Fitness::kFit) return;
+  // A revoked member leaves at once, and may answer vehicles until its lease ends.
+  Changes changes;
+  for (const Peer& peer : leading.peers) {
+    if (peer.node != move->leaving || !peer.is_revoked || !peer.may_be_active ||
+        context_.now - peer.last_well >= kSurelySilentAfter)
+      continue;
+    changes.push_back({{Table::kPassedOver, raw(peer.node)}, encode(true)});
+    leading.leases_from = std::max(leading.leases_from, peer.last_well);
+  }
   if (joining) leading.peers.push_back(*joining);
   leading.invitations = 0;
   leading.roll_call.reset();
-  commit_membership(leading, std::move(changing));
+  commit_membership(leading, std::move(changing), std::move(changes));
 }
 
-void Replica::commit_membership(Leading& leading, Membership membership) {
+void Replica::commit_membership(Leading& leading, Membership membership, Changes changes) {
   if (membership.roster.is_newer_than(roster_)) {
     note(fmt::format("moves from {} to {}", names(roster_.nodes), names(membership.roster.nodes)));
     roster_ = membership.roster;
@@ -132,7 +146,7 @@ void Replica::commit_membership(Leading& leading, Membership membership) {
   membership_ = std::move(membership);
   seat_peers(leading);
   for (Peer& peer : leading.peers) peer.refresh_at = context_.now;
-  write_record({});
+  write_record(std::move(changes));
   start_commit(leading, false);
 }
 

@@ -20,7 +20,8 @@ bool is_behind(const Peer& peer, const Leading& leading) {
 
 // The adopted state may never have been committed, so it is written under the new epoch before it is used.
 Leading& Replica::lead(Changes opening) {
-  Leading& leading = role_.emplace<Leading>(Leading{.since = context_.now, .last_proposed = context_.now});
+  Leading& leading =
+      role_.emplace<Leading>(Leading{.leases_from = context_.now, .last_proposed = context_.now});
   leader_.reset();
   recovery_ = Recovery::kRecovered;
   standby_ = false;
@@ -107,6 +108,7 @@ void Replica::count_acks(Leading& leading) {
   leading.last_commit_started = leading.pending->started;
   leading.pending.reset();
   leading.committed_beat = leading.beat;
+  served_under_ = context_.environment.file_version();
   write(copy_.version().record(), *committed_.mutable_version());
   committed_.set_nonce(lineage_.takeovers().rbegin()->nonce());
   leader_ = context_.self;

@@ -20,10 +20,14 @@ void Replica::give_up_copy(Loss loss) {
   copy_ = {};
 }
 
-// Only a sole member itself can make a newer roster, so its disk is old. Whatever it has led since is a
-// history of its own, which must not win by its epoch. It remembers any commit that did more than open that.
+// Only a sole member itself can make a newer roster, so its disk is old.
 void Replica::disown_lone_history() {
-  if (!has_copy_ || !is_sole_member() || context_.disk.failure()) return;
+  if (has_copy_ && is_sole_member() && !context_.disk.failure()) disown_history();
+}
+
+// The copy has a history of its own, which must not win by its epoch. It remembers any commit that did more
+// than open that.
+void Replica::disown_history() {
   const auto& takeovers = lineage_.takeovers();
   if (!takeovers.empty() && copy_.version().sequence == takeovers.rbegin()->adopted().sequence() + 1)
     committed_.Clear();

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -25,9 +26,18 @@ struct Vote {
   bool operator==(const Vote&) const = default;
 };
 
+// The latest vouch that a roster descends from.
+struct Word {
+  std::string by;                  // Empty if there was none.
+  std::uint64_t file_version = 0;  // Of the cluster file at the node that took it.
+
+  bool operator==(const Word&) const = default;
+};
+
 struct Roster {
   std::uint64_t generation = 0;  // One generation names two rosters only after commits were lost.
   std::vector<NodeId> nodes;     // Empty when a node knows nothing of the region.
+  Word word;
 
   bool has(NodeId node) const;
   bool is_newer_than(const Roster& other) const;
@@ -46,7 +56,7 @@ struct Membership {
   std::vector<NodeId> voters() const;
   bool may_lead(NodeId node) const;
   bool is_quorum(std::span<const Vote> votes) const;
-  Membership done() const { return {{roster.generation + 1, next}}; }
+  Membership done() const { return {{roster.generation + 1, next, roster.word}}; }
   // A roster exists only once the change that led to it is committed, so a newer one is believed on sight.
   Membership updated(const Roster& newest) const;
 };

@@ -47,7 +47,7 @@ bool Peer::is_steady(Instant now) const {
 }
 
 bool Peer::is_lost(Instant now) const {
-  return fitness == Fitness::kFailedDisk || now - last_well >= kAbsence;
+  return is_revoked || fitness == Fitness::kFailedDisk || now - last_well >= kAbsence;
 }
 
 }  // namespace harborline::replica

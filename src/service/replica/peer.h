@@ -34,6 +34,7 @@ struct Peer {
   bool told_standby = false;           // By the latest Append, with no promotion since.
   bool may_be_active = true;           // In its own belief, so it may answer vehicles if it is cut off.
   bool only_heard = false;  // It is fit to answer them and has spoken, but may not hear this leader.
+  bool is_revoked = false;
   Fitness fitness{};
   Instant last_well;                    // When it last answered with a sound disk.
   std::optional<Instant> steady_since;  // Every answer since then was prompt and fit.

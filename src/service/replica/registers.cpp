@@ -167,8 +167,8 @@ std::span<const Peer> Registers::all_peers(RegionId region) const {
   return slots_.at(region)->replica.all_peers();
 }
 
-bool Registers::has_passed_over_a_member(RegionId region) const {
-  return !slots_.at(region)->replica.passed_over().empty();
+std::vector<NodeId> Registers::passed_over(RegionId region) const {
+  return slots_.at(region)->replica.passed_over();
 }
 
 bool Registers::follows(RegionId region, NodeId leader) const {

@@ -77,8 +77,8 @@ class Registers {
   // While leading: what is known of the active followers.
   std::span<const Peer> peers(RegionId region) const;
   std::span<const Peer> all_peers(RegionId region) const;  // The standbys too.
-  // While leading: a vouch has left a member out of reach, which may still be answering vehicles.
-  bool has_passed_over_a_member(RegionId region) const;
+  // While leading: former members that were left out of reach, and may still be answering vehicles.
+  std::vector<NodeId> passed_over(RegionId region) const;
 
   // Whether this node's replica is an active follower that has recovered, and takes that node for its leader.
   bool follows(RegionId region, NodeId leader) const;

@@ -27,6 +27,7 @@ Replica::Replica(Context& context, StoredReplica stored)
     roster_ = membership_.roster;
     lineage_ = header->lineage();
     committed_ = header->committed();
+    served_under_ = header->served_under();
     if (header->has_left_for()) {
       roster_ = read(header->left_for());
       role_ = Out{.wake_at = context_.now};
@@ -58,6 +59,8 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   absent_since_.erase(from);
 
   const Roster roster = read(message.roster());
+  if (message.has_objection()) return on_objection(roster, message.objection());
+  if (is_void(roster)) return object_to(from, roster.word);
   if (roster.is_newer_than(roster_)) learn(roster);
   if (sender.fitness != Fitness::kFailedDisk) consulted_.insert(from);
   generations_[from] = roster.generation;
@@ -282,6 +285,7 @@ pb::Header Replica::header() const {
   write(has_copy_ ? membership_ : Membership{roster_}, *header.mutable_membership());
   *header.mutable_lineage() = lineage_;
   *header.mutable_committed() = committed_;
+  header.set_served_under(served_under_);
   if (is_leaving()) write(roster_, *header.mutable_left_for());
   return header;
 }

@@ -117,6 +117,7 @@ class Replica {
   }
   void give_up_copy(Loss loss);
   void disown_lone_history();
+  void disown_history();
   void leave();
   bool is_leaving() const;
   void tick(Out& out);
@@ -178,7 +179,7 @@ class Replica {
   void abandon_handover(Leading& leading);
   void call_roll(Leading& leading, std::optional<Peer> joining);
   void try_change(Leading& leading);
-  void commit_membership(Leading& leading, Membership membership);
+  void commit_membership(Leading& leading, Membership membership, Changes changes = {});
 
   // vouching.cpp
   void on_vouch(NodeId from, VouchRecord record);
@@ -189,6 +190,9 @@ class Replica {
   Leading& lead_on_word(Changes opening);
   Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
   bool is_served(Instant now) const;
+  bool is_void(const Roster& roster) const;
+  void object_to(NodeId to, const Word& word);
+  void on_objection(const Roster& roster, const pb::Objection& objection);
   bool has_lease(NodeId passed_over) const;
   Changes forget_the_silenced(const Leading& leading) const;
 
@@ -209,6 +213,7 @@ class Replica {
   Membership membership_;
   pb::Lineage lineage_;
   pb::Committed committed_;
+  std::uint64_t served_under_ = 0;
   Copy copy_;
   WriteId last_write_{};
   std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
@@ -232,7 +237,9 @@ class Replica {
   std::map<NodeId, Instant> appended_at_;  // The last Append of each, here or at one that has promised.
   std::optional<Granted> granted_;
   std::optional<Vouching> vouching_;
+  std::optional<Word> undone_;  // The cluster file that shows why may be yet to come.
   Duration stand_backoff_{};
+  Epoch outbid_by_{};  // It may be a newcomer's promise, which no endorsement tells of.
   std::uint64_t commits_ = 0;
 };
 

@@ -71,7 +71,7 @@ struct Leading {
     bool has_heard(const Peer& peer) const { return peer.answered_serial > after_serial; }
   };
 
-  Instant since;
+  Instant leases_from;      // No member that was passed over has a lease from later than this.
   std::vector<Peer> peers;  // Best ranked first.
   std::size_t active = 0;   // So many of them get every round.
   std::uint64_t beat = 0;

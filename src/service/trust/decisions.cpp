@@ -38,6 +38,7 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
   // A vehicle may need restoring again, so a known order that the dossier still calls for is a new one.
   if (std::string obstacle = obstacle_to_clear(order, seen, dossier); !obstacle.empty())
     return {.refusal = is_known ? "" : std::move(obstacle)};
+  if (dossier.behind) dossier.skip_serials(order.time);
   dossier.clear_flags();
   dossier.decisions.latest.clear();
   return {.carried_out = true};
@@ -49,7 +50,7 @@ Ruling hold(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& do
   if (is_known) return {};
   if (!remembers_since(seen, dossier))
     return {.refusal = "too many other decisions about the vehicle came first"};
-  if (!flag->held()) flag->hold = HoldCause::kOperator;
+  if (!flag->held_until_cleared()) flag->hold = HoldCause::kOperator;
   if (order.kind == FlagEventKind::kConfirmed) flag->confirmed = Confirmed::kYes;
   // Even if the stamp is otherwise the same, so that a copy that lacks the decision is seen to be behind.
   ++dossier.version;

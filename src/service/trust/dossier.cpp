@@ -10,12 +10,18 @@ Stamp Dossier::stamp() const {
           std::ranges::any_of(open_flags, &OpenFlag::held)};
 }
 
+void Dossier::skip_serials(WallTime lost_before) {
+  const auto through = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(lost_before.time_since_epoch() / 1s, 0, UINT32_MAX));
+  if (through > std::max(flags_raised, skipped.through)) skipped = {count_of_flags(), through};
+}
+
 bool Dossier::hold_flags(std::uint32_t first_serial, std::uint32_t last_serial) {
   bool any = false;
   amend([&] {
     for (OpenFlag& flag : open_flags) {
       if (flag.serial < first_serial || flag.serial > last_serial) continue;
-      if (!flag.held()) flag.hold = HoldCause::kOperator;
+      if (!flag.held_until_cleared()) flag.hold = HoldCause::kOperator;
       any = true;
     }
   });
@@ -27,15 +33,18 @@ void Dossier::merge_flags(const Dossier& rival) {
   for (OpenFlag flag : rival.open_flags) {
     const auto own = std::ranges::find(open_flags, flag.serial, &OpenFlag::serial);
     if (own != open_flags.end()) {
-      if (!own->held()) own->hold = flag.hold;
+      if (!own->held_until_cleared() && flag.held()) own->hold = flag.hold;
       own->confirmed = std::max(own->confirmed, flag.confirmed);
     }
-    if (flag.serial <= flags_raised) continue;
+    if (own != open_flags.end() || knows_of(flag.serial)) continue;
     // How its episode ended is not known here.
-    if (!flag.held()) flag.hold = HoldCause::kInterrupted;
+    if (!flag.held_until_cleared()) flag.hold = HoldCause::kInterrupted;
     if (open_flags.size() < kMaxOpenFlags) open_flags.push_back(flag);
     trust = std::min(trust, kFlaggedTrust);
   }
+  std::ranges::sort(open_flags, {}, &OpenFlag::serial);
+  if (rival.skipped.through > skipped.through)
+    skipped = {std::max(count_of_flags(), rival.skipped.after), rival.skipped.through};
   flags_raised = std::max(flags_raised, rival.flags_raised);
   if (rival.decisions.count > decisions.count) decisions = rival.decisions;
   history = std::max(history, rival.history);

@@ -55,13 +55,22 @@ struct OpenFlag {
   Confirmed confirmed = Confirmed::kNo;
 
   bool held() const { return hold != HoldCause::kNone; }
+  // By more than a setting, which may be turned off.
+  bool held_until_cleared() const { return held() && hold != HoldCause::kSetting; }
+};
+
+// Serials that a lost copy of the dossier may have used: those above `after`, up to `through`.
+struct Skipped {
+  std::uint32_t after = 0;
+  std::uint32_t through = 0;
 };
 
 // All that is known of a vehicle. A default one is a newcomer's. Its size is bounded. The judge keeps nothing
 // else about a vehicle, so a new leader or holder has nothing to resume.
 struct Dossier {
-  std::uint64_t version = 0;         // Rises whenever stamp() would change.
-  std::uint32_t flags_raised = 0;    // Ever, so also the serial of the latest.
+  std::uint64_t version = 0;       // Rises whenever stamp() would change.
+  std::uint32_t flags_raised = 0;  // The serial of the latest.
+  Skipped skipped;
   std::vector<OpenFlag> open_flags;  // Oldest first.
   Decisions decisions;
   float lied_s = 0;              // Witnessed, in the episodes of the open flags.
@@ -93,11 +102,22 @@ struct Dossier {
     version += stamp() != before ? 1 : 0;
   }
 
+  // It may lack flags from before then. Its next serial counts the seconds since 1970, so no earlier one is
+  // as high.
+  void skip_serials(WallTime lost_before);
+  bool knows_of(std::uint32_t serial) const {
+    return serial <= flags_raised && (serial <= skipped.after || serial > skipped.through);
+  }
+  std::uint32_t count_of_flags() const {
+    return flags_raised > skipped.through ? flags_raised - (skipped.through - skipped.after) : flags_raised;
+  }
+
   // An operator's act: holds the open flags with these serials. False if there is none.
   bool hold_flags(std::uint32_t first_serial, std::uint32_t last_serial);
   // An operator's act: drops the flags, their cap and the evidence behind them.
   void clear_flags() {
-    *this = {.version = version + 1, .flags_raised = flags_raised, .decisions = decisions};
+    *this = {
+        .version = version + 1, .flags_raised = flags_raised, .skipped = skipped, .decisions = decisions};
   }
   // Takes on the open flags of a rival copy, apart from those that this one has closed.
   void merge_flags(const Dossier& rival);

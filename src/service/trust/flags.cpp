@@ -17,30 +17,32 @@ FlagEvent event_of(VehicleId vehicle, const OpenFlag& flag, FlagEventKind kind) 
 
 const OpenFlag* raise_flag(FlagKind kind, float lied_s, bool hold_all, Dossier& dossier) {
   if (dossier.open_flags.size() >= kMaxFlags) return nullptr;
-  const HoldCause hold = hold_all                          ? HoldCause::kSetting
-                         : dossier.history >= kHeldHistory ? HoldCause::kHistory
-                                                           : HoldCause::kNone;
+  const HoldCause hold = dossier.history >= kHeldHistory ? HoldCause::kHistory
+                         : hold_all                      ? HoldCause::kSetting
+                                                         : HoldCause::kNone;
   dossier.history += 1;
   dossier.lied_s += lied_s;
   for (OpenFlag& flag : dossier.open_flags) flag.agreed_s = 0;
-  return &dossier.open_flags.emplace_back(OpenFlag{++dossier.flags_raised, kind, hold});
+  dossier.flags_raised = std::max(dossier.flags_raised, dossier.skipped.through) + 1;
+  return &dossier.open_flags.emplace_back(OpenFlag{dossier.flags_raised, kind, hold});
 }
 
 void hold_flags_by_rule(VehicleId vehicle, float gap_s, bool hold_all, Dossier& dossier,
                         std::vector<FlagEvent>& events) {
   for (OpenFlag& flag : dossier.open_flags) {
-    if (flag.held()) continue;
+    if (flag.held_until_cleared()) continue;
+    const HoldCause before = flag.hold;
     const auto is_going_on = [&](const Pair& pair) {
       return pair.serial == flag.serial && pair.length_s > 0 && pair.quiet_s <= kLongestPauseS;
     };
-    if (hold_all) {
-      flag.hold = HoldCause::kSetting;
-    } else if (dossier.lied_s >= kHeldLieS) {
+    if (dossier.lied_s >= kHeldLieS) {
       flag.hold = HoldCause::kDuration;
     } else if (gap_s > kInterruptionS && std::ranges::any_of(dossier.pairs, is_going_on)) {
       flag.hold = HoldCause::kInterrupted;
+    } else {
+      flag.hold = hold_all ? HoldCause::kSetting : HoldCause::kNone;
     }
-    if (flag.held()) events.push_back(event_of(vehicle, flag, FlagEventKind::kHeld));
+    if (flag.held() && flag.hold != before) events.push_back(event_of(vehicle, flag, FlagEventKind::kHeld));
   }
 }
 

@@ -123,6 +123,7 @@ std::optional<Dossier> read(const pb::Dossier& in) {
   Numbers numbers;
   Dossier dossier{.version = in.version(),
                   .flags_raised = in.flags_raised(),
+                  .skipped = {std::min(in.skipped_after(), in.skipped_through()), in.skipped_through()},
                   .decisions = {in.decisions(), {in.latest_decisions().begin(), in.latest_decisions().end()}},
                   .lied_s = numbers.from_zero(in.lied_s()),
                   .history = numbers.from_zero(in.history()),
@@ -197,6 +198,8 @@ Bytes stored(const Dossier& dossier) {
   }
   out.set_unsampled_s(dossier.unsampled_s);
   out.set_flags_raised(dossier.flags_raised);
+  out.set_skipped_after(dossier.skipped.after);
+  out.set_skipped_through(dossier.skipped.through);
   for (const OpenFlag& flag : dossier.open_flags) {
     pb::Dossier::Flag& written = *out.add_open_flags();
     written.set_serial(flag.serial);

@@ -134,6 +134,11 @@ void Publication::list_vehicles() {
   draft_.vehicles.merge(recorded);
   const cluster::Issuer issuer(authority_, before_.cluster);
   for (const auto& [id, enrolment] : draft_.vehicles) {
+    // Only the authority can tell whether a key that 0.3.0 revoked is still the vehicle's latest.
+    const auto revoked = draft_.revoked_keys.lower_bound({id, {}});
+    if (revoked != draft_.revoked_keys.end() && revoked->first == id &&
+        draft_.is_revoked(id, issuer.key_of(enrolment).public_key()))
+      draft_.sole_keys.try_emplace(id);
     const auto listed = before_.cluster->vehicles.find(id);
     if (listed != before_.cluster->vehicles.end() && listed->second == enrolment) continue;
     draft_.certificates.insert(wire::fingerprint_of(

@@ -119,7 +119,7 @@ Ledger Desk::ledger(Wait wait) {
   answered.merge(last_sure_);
   std::ranges::copy_if(answered, std::inserter(last_sure_, last_sure_.end()),
                        [](const auto& item) { return !item.second.in_doubt; });
-  return join(answered, std::move(silent));
+  return join(answered, std::move(silent), client_.cluster()->hold_all_flags);
 }
 
 std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {

@@ -28,6 +28,7 @@ void apply(const Step& step, LedgerFlag& flag) {
     return;
   }
   if (flag.state == FlagState::kOpen) flag.hold = event.hold;
+  if (event.kind == FlagEventKind::kHeld && event.hold == HoldCause::kSetting) return;
   if (flag.state != FlagState::kConfirmed)
     flag.state = event.kind == FlagEventKind::kConfirmed ? FlagState::kConfirmed : FlagState::kHeld;
 }
@@ -59,7 +60,8 @@ std::size_t Ledger::open_count() const {
   return flags.size() - std::ranges::count_if(flags, &LedgerFlag::is_closed);
 }
 
-Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent) {
+Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,
+            bool holds_all_flags) {
   std::map<std::pair<VehicleId, std::uint32_t>, LedgerFlag> flags;
   std::map<std::tuple<WallTime, VehicleId, std::uint32_t, FlagEventKind, std::string_view, std::string_view>,
            std::pair<RegionId, FlagEvent>>
@@ -69,8 +71,9 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   for (const auto& [region, stored] : regions) {
     add_steps(stored.outcomes, steps);
     for (const FlagRecord& flag : stored.flags) {
-      flags[{flag.vehicle, flag.serial}] = {flag, region, flag.held() ? FlagState::kHeld : FlagState::kOpen,
-                                            flag.hold};
+      flags[{flag.vehicle, flag.serial}] = {
+          flag, region, flag.held() && flag.hold != HoldCause::kSetting ? FlagState::kHeld : FlagState::kOpen,
+          flag.hold};
     }
     for (const FlagEvent& event : stored.events)
       events[{event.time, event.vehicle, event.serial, event.kind, event.by, event.reason}] = {region, event};
@@ -93,7 +96,14 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
       apply(step, flag->second);
     }
   }
-  for (auto& [id, flag] : flags) ledger.flags.push_back(std::move(flag));
+  for (auto& [id, flag] : flags) {
+    // The setting holds a flag only while it is on.
+    if (flag.state == FlagState::kOpen && flag.hold == HoldCause::kSetting) {
+      flag.state = holds_all_flags ? FlagState::kHeld : FlagState::kOpen;
+      flag.hold = holds_all_flags ? HoldCause::kSetting : HoldCause::kNone;
+    }
+    ledger.flags.push_back(std::move(flag));
+  }
   std::ranges::stable_sort(ledger.flags, std::greater{},
                            [](const LedgerFlag& flag) { return flag.record.time; });
   return ledger;

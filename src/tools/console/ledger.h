@@ -38,6 +38,7 @@ struct Ledger {
 };
 
 // A region may be there twice, from an old leader and a new one.
-Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent);
+Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,
+            bool holds_all_flags = false);
 
 }  // namespace harborline::console

@@ -19,8 +19,9 @@ Json explanation_of(HoldCause cause) {
                                      "a fault cut the episode short",
                                      "the vehicle's history is unlike an honest one's of its make",
                                      "an operator said so",
-                                     "the cluster is set to hold every flag",
-                                     "it was raised by a version that held every flag"};
+                                     "the cluster was set to hold every flag",
+                                     "it was raised by a version that held every flag",
+                                     "the cluster is set to hold every flag"};
   static_assert(kExplanations.size() == raw(HoldCause::kLast) + 1);
   return text_or_null(kExplanations[raw(cause)]);
 }
@@ -41,8 +42,15 @@ Json clearance_of(const LedgerFlag& flag) {
 }
 
 // The witnessed agreement that its last flag still needs. Null if it has none, or one that is held.
-Json time_to_work_off(const trust::Dossier& dossier) {
-  if (dossier.open_flags.empty() || dossier.stamp().held) return nullptr;
+// The dossier learns that the setting has changed only when its vehicle is next judged.
+bool is_held(const trust::Dossier& dossier, bool holds_all) {
+  return std::ranges::any_of(dossier.open_flags, [&](const trust::OpenFlag& flag) {
+    return holds_all || flag.held_until_cleared();
+  });
+}
+
+Json time_to_work_off(const trust::Dossier& dossier, bool holds_all) {
+  if (dossier.open_flags.empty() || is_held(dossier, holds_all)) return nullptr;
   return std::round(trust::kWorkOffS -
                     std::ranges::min(dossier.open_flags, {}, &trust::OpenFlag::agreed_s).agreed_s);
 }
@@ -199,14 +207,14 @@ Json Presenter::dossier(const HeldDossier& held) {
           {"on_trial", enrolment && (cluster_->trial_makes.contains(enrolment->identity().make) ||
                                      cluster_->trial_groups.contains(enrolment->identity().group))},
           {"revoked", sole_key != cluster_->sole_keys.end() && !sole_key->second},
-          {"held", stamp.held},
+          {"held", is_held(held.dossier, cluster_->hold_all_flags)},
           {"behind", held.dossier.behind},
           {"holder", region_name(held.holder)},
           {"trust", rounded(stamp.trust)},
           {"down_weighted", stamp.down_weighted()},
           {"flags", stamp.flags},
-          {"flags_raised", held.dossier.flags_raised},
-          {"work_off_in_s", time_to_work_off(held.dossier)},
+          {"flags_raised", held.dossier.count_of_flags()},
+          {"work_off_in_s", time_to_work_off(held.dossier, cluster_->hold_all_flags)},
           {"version", stamp.version},
           {"broad_mean", rounded(held.dossier.broad.mean())},
           {"slow_sum", rounded(held.dossier.slow_sum)},

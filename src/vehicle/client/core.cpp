@@ -34,6 +34,9 @@ constexpr Duration kContactsOutrankSeeds = 1s;
 constexpr Duration kIntroduceWithin = 1s;
 // A node that restarts forgets. Shorter reminds it sooner, for two datagrams each time.
 constexpr Duration kIntroduceEvery = 30s;
+// While a node has another number of revoked keys. Shorter learns a long list sooner, and asks more in vain
+// of a node that is behind.
+constexpr Duration kAskForDismissalsAgain = 1s;
 // Two sources of frames never share the bits above these.
 constexpr int kBitsOfOneSource = 16;
 
@@ -68,10 +71,10 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   wire::write_report(report, pending.report);
 
+  if (options_.revoked_keys && now >= asked_for_dismissals_ + kIntroduceEvery) ask_for_dismissals(now);
   budget_.note_report();
   send_new(pending, now);
   if (now >= introduce_at_) introduce(1, now);
-  if (now >= ask_for_dismissals_at_) ask_for_dismissals(now);
   return std::nullopt;
 }
 
@@ -81,6 +84,7 @@ void Core::on_datagram(ByteView datagram, Instant now) {
   std::optional<Sealer::Opened> opened = sealer_.open(datagram);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
+  note_dismissals_mark(answer.dismissals_mark, now);
   const auto pending = std::ranges::find(pending_, answer.sequence, &Pending::sequence);
   if (pending == pending_.end()) {
     // Another contact was quicker with the latest report, but this one is alive.
@@ -161,14 +165,14 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
       .wants_held = options_.wants_held,
       .wants_uncertainty = options_.wants_uncertainty,
       .wants_city = options_.memory != nullptr && !city_,
-      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{},
-      .newest_node = contacts_.newest_node(),
-      .dismissals_known = dismissals_known()};
+      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{}};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);
     driver_.resent();
   }
+  // A node remembers it for as long as the ticket.
+  if (!sealer_.has_ticket(to.node, steering.region)) head.newest_node = contacts_.newest_node();
   thread_local Bytes message;
   message.clear();
   Writer writer(message);
@@ -222,19 +226,21 @@ void Core::on_notice(const wire::Notice& notice) {
     contacts_.replace(notice.succession);
 }
 
-std::optional<std::uint16_t> Core::dismissals_known() const {
-  if (!options_.revoked_keys) return std::nullopt;
-  return static_cast<std::uint16_t>(std::min<std::size_t>(sealer_.revoked().size(), UINT16_MAX));
-}
-
 // The node that serves it may be the revoked one, which won't say so.
 void Core::ask_for_dismissals(Instant now) {
-  ask_for_dismissals_at_ = now + kIntroduceEvery;
-  const std::optional<std::uint16_t> known = dismissals_known();
-  if (!known) return;
+  asked_for_dismissals_ = now;
+  const Bytes known =
+      encode(static_cast<std::uint16_t>(std::min<std::size_t>(sealer_.revoked().size(), UINT16_MAX)));
+  transmit(contacts_.first(), known);
   for (const wire::Contact& seed : contacts_.seeds()) {
-    if (seed.node != contacts_.first().node) transmit(seed, encode(*known));
+    if (seed.node != contacts_.first().node) transmit(seed, known);
   }
+}
+
+void Core::note_dismissals_mark(std::uint8_t mark, Instant now) {
+  if (!options_.revoked_keys || mark == 0 || mark == wire::mark_of_dismissals(sealer_.revoked().size()))
+    return;
+  if (now >= asked_for_dismissals_ + kAskForDismissalsAgain) ask_for_dismissals(now);
 }
 
 void Core::on_dismissals(const wire::Dismissals& dismissals) {

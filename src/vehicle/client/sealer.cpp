@@ -51,6 +51,11 @@ void Sealer::drop_ticket(NodeId node) {
   if (Link* link = find(node)) link->ticket.reset();
 }
 
+bool Sealer::has_ticket(NodeId node, RegionId region) {
+  const Link* link = find(node);
+  return link != nullptr && link->ticket && link->ticket->region == region;
+}
+
 Sealer::Link* Sealer::find(NodeId node) {
   const auto link = std::ranges::find(links_, node, &Link::node);
   return link == links_.end() ? nullptr : &*link;

@@ -31,6 +31,7 @@ class Sealer {
   // A ticket is good for one region, since a node's threads share nothing.
   void keep_ticket(NodeId node, RegionId region, wire::Ticket ticket);
   void drop_ticket(NodeId node);
+  bool has_ticket(NodeId node, RegionId region);
 
   // Nothing under such a key is opened. It is sent only introductions, which draw an heir's notice.
   void shut_out(const wire::PublicKey& revoked) { revoked_.insert(revoked); }

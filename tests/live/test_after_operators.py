@@ -1,18 +1,18 @@
-"""Open bugs of the operator's commands."""
+"""What becomes of flags and regions after an operator's vouch, setting or replacement."""
 
 import json
 import shutil
 import time
 
 import convoy
+import pytest
 from liars import catch, states
 from network import VEHICLES, WiredCluster
-from open_bug import with_control
 from rig import Cluster, eventually, harborline
 from trial import end
 
 
-@with_control("XO1: a node that missed a revocation takes the revoked operator's vouch, and the rest follow")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_revoked_operator_rolls_no_region_back(tmp_path, city, trigger):
     with WiredCluster(tmp_path, city, nodes=3) as cluster:
         maria = tmp_path / "maria"
@@ -35,7 +35,7 @@ def dossier(cluster, vehicle):
     return json.loads(cluster.run("dossier", vehicle, "--json").stdout)
 
 
-@with_control("XO2: a dossier that is made afresh numbers its flags from 1 again")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_flag_after_a_lost_dossier_has_an_id_of_its_own(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
@@ -62,7 +62,7 @@ def test_a_flag_after_a_lost_dossier_has_an_id_of_its_own(tmp_path, city, trigge
         assert own == [False, True], states(cluster)
 
 
-@with_control("XO3: a flag that the setting held is still held once the setting is off")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_flags_can_be_worked_off_once_they_are_no_longer_all_held(trio, trigger):
     if trigger:
         trio.run("publish", "--hold-all-flags")
@@ -72,7 +72,7 @@ def test_flags_can_be_worked_off_once_they_are_no_longer_all_held(trio, trigger)
     assert dossier(trio, "bus")["work_off_in_s"] is not None
 
 
-@with_control("XO9: a replaced node keeps its seat for seconds after its heir is up")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_restart_just_after_a_replacement_stops_no_region_for_good(trio, trigger):
     convoy.drive_honestly(trio).finish()
     trio.run("nodes replace", "n2")
