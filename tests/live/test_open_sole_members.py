@@ -1,0 +1,73 @@
+"""Open bugs of regions that have one member, or had two."""
+
+import json
+import shutil
+import time
+
+from client_kit import enrol, kit, next_scene
+from machines import Machines
+from open_bug import with_control
+from rig import eventually
+
+POSTPONED = "YR1: a postponed enrolment's date makes a new cluster file pass for one from before the start"
+
+
+def is_all_served(cluster):
+    regions = json.loads(cluster.run("status", "--json", check=False).stdout)["regions"]
+    return all(region["leader"] for region in regions)
+
+
+def vouch(cluster):
+    eventually(lambda: cluster.run("vouch", "--all-stuck", "--reason", "burnt", check=False).returncode == 0)
+    eventually(lambda: is_all_served(cluster))
+
+
+def stop_and_enrol(cluster, folder, enrols_during_the_outage):
+    if not enrols_during_the_outage:
+        enrol(cluster, folder)
+    cluster.stop(*cluster.names)
+    if enrols_during_the_outage:
+        enrol(cluster, folder)
+
+
+@with_control(POSTPONED)
+def test_an_enrolment_during_an_outage_does_not_undo_a_vouch(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=3) as cluster:
+        stop_and_enrol(cluster, tmp_path, trigger)
+        cluster.start("n0")
+        vouch(cluster)
+        cluster.run("nodes replace", "n1")
+        time.sleep(2)
+        assert is_all_served(cluster)
+
+
+@with_control(POSTPONED)
+def test_an_enrolment_during_an_outage_does_not_stop_a_node_that_is_given_a_second(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=1) as cluster:
+        stop_and_enrol(cluster, tmp_path, trigger)
+        cluster.start("n0")
+        cluster.settle()
+        cluster.run("nodes add", "n1")
+        time.sleep(2)
+        assert is_all_served(cluster)
+
+
+@with_control("YR2: nobody tells a blank node of a vouch in a region that does not prefer it")
+def test_scenes_are_whole_once_the_node_that_a_vouch_passed_over_is_running(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=2) as cluster:
+        key = enrol(cluster, tmp_path)
+        cluster.stop("n1")
+        vouch(cluster)
+        for node in ("n2", "n3"):
+            cluster.run("nodes add", node)
+            cluster.deploy(node)
+            cluster.start(node)
+        eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {3})
+        cluster.run("nodes drain", "n1")
+        shutil.copy(cluster.dir / "cluster", cluster.machine("n1"))
+        if trigger:
+            shutil.rmtree(cluster.folder("n1") / "data")
+        cluster.start("n1")
+        cluster.settle()
+        with kit.Client(key) as client:
+            eventually(lambda: not next_scene(client).truncated, timeout=10)
