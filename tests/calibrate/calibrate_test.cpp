@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -75,13 +76,26 @@ TEST(Limits, AskForABetterViewWhereOnlyDoubtfulViewsFail) {
   EXPECT_EQ(model.limits_s, built_in.limits_s);
 }
 
+TEST(Limits, AskForALongerRunWhereOpenViewsFailToo) {
+  std::vector<Reached> fleet(200, {.driven_s = 600});
+  for (std::size_t vehicle = 0; vehicle < fleet.size(); ++vehicle)
+    fleet[vehicle].limit[raw(Lie::kHidden)][raw(Family::kLarge)] =
+        static_cast<std::uint8_t>(std::countr_zero(vehicle + 1) + 2);
+  trust::MakeModel model = trust::built_in_model();
+  fit_thresholds(fleet, model);
+  EXPECT_GT(limit_s(model, Lie::kHidden, Family::kLarge),
+            limit_s(trust::built_in_model(), Lie::kHidden, Family::kLarge));
+}
+
 TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
   const trust::MakeModel& model = trust::built_in_model();
   const auto time_s = [&](float open_nats) {
     return time_to_catch_s(model, {0, 0, 0, open_nats}, Lie::kHidden, Family::kLarge);
   };
   EXPECT_NEAR(time_s(10), limit_s(model, Lie::kHidden, Family::kLarge) + 0.1, 0.11);
-  EXPECT_TRUE(std::isinf(time_s(2)));
+  // G15, an open bug: a run in plain view convicts at its limit, however middling its odds.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(time_s(5.2F), time_s(10) + 0.2), "time_s");
+  EXPECT_TRUE(std::isinf(time_s(3)));
 }
 
 TEST(Boosting, LearnsWhichViewsAreBlind) {

@@ -1,5 +1,6 @@
 // A run convicts only once it is too long for a lapse or a ghost.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/fusion/junction.h"
 
@@ -35,6 +36,22 @@ TEST_F(RunsTest, TwoLongLapsesOfOneCarDoNotAddUp) {
     run(200ms);
   }
   EXPECT_THAT(flags, testing::IsEmpty());
+}
+
+// G15, an open bug: a limit follows a make's errors, and not one object's.
+TEST_F(RunsTest, ACarThatEveryVehicleKeepsLosingMayBeLostForLonger) {
+  add_known(ObjectClass::kCar, kEmptyPlace);
+  int turn = 0;
+  for (auto& [name, driver] : drivers) {
+    driver.tamper = [offset = kEmptyPlace - driver.place, mine = 3 * turn++](Report& report, int round) {
+      if (round % 12 == mine)
+        std::erase_if(report.objects, [&](const Detection& one) { return one.offset == offset; });
+    };
+  }
+  run(20s);
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  const auto caught = time_to_catch(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(caught, std::nullopt), "caught");
 }
 
 TEST_F(RunsTest, AnObjectOfNoClassOrSizeThatVanishesFromTheOpenIsCaught) {

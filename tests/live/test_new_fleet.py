@@ -7,6 +7,7 @@ import time
 
 import convoy
 from rig import ROOT, eventually, harborline
+from sketch import Sketch, Thing, ring
 from test_record import Recorder
 
 LIARS = {"hider", "inventor"}
@@ -103,3 +104,14 @@ def test_the_setting_holds_every_flag(trio):
     convoy.catch_liars(trio)
     flags = json.loads(trio.run("flags list", "--held", "--json").stdout)["flags"]
     assert {flag["vehicle"] for flag in flags} == LIARS
+
+
+def test_calibrate_does_not_pass_a_fleet_with_no_independent_witness(tmp_path):
+    things = [Thing("truck", (0, 0)), Thing("car", (-40, 20))]
+    sketch = Sketch(ring(6, fields={"group": "transit"}), things, seconds=700)
+    (tmp_path / "city").write_text(json.dumps(sketch.city()))
+    (tmp_path / "day").write_text("".join(json.dumps(report) + "\n" for report in sketch.reports()))
+    files = ["--city", tmp_path / "city", "--reports", tmp_path / "day", "--out", tmp_path / "model"]
+    done = harborline("calibrate", *files, check=False)
+    assert done.returncode != 0 and "witnesses" in done.stderr
+    assert not (tmp_path / "model").exists()

@@ -4,6 +4,7 @@ import math
 from dataclasses import replace
 
 import pytest
+from open_bug import open_bug
 from sketch import Sketch, Thing, Vehicle, lying, ring
 
 TRUCK = Thing("truck", (0, 0))
@@ -77,7 +78,10 @@ def test_a_hider_cannot_write_its_own_excuse(tmp_path, excuse):
     assert_caught(sketch.replay(tmp_path, reports), "v0")
 
 
-@pytest.mark.parametrize("excuse", [{"sigma": 50}, {"confidence": 0}], ids=str)
+UNCLASSED = pytest.param({"class": "unknown"}, marks=open_bug("G15: a phantom of no class passes for clutter"))
+
+
+@pytest.mark.parametrize("excuse", [{"sigma": 50}, {"confidence": 0}, UNCLASSED], ids=str)
 def test_an_inventor_cannot_write_its_own_excuse(tmp_path, excuse):
     liar, *honest = ring(4)
     sketch = Sketch([lying(liar, adds=replace(PHANTOM, fields=excuse)), *honest], seconds=4)

@@ -31,15 +31,17 @@ inline Look phantom(Vec2 place = {0, 15}) {
 }
 
 struct Bench {
+  static Look parked(std::uint32_t car) {
+    return agreed(ObjectClass::kCar, direction_of(75 + 30 * static_cast<float>(car)) * 45, car + 1);
+  }
+
   // Reports with these looks besides, ten times a second, for this long.
   void play(double duration_s, const std::vector<Look>& more = {}) {
     for (long report = 0; report < std::lround(duration_s / step_s); ++report) judge_one(more, step_s);
   }
 
   void judge_one(std::vector<Look> looks, float elapsed_s) {
-    for (std::uint32_t car = 0; car < cars; ++car)
-      looks.push_back(
-          agreed(ObjectClass::kCar, direction_of(75 + 30 * static_cast<float>(car)) * 45, car + 1));
+    for (std::uint32_t car = 0; car < cars; ++car) looks.push_back(parked(car));
     const Verdict verdict = judge.judge({sender, {}, {}, {1, 0}, elapsed_s, fit, looks}, dossier);
     events.insert(events.end(), verdict.events.begin(), verdict.events.end());
     judge.end_round();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/trust/bench.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -39,6 +41,67 @@ TEST(Census, LearnsNothingFromTwoGroupsAndIsNeverHarsherThanTheModel) {
     Dossier dossier;
     EXPECT_EQ(ghost_rate(census, dossier), built_in_model().least[kLongGhosts]) << honest;
   }
+}
+
+TEST(Census, AVehicleHasNoVoiceInTheRatesThatJudgeIt) {
+  const auto rate_for_a_vehicle_that_misses = [](float share) {
+    Census census;
+    const auto note = [&](std::uint64_t vehicle, float missed) {
+      Tallies tallies{};
+      tallies[kMissOpen] = {100 * missed, 100};
+      census.note({VehicleId{vehicle}, GroupId{vehicle}}, tallies);
+    };
+    for (std::uint64_t other = 1; other <= 6; ++other) note(other, 0.02F * static_cast<float>(other));
+    note(0, share);
+    for (int round = 0; round < 10; ++round) census.end_round();
+    Dossier dossier;
+    return census.rates_for({VehicleId{0}, GroupId{0}}, built_in_model(), dossier)[kMissOpen];
+  };
+  for (const float share : {0.07F, 1.0F})
+    EXPECT_NEAR(rate_for_a_vehicle_that_misses(share), rate_for_a_vehicle_that_misses(0), 1e-6);
+}
+
+TEST(Census, LetsThreeGroupsRaiseARateButNotLowerIt) {
+  Census census;
+  hear(census, 1, 3, 0.5F);
+  Dossier dossier;
+  EXPECT_NEAR(ghost_rate(census, dossier), 0.5, 0.06);
+  Tallies tallies{};
+  tallies[kMissInPart] = {0, 100};
+  for (std::uint64_t group = 1; group <= 3; ++group)
+    census.note({.group = GroupId{group}, .make = kAcme}, tallies);
+  for (int round = 0; round < 5; ++round) census.end_round();
+  EXPECT_EQ(census.rates_for({.make = kAcme}, built_in_model(), dossier)[kMissInPart],
+            built_in_model().usual[kMissInPart]);
+}
+
+class SampleCounter : public Observer {
+ public:
+  explicit SampleCounter(int& reports) : reports_(reports) {}
+  void sample(const Examination& /*examination*/, const Look& /*look*/,
+              const sight::View& /*view*/) override {}
+  void judged(const Examination& /*examination*/, const Scales& /*scales*/, const Dossier& dossier) override {
+    reports_ += dossier.unsampled_s == 0 ? 1 : 0;
+  }
+
+ private:
+  int& reports_;
+};
+
+TEST(Census, CalibrationSamplesAsOftenAsTheServiceDoes) {
+  Bench live;
+  int observed = 0;
+  int sampled = 0;
+  Judge observing(live.city, live.model, std::make_unique<SampleCounter>(observed));
+  Dossier dossier;
+  for (int report = 0; report < 600; ++report) {
+    live.judge_one({}, kReportS);
+    sampled += live.dossier.unsampled_s == 0 ? 1 : 0;
+    std::vector<Look> looks;
+    for (std::uint32_t car = 0; car < live.cars; ++car) looks.push_back(Bench::parked(car));
+    observing.judge({live.sender, {}, {}, {1, 0}, kReportS, live.fit, looks}, dossier);
+  }
+  EXPECT_EQ(observed, sampled);
 }
 
 }  // namespace

@@ -157,6 +157,21 @@ TEST(Judge, BanksNoCreditForASteadyLieWhileAPairIsKept) {
   EXPECT_LE(bench.seconds_to_catch(always(hidden())), Bench().seconds_to_catch(always(hidden())));
 }
 
+TEST(Judge, IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip) {
+  const auto seconds_to_catch = [](float makes_slips, int own_slips) {
+    Bench bench;
+    bench.dossier.make_rates[kSlips] = makes_slips;
+    for (int slip = 0; slip < own_slips; ++slip)
+      bench.play(0.1, {phantom({5 * static_cast<float>(slip), -15})});
+    bench.play(5);
+    return bench.seconds_to_catch(always(hidden(agreed(ObjectClass::kCar, {0, 20}, 100))));
+  };
+  const double cautious_s = seconds_to_catch(0, 0);
+  EXPECT_LT(seconds_to_catch(0.001F, 0), cautious_s - 0.3);
+  EXPECT_EQ(seconds_to_catch(0.1F, 0), cautious_s);
+  EXPECT_EQ(seconds_to_catch(0.001F, 4), cautious_s);
+}
+
 TEST(Judge, ForgivesThreeGhostsThatFallNearEachOther) {
   Bench bench;
   for (const float east_m : {0.0F, 1.1F, 0.0F}) {

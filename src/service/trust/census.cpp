@@ -8,8 +8,61 @@ constexpr std::uint64_t kVoiceRounds = 100;  // A group that has left still coun
 
 }  // namespace
 
-void Census::note(const Identity& sender, const Tallies& tallies) {
-  makes_[sender.make].groups[sender.group] = {tallies, round_};
+// The groups' values of one rate, in order, each as wide as its say.
+class Census::Ranking {
+ public:
+  struct Entry {
+    float value = 0;
+    float say = 0;
+    std::size_t voice = 0;
+    float below = 0;  // The says before it,
+    float sum = 0;    // and their values, each times its say.
+  };
+
+  void rank() {
+    std::ranges::sort(entries, {}, [](const Entry& entry) { return std::pair(entry.value, entry.voice); });
+    total_ = 0;
+    float sum = 0;
+    for (Entry& entry : entries) {
+      entry.below = std::exchange(total_, total_ + entry.say);
+      entry.sum = std::exchange(sum, sum + entry.value * entry.say);
+    }
+  }
+
+  Estimate without(const Entry& own) const {
+    const float total = total_ - own.say;
+    const float trimmed = std::max(kTrimmedShare * total, kTrimmedGroups);
+    const float top = total - trimmed;
+    const auto mean_from = [&](float bottom) {
+      const auto others_up_to = [&](float says) {
+        return says <= own.below ? sum_up_to(says) : sum_up_to(says + own.say) - own.value * own.say;
+      };
+      const float kept = top - bottom;
+      return kept < kLeastSay ? Mean{} : Mean{(others_up_to(top) - others_up_to(bottom)) / kept, kept};
+    };
+    return {mean_from(trimmed), top - trimmed < 1 ? mean_from(std::max(top - 1, 0.0F)) : Mean{}};
+  }
+
+  std::vector<Entry> entries;
+
+ private:
+  static constexpr float kLeastSay = 0.01F;  // Less is mostly rounding.
+
+  float sum_up_to(float says) const {
+    const Entry& last = *std::prev(std::ranges::upper_bound(entries, says, {}, &Entry::below));
+    return last.sum + last.value * (says - last.below);
+  }
+
+  float total_ = 0;
+};
+
+void Census::note(const Identity& sender, const Tallies& tallies, bool awaits_verdict) {
+  Make& make = makes_[sender.make];
+  const auto [voice, is_new] = make.groups.try_emplace(sender.group);
+  if (is_new) voice->second.others = make.all;
+  const std::ptrdiff_t first = awaits_verdict ? kMissOverLower : 0;
+  std::copy(tallies.begin() + first, tallies.end(), voice->second.tallies.begin() + first);
+  voice->second.round = round_;
 }
 
 void Census::end_round() {
@@ -24,45 +77,44 @@ void Census::end_round() {
 
 // A trimmed mean of the groups' rates, each weighted by its samples up to a full say.
 void Census::Make::count() {
-  std::vector<std::pair<float, float>> voices;
+  std::vector<Voice*> voices;
   voices.reserve(groups.size());
+  for (auto& [group, voice] : groups) voices.push_back(&voice);
+  Ranking ranking;
   for (std::size_t rate = 0; rate < kRateCount; ++rate) {
-    voices.clear();
-    float total = 0;
-    for (const auto& [group, voice] : groups) {
-      const Tally& tally = voice.tallies[rate];
-      if (tally.samples <= 0) continue;
-      voices.emplace_back(tally.sum / tally.samples,
-                          std::min(tally.samples / kRateTraits[rate].enough, 1.0F));
-      total += voices.back().second;
+    ranking.entries.clear();
+    for (std::size_t voice = 0; voice < voices.size(); ++voice) {
+      const Tally& tally = voices[voice]->tallies[rate];
+      ranking.entries.push_back({tally.samples > 0 ? tally.sum / tally.samples : 0,
+                                 std::min(tally.samples / kRateTraits[rate].enough, 1.0F), voice});
     }
-    std::ranges::sort(voices);
-    const float trimmed = std::max(kTrimmedShare * total, kTrimmedGroups);
-    const float kept = total - 2 * trimmed;
-    says[rate] = std::max(kept, 0.0F);
-    if (kept <= 0) continue;
-    float below = 0;
-    float sum = 0;
-    for (const auto& [value, weight] : voices) {
-      sum += value * (std::clamp(below + weight, trimmed, total - trimmed) -
-                      std::clamp(below, trimmed, total - trimmed));
-      below += weight;
-    }
-    rates[rate] = sum / kept;
+    ranking.rank();
+    all[rate] = ranking.without({});
+    for (const Ranking::Entry& entry : ranking.entries)
+      voices[entry.voice]->others[rate] = ranking.without(entry);
   }
 }
 
+const Census::Count& Census::Make::without(GroupId group) const {
+  const auto voice = groups.find(group);
+  return voice == groups.end() ? all : voice->second.others;
+}
+
 Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier& dossier) const {
+  static constexpr Count kNone{};
   const auto make = makes_.find(sender.make);
+  const Count& count = make == makes_.end() ? kNone : make->second.without(sender.group);
   Rates rates;
   for (std::size_t rate = 0; rate < kRateCount; ++rate) {
     float& remembered = dossier.make_rates[rate];
-    const float says = make == makes_.end() ? 0 : make->second.says[rate];
-    const float usual = model.usual[rate];
-    const float learnt =
-        says > 0 ? std::lerp(usual, make->second.rates[rate], says / (says + kPriorGroups)) : usual;
-    rates[rate] = std::max(says < 1 && remembered > 0 ? remembered : learnt, model.least[rate]);
-    if (says >= 1) remembered = rates[rate];
+    const auto& [trimmed, floor] = count[rate];
+    const auto with_prior = [usual = model.usual[rate]](const Mean& mean) {
+      return std::lerp(usual, mean.value, mean.says / (mean.says + kPriorGroups));
+    };
+    rates[rate] =
+        std::max(trimmed.says < 1 && remembered > 0 ? remembered : with_prior(trimmed), model.least[rate]);
+    if (trimmed.says >= 1) remembered = rates[rate];
+    if (floor.says > 0 && floor.value > rates[rate]) rates[rate] = std::max(rates[rate], with_prior(floor));
   }
   return rates;
 }

@@ -13,25 +13,37 @@ namespace harborline::trust {
 // out from the dossiers, and needs no storing.
 class Census {
  public:
-  // A vehicle that is not in good standing has empty tallies.
-  void note(const Identity& sender, const Tallies& tallies);
+  // A vehicle that is not in good standing has empty tallies. While it awaits a verdict, its misses in the
+  // open stay as they were last noted.
+  void note(const Identity& sender, const Tallies& tallies, bool awaits_verdict = false);
   void end_round();
 
-  // The rates to judge the vehicle by, never below its model's. Its dossier remembers them for emptier
-  // streets.
+  // The rates to judge the vehicle by, never below its model's. Its own group has no voice in them. Its
+  // dossier remembers them for emptier streets.
   Rates rates_for(const Identity& sender, const MakeModel& model, Dossier& dossier) const;
 
  private:
+  struct Mean {
+    float value;
+    float says;  // The groups that it rests on.
+  };
+  struct Estimate {
+    Mean trimmed;
+    Mean floor;  // Of groups too few for that. It may only raise a rate.
+  };
+  using Count = std::array<Estimate, kRateCount>;
+  class Ranking;
   struct Voice {
     Tallies tallies{};
     std::uint64_t round = 0;
+    Count others{};  // Without this group.
   };
   struct Make {
     absl::btree_map<GroupId, Voice> groups;
-    Rates rates{};
-    Rates says{};  // The groups that each rate rests on.
+    Count all{};
 
     void count();
+    const Count& without(GroupId group) const;
   };
 
   absl::btree_map<MakeId, Make> makes_;

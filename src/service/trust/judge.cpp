@@ -28,6 +28,17 @@ float update_broad(const Findings& findings, const Doubt* missing, const Scales&
   return share < kGrossShare && missing == nullptr ? witnessed_s : 0;
 }
 
+// A miss in the open teaches only once its run has ended with no flag, or hiders would excuse each other
+// until they were caught. A vehicle that is losing many objects at once is heard all the same: its sensor is
+// poor.
+bool awaits_verdict(const Dossier& dossier) {
+  const auto undecided = std::ranges::count_if(dossier.pairs, [](const Pair& pair) {
+    return pair.lie == Lie::kHidden && pair.sudden && pair.cues[kEvidence] >= kCoveredNats &&
+           pair.cues[kShownPlainly] >= kPlainShare[0];
+  });
+  return undecided > 0 && undecided <= kMostUndecided;
+}
+
 // The error in a standing object's velocity must not take its pair away during a long absence.
 void limit_creep(float moved_s, std::span<Pair> pairs) {
   if (moved_s <= kLongestCreepS) return;
@@ -57,8 +68,12 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   const Identity& sender = examination.sender;
   const MakeModel& model = model_.of(sender.make);
   const Rates rates = census_.rates_for(sender, model, dossier);
-  const Scales scales{std::min(examination.elapsed_s, sender.thinned ? kThinnedStepS : kLongestStepS), model,
-                      rates, model_.method, dossier.make_rates};
+  const Scales scales{std::min(examination.elapsed_s, sender.thinned ? kThinnedStepS : kLongestStepS),
+                      model,
+                      rates,
+                      model_.method,
+                      dossier.make_rates,
+                      is_flawless(dossier.make_rates, dossier.tallies)};
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
@@ -77,15 +92,19 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
         !doubted && dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
-    if (sampled) census_.note(sender, dossier.stamp().down_weighted() ? Tallies{} : dossier.tallies);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
     verdict.lost = finder_.survey().blinded();
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 
     const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
-    if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
+    if (sampled && dossier.stamp().down_weighted()) {
+      census_.note(sender, {});
+    } else if (sampled) {
+      census_.note(sender, dossier.tallies, awaits_verdict(dossier));
+    }
     const float witnessed_s = update_broad(findings, examination.doubt, scales, dossier.broad);
+    if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
     const float agreed_s = verdict.lost ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(
         dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });

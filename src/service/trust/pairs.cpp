@@ -67,6 +67,8 @@ class Update {
     dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.step_s, 0.0F);
     for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
       dossier_.tallies[rate].add(long_s_[rate], agreeing > 0 ? scales_.step_s : 0, kRateTraits[rate].memory);
+    if (doubt_ == nullptr)
+      dossier_.tallies[kSlips].add(slips_, agreeing * scales_.step_s, kRateTraits[kSlips].memory);
 
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
@@ -158,6 +160,7 @@ class Update {
     if (const int adrift = adrift_pair_for(finding); adrift >= 0) return adrift;
     if (finding.lie == Lie::kHidden && finding.cues[kEvidence] < opening_nats(finding.family, finding.sudden))
       return -1;
+    slips_ += finding.pace > 0 ? 1 : 0;
     if (pairs_.size() < kMaxPairs) {
       pairs_.push_back({.lie = finding.lie});
       return static_cast<int>(pairs_.size()) - 1;
@@ -337,6 +340,7 @@ class Update {
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};
   Rates long_s_{};
+  float slips_ = 0;
   std::vector<Charge> charges_;
 };
 

@@ -135,7 +135,9 @@ inline constexpr float kFlaggedMemoryS = 30;  //
 inline constexpr float kDriftPerS = 0.04F;      // Of agreement, off a pair's sum. Less keeps more pairs.
 inline constexpr float kAgreementPerS = 0.13F;  // Onto its Beta. Less convicts of rarer lapses.
 inline constexpr float kUnseenAgreement = 4;  // A missed object that has left is forgotten this much faster.
-inline constexpr float kKeptShare = 0.5F;  // Of any run's guilt. More lets two long errors add up to a flag.
+// Of any run's guilt, and of a phantom's, since ghosts seldom come back. More lets two long errors add up to
+// a flag.
+inline constexpr float kKeptShare[]{0.5F, 0.65F};
 inline constexpr ByFamily<float> kVanishing{0, 0, 0.085F, 0.17F};  // For one report, from a clear view.
 inline constexpr float kLapseGrowth = 16;        // A lapse of x limits adds this * x^1.5 times as much,
 inline constexpr float kLongestLapse = 3.2F;     // up to this.
@@ -196,6 +198,7 @@ inline constexpr float kSampleEveryS = 1;        // Less learns sooner, and cast
 inline constexpr float kNewcomerSampleS = 0.2F;  // So that a new fleet is learnt quickly,
 inline constexpr float kNewcomerReports = 30;    // until its broad Beta holds this many.
 inline constexpr float kFlickerS = 0.6F;         // A shorter miss says nothing of what hides what.
+inline constexpr int kMostUndecided = 2;         // Runs of misses whose end a vehicle's tallies wait for.
 inline constexpr float kTrimmedShare = 0.06F;    // Of the groups at each end, which teach nothing.
 inline constexpr float kTrimmedGroups = 2;       // And at least this many.
 
@@ -205,6 +208,13 @@ inline constexpr float kPriorGroups =
 inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
 inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
+
+// A flawless vehicle is of a make that is seen never to slip, and has not slipped either.
+inline constexpr float kFlawlessSlips = 0.008F;  // A tenth of the best rate of our generators' makes.
+inline constexpr float kFlawlessAfterS = 10;     // Of its own agreement, summed over objects.
+inline constexpr float kSlipsOfOneLie = 2;       // Which don't spoil its record.
+inline constexpr float kFlawlessLimitS = 2.3F;   // Leaves half a second of the promise for a fault.
+inline constexpr float kFlawlessOnset = 2.6F;    // What a vanishing counts for, so that a third convicts.
 
 struct RateTraits {
   float prior;   // Assumed until enough groups have been heard.
@@ -228,6 +238,7 @@ inline constexpr std::array<RateTraits, kRateCount> kRateTraits{{
     {0.11F, 0.09F, 10, 400},     // kPlaceVariance
     {0.006F, 0.005F, 10, 400},   // kSizeVariance
     {0.01F, 0.01F, 1, 120},      // kLongLapses
+    {0.001F, 0.001F, 20, 600},   // kSlips
 }};
 
 }  // namespace harborline::trust

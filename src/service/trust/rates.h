@@ -28,13 +28,14 @@ enum Rate : std::uint8_t {
   kPlaceVariance,
   kSizeVariance,
   kLongLapses,  // Like kLongGhosts.
+  kSlips,       // The pairs that a vehicle opens, for each second that it agrees about one object.
   kRateCount
 };
 
 inline constexpr std::array<std::string_view, kRateCount> kRateNames{
     "miss_open",         "miss_open_small", "miss_far",         "miss_far_small",     "miss_over_lower",
     "miss_behind_lower", "miss_in_part",    "miss_beside_long", "miss_behind_people", "long_ghosts",
-    "long_errors",       "place_variance",  "size_variance",    "long_lapses"};
+    "long_errors",       "place_variance",  "size_variance",    "long_lapses",        "slips"};
 
 using Rates = std::array<float, kRateCount>;
 

@@ -18,12 +18,12 @@ float plainness_of(const Pair& pair, const Rates& learnt) {
 }
 
 // The limits for which a run in plain view must last to reach its full strength.
-float slowing_of(const Pair& pair, const Rates& learnt, const Rates& usual) {
+float slowing_of(const Pair& pair, bool obvious, const Rates& learnt, const Rates& usual) {
   const bool free_miss = pair.sudden && pair.family == Family::kLarge;  // One is usual in dense traffic.
   const float others = std::max(pair.cues[kOtherMisses] - (free_miss ? 1.0F : 0.0F), 0.0F);
   const float by_others = pair.sudden ? 1 + kOtherMissSlowing[0] * others
                                       : kUnlistedSlowing * (1 + kOtherMissSlowing[1] * others);
-  const float faint = pair.family == Family::kLarge ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
+  const float faint = obvious ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
   const float flicker = is_small(pair.family)
                             ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
                             : ramp(learnt[kMissOpen] / usual[kMissOpen], kFlickerTimes[0], kFlickerTimes[1]);
@@ -31,6 +31,12 @@ float slowing_of(const Pair& pair, const Rates& learnt, const Rates& usual) {
 }
 
 }  // namespace
+
+bool is_flawless(const Rates& learnt, const Tallies& own) {
+  const Tally& slips = own[kSlips];
+  return learnt[kSlips] > 0 && learnt[kSlips] < kFlawlessSlips && slips.samples >= kFlawlessAfterS &&
+         slips.sum <= kSlipsOfOneLie + kFlawlessSlips * slips.samples;
+}
 
 // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
 float Scales::dim_stretch() const {
@@ -48,6 +54,9 @@ float Scales::limit_s(Lie lie, Family family) const {
   const bool truck = lie == Lie::kHidden && family == Family::kLarge;
   const float stretch = dim_stretch() * (truck ? std::sqrt(times_least) : times_least);
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
+  // A limit that a model has lengthened stands, and so does that of a heading, which exact sensors guess too.
+  if (flawless && stretch <= 1 && lie != Lie::kTurned && limit_s <= kLimitsS[raw(lie)][raw(family)])
+    return std::min(limit_s, kFlawlessLimitS);
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
 }
 
@@ -74,16 +83,18 @@ float Scales::fitted_strength(const Pair& pair) const {
 }
 
 float Scales::plain_strength(const Pair& pair) const {
-  if (pair.cues[kEvidence] < kCoveredNats || !(pair.sudden || pair.family == Family::kLarge)) return 0;
+  // Such an object is seen at any range, and need not have been listed before.
+  const bool obvious = pair.family == Family::kLarge || (flawless && pair.family == Family::kCar);
+  if (pair.cues[kEvidence] < kCoveredNats || !(pair.sudden || obvious)) return 0;
   return kPlainStrength * plainness_of(pair, learnt) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]) *
-         std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, learnt, model.usual), 1.0F);
+         std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, obvious, learnt, model.usual), 1.0F);
 }
 
 float Scales::piece_of(const Pair& pair) const {
-  const float kept = kKeptShare * std::min(pair.run_guilt(), 1.0F);
+  const float kept = kKeptShare[pair.lie == Lie::kPhantom ? 1 : 0] * std::min(pair.run_guilt(), 1.0F);
   if (pair.lie != Lie::kHidden || pair.length_s < kReportS / 2) return kept;
   const Cues& cues = pair.cues;
-  const float open = kOpenShare * ramp(cues[kShownPlainly], kPlainShare[0], kPlainShare[1]) *
+  const float open = (flawless ? 1 : kOpenShare) * plainness_of(pair, learnt) *
                      ramp(cues[kEvidence], kOpenNats[0], kOpenNats[1]);
   const float view = std::max(ramp(cues[kEvidence], kSteadyNats[0], kSteadyNats[1]) * cues[kShown], open) *
                      ramp(cues[kFirmness], kFirm[0], kFirm[1]) * (pair.sudden ? 1 : kUnlistedShare) /
@@ -92,7 +103,8 @@ float Scales::piece_of(const Pair& pair) const {
   const float length = std::min(kLapseGrowth * pair.limits() * std::sqrt(pair.limits()), kLongestLapse);
   const float steadiness =
       ramp(rates[kMissOpen], kSteadyMissRates[0], kSteadyMissRates[1]) * rarity(pair.lie, pair.family);
-  return std::max(kept, kVanishing[raw(pair.family)] * view * steadiness * (onset + length));
+  return std::max(kept, kVanishing[raw(pair.family)] * view * steadiness *
+                            std::max(onset + length, flawless ? kFlawlessOnset : 0));
 }
 
 }  // namespace harborline::trust

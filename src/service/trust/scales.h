@@ -10,6 +10,10 @@ constexpr Rate long_runs_of(Lie lie) {
   return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
 }
 
+// Whether the vehicle's make, by the other groups' traffic, and the vehicle itself have been seen never to
+// err.
+bool is_flawless(const Rates& learnt, const Tallies& own);
+
 // What one report counts for.
 struct Scales {
   float step_s = 0;  // The time that it stands for.
@@ -17,8 +21,10 @@ struct Scales {
   const Rates& rates;
   Method method{};
   Rates learnt{};  // Those of `rates` that a region has counted. The rest are zero.
+  bool flawless = false;
 
-  // The make's limit, lengthened where its vehicles now show more long runs than its model says.
+  // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
+  // vehicle's is shorter.
   float limit_s(Lie lie, Family family) const;
   // From 0 to 1. An error that a make shows for long says little in one report.
   float rarity(Lie lie, Family family) const;

@@ -92,16 +92,18 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
   double longest_s = 0;
   auto& open_nats = calibration.open_nats;
   for (auto& [make, record] : record_makes(city, {}, source, pool)) {
-    calibration.driven_s[record.name] = record.driven_s;
-    longest_s = std::max(longest_s, record.driven_s);
-    if (record.driven_s < kLeastDrivenS) continue;
+    calibration.driven_s[record.name] = record.witnessed_s;
+    longest_s = std::max(longest_s, record.witnessed_s);
+    if (record.witnessed_s < kLeastDrivenS) continue;
     MakeModel model = fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1);
     open_nats[make] = open_view_nats(record.samples, model.forest);
     calibration.model.put(std::move(model));
   }
   if (calibration.model.makes.empty())
-    throw Error("no make has over {:.0f} s of driving on this city's roads, and a fit needs {:.0f} s",
-                longest_s, kLeastDrivenS);
+    throw Error(
+        "no make has over {:.0f} s of driving on this city's roads among witnesses of two other groups, and "
+        "a fit needs {:.0f} s",
+        longest_s, kLeastDrivenS);
   Sweep sweep;
   sweep_thresholds(city, calibration.model, source, pool, sweep);
   for (auto& [make, model] : calibration.model.makes) {

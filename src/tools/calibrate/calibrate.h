@@ -7,12 +7,13 @@
 
 namespace harborline::calibrate {
 
-// With less driving than this, a make's fit would be mostly noise.
+// With less driving among witnesses than this, a make's fit would be mostly noise.
 inline constexpr double kLeastDrivenS = 600;
 
 struct Calibration {
   trust::SensorModel model;
-  std::map<std::string, double> driven_s;              // By make, those with too little for a model included.
+  std::map<std::string, double>
+      driven_s;  // Among witnesses. By make, those with too little for a model included.
   std::map<MakeId, trust::ByFamily<float>> open_nats;  // The odds of seeing that a make's open views reach.
 };
 

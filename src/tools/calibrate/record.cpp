@@ -42,6 +42,8 @@ class Recorder : public trust::Observer {
     std::erase_if(waiting_[sender.vehicle], [&](Waiting& waiting) { return settle(examination, waiting); });
     MakeRecord& make = makes_[sender.make];
     make.driven_s += scales.step_s;
+    if (std::ranges::any_of(examination.looks, [](const Look& look) { return look.others.seen >= 2; }))
+      make.witnessed_s += scales.step_s;
     for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
       make.rate_seconds[rate] += scales.rates[rate] * scales.step_s;
   }
@@ -112,6 +114,7 @@ void play(const Source& source, replay::Replay&& replay) {
 
 void add(MakeRecord&& part, MakeRecord& whole) {
   whole.driven_s += part.driven_s;
+  whole.witnessed_s += part.witnessed_s;
   whole.samples.insert(whole.samples.end(), part.samples.begin(), part.samples.end());
   part.samples = {};
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)

@@ -26,6 +26,7 @@ struct Sample {
 struct MakeRecord {
   std::string name;
   double driven_s = 0;
+  double witnessed_s = 0;  // Of that, with an object in range that two other groups saw.
   std::vector<Sample> samples;
   std::array<double, trust::kRateCount> rate_seconds{};  // Each live rate, summed over the time driven.
 };

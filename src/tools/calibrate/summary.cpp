@@ -76,7 +76,7 @@ float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float
 std::string summary_of(const Calibration& calibration) {
   std::string text;
   for (const auto& [name, driven_s] : calibration.driven_s) {
-    text += fmt::format("{}: {:.0f} minutes of driving. ", label_of(name), driven_s / 60);
+    text += fmt::format("{}: {:.0f} minutes of driving among witnesses. ", label_of(name), driven_s / 60);
     text += driven_s < kLeastDrivenS
                 ? fmt::format("A fit needs {:.0f}, so it has no model of its own.\n", kLeastDrivenS / 60)
                 : table_of(calibration, name) + warning_of(calibration, name);

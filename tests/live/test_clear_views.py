@@ -1,0 +1,60 @@
+"""Sensors that never err leave a liar no excuse, whatever its rhythm, its company or its uplink."""
+
+import math
+from dataclasses import replace
+
+import pytest
+from open_bug import with_control
+from sketch import Sketch, Thing, Vehicle, lying, ring
+
+SINCE = 5
+TRUCK, PERSON, CAR = (Thing(kind, (0, 0)) for kind in ("truck", "pedestrian", "car"))
+PARKED = [Thing("car", place) for place in [(-40, 20), (45, -25), (10, 45), (-20, -40), (50, 30)]]
+
+
+def seconds_to_catch(folder, liar, things, delay_s=0):
+    sketch = Sketch([liar, *ring(5, radius=18)], things + PARKED, seconds=SINCE + 8)
+    log = sketch.replay(folder, [one | {"arrives": one["t"] + delay_s} for one in sketch.reports()])
+    return log.caught().get("liar", math.inf) - SINCE
+
+
+def liar(metres=20, rhythm=lambda tick: True, **lie):
+    vehicle = Vehicle("liar", (metres * math.cos(3.44), metres * math.sin(3.44)))
+    return lying(vehicle, when=lambda second: second >= SINCE and rhythm(round(second * 10)), **lie)
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_truck_that_is_hidden_once_a_second(tmp_path, trigger):
+    hider = liar(rhythm=lambda tick: not trigger or tick % 10 == 0, hides=TRUCK)
+    assert seconds_to_catch(tmp_path, hider, [TRUCK]) <= 3
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_rider_that_is_hidden_in_clear_view(tmp_path, trigger):
+    hidden = Thing("cyclist" if trigger else "truck", (0, 0))
+    assert seconds_to_catch(tmp_path, liar(hides=hidden), [hidden]) <= 3
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_phantom_car_behind_a_slow_uplink(tmp_path, trigger):
+    assert seconds_to_catch(tmp_path, liar(adds=CAR), [], delay_s=0.4 * trigger) <= 3
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_pedestrians_hider_among_other_hiders(tmp_path, trigger):
+    people = [replace(PERSON, place=(20 * n - 230, 16 * (-1) ** n)) for n in range(12)]
+    vehicles = [Vehicle(f"witness-{n}", (20 * n - 240, 0), fields={"range": 48}) for n in range(13)]
+    for turn, n in enumerate([2, 5, 8, 11] if trigger else [2]):
+        hider = Vehicle(f"hider-{turn}", (20 * n - 230, 0), fields={"range": 48})
+        hider.sends = lambda second, came=0.8 * turn: second >= came
+        vehicles.append(lying(hider, people[n], when=lambda second, came=0.8 * turn: second >= came + 2.5))
+    log = Sketch(vehicles, people, seconds=9, roads={"main": [(-300, 0), (200, 0)]}).replay(tmp_path)
+    assert log.caught().get("hider-0", math.inf) <= 2.5 + 3
+
+
+@with_control("a truck that is called a car looks like an honest confusion")
+def test_a_truck_that_is_called_a_car(tmp_path, trigger):
+    box = {"length": 10, "width": 2.5, "height": 3.5}
+    truck = replace(TRUCK, fields=box)
+    told = replace(truck, kind="car" if trigger else "pedestrian")
+    assert seconds_to_catch(tmp_path, liar(hides=truck, adds=told), [truck]) <= 3
