@@ -78,7 +78,7 @@ def test_a_hider_cannot_write_its_own_excuse(tmp_path, excuse):
     assert_caught(sketch.replay(tmp_path, reports), "v0")
 
 
-UNCLASSED = pytest.param({"class": "unknown"}, marks=open_bug("G15: a phantom of no class passes for clutter"))
+UNCLASSED = pytest.param({"class": "unknown"}, marks=open_bug("G15: a phantom of no class is like clutter"))
 
 
 @pytest.mark.parametrize("excuse", [{"sigma": 50}, {"confidence": 0}, UNCLASSED], ids=str)
