@@ -7,7 +7,7 @@ vehicle (8160dad, d945a29). A power cut no longer excuses a lost belief (aee5944
 Its rule on dates now allows for a slow uplink as it did for a slow radio (30e74bb).
 
 `--strain` adds clocks that drift, overload, new maps and `vouch`. It is a mode of its own, so the fixed seeds keep their faults. It showed one fault at once, in 9 of its first 595 seeds: a leader with a slow
-clock gave weight for 250.1 ms after its last commit. `kTrustLease` is now 249 ms.
+clock gave weight for 250.1 ms after its last commit. `kTrustLease` is now 249 ms. Fresh seeds then showed that [a second vouch could fork a region](bug-G16b-a-second-vouch-forks-a-region.md).
 
 A liar that changes hands every second was allowed 8 s. It now gets 3 s, and half a second for each leader that is killed. A flat 3 s of time with a weight was tried, and failed in 8 of 2,400 seeds, at up to 3.3 s.
 The slowest of 30,000 seeds took 3.6 s in all.

@@ -29,4 +29,7 @@ and a liar from three hiders and an honest vehicle whose seconders it does not h
 - Freezing every run in doubt made short cuts delay a catch to 3.3 s, in tests/live/test_continuity.py.
 - Measuring from the neighbour's roads left out witnesses in its yards. `NorDoTheyWhereTheSecondersStandFarFromTheirRoad` showed it.
 
+The time that was set aside was at first not stored, so a takeover or a handoff lost it. That cost a catch up to 0.6 s in `test_leaders_die_while_every_node_has_half_the_processor_that_it_needs`,
+which failed in 1 run of 6. It is now part of the dossier (`SoIsOneWhoseLeaderChangesBeforeTheWitnessesAreBack`).
+
 **Tests.** `DoubtTest` in tests/region/doubt_test.cpp, and `test_a_cut_link_does_not_get_an_honest_vehicle_flagged` in tests/live/test_cut_neighbours.py.

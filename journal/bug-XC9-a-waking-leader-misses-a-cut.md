@@ -12,6 +12,10 @@ Its first three scenes are fresh, unmarked and lack her. It showed in every run.
 **Cause,** from reading the code. `Replica::is_stranded` lets a follower answer alone 400 ms after it last heard the leader, though a sleeping leader is silent for a second. The leader asks only when it wakes, commits with the
 other follower, and `is_silent` (host/leadership.cpp) then waits 200 ms more.
 
-**Fix:** none yet.
+**Fix.** A follower whose leader sleeps counts the 400 ms from when the next call was due. The leader has missed it by then, asleep or awake.
 
-**Test.** `test_a_waking_leader_marks_its_scenes_while_a_follower_answers_alone` in tests/live/test_open_sleeping_leader.py, expected to fail.
+Marking every waking leader's first scenes would have marked a quiet street's in calm.
+
+**Cost.** The first vehicle in a sleeping region that has just lost its quorum waits up to a second longer for degraded scenes.
+
+**Test.** `test_a_waking_leader_marks_its_scenes_while_a_follower_answers_alone` in tests/live/test_sleeping_leader.py.

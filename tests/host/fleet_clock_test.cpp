@@ -189,6 +189,12 @@ TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOu
   EXPECT_EQ(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono), 30ms);
 }
 
+TEST_F(FleetClockTest, NorIsItTakenForFreshByAClockThatASaveShowsToBeSlow) {
+  node_error = -1h;
+  clock.note_past(truth() - 30ms, read().mono);
+  EXPECT_EQ(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono), 30ms - 1h);
+}
+
 TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
   node_error = 1h;
   delay = 300ms;

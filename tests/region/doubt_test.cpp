@@ -225,6 +225,16 @@ TEST_F(DoubtTest, ALieThatBeginsInAShortCutIsCaughtInTime) {
   EXPECT_TRUE(is_caught_after_hiding(0s, 1500ms, 1400ms));
 }
 
+TEST_F(DoubtTest, SoIsOneWhoseLeaderChangesBeforeTheWitnessesAreBack) {
+  gather(-40, 2s);
+  cut();
+  gather(-40, 1300ms, true);
+  fail_over(0);
+  cut(false);
+  gather(-40, 1600ms, true);
+  EXPECT_TRUE(sites[0].stamp_of("liar").value().down_weighted());
+}
+
 TEST_F(DoubtTest, ManyShortCutsDoNotAddUpAgainstAnHonestVehicle) {
   cars = {{"honest", {-16, 6}}, {"one", {-10, 20}}, {"other", {-7, -6}}};
   add_eastern_witnesses();

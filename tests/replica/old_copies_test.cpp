@@ -205,6 +205,26 @@ TEST(OldCopies, AVouchTakesTheNewestCopyThoughItsDiskHasFailed) {
   }
 }
 
+TEST(OldCopies, ASecondVouchDoesNotOutlastTheRegionsReturn) {
+  for (Duration again = 990ms; again < 1010ms; again += 1ms) {
+    Rig rig(5);
+    strand_a_flag(rig);
+    for (const int node : {3, 4}) rig.start(node);
+    rig.run(2s);
+    vouch(rig, 4);
+    rig.run(again);
+    try {
+      vouch(rig, 4);
+    } catch (const Error&) {
+      continue;  // It is being served.
+    }
+    rig.run(300ms);
+    rig.isolate(4);
+    rig.run(3s);
+    EXPECT_LT(rig.epoch(), 2000U) << again / 1ms;
+  }
+}
+
 TEST(OldCopies, ACopyThatAVouchPassedOverRaisesTheAlarmOnceAndIsKept) {
   Rig rig(5);
   rig.expects_loss = true;

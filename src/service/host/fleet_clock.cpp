@@ -99,8 +99,8 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
   if (!in_doubt(arrived) || only_slow) return {};
-  return std::max(offset_ - std::max(bounds.least + kTypicalDelay, least_offset_.value_or(Duration::min())),
-                  Duration{});
+  const Duration guess = std::min(offset_, bounds.least + kTypicalDelay);
+  return offset_ - std::max(guess, least_offset_.value_or(guess));
 }
 
 void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived, Margin margin) {

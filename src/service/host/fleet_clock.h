@@ -30,8 +30,9 @@ class FleetClock {
   Now correct(Now node);
   // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something
   // has the first, and only one in good standing has a group here. It takes both to have a vote. Returns how
-  // much younger than by the corrected time its report is best taken to be, which is nothing unless in doubt.
-  // With `waited_untold`, the vehicle may have held its echo for long after the first instant.
+  // much younger than by the corrected time its report is best taken to be, which is nothing unless in doubt,
+  // and less if this clock is known to be slow. With `waited_untold`, the vehicle may have held its echo for
+  // long after the first instant.
   Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after, Instant arrived,
                    bool waited_untold = false);
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane

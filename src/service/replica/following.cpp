@@ -37,7 +37,8 @@ void Replica::lose_leader(Duration stand_delay) {
 void Replica::hear_leader(NodeId leader, const pb::Alive& alive, Duration silence) {
   const Epoch epoch{alive.epoch()};
   if (epoch < promise_ || std::holds_alternative<Out>(role_)) return;
-  leader_heard_ = context_.now;
+  // A leader that sleeps would not miss this follower before its next call.
+  leader_heard_ = context_.now + (alive.pace() == pb::PACE_IDLE ? kPulse : 0s);
   auto* following = std::get_if<Following>(&role_);
   if (!alive.stalled()) {
     standby_ = alive.pace() == pb::PACE_STANDBY;
@@ -68,6 +69,8 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   stand_backoff_ = {};
   if (append.committed().has_version() && !append.alive().stalled())
     served_under_ = context_.environment.file_version();
+  // The region is served again, so a vouch that still waits would only let a later cut fork it.
+  if (!append.alive().stalled() && read(append.committed().version()).epoch == epoch) vouching_.reset();
 
   pb::Message reply;
   pb::Ack& ack = *reply.mutable_ack();

@@ -26,16 +26,16 @@ struct Pair {
   bool interrupted = false;  // By a silence, so that the run's length says nothing of the vehicle's make.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
-  Cues cues{};          // Means over the run's last limit. Old looks fade as new ones come.
-  float strength = 0;   // Of the run. At 1, it convicts once it has lasted its horizon.
-  float piece = 0;      // The run's evidence as one piece of a longer lie, which outlasts it.
-  float length_s = 0;   // Of the current run.
-  float limit_s = 1;    // That the run was last measured against.
-  float quiet_s = 0;    // Of reports since the vehicle last disagreed.
-  float doubted_s = 0;  // Of disagreement that counts only if all the witnesses uphold it. It isn't stored.
-  float adrift_m = 0;   // How far from its place an absence may have left its object. Nor is this.
-  float kept = 0;       // The pieces of the runs that have ended.
-  float agreed_s = 0;   // Between those runs and since.
+  Cues cues{};               // Means over the run's last limit. Old looks fade as new ones come.
+  float strength = 0;        // Of the run. At 1, it convicts once it has lasted its horizon.
+  float piece = 0;           // The run's evidence as one piece of a longer lie, which outlasts it.
+  float length_s = 0;        // Of the current run.
+  float limit_s = 1;         // That the run was last measured against.
+  float quiet_s = 0;         // Of reports since the vehicle last disagreed.
+  float doubted_s = 0;       // Of disagreement that counts only if all the witnesses uphold it.
+  float adrift_m = 0;        // How far from its place an absence may have left its object.
+  float kept = 0;            // The pieces of the runs that have ended.
+  float agreed_s = 0;        // Between those runs and since.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 
   FlagKind kind() const { return flag_kind_of(lie); }

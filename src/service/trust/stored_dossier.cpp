@@ -45,6 +45,8 @@ constexpr std::array<std::pair<float Pair::*, Rounding>, 7> kPairNumbers{
 
 // Release 0.4.0 has no such bit, and other numbers in the places of `agreed_s` and `piece`.
 constexpr int kHasBeta = 1 << 12;
+// Two more numbers follow, which only a fault leaves above zero.
+constexpr int kInDoubt = 1 << 13;
 
 // A run that has ended has none.
 std::size_t cues_of(const Pair& pair) {
@@ -58,14 +60,20 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
     const double scaled = double{value} * steps + kRoundingReach * static_cast<int>(rounding);
     out.Add(static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5)));
   };
+  const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
-          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta);
+          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta |
+          (in_doubt ? kInDoubt : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
   put(pair.position.y - vehicle.y, kStepsPerM);
   put(pair.velocity.x, kStepsPerMps);
   put(pair.velocity.y, kStepsPerMps);
   for (const auto& [number, rounding] : kPairNumbers) put(pair.*number, kStepsPerUnit, rounding);
+  if (in_doubt) {
+    put(pair.doubted_s, kStepsPerUnit);
+    put(pair.adrift_m, kStepsPerM);
+  }
   for (std::size_t cue = 0; cue < cues_of(pair); ++cue)
     put(pair.cues[cue], kCueSteps, static_cast<Rounding>(kRunFeatures[cue].slope));
 }
@@ -106,6 +114,10 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
   pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
   for (const auto& [number, rounding] : kPairNumbers) pair.*number = get(kStepsPerUnit);
+  if ((kinds & kInDoubt) != 0) {
+    pair.doubted_s = numbers.from_zero(get(kStepsPerUnit));
+    pair.adrift_m = numbers.from_zero(get(kStepsPerM));
+  }
   if ((kinds & kHasBeta) == 0) pair.agreed_s = pair.piece = 0;
   for (const auto& [number, rounding] : kPairNumbers) numbers.require(pair.*number >= 0);
   pair.limit_s = std::max(pair.limit_s, kReportS);
