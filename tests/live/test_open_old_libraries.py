@@ -1,11 +1,11 @@
-"""Vehicles that keep the library of an earlier release. HARBORLINE_RELEASED is as in test_upgrade.py."""
+"""Vehicles with the library or the key of an earlier release. See test_upgrade.py for HARBORLINE_RELEASED."""
 
 from pathlib import Path
 
 import convoy
 from client_kit import enrol, output_of, start_python
 from open_bug import with_control
-from rig import Cluster
+from rig import PROGRAM, Cluster
 from test_upgrade_steps import released, upgrade
 
 MARK = "YR3: once a key is revoked, answers have bits in a byte that old libraries read as 0 or 1"
@@ -51,3 +51,15 @@ def test_an_old_library_is_served_after_the_upgrade_of_a_cluster_that_once_repla
         key = enrol(cluster, tmp_path)
         upgrade(cluster)
         assert is_served(key, old)
+
+
+@with_control("YR4: a publication takes a restored directory's key for the vehicle's latest")
+def test_the_upgrade_revokes_no_key_that_worked(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=3, program=released("0.3.0")) as cluster:
+        key = enrol(cluster, tmp_path)
+        backup = (cluster.dir / "vehicles.jsonl").read_bytes()
+        cluster.run("rekey", "car", "--out", tmp_path)
+        if trigger:
+            (cluster.dir / "vehicles.jsonl").write_bytes(backup)
+        upgrade(cluster)
+        assert is_served(key, PROGRAM)
