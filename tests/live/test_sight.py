@@ -63,6 +63,21 @@ def test_a_hider_behind_invented_clutter(tmp_path, trigger):
     assert_caught(tmp_path, lying([TRUCK], [screen]), [TRUCK])
 
 
+@pytest.mark.parametrize("size", [(0.5, 0.5, 0.8), (2.5, 2, 2)])
+def test_a_hider_behind_invented_clutter_that_has_a_size(tmp_path, size):
+    assert_caught_in_time(tmp_path, lying([TRUCK], [Box("unknown", (-17, 0), heading=0, size=size)]))
+
+
+@pytest.mark.parametrize("facing", [(1, 0), (0, 1)])
+def test_a_hider_behind_a_car_invented_too_near_it_to_be_voted_on(tmp_path, facing):
+    screen = Box("car", (-18, 0), heading=0)
+    assert_caught_in_time(tmp_path, lying([TRUCK], [screen], replace(LIAR, facing=facing)))
+
+
+def test_a_hider_that_sees_things_in_the_blind_sector_that_it_claims(tmp_path):
+    assert_caught_in_time(tmp_path, lying([TRUCK]), edit=claiming(fov=320, heading=270))
+
+
 def test_the_hider_of_the_farthest_of_forty_objects(tmp_path):
     turns = [math.radians(50 + 260 * n / 35) for n in range(36)]
     people = [Box("pedestrian", (-35 + 14 * math.cos(turn), 14 * math.sin(turn))) for turn in turns]
@@ -101,8 +116,9 @@ def test_a_detector_that_lists_its_own_vehicle_keeps_its_weight(tmp_path):
     assert not accused(log)
 
 
-def test_clutter_that_one_vehicle_lists_with_no_size_is_not_refuted(tmp_path):
-    cone = Box("unknown", (0, 0)).told(**dict.fromkeys(SIZE))
+@pytest.mark.parametrize("omits", [(), SIZE])
+def test_clutter_that_one_vehicle_lists_is_not_refuted(tmp_path, omits):
+    cone = Box("unknown", (0, 0)).told(**dict.fromkeys(omits))
     log = Street([lying(adds=[cone]), *WITNESSES], BYSTANDERS).replay(tmp_path)
     assert statuses(log, cone, SINCE + 1) == {"unverified"} and not accused(log)
 

@@ -69,9 +69,8 @@ float Reach::inside_deg(Vec2 offset) const {
   return half_fov_deg >= 180 ? 180 : half_fov_deg - degrees_off(ahead, offset);
 }
 
-bool Reach::is_shown(Vec2 offset, std::span<const Listed> listed) const {
+float Reach::gap_deg(Vec2 offset, std::span<const Listed> listed) const {
   const float range_m2 = norm_squared(offset);
-  if (range_m2 <= square(claimed_m) && degrees_off(ahead, offset) <= claimed_half_deg) return true;
   const Bearing place = bearing_of(offset);
   std::array<int, 2> gaps{UINT16_MAX, UINT16_MAX};  // To the nearest sighting each way round.
   const auto add = [&](Bearing seen) {
@@ -84,7 +83,12 @@ bool Reach::is_shown(Vec2 offset, std::span<const Listed> listed) const {
     add(seen);
     if (symmetric) add(static_cast<Bearing>(2 * ahead - seen));
   }
-  return static_cast<float>(gaps[0] + gaps[1]) <= kWidestGapDeg * kBearingsPerDegree;
+  return static_cast<float>(gaps[0] + gaps[1]) / kBearingsPerDegree;
+}
+
+bool Reach::is_shown(Vec2 offset, std::span<const Listed> listed) const {
+  return (norm_squared(offset) <= square(claimed_m) && degrees_off(ahead, offset) <= claimed_half_deg) ||
+         gap_deg(offset, listed) <= kWidestGapDeg;
 }
 
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,

@@ -31,7 +31,10 @@ struct Reach {
 
   // How far inside the field of view the place lies. Negative outside it.
   float inside_deg(Vec2 offset) const;
-  // Whether it claims to see the place, or has confirmed sightings that are farther off on both sides of it.
+  // The angle between its nearest confirmed sightings on each side of the place, of those that are farther
+  // off.
+  float gap_deg(Vec2 offset, std::span<const Listed> listed) const;
+  // Whether it claims to see the place, or that angle is narrow.
   bool is_shown(Vec2 offset, std::span<const Listed> listed) const;
 };
 

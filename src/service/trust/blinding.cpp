@@ -15,6 +15,8 @@ constexpr int kSightingsOfTheSilent = 2;
 // A box this many times a vehicle's length is another's, and one of the second would cover it.
 constexpr float kOtherLengths = 1.4F;
 constexpr float kCoveringLengths = 2;
+// Nothing stands nearer to a vehicle, unseen by those that see the vehicle.
+constexpr float kClearanceM = 0.5F;
 // A roadside sensor this far above a box sees over it.
 constexpr float kHeadroomM = 0.3F;
 
@@ -56,6 +58,18 @@ bool is_borne_out(const Look& box, const Look* body, const Examination& examinat
 }
 
 }  // namespace
+
+bool is_impossible(const Look& box, const Look* body) {
+  if (is_known_to_others(box) || box.listing != Listing::kListed || body == nullptr || body->others.seen < 2)
+    return false;
+  const Size own = size_or_typical(body->reference.size, ObjectClass::kCar);
+  const float margin_m = size_or_typical(box.claim.size, box.claim.kind).width / 2 + kClearanceM;
+  const Vec2 apart = box.claim.position - body->reference.position;
+  const Vec2 axis = body->likeliest().axis;
+  if (axis == Vec2{}) return norm(apart) < own.width / 2 + margin_m;
+  return std::abs(dot(apart, axis)) < own.length / 2 + margin_m &&
+         std::abs(cross(apart, axis)) < own.width / 2 + margin_m;
+}
 
 Blinding blinding_of(const Examination& examination, std::span<const std::uint32_t> holders, int shared) {
   const Look* body = own_body(examination);

@@ -11,6 +11,10 @@ struct Blinding {
   bool entangled = false;   // That may be so, and then nobody can say which box is whose.
 };
 
+// Whether only the vehicle lists the box, and puts it partly where two witnesses see the vehicle alone. They
+// can't vote against it, since their sightings of the vehicle might be of it.
+bool is_impossible(const Look& box, const Look* body);
+
 // `holders` are the looks whose likeliest boxes hold the sensor, and `shared` counts the vehicle's sightings
 // that others have too.
 Blinding blinding_of(const Examination& examination, std::span<const std::uint32_t> holders, int shared);

@@ -15,8 +15,8 @@ constexpr float kListEdgeM = 2;
 // An object may show on both sides of a blind sector that is no wider.
 constexpr float kWidestSpannedDeg = 60;
 
-// The vote that something with no class or size is not a car. It takes away its shadow, and refutes nothing.
-constexpr float kNoCarNats = 0.1F;
+// The vote against clutter that only one vehicle lists. It takes away its shadow, and refutes nothing.
+constexpr float kClutterNats = 0.1F;
 
 // How long a view stands: one of an object that is hidden, and one of an object that shows. A truck's stands
 // half as long. Longer casts fewer rays, and is later to notice that a view has opened or closed.
@@ -132,10 +132,11 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   shadows_.stand(height_m);
   add_occluders(examination, shadows_, holders_);
   blinding_ = blinding_of(examination, holders_, shared);
+  const Look* body = own_body(examination);
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
-    if (levels_ && !levels_->meets(levels_of(look.likeliest()))) {
+    if ((levels_ && !levels_->meets(levels_of(look.likeliest()))) || is_impossible(look, body)) {
       shadows_.remove_matter(index);
     } else if (const std::optional<sight::Box> box = largest_box(examination, look)) {
       twins_[index] = shadows_.count();
@@ -177,7 +178,11 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
     return false;
   }
   // An object can't hide in a blind sector that is narrower than it is.
-  if (range_m < reach_.claimed_m) inside_deg = std::max(inside_deg, (exposure.span_deg - blind_deg) / 2);
+  // Nor in one where the vehicle sees things on both sides of it.
+  if (range_m < reach_.claimed_m && blind_deg > 0 && blind_deg <= kWidestSpannedDeg) {
+    inside_deg = std::max(
+        {inside_deg, (exposure.span_deg - blind_deg) / 2, blind_deg - reach_.gap_deg(offset, listed_)});
+  }
   if (inside_deg <= kFieldMarginDeg) return false;
   if (levels_ && !levels_->is_surely(levels_of(examination.looks[index].likeliest()))) return false;
   std::ranges::copy(exposure.shares, view.begin());
@@ -299,13 +304,13 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool missed = look.listing == Listing::kNone;
     const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
     if (!missed && !sampled) continue;
-    // No make is bound to list clutter. But what has no size either may be a car: one that this vehicle has
-    // dropped, or one whose shadow another would hide behind.
+    // No make is bound to list clutter. But what has no size either may be a car that this vehicle has
+    // dropped, and what only one lists may be its excuse for a miss.
     const auto known = family_of(look.reference);
     const bool lone = look.others.seen < 2;
-    if (!known && (look.reference.size.length > 0 || !(lone || is_witnessed(look.others)) || !missed))
-      continue;
-    const Family family = known.value_or(lone ? Family::kCar : Family::kPedestrian);
+    const bool sized = look.reference.size.length > 0;
+    if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) continue;
+    const Family family = known.value_or(lone && !sized ? Family::kCar : Family::kPedestrian);
     const StandingView* standing = standing_view(look);
     if (standing != nullptr && (standing->hidden || !sampled)) {
       vote(look, index, *standing);
@@ -333,7 +338,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
       continue;
     }
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
-    const float unknown_nats = lone && nats >= kCoveredNats ? kNoCarNats : 0;
+    const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
     const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats,
                             .miss = miss_of(view, nats)};
     let_stand(look, family, seen);
