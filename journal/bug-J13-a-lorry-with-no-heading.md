@@ -6,6 +6,7 @@ Found by a tester of 0.4.0.
 
 **Cause.** Such a box was laid along the judged vehicle's own heading.
 
-**Fix.** A truck, a bus or a group casts the shadow of a disc. A car does not, so that case is open, and its test is expected to fail. See [Doubt and hearsay](doubt-and-hearsay.md).
+**Fix.** It casts the shadow of a disc, which ends at things that the vehicle sees past it. Cars were left out at first, for what that cost. They now cost about one
+point of flatland's phantoms. See [Excuses for a miss](excuses-for-a-miss.md).
 
 **Test.** `test_a_box_with_no_heading_may_lie_across_the_road` in `tests/live/test_doubt.py`.

@@ -8,10 +8,9 @@ Found by a tester of 0.4.0.
 
 **Fix.** Being blinded excuses a vehicle's misses and no more. What it claims is judged, and it earns no agreement.
 
-**Still open.** A hider that lists a car on its own sensor, and little else, has `null` trust and is not flagged. J31 is its kin.
+A hider's box no longer blinds it either, unless others bear the box out, or it shares under two sightings with them and so is as good as silent.
+[Excuses for a miss](excuses-for-a-miss.md) has the attempts. A hider that drops twelve objects at once is caught in 6.0 s with such a box, and in 5.7 s without. That is the
+speed of any [gross hider](gross-hiders.md), and the test that asks 3 s of it is still expected to fail.
 
-- Letting only witnesses' boxes blind a vehicle was tried. On flatland, where cars do overlap, 9.3% of honest vehicles were then accused.
-- Counting blinded time against the broad score, as lost time is, was not tried. It would down-weight an honest detector that lists its own vehicle, or a sensor
-  above a waiting car (J58), so those need telling apart first.
-
-**Tests.** `test_a_car_invented_on_its_own_sensor_excuses_no_lie` in `tests/live/test_null_trust.py`, and `tests/trust/null_trust_test.cpp`. The hider's case is expected to fail.
+**Tests.** `test_a_car_invented_on_its_own_sensor_excuses_no_lie` in `tests/live/test_null_trust.py`, and `tests/trust/null_trust_test.cpp`.
+`test_a_hider_with_a_box_on_its_sensor_in_a_quiet_street` is in `tests/live/test_sight.py`.

@@ -4,8 +4,9 @@ Found by a tester of 0.4.0.
 
 **How it showed.** It claimed 359 degrees of view, and a heading that put the truck in the last one.
 
-**Cause, from reading.** The edge of a field is not judged, so wide a field can't be widened, and a vehicle's own heading is never judged.
+**Cause.** Only an object's centre was tested against the field of view, and a vehicle's heading was its own word.
 
-**Fix.** None yet.
+**Fix.** A blind sector hides no object that is wider than it is, and none that has the vehicle's own sightings on both sides of it. A heading gives way to how two
+witnesses see the vehicle lie or drive. Its two ends can't be told apart while it stands, since detectors flip boxes.
 
-**Test.** `test_a_hider_that_faces_away` in `tests/live/test_open_excuses.py`, expected to fail.
+**Test.** `test_a_hider_that_faces_away` and the two tests of a blind sector in `tests/live/test_sight.py`. `tests/trust/pose_test.cpp` has the headings.

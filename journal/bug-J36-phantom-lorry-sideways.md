@@ -8,4 +8,4 @@ Found by a tester of 0.4.0.
 
 **Fix.** Such a box is turned as the report is placed, as for J52.
 
-**Test.** `test_a_phantom_lorry_given_sideways` in `tests/live/test_open_excuses.py`.
+**Test.** `test_a_phantom_lorry_given_sideways` in `tests/live/test_sight.py`.

@@ -9,9 +9,9 @@ if they give no sizes either, lists it as 2.8 m long. The person is `refuted`, t
 
 **Control.** If the liar lists the van as the others do, she stays unverified and nobody is flagged. So unlike J13's open case, the guess alone would be right.
 
-**Cause,** from reading the code. `copy_look` (trust/occluders.cpp) casts the shadow of the likeliest box, hearsay included. `largest_box` should make up for that, but
-gives no second box to a car with no agreed heading. Such a car is then not left along the road: it has the liar's heading and size alone.
+**Cause.** A box's first shadow is that of its likeliest shape, hearsay included. `largest_box` should make up for that, but gave no second box to a car with no agreed
+heading. Such a car had the liar's heading and size alone.
 
-**Fix:** none yet.
+**Fix.** It gets the disc of [J13](bug-J13-a-lorry-with-no-heading.md), at no less than the size of a large car. A liar can then only add to its shadow.
 
-**Test.** `test_one_vehicle_cannot_shrink_the_shadow_of_a_van` in tests/live/test_open_judge_fixes.py.
+**Test.** `test_one_vehicle_cannot_shrink_the_shadow_of_a_van` in `tests/live/test_doubt.py`.

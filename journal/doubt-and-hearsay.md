@@ -24,8 +24,8 @@ These are four production-grade generators, with `--seed 8100000 --seconds 100 -
 | a disc for every vehicle with no heading | 621 | 1,183 | 1,203 |
 | the same, but none for cars (kept) | 622 | 1,189 | 1,204 |
 
-The kept judge accused 92 honest vehicles in the drives with no liars, and 0.4.0 accused 91. With discs for cars, the judge caught 6 fewer liars than 0.4.0 and accused 3 more honest vehicles, so we left them out. A person behind a car that stands across
-the road with no heading can therefore still be refuted. One early return in `largest_box` decides it.
+The kept judge accused 92 honest vehicles in the drives with no liars, and 0.4.0 accused 91. With discs for cars, the judge caught 6 fewer liars than 0.4.0 and accused 3 more honest vehicles, so we left them out at first.
+[Excuses for a miss](excuses-for-a-miss.md) has how they came back.
 
 A look now reads three cache lines of a track, and not two.
 

@@ -1,5 +1,6 @@
 """A vehicle that is lost or blinded has no weight, which is no refuge for a liar."""
 
+import math
 from dataclasses import replace
 
 import pytest
@@ -16,13 +17,21 @@ def liar_listing(*things):
     return replace(LIAR, tells=lambda second, seen: list(things) if second > SINCE else seen)
 
 
-HIDING = pytest.param([TRUCK], PARKED[:2], marks=open_bug("J23: a box on its own sensor excuses misses"))
+HIDING = pytest.param([TRUCK], PARKED[:2], marks=open_bug("G10: dropping a dozen objects takes 6 s"))
 
 
 @pytest.mark.parametrize("real, told", [([], [PHANTOM]), HIDING], ids=["phantom", "hidden"])
 def test_a_car_invented_on_its_own_sensor_excuses_no_lie(tmp_path, real, told):
     log = Street([liar_listing(*told, LIAR.body()), *HONEST], real + PARKED, seconds=10).replay(tmp_path)
     assert accused(log) == {"v0"} and log.caught()["v0"] <= SINCE + 3
+
+
+def test_a_car_invented_on_its_own_sensor_buys_a_gross_hider_no_time(tmp_path):
+    def caught_at(*told):
+        street = Street([liar_listing(*PARKED[:2], *told), *HONEST], [TRUCK, *PARKED], seconds=10)
+        return street.replay(tmp_path).caught().get("v0", math.inf)
+
+    assert caught_at(LIAR.body()) < min(caught_at() + 1, 10)
 
 
 def test_the_time_counts_while_a_lost_vehicle_lists_too_little_to_be_found(tmp_path):

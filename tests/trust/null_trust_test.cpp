@@ -22,5 +22,17 @@ TEST(NullTrust, ABlindedVehicleAnswersForNoMissAndWorksNoFlagOff) {
   EXPECT_EQ(bench.dossier.open_flags[0].agreed_s, 0);
 }
 
+TEST(NullTrust, AVehicleWhoseBodyHasTwoTracksDoesNotHideItself) {
+  Bench bench;
+  Look body = agreed(ObjectClass::kCar, {}, 101);
+  body.listing = Listing::kOwnBody;
+  body.others = {};
+  body.since_witnessed_s = 100;
+  std::vector looks{body, hidden(agreed(ObjectClass::kCar, {1.5F, 0}, 102)), truck(),
+                    agreed(ObjectClass::kCar, {0, -20}, 103)};
+  EXPECT_FALSE(bench.judge.judge({bench.sender, {}, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost);
+  EXPECT_EQ(looks[1].miss_nats, 0);
+}
+
 }  // namespace
 }  // namespace harborline::trust

@@ -168,6 +168,8 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const float range_m = norm(offset);
   const float least_m = std::max(family == Family::kLarge ? blind_.large_m : blind_.other_m, 1.0F);
   if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < least_m) return false;
+  // A box that holds the sensor, and doesn't blind it, is the vehicle itself or is underneath it.
+  if (std::ranges::find(holders_, index) != holders_.end()) return false;
   float inside_deg = reach_.inside_deg(offset);
   const float blind_deg = 360 - 2 * reach_.half_fov_deg;
   if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
