@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import pytest
 from sketch import Sketch, Thing, ring
 from sketch import lying as lying_in_a_sketch
-from square import BYSTANDERS, PERSON, SECONDS, TRUCK, WITNESSES, assert_caught, lying
+from square import BYSTANDERS, PERSON, SECONDS, SINCE, TRUCK, WITNESSES, assert_caught, lying
 from street import SIZE, Box, Car, Street, accused, cars, statuses
 
 RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
@@ -62,6 +62,7 @@ def test_a_phantom_far_down_the_road(tmp_path, ends):
     liar = lying(adds=[PERSON], liar=Car("liar", (-400, 0)))
     log = Street([liar, *WITNESSES], near_it + BYSTANDERS, SECONDS, roads).replay(tmp_path)
     assert accused(log) == {"liar"}
+    assert log.caught()["liar"] - SINCE <= 3
     assert len(log.flags[0]["witnessed_by"]) >= 2
 
 

@@ -14,11 +14,12 @@ struct Denial {
   Vec2 velocity;
   trust::Ballot others;
   float since_witnessed_s = 0;
+  bool may_be_misplaced = false;
   std::vector<Testimony> witnesses;
 
   void fields(auto& io) {
     io(position, velocity, others.seen, others.sure, others.missed, others.seen_weight, others.missed_weight,
-       others.miss_nats, since_witnessed_s, witnesses);
+       others.miss_nats, since_witnessed_s, may_be_misplaced, witnesses);
   }
 };
 

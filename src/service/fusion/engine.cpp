@@ -151,7 +151,7 @@ void Engine::write_denials(const tracker::View& view, RegionId holder, Instant n
     if (!is_denied(look, all) || !is_ours_alone(look.claim.position)) continue;
     last_denials_.push_back(
         encode(Denial{look.claim.position, look.claim.velocity, look.others, look.since_witnessed_s,
-                      testimonies(tracker_, view.sender, look, FlagKind::kPhantom)}));
+                      look.may_be_misplaced, testimonies(tracker_, view.sender, look, FlagKind::kPhantom)}));
   }
 }
 

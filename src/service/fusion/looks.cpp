@@ -21,6 +21,9 @@ constexpr float kKnownVelocityMps = 1.5F;
 // A track that nobody has listed for this long gets no look, or for the second if two witnesses had it.
 constexpr Duration kGoneAfter = 350ms;
 constexpr Duration kWitnessedGoneAfter = 500ms;
+// A far sighting may be off by this share of its range, up to the second, besides its object's gate.
+constexpr float kMisplacedShare = 0.06F;
+constexpr float kMostMisplacedM = 10;
 
 // What the looks of one view share.
 struct Onlooker {
@@ -131,6 +134,21 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   set_hearsay_apart(track, ballot, look);
 }
 
+// Such an object may be too far from the vehicle to have a look of its own.
+[[gnu::noinline]] bool may_be_misplaced(tracker::Tracker& tracker, const tracker::View& view,
+                                        const Claim& claim) {
+  const float range_m = norm(claim.position - view.standpoint);
+  if (range_m < trust::kFarPhantomM[0]) return true;
+  thread_local std::vector<Slot> near;
+  tracker.tracks().near(Bounds::around(claim.position, std::min(kMisplacedShare * range_m, kMostMisplacedM)),
+                        view.instant(), near);
+  return std::ranges::any_of(near, [&](Slot slot) {
+    const Track& track = tracker.tracks()[slot];
+    return track.tally.ballot.seen > 0 && tracker.matches().claim_on(slot) < 0 &&
+           confusable(claim.kind, track.kind);
+  });
+}
+
 // Whether others may list the object in parts.
 bool is_long(const Look& look) {
   return size_or_typical(look.claim.size, look.claim.kind).length >= kLongestCarM ||
@@ -200,6 +218,9 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
     look.last_error = close ? Vec2{} : last_error(claim.slot, look);
     look.was_own_body = false;
+    look.may_be_misplaced = denial != nullptr
+                                ? denial->may_be_misplaced
+                                : look.others.missed < 2 || may_be_misplaced(tracker, view, claim);
     look.confidence = claim.confidence;
   }
 
@@ -224,6 +245,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.confidence = 1;
     settle(slot, look);
     look.last_error = last_error(slot, look);
+    look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
   if (has_groups) match_groups({room_.data(), end});

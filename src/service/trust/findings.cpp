@@ -270,7 +270,9 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const float strength = refusal * ramp(near.like_m, kCrowdM, 2 * kCrowdM);
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
-  const float far = ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]);
+  const float far = !look.may_be_misplaced
+                        ? 0
+                        : ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]);
   // Beside a vehicle, a vehicle's box may be a piece of that one.
   const float reach = *family == Family::kLarge ? 2 : 1;
   const float piece = is_small(*family) ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);

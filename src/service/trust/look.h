@@ -71,6 +71,8 @@ struct Look {
   Figure claim;  // With kListed and kOwnBody, and where a thinned list listed it earlier.
   // How far off its last report put the object. Zero if that lacked it, or this one is close.
   Vec2 last_error;
+  // Of a far sighting that witnesses deny: near it they see a like object, which the report lacks.
+  bool may_be_misplaced = true;
   bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
   float confidence = 1;       // As the vehicle gave it.
 
