@@ -16,6 +16,7 @@ guess as grounds to. So every condition under which association, looks or findin
 | A listed neighbour makes a miss doubtful | Another vehicle sees the neighbour. The sender's own word was enough |
 | A sighting is of an unlisted neighbour | Another vehicle sees one of that size there |
 | A sighting is beyond the holder's area | Gone: the neighbour sends its votes (J40) |
+| A far sighting may be misplaced | Witnesses see a like object near it, which the report lacks. The sender's distance was enough |
 | Two witnesses saw it lately | They have not since seen the place empty (RC5) |
 | It may be on another level | The map (J15) |
 | An altered object is over 56 m away | Nothing, but the sighting has almost no weight beside two witnesses |
