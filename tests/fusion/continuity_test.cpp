@@ -64,6 +64,26 @@ TEST_P(Takeover, SoDoesOneThatIsFartherAlongItsPathThanTheRest) {
   EXPECT_EQ(objects_near(things.back().place, 2).at(0).existence, before.back().existence);
 }
 
+// Moving every track back by two cars would fit those that have joined, as well as it misfits the leading
+// ones.
+TEST(LongQueue, ItsLeadingCarsKeepTheirBeliefsWhenMoreJoinItInAnOutage) {
+  Junction junction;
+  const auto add_cars = [&](float from_m, float to_m) {
+    for (float east = to_m; east >= from_m; east -= 6) {
+      for (const float north : {-24.0F, 30.0F})
+        junction.things.insert(junction.things.begin(), {ObjectClass::kCar, {east, north}, {8, 0}});
+    }
+  };
+  add_cars(-60, 24);
+  junction.run(1500ms);
+  const SceneObject before = junction.objects_near({36, -24}, 1).at(0);
+  ASSERT_GT(before.existence, 0.8F);
+  add_cars(-60, -54);
+  junction.fail_over(1750ms, 1750ms);
+  junction.send("a", junction.drivers.at("a"));
+  EXPECT_EQ(junction.objects_near({50, -24}, 1).at(0).existence, before.existence);
+}
+
 TEST(SavedTracks, AreSmallAndDamagedOnesChangeNothing) {
   Junction junction;
   junction.run(1s);

@@ -21,7 +21,9 @@ constexpr float kLongestManoeuvreS = 3;
 // How much longer a track may have gone unseen by the time that the next leader looks for it.
 constexpr float kNextTakeoverS = 0.7F;
 constexpr float kClearlyMore = 1.05F;
-constexpr std::size_t kMostEstimates = 192;
+// The work is the product of these. A time that is judged by only one end of a queue may be a whole car out.
+constexpr std::size_t kMostTimesTried = 192;
+constexpr std::size_t kMostEstimates = 2048;
 
 // Id and place are given from the row before.
 struct Row {
@@ -221,7 +223,7 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now) {
   }
   float best_s = 0;
   float most = support_for(0, estimates);
-  for (const Estimate& one : estimates) {
+  for (const Estimate& one : std::span(estimates).first(std::min(estimates.size(), kMostTimesTried))) {
     if (const float support = support_for(one.more_s, estimates); support > kClearlyMore * most)
       std::tie(best_s, most) = std::pair(one.more_s, support);
   }
