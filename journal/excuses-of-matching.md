@@ -27,7 +27,8 @@ guess as grounds to. So every condition under which association, looks or findin
 Traces of the 17 honest vehicles accused of an alteration showed three causes. A real car that witnesses had lately seen was taken for the next in its queue, moved by 6 m.
 A poor sighting of a truck fell on a cyclist or a car beside it. And an error that drifted out of its gate counted as a jump. Mending these left 7 accused, and cost 2 to 4
 of about 1,000 moved cars caught in 3 s. Most of the honest who are accused of phantoms had real ghosts of about 3 s. Most phantoms that are caught late have
-one witness, or several with poor views.
+one witness, or several with poor views. The adversary found one that is never caught,
+with three witnesses about 30 m off. It is among its open recipes, and was not traced.
 
 These are on `--seed 8100000 --seconds 100 --makes 200 --drives 48 --lie-runs 48`, summed over the simulator, flatland and raycast.
 

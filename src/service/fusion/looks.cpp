@@ -134,6 +134,33 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   set_hearsay_apart(track, ballot, look);
 }
 
+Vec2 last_error(const Onlooker& onlooker, Slot slot, const Look& look) {
+  const tracker::SeenVote* last = onlooker.tracker.matches().last_vote(slot);
+  if (last == nullptr) return {};
+  const float since_s = in_seconds(onlooker.instant - onlooker.tracker.voter().instant);
+  return last->claim.position + look.reference.velocity * since_s - look.reference.position;
+}
+
+[[gnu::always_inline]] inline void take_claim(const Onlooker& onlooker, const Claim& claim, Look& look) {
+  look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
+  look.claim.position = claim.position;
+  look.claim.velocity = claim.velocity;
+  look.claim.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
+  look.claim.size = claim.size;
+  look.claim.kind = claim.kind;
+  look.claim.has_velocity = claim.has_velocity && !claim.followed;
+  const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
+  look.last_error = close ? Vec2{} : last_error(onlooker, claim.slot, look);
+  look.was_own_body = false;
+  look.confidence = claim.confidence;
+}
+
+void take_denial(const Denial& denial, Look& look) {
+  look.others = denial.others;
+  look.since_witnessed_s = denial.since_witnessed_s;
+  look.may_be_misplaced = denial.may_be_misplaced;
+}
+
 // Such an object may be too far from the vehicle to have a look of its own.
 [[gnu::noinline]] bool may_be_misplaced(tracker::Tracker& tracker, const tracker::View& view,
                                         const Claim& claim) {
@@ -177,12 +204,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     const Track& track = onlooker.forecast.tracks[slot];
     return plain ? set_hearsay_apart(track, track.tally.ballot, look) : mend_ballot(onlooker, slot, look);
   };
-  const auto last_error = [&](Slot slot, const Look& look) {
-    const tracker::SeenVote* last = matches.last_vote(slot);
-    if (last == nullptr) return Vec2{};
-    const Vec2 travel = look.reference.velocity * in_seconds(onlooker.instant - voter.instant);
-    return last->claim.position + travel - look.reference.position;
-  };
   bool has_groups = !plain;
 
   // The other tracks are fetched a few at a time, while the claims are looked at.
@@ -204,24 +225,12 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     // With fewer witnesses nothing is judged by the shape.
     if (look.others.seen >= 2) take_shape(onlooker.forecast.tracks[claim.slot].tally, look);
     settle(claim.slot, look);
-    if (denial != nullptr)
-      std::tie(look.others, look.since_witnessed_s) = std::pair{denial->others, denial->since_witnessed_s};
-    look.listing = claim.age_s > 0  ? Listing::kExcused
-                   : claim.own_body ? Listing::kOwnBody
-                                    : Listing::kListed;
-    look.claim.position = claim.position;
-    look.claim.velocity = claim.velocity;
-    look.claim.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
-    look.claim.size = claim.size;
-    look.claim.kind = claim.kind;
-    look.claim.has_velocity = claim.has_velocity && !claim.followed;
-    const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
-    look.last_error = close ? Vec2{} : last_error(claim.slot, look);
-    look.was_own_body = false;
-    look.may_be_misplaced = denial != nullptr
-                                ? denial->may_be_misplaced
-                                : look.others.missed < 2 || may_be_misplaced(tracker, view, claim);
-    look.confidence = claim.confidence;
+    take_claim(onlooker, claim, look);
+    if (denial != nullptr) {
+      take_denial(*denial, look);
+    } else {
+      look.may_be_misplaced = look.others.missed < 2 || may_be_misplaced(tracker, view, claim);
+    }
   }
 
   fetch(slots_.size());
@@ -244,7 +253,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.claim = {};
     look.confidence = 1;
     settle(slot, look);
-    look.last_error = last_error(slot, look);
+    look.last_error = last_error(onlooker, slot, look);
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
