@@ -24,7 +24,6 @@ constexpr float kWidestSine = 0.97F;
 constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.2F, 2};
 constexpr float kLeastHeightShare = 0.65F;
 constexpr float kOwnHalfLengthM = 2;
-constexpr float kOwnPlaceM = 1;  // How far a vehicle's own sighting may move an occluder.
 constexpr float kOverlapM = 0.3F;
 constexpr float kSurelyMovingMps = 3;
 
@@ -65,11 +64,7 @@ Clearing clear_of_sensor(Vec2 centre, Vec2 axis, float whole_m, float width_m) {
 
 void copy_look(const Look& look, std::size_t lane, Figures& figures) {
   const Ballot& others = look.others;
-  Figure figure = lists(look) && others.seen == 0 ? look.claim : look.likeliest();
-  if (look.listing == Listing::kListed) {
-    const Vec2 off = look.claim.position - figure.position;
-    figure.position += off * std::min(1.0F, kOwnPlaceM / (norm(off) + 1e-3F));
-  }
+  const Figure figure = lists(look) && others.seen == 0 ? look.claim : look.likeliest();
   figures.x[lane] = figure.position.x;
   figures.y[lane] = figure.position.y;
   figures.axis_x[lane] = figure.axis.x;

@@ -18,9 +18,6 @@ constexpr float kWidestSpannedDeg = 60;
 // The vote against clutter that only one vehicle lists. It takes away its shadow, and refutes nothing.
 constexpr float kClutterNats = 0.1F;
 
-// A make that loses fewer trucks behind cars has a plain view over them.
-constexpr float kSeesOverRate = 0.007F;
-
 // How long a view stands: one of an object that is hidden, and one of an object that shows. A truck's stands
 // half as long. Longer casts fewer rays, and is later to notice that a view has opened or closed.
 constexpr float kHiddenStandsS = 0.45F;
@@ -54,11 +51,10 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
 
 Miss miss_of(const sight::View& view, float nats) {
   using namespace sight;
-  const bool over = view[kFamily] == raw(Family::kLarge) && view[kMissedBehindLower] < kSeesOverRate;
-  const float past = over ? std::min(view[kTallWider], view[kPeopleCentre]) : view[kPeople];
-  const float plainly = view[kInsideListM] < 0
-                            ? 0
-                            : std::min({view[kExpectedWider], view[kMiddleWider], past, view[kDoubtful]});
+  const float plainly =
+      view[kInsideListM] < 0
+          ? 0
+          : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kDoubtful]});
   const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
   return {
       nats,
