@@ -61,6 +61,6 @@ None moved the curve of catches against false flags, so none is kept.
 
 Placing occluders halfway, or mixing in the vehicle's own sizes, caught no more either.
 
-We printed every look at each of the 138 trucks that flatland and raycast missed. Few were hidden by a misplaced box, as [we had thought](trees-over-runs.md). Most were
+We printed every look at each of the 138 trucks that flatland and raycast missed. Few were hidden by a misplaced box, as [we had thought](trees-over-runs.md). About half were
 behind a car, in a make that nearly always sees over cars. The honest misses that look the same are behind a van, in lists that give no sizes. Taking every such car
 for 1.9 m high, on a later judge, cut the accused from 29 / 28 / 40 to 26 / 24 / 38, and flatland's trucks from 71 to 59%. Lists with heights would settle it.

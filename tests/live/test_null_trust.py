@@ -17,7 +17,7 @@ def liar_listing(*things):
     return replace(LIAR, tells=lambda second, seen: list(things) if second > SINCE else seen)
 
 
-HIDING = pytest.param([TRUCK], PARKED[:2], marks=open_bug("G10: dropping a dozen objects takes 6 s"))
+HIDING = pytest.param([TRUCK], PARKED[:2], marks=open_bug("J23: dropping a dozen objects takes 6 s"))
 
 
 @pytest.mark.parametrize("real, told", [([], [PHANTOM]), HIDING], ids=["phantom", "hidden"])
