@@ -21,7 +21,7 @@ can't tell such a start from a plain restart. The nodes' links and the vehicles 
 
 - Each request names the highest node that its vehicle has heard of, from its seeds, its kept contacts or steering. A node that is alone in its file, and
   doesn't list that one, refuses the report as `unserved`. A false claim costs only the vehicle that makes it.
-- A sole member that is given a cluster file which was published before it started doubts its disk again, and waits as if it had started from that file.
+- A sole member that is given a cluster file which added a node before it started doubts its disk again, and waits as if it had started from that file.
   Any operator's command or feed brings one. This compares the times of day of two machines. If they are far apart, the node either leads on, or waits needlessly for a listed node to start.
 
 | option | verdict |

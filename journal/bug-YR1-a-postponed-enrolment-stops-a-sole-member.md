@@ -16,6 +16,6 @@ A cluster of one does it too. A vehicle is enrolled while the node is stopped, a
 An enrolment that was postponed keeps its own time, and gets the version of the file that lists it at last (`Publication::Publication`), which may be weeks later.
 So `Replica::started_from_old_placement` doubts a disk that is current, even one that an operator has just vouched for.
 
-**Fix: none yet.**
+**Fix.** Only an act that adds or restores a node counts. Those are never postponed, and no other can have given the region a second member.
 
-**Test.** The two tests of an enrolment during an outage in `tests/live/test_open_sole_members.py`.
+**Test.** The two tests of an enrolment during an outage in `tests/live/test_sole_members.py`.

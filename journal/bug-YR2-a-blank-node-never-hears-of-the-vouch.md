@@ -13,6 +13,6 @@ No drain is needed if the cluster grows to seven: the region that no longer pref
 **Cause.** `Replica::forget_the_silenced` waits for the member that was passed over to speak under the new roster, and nobody ever speaks to it.
 A blank node asks only about the regions that prefer it, so it has nothing to say about the others. It answers no vehicle for them either.
 
-**Fix: none yet.**
+**Fix.** The leader probes each member that was passed over, until it answers under the new roster.
 
-**Test.** `test_scenes_are_whole_once_the_node_that_a_vouch_passed_over_is_running` in `tests/live/test_open_sole_members.py`.
+**Test.** `test_scenes_are_whole_once_the_node_that_a_vouch_passed_over_is_running` in `tests/live/test_sole_members.py`.

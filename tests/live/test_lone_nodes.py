@@ -73,3 +73,14 @@ def test_a_vehicle_takes_no_scene_from_a_revoked_seed(tmp_path, city, trigger):
                 assert scene is None or scene.segment == served.segment
         with kit.Client(key) as restarted:
             assert next_scene(restarted, east=2250, tries=10) is None
+
+
+def test_a_vehicle_that_is_being_served_learns_of_a_revocation_at_once(tmp_path, city):
+    with Machines(tmp_path, city, nodes=4) as cluster:
+        key = enrol(cluster, tmp_path)
+        with kit.Client(key) as client:
+            assert next_scene(client)
+            kept = tmp_path / f"{key.name}.frames.contacts"
+            assert not kept.exists()  # Every node is a seed.
+            cluster.run("revoke", "--node", "n3", "--force")
+            eventually(lambda: next_scene(client) and kept.exists(), timeout=10)

@@ -8,6 +8,7 @@
 namespace harborline::cluster {
 
 inline constexpr const char* kNodeAdded = "node_added";
+inline constexpr const char* kNodeRestored = "node_restored";
 // The kinds of act that shut out a key.
 inline constexpr const char* kRekey = "rekey";
 inline constexpr const char* kVehicleRevoked = "vehicle_revoked";

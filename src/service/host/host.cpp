@@ -111,7 +111,8 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
                                 cluster->sensor_model != context_.cluster->sensor_model;
   const WallTime started = clock_.correct(now).wall - vitals_.uptime(now.mono);
   const bool started_from_old_file = std::ranges::any_of(cluster->history, [&](const cluster::Act& act) {
-    return act.version > context_.cluster->version && act.time < started;
+    const bool brings_a_node = act.kind == cluster::kNodeAdded || act.kind == cluster::kNodeRestored;
+    return brings_a_node && act.version > context_.cluster->version && act.time < started;
   });
   context_.cluster = std::move(cluster);
   door_.follow_revocations();

@@ -63,6 +63,11 @@ void Replica::plan(Leading& leading) {
     peer.is_revoked = context_.environment.is_revoked(peer.node);
     if (peer.asked_at && context_.now - *peer.asked_at >= kServed) absent_since_[peer.node] = peer.last_well;
   }
+  // A node that has no seat answers a doubt with its roster, which shows that it has heard of this one.
+  for (const NodeId node : passed_over()) {
+    if (!contains(leading.peers, node, &Peer::node) && !context_.environment.is_revoked(node))
+      send_doubt(node, {});
+  }
   const bool slow = context_.disk.keeps_stalling(context_.now);
   std::vector<Peer> peers = leading.peers;
   if (slow && !context_.retiring)

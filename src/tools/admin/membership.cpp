@@ -92,7 +92,7 @@ void add_node(Publication& next, const std::string& name, const std::string& add
     throw Error("this cluster is on several machines: give the new node's address");
   admit(next, address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address));
   draft.place_regions();
-  next.note("node_added", name, draft.nodes.back().host);
+  next.note(cluster::kNodeAdded, name, draft.nodes.back().host);
 }
 
 void drain_node(Publication& next, const std::string& name) {
@@ -108,7 +108,7 @@ void drain_node(Publication& next, const std::string& name) {
 
 void restore_node(Publication& next, const std::string& name) {
   node_named(next, name).standing = cluster::Standing::kActive;
-  next.note("node_restored", name);
+  next.note(cluster::kNodeRestored, name);
   next.draft().place_regions();
 }
 

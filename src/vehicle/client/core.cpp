@@ -71,7 +71,7 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   wire::write_report(report, pending.report);
 
-  if (options_.revoked_keys && now >= asked_for_dismissals_ + kIntroduceEvery) ask_for_dismissals(now);
+  if (options_.revoked_keys && now >= ask_seeds_for_dismissals_at_) ask_seeds_for_dismissals(now);
   budget_.note_report();
   send_new(pending, now);
   if (now >= introduce_at_) introduce(1, now);
@@ -84,7 +84,7 @@ void Core::on_datagram(ByteView datagram, Instant now) {
   std::optional<Sealer::Opened> opened = sealer_.open(datagram);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
-  note_dismissals_mark(answer.dismissals_mark, now);
+  note_dismissals_mark(*opened, now);
   const auto pending = std::ranges::find(pending_, answer.sequence, &Pending::sequence);
   if (pending == pending_.end()) {
     // Another contact was quicker with the latest report, but this one is alive.
@@ -226,21 +226,29 @@ void Core::on_notice(const wire::Notice& notice) {
     contacts_.replace(notice.succession);
 }
 
+void Core::ask_for_dismissals(const wire::Contact& node) {
+  transmit(node,
+           encode(static_cast<std::uint16_t>(std::min<std::size_t>(sealer_.revoked().size(), UINT16_MAX))));
+}
+
 // The node that serves it may be the revoked one, which won't say so.
-void Core::ask_for_dismissals(Instant now) {
-  asked_for_dismissals_ = now;
-  const Bytes known =
-      encode(static_cast<std::uint16_t>(std::min<std::size_t>(sealer_.revoked().size(), UINT16_MAX)));
-  transmit(contacts_.first(), known);
+void Core::ask_seeds_for_dismissals(Instant now) {
+  ask_seeds_for_dismissals_at_ = now + kIntroduceEvery;
   for (const wire::Contact& seed : contacts_.seeds()) {
-    if (seed.node != contacts_.first().node) transmit(seed, known);
+    if (seed.node != contacts_.first().node) ask_for_dismissals(seed);
   }
 }
 
-void Core::note_dismissals_mark(std::uint8_t mark, Instant now) {
-  if (!options_.revoked_keys || mark == 0 || mark == wire::mark_of_dismissals(sealer_.revoked().size()))
+void Core::note_dismissals_mark(const Sealer::Opened& opened, Instant now) {
+  const std::uint8_t mark = opened.answer.dismissals_mark;
+  if (!options_.revoked_keys || mark == 0 || mark == wire::mark_of_dismissals(sealer_.revoked().size()) ||
+      now < heed_marks_from_)
     return;
-  if (now >= asked_for_dismissals_ + kAskForDismissalsAgain) ask_for_dismissals(now);
+  const auto& contacts = contacts_.steering().contacts;
+  const auto contact = std::ranges::find(contacts, opened.node, &wire::Contact::node);
+  if (contact == contacts.end()) return;
+  heed_marks_from_ = now + kAskForDismissalsAgain;
+  ask_for_dismissals(*contact);
 }
 
 void Core::on_dismissals(const wire::Dismissals& dismissals) {

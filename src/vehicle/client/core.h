@@ -108,8 +108,9 @@ class Core {
   void introduce(std::size_t first_contact, Instant now);
   bool follow(std::optional<wire::Steering>& steering, Instant now);
   void on_notice(const wire::Notice& notice);
-  void ask_for_dismissals(Instant now);
-  void note_dismissals_mark(std::uint8_t mark, Instant now);
+  void ask_for_dismissals(const wire::Contact& node);
+  void ask_seeds_for_dismissals(Instant now);
+  void note_dismissals_mark(const Sealer::Opened& opened, Instant now);
   void on_dismissals(const wire::Dismissals& dismissals);
   void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
@@ -135,7 +136,8 @@ class Core {
   absl::flat_hash_map<std::string, Order> orders_;
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
-  Instant asked_for_dismissals_ = Instant::min();
+  Instant ask_seeds_for_dismissals_at_ = Instant::min();
+  Instant heed_marks_from_ = Instant::min();
   Instant ask_seed_at_ = Instant::max();
   Duration seed_gap_{};
   Instant seeds_ignored_until_ = Instant::min();  // Shortly after the last scene, degraded or not.

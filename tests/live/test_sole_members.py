@@ -1,15 +1,13 @@
-"""Open bugs of regions that have one member, or had two."""
+"""Regions that have one member, or had two."""
 
 import json
 import shutil
 import time
 
+import pytest
 from client_kit import enrol, kit, next_scene
 from machines import Machines
-from open_bug import with_control
 from rig import eventually
-
-POSTPONED = "YR1: a postponed enrolment's date makes a new cluster file pass for one from before the start"
 
 
 def is_all_served(cluster):
@@ -30,7 +28,7 @@ def stop_and_enrol(cluster, folder, enrols_during_the_outage):
         enrol(cluster, folder)
 
 
-@with_control(POSTPONED)
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_enrolment_during_an_outage_does_not_undo_a_vouch(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         stop_and_enrol(cluster, tmp_path, trigger)
@@ -41,7 +39,7 @@ def test_an_enrolment_during_an_outage_does_not_undo_a_vouch(tmp_path, city, tri
         assert is_all_served(cluster)
 
 
-@with_control(POSTPONED)
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_enrolment_during_an_outage_does_not_stop_a_node_that_is_given_a_second(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=1) as cluster:
         stop_and_enrol(cluster, tmp_path, trigger)
@@ -52,7 +50,7 @@ def test_an_enrolment_during_an_outage_does_not_stop_a_node_that_is_given_a_seco
         assert is_all_served(cluster)
 
 
-@with_control("YR2: nobody tells a blank node of a vouch in a region that does not prefer it")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_scenes_are_whole_once_the_node_that_a_vouch_passed_over_is_running(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=2) as cluster:
         key = enrol(cluster, tmp_path)
