@@ -12,6 +12,6 @@ Found by an independent tester. It comes from the second fix of [L8](bug-L8-vehi
 **Cause.** `Answer::head_fields` puts `dismissals_mark` in the top four bits of the answer's flags, and `Gateway::seal` sets it for every client. 0.4.0 ignores those bits.
 Earlier libraries read that byte as the boolean `stale`, and drop an answer in which it is above 1. `held` and `city` share the byte, and go only to a client that asked for them.
 
-**Fix: none yet.**
+**Fix.** The mark goes only to a client that asks for `held`, as every library since 0.4.0 does.
 
-**Test.** Both tests in `tests/live/test_open_old_libraries.py`. They need 0.3.0 and 0.4.0 in `HARBORLINE_RELEASED`.
+**Test.** Both tests in `tests/live/test_old_libraries.py`. They need 0.3.0 and 0.4.0 in `HARBORLINE_RELEASED`.

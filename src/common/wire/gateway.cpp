@@ -177,7 +177,8 @@ void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   Writer writer(answer_);
   writer(run.ticket);
   Answer head = answer;
-  head.dismissals_mark = dismissals_mark_;
+  // A client that asks for no flag may read their byte as a bool.
+  if (run.wants_held) head.dismissals_mark = dismissals_mark_;
   if (!run.wants_held) head.held.reset();
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);

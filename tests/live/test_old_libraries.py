@@ -3,12 +3,11 @@
 from pathlib import Path
 
 import convoy
+import pytest
 from client_kit import enrol, output_of, start_python
-from open_bug import with_control
 from rig import PROGRAM, Cluster
 from test_upgrade_steps import released, upgrade
 
-MARK = "YR3: once a key is revoked, answers have bits in a byte that old libraries read as 0 or 1"
 COUNT_SCENES = """
 import sys, time, harborline
 with harborline.Client(sys.argv[1]) as client:
@@ -26,7 +25,7 @@ def is_served(key, program):
     return output_of(start_python(COUNT_SCENES, key, *convoy.lat_lon(1250, 0), PYTHONPATH=package)) != ["0"]
 
 
-@with_control(MARK)
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_old_library_is_served_after_a_node_is_replaced(tmp_path, city, trigger):
     old = released("0.3.0")
     with Cluster(tmp_path, city, nodes=3) as cluster:
@@ -37,7 +36,7 @@ def test_an_old_library_is_served_after_a_node_is_replaced(tmp_path, city, trigg
         assert is_served(enrol(cluster, tmp_path), old)
 
 
-@with_control(MARK)
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_old_library_is_served_after_the_upgrade_of_a_cluster_that_once_replaced_a_node(
     tmp_path, city, trigger
 ):
@@ -53,7 +52,7 @@ def test_an_old_library_is_served_after_the_upgrade_of_a_cluster_that_once_repla
         assert is_served(key, old)
 
 
-@with_control("YR4: a publication takes a restored directory's key for the vehicle's latest")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_the_upgrade_revokes_no_key_that_worked(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=3, program=released("0.3.0")) as cluster:
         key = enrol(cluster, tmp_path)
