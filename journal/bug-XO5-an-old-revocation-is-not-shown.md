@@ -11,6 +11,6 @@ But `dossier`, whose answer the console also shows, gives `revoked: false` and a
 
 **Cause.** `Presenter::dossier` looks only at `sole_keys`. Files of format 1 have their revocations in `revoked_keys`, and no publication moves them.
 
-**Fix.** A publication, which the upgrade's steps end with, notes each vehicle whose latest key is among those as having no key. It takes the authority's secret to tell that from a rekeying.
+**Fix.** A publication, which the upgrade's steps end with, notes each vehicle whose latest key is among those, for `dossier` to show. It takes the authority's secret to tell that from a rekeying.
 
 **Test.** `test_a_vehicle_that_was_revoked_before_the_upgrade_is_shown_revoked` in `tests/live/test_upgrade_steps.py`.

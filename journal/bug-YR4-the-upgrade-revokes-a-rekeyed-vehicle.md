@@ -12,6 +12,6 @@ The upgrade's `publish` exits with 0, and from then on the vehicle gets no scene
 **Cause.** `Publication::list_vehicles` takes the directory's key number for the vehicle's latest. If that key is among `revoked_keys`, it notes in `sole_keys` that the vehicle has no key, which shuts out every later one too.
 Those releases did not list vehicles in the cluster file, so nothing corrects the directory. The fix was meant to change only what `dossier` shows.
 
-**Fix: none yet.**
+**Fix.** The publication lists such vehicles apart, and only `dossier` reads that list. With a restored directory it then shows the vehicle as revoked, as `enrol` does, until the next `rekey`.
 
-**Test.** `test_the_upgrade_revokes_no_key_that_worked` in `tests/live/test_open_old_libraries.py`. It needs 0.3.0 in `HARBORLINE_RELEASED`.
+**Test.** `test_the_upgrade_revokes_no_key_that_worked` in `tests/live/test_old_libraries.py`. It needs 0.3.0 in `HARBORLINE_RELEASED`.

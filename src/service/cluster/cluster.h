@@ -74,6 +74,8 @@ struct Cluster {
   // the good key shuts out every other, including those of which no record is left.
   std::map<VehicleId, std::optional<wire::PublicKey>> sole_keys;
   std::set<std::pair<VehicleId, wire::PublicKey>> revoked_keys;  // Format 1 named the bad keys instead.
+  // The vehicles whose enrolled key is one of those. It shuts nobody out, since the enrolment may be old.
+  std::set<VehicleId> shown_revoked;
   // For each revoked key of a node or operator, the authority's word to its holder, who is told nothing else.
   // In a draft the signature is blank.
   std::map<wire::PublicKey, wire::Signature> dismissals;

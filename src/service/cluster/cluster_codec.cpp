@@ -106,6 +106,7 @@ Bytes encode_content(const Cluster& cluster) {
   for (const wire::Fingerprint& each : cluster.certificates) message.add_certificates(field_of(each));
   for (const auto& [vehicle, key] : cluster.sole_keys) write(vehicle, key, *message.add_sole_keys());
   for (const auto& [vehicle, key] : cluster.revoked_keys) write(vehicle, key, *message.add_revoked_keys());
+  for (const VehicleId vehicle : cluster.shown_revoked) message.add_shown_revoked(raw(vehicle));
   for (const auto& [key, signature] : cluster.dismissals) {
     pb::Dismissal& entry = *message.add_dismissals();
     entry.set_key(field_of(key));
@@ -140,6 +141,8 @@ std::optional<Content> decode_content(ByteView bytes) {
   }
   for (const pb::VehicleKey& entry : message.revoked_keys())
     cluster.revoked_keys.emplace(VehicleId{entry.vehicle()}, key_in(entry.key()));
+  for (const std::uint64_t vehicle : message.shown_revoked())
+    cluster.shown_revoked.insert(VehicleId{vehicle});
   for (const pb::Dismissal& entry : message.dismissals())
     cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
   cluster.hold_all_flags = message.hold_all_flags();

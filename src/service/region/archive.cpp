@@ -1,7 +1,6 @@
 #include "region/archive.h"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 #include <utility>
 
@@ -82,7 +81,8 @@ void Archive::drop_old_flags(const IsClosed& is_closed, Changes& out) {
   for (const FlagEvent& event : events_)
     known[event.vehicle].push_back({event.serial, event.kind, event.hold});
   std::set<Key> dropped;
-  for (const FlagRecord& flag : flags_ | std::views::take(old)) {
+  for (std::size_t index = 0; index < old; ++index) {
+    const FlagRecord& flag = flags_[index];
     if (was_closed(flag, known[flag.vehicle]) || is_closed(flag)) dropped.insert(key_of(flag));
   }
   for (const Key& key : dropped) out.push_back({key, std::nullopt});

@@ -138,7 +138,7 @@ void Publication::list_vehicles() {
     const auto revoked = draft_.revoked_keys.lower_bound({id, {}});
     if (revoked != draft_.revoked_keys.end() && revoked->first == id &&
         draft_.is_revoked(id, issuer.key_of(enrolment).public_key()))
-      draft_.sole_keys.try_emplace(id);
+      draft_.shown_revoked.insert(id);
     const auto listed = before_.cluster->vehicles.find(id);
     if (listed != before_.cluster->vehicles.end() && listed->second == enrolment) continue;
     draft_.certificates.insert(wire::fingerprint_of(

@@ -206,7 +206,8 @@ Json Presenter::dossier(const HeldDossier& held) {
           {"make", make_and_group(held.vehicle, {}, {})["make"]},
           {"on_trial", enrolment && (cluster_->trial_makes.contains(enrolment->identity().make) ||
                                      cluster_->trial_groups.contains(enrolment->identity().group))},
-          {"revoked", sole_key != cluster_->sole_keys.end() && !sole_key->second},
+          {"revoked", sole_key != cluster_->sole_keys.end() ? !sole_key->second
+                                                            : cluster_->shown_revoked.contains(held.vehicle)},
           {"held", is_held(held.dossier, cluster_->hold_all_flags)},
           {"behind", held.dossier.behind},
           {"holder", region_name(held.holder)},

@@ -44,7 +44,7 @@ constexpr int kBitsOfOneSource = 16;
 
 Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions options)
     : driver_(driver),
-      options_(options),
+      options_(std::move(options)),
       sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
       contacts_(credentials.seeds, driver.random()),
       next_sequence_(static_cast<std::uint32_t>(driver.random())) {
