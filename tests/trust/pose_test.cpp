@@ -34,5 +34,12 @@ TEST(Pose, AHeadingGivesWayToHowWitnessesSeeTheVehicleLieOrDrive) {
   EXPECT_EQ(heading_of(car.facing({-1, 0})), (Vec2{1, 0}));
 }
 
+TEST(Pose, NoClaimOfRangeMakesADossierUnreadable) {
+  Bench bench;
+  const Report report{.range_m = 1e30F};
+  bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, {}}, bench.dossier);
+  EXPECT_TRUE(read_dossier(stored(bench.dossier)));
+}
+
 }  // namespace
 }  // namespace harborline::trust

@@ -13,6 +13,7 @@ constexpr float kBehindDeg = 125;
 
 // Of a precedent. Faster follows fog sooner, and lets a liar shed its range.
 constexpr float kFadeMps = 2;
+constexpr float kLongestClaimM = 80;  // That is remembered, so that any fades, and can be stored.
 constexpr float kFadeDegPerS = 4;
 constexpr float kFadePerS = 0.1F;
 constexpr float kRoomFadePerS = 0.0005F;
@@ -101,6 +102,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   precedent.claimed_half_deg =
       std::max(precedent.claimed_half_deg - kFadeDegPerS * step_s, reach.half_fov_deg);
   reach.claimed_m = precedent.claimed_m;
+  precedent.claimed_m = std::min(precedent.claimed_m, kLongestClaimM);
   reach.claimed_half_deg = precedent.claimed_half_deg;
   reach.symmetric = ahead.has_value();
   SecondGreatest farthest;
