@@ -13,7 +13,13 @@ The first form took its neighbours from `regions_near`, whose bound is twice the
 **Cost.** A fault marks more scenes. A region whose sensors all see 80 m used to be left unmarked by a cut 220 m away, and a test said so. It is now marked, since it can't know what has
 set out beyond the cut. That test's unmarked case is now `ARegionOutOfEverySensorsReachMarksNothing`.
 
-**Still open.** A sensor of over 300 m, enrolled without its range, that sets out while the link is already cut. Listening for the 850 m that a report can reach would make most of a
-city each region's neighbours, so that one crash marked nearly every scene. Refusing such a vehicle until every region in its reach had answered was not built.
+[RC2](bug-RC2-a-yard-beyond-the-next-road.md) extended this to sensors off the road.
+
+**Still open.** A sensor of over 300 m, enrolled without its range, that sets out while the link is already cut. Nothing crosses the cut, so the far region's scenes are the same whether it has set out or not.
+Either they are always marked, or its reports are refused.
+
+- Listening for the 850 m that a report can reach was tried. A region of a 500 m grid then has 32 neighbours, and one crash marks a quarter of the pilot. With no fault, 500 vehicles on six nodes of a busy machine had 0.4 to 1.2% of scenes
+  marked, where the target is 0.1%. Runs at 300 m beside them had 0 to 0.07%.
+- Refusing such a report until every region in its reach had answered was not built. The far scene would lack the object all the same. The vehicle would lose its own scenes, and its near sightings, for as long as any such region was down.
 
 **Tests.** `tests/region/reach_test.cpp`.

@@ -1,6 +1,6 @@
 # G8: some fresh seeds of the fault simulator fail
 
-Known since 0.4.0, where 2 or 3 seeds in 100,000 [failed](rare-faults-in-fresh-seeds.md). **Open.**
+Known since 0.4.0, where 2 or 3 seeds in 100,000 [failed](rare-faults-in-fresh-seeds.md). **Mended, but for one case.**
 
 **The old seeds.** The simulator now draws other faults, so they play other runs. Seed 42082685 flagged an honest car, and nothing shows whether that is mended.
 
@@ -13,9 +13,24 @@ no witness, and is about a third of a second behind the real one.
 A script shows it far more often. Every node stops, the uplink is 400 to 450 ms slow for under a second, and every node stops again. Of 1,600 such runs, 11 misplaced
 the truck, and 26 broke another rule, "no lost belief": its existence fell from about 0.95 to 0.5 or less. With no slow uplink, none broke a rule.
 
-**Cause.** Not confirmed. It looks as if a restored track is dated by a late report, while the node's clock is not yet confirmed, so that later sightings begin a second track.
+**Causes.** A node that has just started can't tell a late report from a fast clock of its own, and takes a first report with no echo to be prompt. A straggler then puts its objects 5 m behind.
+Tracing each failing seed showed five ways in which that, or its like, got past the marks or cost a belief.
 
-**Fix.** None was tried. No bound was changed.
+| cause | fix |
+| --- | --- |
+| The guess is bounded by the last leader's save, but only if that leader's clock was confirmed | A save has the latest time that is known to have come, whoever learnt it. A lane that is not attested sends it to its neighbours too |
+| A neighbour checked a view's age only if the sender was still unconfirmed when the batch left | Each view and stray says whether its own age was a guess |
+| A new leader inherited misplaced tracks, and not the marks that went with them | The save says for how much longer they must be marked |
+| A slow clock took a straggler for a fresh one, though the save showed that the clock was slow | The bound now ages reports in both directions |
+| With no fault of clocks, the standing sighting of a vehicle that had fallen silent held a track on a straight line for a second, against fresh ones. Neither had weight | An overdue sighting's weight is divided by 16 |
 
-**Tests.** Both tests in tests/faults/open_bugs_test.cpp, expected to fail. They search that script's seeds, since a pinned seed stops failing when the service changes:
-three of eight did so within a few commits.
+The script above then passed 6,000 runs. Of 30,000 seeds from 50000000, three failed before the last two fixes. After them, 8,000 from 70000000 passed, and so did 8,000 with `--strain`. No bound was changed.
+
+**Still open.** If the outages since the last confirmed clock add up to the uplink's delay, the bound says nothing. The straggler drags the believed track back, and the true sightings begin another, at the prior.
+Those scenes are stale, and the belief is earned again in a few rounds. It was 1 of the 30,000 seeds.
+
+Making no guess without an echo was tried. It ends this case and opens its mirror: with a clock 100 to 480 ms fast at a restart, 14 of 400 runs lost a belief, where none had. The two look the same until the
+first echo. A fix would have to date the tracks anew then, and was not built.
+
+**Tests.** `TwoRestarts` in tests/faults/time_test.cpp, `FleetClockTest.NorIsItTakenForFreshByAClockThatASaveShowsToBeSlow` and `Silence.AnOverdueSightingDoesNotHoldATrackFromAFreshOne`.
+`OpenBugs.ABeliefOutlastsLongRestartsBehindASlowUplink` is expected to fail. It searches a script's seeds, since a pinned seed stops failing when the service changes.
