@@ -30,6 +30,9 @@ of about 1,000 moved cars caught in 3 s. Most of the honest who are accused of p
 one witness, or several with poor views. The adversary found one that is never caught,
 with three witnesses about 30 m off. It is among its open recipes, and was not traced.
 
+Once a sighting no longer excused its neighbour, one that was matched to two trucks by turns made each seem to vanish again and again. Such a change of track
+is now no vanishing. That cleared two honest vehicles on raycast and cost no catch. One more is still accused among three long vehicles side by side (run 8100011).
+
 These are on `--seed 8100000 --seconds 100 --makes 200 --drives 48 --lie-runs 48`, summed over the simulator, flatland and raycast.
 
 ## The scripts

@@ -103,6 +103,19 @@ def test_a_person_whom_all_have_just_lost_is_not_refuted(tmp_path):
     assert "refuted" not in statuses(log, person, 2) and not log.flags
 
 
+def test_a_sighting_that_is_matched_to_two_trucks_by_turns_hides_neither(tmp_path):
+    """The near truck stands in the way of the far one, and is listed halfway between them."""
+    near, far = Box("truck", (0, 0), heading=0), Box("truck", (3, 0), heading=0)
+
+    def tells(second, seen):
+        poor = replace(near, place=(1.8 if round(second * 10) % 4 else 1.2, 0))
+        return [poor if thing is near else thing for thing in seen]
+
+    witnesses = cars((1.5, 18), (8, 16), (1.5, -18), (-5, -18))
+    vehicles = [Car("honest", (-20, 0), tells=tells), *witnesses]
+    assert not accused(Street(vehicles, [near, far, *PARKED], 8).replay(tmp_path))
+
+
 LORRY = Box("truck", (0, 0), size=(18, 2.5, 3.8))
 TRACTOR, TRAILER = Box("truck", (7, 0), size=(4, 2.5, 3.8)), Box("truck", (-2.2, 0), size=(13.6, 2.5, 3.8))
 ROUND_THE_LORRY = [(20, 9), (-2, 22), (-21, 7), (-12, -18), (14, -17)]
