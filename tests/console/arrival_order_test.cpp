@@ -37,6 +37,13 @@ TEST(ArrivalOrder, AReportThatReachedTwoLeadersIsKeptOnce) {
   EXPECT_EQ(order.add(line("a", 1110ms, 1100ms), kStart), Fate::kKept);
 }
 
+TEST(ArrivalOrder, ACopyThatAPausedLeaderTakesLongAfterIsNotKeptAgain) {
+  ArrivalOrder order;
+  order.add(line("a", 1060ms, 1s), kStart);
+  EXPECT_THAT(order.take_due(kStart + 1min), ElementsAre("a"));
+  EXPECT_EQ(order.add(line("a", 1min, 1s), kStart + 1min), Fate::kRepeat);
+}
+
 TEST(ArrivalOrder, DifferentReportsOfOneDateAreAllKept) {
   ArrivalOrder order;
   ArrivalOrder::Line other = line("a", 1060ms, 1s);

@@ -16,10 +16,10 @@ class Recorder:
         self.process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr.readline() == "recording\n"
 
-    def stop(self):
+    def stop(self, status=0):
         self.process.send_signal(signal.SIGINT)
         self.said = self.process.communicate()[1]
-        assert self.process.returncode == 0, self.said
+        assert self.process.returncode == status, self.said
         return [json.loads(line) for line in self.path.read_text().splitlines()]
 
 
@@ -36,9 +36,11 @@ def test_a_recording_is_in_order_through_a_failover_and_replays_to_the_same_flag
     recorder = Recorder(trio, tmp_path / "recorded.jsonl")
     drive = trio.drive(sent, tmp_path / "log.jsonl")
     drive.wait_until(1)
-    trio.kill(trio.segment("road-0")["leader"])
+    leader = trio.segment("road-0")["leader"]
+    trio.kill(leader)
     drive.finish()
-    reports = recorder.stop()
+    reports = recorder.stop(status=1)
+    assert f"It may lack reports that {leader} took" in recorder.said and "It lacks" not in recorder.said
 
     arrivals = [report.get("arrives", report["t"]) for report in reports]
     assert arrivals == sorted(arrivals)

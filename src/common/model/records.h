@@ -38,6 +38,8 @@ struct SceneRecord {
   Scene scene;
   bool stale = false;
   std::vector<Contributor> vehicles;
+  // Counts the segment's scenes for the feed in this epoch, read or not, so that a loss shows. Logs omit it.
+  std::uint32_t serial = 0;
 
   void fields(auto& io) { io(scene, stale, vehicles); }
 };

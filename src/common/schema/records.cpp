@@ -71,13 +71,14 @@ void put(const SceneRecord& record, pb::Scene* out) {
   out->set_scene(field_of(encode(record.scene)));
   out->set_vehicles(field_of(encode(record.vehicles)));
   out->set_stale(record.stale);
+  out->set_serial(record.serial);
 }
 
 std::optional<Record> scene_in(const pb::Scene& message) {
   auto scene = decode<Scene>(bytes_in(message.scene()));
   auto vehicles = decode<std::vector<Contributor>>(bytes_in(message.vehicles()));
   if (!scene || !vehicles) return std::nullopt;
-  return SceneRecord{std::move(*scene), message.stale(), std::move(*vehicles)};
+  return SceneRecord{std::move(*scene), message.stale(), std::move(*vehicles), message.serial()};
 }
 
 void put(const LoadRecord& load, pb::Load* out) {

@@ -13,13 +13,7 @@ void Scorer::begin(WallTime start, Duration warm_up) {
 
 void Scorer::on_feed(Record record) {
   const std::lock_guard lock(mutex_);
-  // Each new leader repeats all of its region's flags, those of earlier runs too.
-  if (const auto* flag = std::get_if<FlagRecord>(&record)) {
-    if (flag->time < start_ || !flags_.emplace(flag->vehicle, flag->serial).second) return;
-  } else if (read_clocks().wall < start_) {
-    return;
-  }
-  checker_.add(std::move(record));
+  if (news_.is_new(record, start_)) checker_.add(std::move(record));
 }
 
 void Scorer::add(TruthFrame frame) {
@@ -43,7 +37,7 @@ void Scorer::add(std::span<const DeliveryRecord> deliveries) {
 
 std::string Scorer::progress() const {
   const std::lock_guard lock(mutex_);
-  return fmt::format("{} of {} reports answered fresh, {} flags", fresh_.hits, fresh_.total, flags_.size());
+  return fmt::format("{} of {} reports answered fresh, {} flags", fresh_.hits, fresh_.total, news_.flags());
 }
 
 check::Summary Scorer::finish() {

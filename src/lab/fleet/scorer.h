@@ -1,9 +1,9 @@
 #pragma once
 
 #include <mutex>
-#include <set>
 
 #include "check/checker.h"
+#include "drive/flag_news.h"
 
 namespace harborline::fleet {
 
@@ -30,7 +30,7 @@ class Scorer {
   check::Checker checker_;
   WallTime start_ = WallTime::max();
   WallTime warm_from_ = WallTime::max();
-  std::set<std::pair<VehicleId, std::uint32_t>> flags_;
+  drive::FlagNews news_;
   check::Share fresh_;
   std::mutex truth_mutex_;
   std::vector<TruthFrame> truth_;

@@ -11,7 +11,8 @@ SceneRecord without_objects(const SceneRecord& record) {
   const Scene& scene = record.scene;
   return {{scene.segment, scene.frame, scene.time, scene.degraded, scene.truncated},
           record.stale,
-          record.vehicles};
+          record.vehicles,
+          record.serial};
 }
 
 }  // namespace

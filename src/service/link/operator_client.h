@@ -41,8 +41,8 @@ class OperatorClient {
   // the nodes within reach have the subscription, or after `timeout`. A later call replaces it.
   //
   // `on_record` runs on the client's thread until the client is destroyed, and must not call the client.
-  // While it runs, nothing is read, and nodes drop the scenes that they can't send. Flags may come more than
-  // once.
+  // While it runs, nothing is read, and nodes drop the scenes that they can't send. Flags and their events
+  // may come more than once.
   void subscribe(host::Subscribe subscription, std::function<void(NodeId, Record&&)> on_record,
                  Duration timeout = 2s);
   // The same, for all that a subscription brings, reports included.

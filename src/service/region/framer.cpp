@@ -55,7 +55,7 @@ Instant Framer::cut_due(fusion::Engine& engine, FrameMarks marks, Outlet& outlet
 void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now) {
   stream.next_cut = next_beat(now.mono, kFrameGap);
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
-  const bool publishing = outlet.watched() && stream.next_publication < stream.next_cut;
+  const bool publishing = stream.next_publication < stream.next_cut;
   if (publishing) stream.next_publication = stream.next_cut + kFeedGap - kFrameGap;
   if (stream.counter + 1 == counter_limit_) {
     stream.waiters.clear();
@@ -85,6 +85,10 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
     stream.waiters.clear();
   }
   if (!publishing) return;
+  if (!outlet.watched()) {
+    ++stream.publications;
+    return;
+  }
   engine.contributors(stream.segment, now.mono, frame.vehicles);
   if (marks.degraded) {
     for (Contributor& contributor : frame.vehicles) contributor.stamp.reset();
@@ -95,6 +99,7 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
     any_empty_ = stream.still_empty = true;
     return;
   }
+  frame.serial = ++stream.publications;
   outlet.publish(record);
 }
 

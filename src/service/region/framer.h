@@ -41,6 +41,7 @@ class Framer {
   struct Stream {
     SegmentId segment{};
     std::uint32_t counter = 0;
+    std::uint32_t publications = 0;  // Also those that were due while nobody watched.
     std::vector<Waiter> waiters;
     WallTime last_time;
     Instant next_cut;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -31,8 +33,10 @@ class ArrivalOrder {
 
  private:
   std::multimap<WallTime, std::pair<Instant, Line>> waiting_;
-  // Around a failover, a report and its copy can each reach a leader.
-  std::set<std::tuple<VehicleId, WallTime, std::uint32_t>> reports_;
+  // Around a failover, a report and its copy can each reach a leader. One that was paused takes its copy
+  // when it wakes, so reports are remembered by number and not by age.
+  absl::flat_hash_set<std::uint64_t> reports_;
+  std::deque<std::uint64_t> oldest_first_;
   WallTime last_taken_ = WallTime::min();
 };
 

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "admin/vouching.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "cluster/makes.h"
 #include "console/arrival_order.h"
@@ -114,9 +115,12 @@ bool survey(link::OperatorClient& client, std::span<const RegionId> wanted, Inta
   std::set<NodeId> silent;
   std::set<NodeId> revoked;
   std::set<RegionId> served;
+  std::map<NodeId, bool> serves;
   for (const cluster::Node& node : cluster->nodes) {
     if (const auto found = statuses.find(node.id); found != statuses.end()) {
       served.insert(found->second.serving.begin(), found->second.serving.end());
+      serves[node.id] = std::ranges::any_of(
+          found->second.serving, [&](RegionId one) { return wanted.empty() || contains(wanted, one); });
     } else {
       (node.is_revoked() ? revoked : silent).insert(node.id);
     }
@@ -125,7 +129,7 @@ bool survey(link::OperatorClient& client, std::span<const RegionId> wanted, Inta
       wanted.empty() ? served.size() >= cluster->city->region_count()
                      : std::ranges::all_of(wanted, [&](RegionId one) { return served.contains(one); });
   intake.account([&](ReportLosses& losses) {
-    losses.on_survey({asked, silent, revoked, all_heard}, read_clocks().mono);
+    losses.on_survey({asked, silent, revoked, serves, all_heard}, read_clocks().mono);
   });
   return all_heard || silent.empty();
 }

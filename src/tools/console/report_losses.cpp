@@ -13,7 +13,9 @@ void ReportLosses::on_mark(NodeId node, const host::FeedMark& mark, Instant now)
   const auto [entry, is_new] = lanes_.try_emplace({node, mark.lane});
   Lane& lane = entry->second;
   if (is_new || lane.started != mark.started) {
-    if (doubted_.contains(node) || (began_ && now - all_heard_ > kLongestFailover)) forgetful_.insert(node);
+    const bool was_serving = !is_new && serving_.contains(node);
+    if (was_serving || doubted_.contains(node) || (began_ && now - all_heard_ > kLongestFailover))
+      forgetful_.insert(node);
     const bool started_since = began_ && mark.uptime < now - *began_;
     lane = {mark.started, started_since ? 0 : mark.reports};
   }
@@ -24,13 +26,20 @@ void ReportLosses::on_report(NodeId node, const host::ArrivedReport& report) {
   Lane& lane = lanes_[{node, report.lane}];
   advance(lane, report.number - 1);
   lane.reports = report.number;
+  serving_.insert(node);
 }
 
 void ReportLosses::on_survey(const Survey& survey, Instant now) {
-  const auto& [asked, silent, revoked, all_heard] = survey;
+  const auto& [asked, silent, revoked, serves, all_heard] = survey;
   // Only a whole answer comes after the marks of all of a node's lanes.
   std::erase_if(doubted_,
                 [&](NodeId node) { return !survey.silent.contains(node) && !survey.revoked.contains(node); });
+  for (const auto& [node, is_serving] : serves) {
+    serving_.erase(node);
+    if (is_serving) serving_.insert(node);
+  }
+  std::ranges::copy_if(serving_, std::inserter(doubted_, doubted_.end()),
+                       [&](NodeId node) { return !survey.serves.contains(node); });
   if (now - all_heard_ > kLongestFailover) {
     doubted_.insert(silent.begin(), silent.end());
     std::ranges::set_difference(revoked, gone_, std::inserter(doubted_, doubted_.end()));

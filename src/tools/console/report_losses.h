@@ -17,8 +17,9 @@ class ReportLosses {
   struct Survey {
     Instant asked;
     std::set<NodeId> silent;
-    std::set<NodeId> revoked;  // And silent.
-    bool all_heard = false;    // Those that answered serve every region that is recorded.
+    std::set<NodeId> revoked;       // And silent.
+    std::map<NodeId, bool> serves;  // Of each that answered: whether it serves a region that is recorded.
+    bool all_heard = false;         // Those that answered serve every region that is recorded.
   };
 
   // Reports from before this are not missed.
@@ -42,7 +43,8 @@ class ReportLosses {
   std::optional<Instant> began_;
   Instant all_heard_;
   std::map<std::pair<NodeId, RegionId>, Lane> lanes_;
-  std::set<NodeId> gone_;  // Revoked when all was last heard, so they have served nothing since.
+  std::set<NodeId> gone_;     // Revoked when all was last heard, so they have served nothing since.
+  std::set<NodeId> serving_;  // When last heard. What they took since may have died with them.
   std::set<NodeId> doubted_;
   std::set<NodeId> forgetful_;  // Doubted, and then restarted.
   std::uint64_t count_ = 0;

@@ -2,12 +2,21 @@
 
 #include <algorithm>
 
+#include "region/frame_number.h"
+#include "region/rhythm.h"
+
 namespace harborline::drive {
 
-void FeedGaps::on_scene(SegmentId segment, FrameNumber frame) {
-  Segment& known = segments_[segment];
-  known.heard = std::max(known.heard, frame);
-  missing_ += gap_in(std::erase_if(known.unheard, [&](FrameNumber served) { return served <= frame; }));
+void FeedGaps::on_scene(const SceneRecord& record) {
+  const FrameNumber frame = record.scene.frame;
+  Segment& known = segments_[record.scene.segment];
+  if (frame <= known.heard) return;
+  const std::size_t notes = std::erase_if(known.unheard, [&](FrameNumber served) { return served <= frame; });
+  const bool is_counted = known.serial > 0 && record.serial > known.serial &&
+                          region::epoch_of(frame) == region::epoch_of(known.heard);
+  missing_ += is_counted ? (record.serial - known.serial - 1) * region::kFeedGap : gap_in(notes);
+  known.heard = frame;
+  known.serial = record.serial;
 }
 
 void FeedGaps::on_delivery(const DeliveryRecord& delivery) {
@@ -21,9 +30,9 @@ void FeedGaps::on_delivery(const DeliveryRecord& delivery) {
 }
 
 double FeedGaps::missing_s() const {
-  std::size_t notes = missing_;
-  for (const auto& [segment, known] : segments_) notes += gap_in(known.unheard.size());
-  return static_cast<double>(notes) * seconds(kStep);
+  Duration missing = missing_;
+  for (const auto& [segment, known] : segments_) missing += gap_in(known.unheard.size());
+  return seconds(missing);
 }
 
 }  // namespace harborline::drive

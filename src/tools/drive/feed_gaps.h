@@ -7,11 +7,11 @@
 
 namespace harborline::drive {
 
-// Finds where vehicles were served and the feed did not come, as when the operator's link to a leader is cut.
-// No I/O.
+// Measures what the feed lost. One leader's scenes are numbered, so each that is missing between two counts.
+// Before its first and after its last, only the answers to vehicles show a loss. No I/O.
 class FeedGaps {
  public:
-  void on_scene(SegmentId segment, FrameNumber frame);
+  void on_scene(const SceneRecord& record);
   void on_delivery(const DeliveryRecord& delivery);
 
   // The seconds of service for which scenes are missing so far, summed over the segments.
@@ -25,14 +25,17 @@ class FeedGaps {
 
   struct Segment {
     FrameNumber heard{};
+    std::uint32_t serial = 0;
     WallTime noted = WallTime::min();
     std::deque<FrameNumber> unheard;
   };
 
-  static std::size_t gap_in(std::size_t notes) { return notes < kShortestGap ? 0 : notes; }
+  static Duration gap_in(std::size_t notes) {
+    return notes < kShortestGap ? 0s : static_cast<int>(notes) * kStep;
+  }
 
   std::map<SegmentId, Segment> segments_;
-  std::size_t missing_ = 0;
+  Duration missing_{};
 };
 
 }  // namespace harborline::drive

@@ -1,6 +1,7 @@
 #include "drive/feed_log.h"
 
 #include "base/error.h"
+#include "region/frame_number.h"
 
 namespace harborline::drive {
 namespace {
@@ -37,21 +38,18 @@ void FeedLog::append(const auto& record, SegmentId segment, std::string& out) tr
 
 void FeedLog::on_feed(const Record& record) {
   SegmentId segment{};
-  const WallTime start = start_;
+  if (!news_.is_new(record, start_)) return;
   if (const auto* flag = std::get_if<FlagRecord>(&record)) {
-    if (!is_new(*flag, start)) return;
     ++flags_;
     learn_name(flag->vehicle);
     for (const VehicleId witness : flag->witnessed_by) learn_name(witness);
-  } else if (read_clocks().wall < start) {
-    return;
   } else if (const auto* scene = std::get_if<SceneRecord>(&record)) {
     segment = scene->scene.segment;
     {
       const std::lock_guard lock(comparing_);
-      gaps_.on_scene(segment, scene->scene.frame);
+      gaps_.on_scene(*scene);
     }
-    if (!follows_last(scene->scene)) return;
+    if (!follows_last(*scene)) return;
     for (const Contributor& contributor : scene->vehicles) learn_name(contributor.vehicle);
   }
   thread_local std::string line;
@@ -75,11 +73,10 @@ bool FeedLog::is_whole() {
   const std::lock_guard lock(comparing_);
   const double missing_s = gaps_.missing_s();
   if (missing_s > 0) {
-    fmt::print(
-        stderr,
-        "The log lacks about {:.0f} s of scenes that vehicles got, summed over segments, and may lack flags. "
-        "The feed from a leader did not come: check this machine's links to the nodes.\n",
-        missing_s);
+    fmt::print(stderr,
+               "The log lacks about {:.1f} s of scenes, summed over segments, and may lack flags. "
+               "The feed from a leader did not come: check this machine's links to the nodes.\n",
+               missing_s);
   }
   return missing_s == 0;
 }
@@ -100,19 +97,19 @@ void FeedLog::flush() {
   file_.flush();
 }
 
-// Each new leader repeats all of its region's flags, those of earlier runs too.
-bool FeedLog::is_new(const FlagRecord& flag, WallTime start) {
-  return flags_seen_.emplace(flag.vehicle, flag.serial).second && flag.time >= start;
-}
-
 // A deposed leader goes on publishing until it learns of its successor. Like a vehicle, the log takes nothing
 // more from it, nor a successor's frame that was cut before its last one and held up on the way.
-bool FeedLog::follows_last(const Scene& scene) {
-  auto& [frame, time] = last_scenes_[scene.segment];
-  if (scene.frame <= frame) return false;
-  frame = scene.frame;
-  if (scene.time <= time && time - scene.time < kLongestFeedDelay) return false;
-  time = scene.time;
+bool FeedLog::follows_last(const SceneRecord& record) {
+  const Scene& scene = record.scene;
+  LastScene& last = last_scenes_[scene.segment];
+  if (scene.frame <= last.heard) return false;
+  last.heard = scene.frame;
+  const bool is_successors = region::epoch_of(scene.frame) != region::epoch_of(last.written);
+  if (is_successors && !record.stale && last.time && scene.time <= *last.time &&
+      *last.time - scene.time < kLongestFeedDelay)
+    return false;
+  last.written = scene.frame;
+  last.time = record.stale && !scene.degraded ? std::nullopt : std::optional(scene.time);
   return true;
 }
 

@@ -4,10 +4,10 @@
 
 #include <atomic>
 #include <map>
-#include <set>
 
 #include "cluster/registry.h"
 #include "drive/feed_gaps.h"
+#include "drive/flag_news.h"
 #include "records/log_writer.h"
 
 namespace harborline::drive {
@@ -15,8 +15,8 @@ namespace harborline::drive {
 // The last reports' round is committed, and its flags are on the feed, within this.
 inline constexpr Duration kFeedTail = 400ms;
 
-// A live run's log: the operator feed from the run's start, with each flag once and each segment's frames in
-// order, and the deliveries.
+// A live run's log: the operator feed from the run's start, with each flag and event once and each segment's
+// frames in order, and the deliveries.
 class FeedLog {
  public:
   FeedLog(const std::filesystem::path& path, const cluster::Directory& directory, const City& city,
@@ -36,10 +36,15 @@ class FeedLog {
   std::uint64_t flags() const { return flags_; }
 
  private:
+  struct LastScene {
+    FrameNumber heard{};
+    FrameNumber written{};
+    std::optional<WallTime> time;  // Of the one written, unless its date is in doubt.
+  };
+
   void append(const auto& record, SegmentId segment, std::string& out);
   void put(std::string_view lines);
-  bool is_new(const FlagRecord& flag, WallTime start);
-  bool follows_last(const Scene& scene);
+  bool follows_last(const SceneRecord& record);
   void learn_name(VehicleId vehicle);
 
   std::mutex writing_;
@@ -51,8 +56,8 @@ class FeedLog {
   records::LogFormat format_;
   std::atomic<WallTime> start_{WallTime::max()};  // Publishes format_.
   std::atomic<std::uint64_t> flags_ = 0;
-  std::set<std::pair<VehicleId, std::uint32_t>> flags_seen_;
-  std::map<SegmentId, std::pair<FrameNumber, WallTime>> last_scenes_;
+  FlagNews news_;
+  std::map<SegmentId, LastScene> last_scenes_;
   std::mutex comparing_;
   FeedGaps gaps_;
   std::mutex naming_;
