@@ -77,3 +77,26 @@ def test_a_live_log_that_knows_nothing_of_a_vehicle_fails(tmp_path):
     reports = live_log_of_a_fast_node(desk, 0, stale=False)
     both = [one | {"vehicle": name} for one in reports for name in ("car", "absent")]
     assert (desk.check(reports).returncode, desk.check(both).returncode) == (0, 1)
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+def test_check_passes_a_replay_in_which_a_slow_senders_ghost_is_refuted(tmp_path, trigger):
+    desk = Desk(tmp_path)
+    sender, *witnesses = ring(3)
+    every = 10 if trigger else 1
+    sender = lying(sender, adds=Thing("pedestrian", (0, 0)), sends=lambda at: round(at * 10) % every == 0)
+    reports = desk.sketch(Sketch([sender, *witnesses], seconds=5))
+    desk.replay(reports)
+    checked = desk.check(reports)
+    assert checked.returncode == 0, checked.stdout
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+def test_check_fails_a_log_that_lacks_a_vehicle_whatever_else_was_refused(tmp_path, trigger):
+    desk = Desk(tmp_path)
+    lone = Vehicle("lone", (600, 0))
+    others = [Vehicle("slow", (-200, 0))] if trigger else []
+    reports = desk.sketch(Sketch([*ring(4), lone, *others], [Thing("pedestrian", (610, 5))], seconds=5))
+    reports = [one | {"t": one["t"] - 5 * (one["vehicle"] == "slow")} for one in reports]
+    desk.replay([one for one in reports if one["vehicle"] != "lone"])
+    assert desk.check(reports).returncode == 1

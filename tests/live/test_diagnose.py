@@ -1,5 +1,6 @@
 """`diagnose` names a fleet's integration faults, and passes nothing that it did not examine."""
 
+import math
 from collections import Counter
 
 import pytest
@@ -87,3 +88,30 @@ def test_a_heading_in_tenths_of_a_degree_is_named(town, desk):
     [faulty] = most_travelled(town, 1)
     reports = [one | {"heading": 10 * one["heading"]} if one["vehicle"] == faulty else one for one in town]
     assert desk.faults(reports) == {faulty: "heading"}
+
+
+def with_ids(report, id_at):
+    nearest_first = sorted(report["objects"], key=lambda one: math.hypot(one["east"], one["north"]))
+    return report | {"objects": [one | {"id": id_at(index)} for index, one in enumerate(nearest_first)]}
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+@pytest.mark.parametrize("id_at", [lambda index: index, lambda _: 0, lambda _: -1.0],
+                         ids=["place-in-list", "zero", "minus-one-point-zero"])
+def test_ids_that_are_no_tracks_do_not_make_right_velocities_a_fault(tmp_path, id_at, trigger):
+    desk = Desk(tmp_path)
+    reports = desk.town(seconds=30, vehicles=30)
+    assert desk.faults([with_ids(one, id_at if trigger else lambda _: -1) for one in reports]) == {}
+
+
+def test_dates_in_whole_seconds_are_named(desk, town):
+    [vehicle] = most_travelled(town, 1)
+    spoilt = [one | {"arrives": None, "t": int(one["t"]) if one["vehicle"] == vehicle else one["t"]}
+              for one in town]
+    assert desk.faults(spoilt) == {vehicle: "clock"} and "whole seconds" in desk.diagnose(spoilt).stdout
+
+
+@pytest.mark.parametrize("vehicles, seed", [(30, 3), (60, 4), (120, 6)])
+def test_an_honest_fleet_has_no_fault(tmp_path, vehicles, seed):
+    desk = Desk(tmp_path)
+    assert desk.faults(desk.town(40, vehicles, "--seed", seed)) == {}

@@ -4,9 +4,8 @@ import json
 import math
 
 import pytest
-from open_bug import open_bug
 from rig import ROOT, harborline
-from sketch import START, Ground, Sketch, Thing, Vehicle, ring
+from sketch import Ground, Sketch, Thing, ring
 
 
 @pytest.mark.parametrize("districts", [1, 4])
@@ -30,17 +29,6 @@ def test_a_box_keeps_the_width_and_height_that_every_witness_gives(tmp_path, len
     [shown] = log.find(log.between(1.5)[0], load)
     assert shown["status"] == "verified"
     assert (shown["width"], shown["height"]) == pytest.approx((4, 2.5), abs=0.1)
-
-
-@pytest.mark.parametrize("batch_s", [0.4, 2, pytest.param(1, marks=open_bug("TV3: a short setback"))])
-def test_a_recording_that_is_joined_from_each_vehicles_batches_loses_no_report(tmp_path, batch_s):
-    sketch = Sketch([Vehicle(f"v{index}", (10 * index, 0)) for index in range(4)], seconds=20)
-    joined = sorted(sketch.reports(), key=lambda one: ((one["t"] - START + 1e-4) // batch_s, one["vehicle"]))
-    city, reports = tmp_path / "city.geojson", tmp_path / "reports.jsonl"
-    city.write_text(json.dumps(sketch.city()))
-    reports.write_text("".join(json.dumps(report) + "\n" for report in joined))
-    said = harborline("replay", "--city", city, "--reports", reports, "--out", tmp_path / "log").stderr
-    assert "refused" not in said, said
 
 
 # One junction, at 53.54 N and 9.97 E in WGS84, in UTM zone 32 of two datums.

@@ -83,15 +83,14 @@ def test_one_report_dated_next_year_makes_no_other_late(files):
     assert sum(load["refused"] for load in records(result, "load")) == 0
 
 
-def test_a_recording_sorted_by_vehicle_is_put_in_order_or_refused_from_a_pipe(files, tmp_path):
+def test_a_recording_sorted_by_vehicle_is_put_in_order_from_a_file_or_a_pipe(files, tmp_path):
     city, reports = files
     lines = sorted(reports.splitlines(), key=lambda line: json.loads(line)["vehicle"])
     (tmp_path / "sorted.jsonl").write_text("\n".join(lines))
     in_order = sorted(lines, key=lambda line: json.loads(line).get("arrives", json.loads(line)["t"]))
     result = harborline("replay", "--city", city, "--reports", tmp_path / "sorted.jsonl", "--out", "-")
     assert result.stdout == replay(city, "\n".join(in_order)).stdout and "refused" not in result.stderr
-    result = replay(city, "\n".join(lines), check=False)
-    assert result.returncode == 2 and "sorted by vehicle" in result.stderr
+    assert replay(city, "\n".join(lines)).stdout == result.stdout
 
 
 def test_a_name_that_is_no_class_is_named_once(files):

@@ -1,5 +1,6 @@
 #include "base/file.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -53,6 +54,12 @@ std::size_t InputFile::read_some(std::span<char> into) {
   const ssize_t count = TEMP_FAILURE_RETRY(::read(fileno(file_.get()), into.data(), into.size()));
   if (count < 0) fail(name_);
   return static_cast<std::size_t>(count);
+}
+
+bool InputFile::await(std::chrono::microseconds timeout) const {
+  pollfd wanted{.fd = fileno(file_.get()), .events = POLLIN};
+  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+  return TEMP_FAILURE_RETRY(::poll(&wanted, 1, std::max(static_cast<int>(timeout_ms), 0))) != 0;
 }
 
 std::string InputFile::read_all(std::size_t max_bytes) {

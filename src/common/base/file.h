@@ -1,6 +1,7 @@
 // Files that a user names. The name "-" is standard input or output. Every failure throws Error.
 #pragma once
 
+#include <chrono>
 #include <cstdio>
 #include <filesystem>
 #include <memory>
@@ -24,6 +25,8 @@ class InputFile {
 
   // Waits for at least one byte, and returns how many it got: none at the end.
   std::size_t read_some(std::span<char> into);
+  // Whether read_some would return within `timeout`.
+  bool await(std::chrono::microseconds timeout) const;
   std::string read_all(std::size_t max_bytes);
 
   const std::string& name() const { return name_; }

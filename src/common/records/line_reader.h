@@ -49,6 +49,10 @@ class LineReader {
   bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
   // Valid until the next call. Don't mix it with next_block.
   std::optional<Line> next();
+  // Whether next() has something to read within `timeout`. It may still wait for the rest of a line.
+  bool await(std::chrono::microseconds timeout) const {
+    return next_in_current_ < current_.lines.size() || file_.await(timeout);
+  }
 
   const std::string& name() const { return name_; }
   std::uint64_t bytes_read() const { return bytes_read_; }  // For showing progress.

@@ -1,12 +1,40 @@
 #include "records/recording_lines.h"
 
-#include <algorithm>
+#include <absl/container/flat_hash_map.h>
 
-#include "records/arrival_order.h"
+#include <algorithm>
+#include <deque>
+#include <fstream>
+
 #include "records/report_reader.h"
+#include "records/timeline.h"
 
 namespace harborline::records {
+
+class RecordingLines::Source {
+ public:
+  Source(const std::filesystem::path& path, const std::string& name) : stream(path, name) {}
+  virtual ~Source() = default;
+
+  // Adds about `bytes` to an empty block, or nothing at the end. The lines' texts need only have their sizes.
+  virtual void fill(ArrivingLines& block, std::size_t bytes) = 0;
+
+  LineReader stream;
+};
+
 namespace {
+
+// A pipe's window. A larger one mends more disorder, and takes more memory.
+constexpr std::size_t kWindowLines = 100'000;
+constexpr std::size_t kWindowBytes = 64 << 20;
+// A live pipe's line waits this long for those that show where it belongs. `drive` reads further ahead.
+constexpr Duration kLiveHold = 400ms;
+constexpr Duration kLivePoll = 100ms;
+// So many lines in a row that are too late for the service show that a pipe has gone back. In a live one,
+// fewer may be what one stalled link had queued.
+constexpr Duration kTooLate = 2 * kClockTolerance;
+constexpr int kMostLate = 5;
+constexpr int kMostLateLive = 600;
 
 // Reads only the sender's fields where it can, since the objects take nine tenths of the time.
 bool has_sender(const Line& line, RecordedReport& out) try {
@@ -24,58 +52,192 @@ bool has_sender(const Line& line, RecordedReport& out) try {
   return false;
 }
 
+// Gathers the dates of lines, and puts the lines in order.
+class Dates {
+ public:
+  // The line's number among those that have dates. A broken line takes that of the line before it.
+  std::size_t add(const Line& line) {
+    if (has_sender(line, recorded_)) {
+      const auto sender = senders_.try_emplace(recorded_.vehicle, senders_.size()).first->second;
+      lines_.push_back({recorded_.arrives, sender, recorded_.arrives != recorded_.report.measured});
+    }
+    return forgotten_ + std::max<std::size_t>(lines_.size(), 1) - 1;
+  }
+
+  void keep_last(std::size_t count) {
+    const std::size_t surplus = lines_.size() - std::min(count, lines_.size());
+    lines_.erase(lines_.begin(), lines_.begin() + static_cast<std::ptrdiff_t>(surplus));
+    forgotten_ += surplus;
+  }
+
+  // Sets each entry's arrival. It sorts them, and says so, only if time would otherwise go back by much.
+  bool put_in_order(auto& entries) const {
+    const std::vector<WallTime> arrivals = arrivals_of(lines_);
+    WallTime latest;
+    bool goes_back = false;
+    for (auto& entry : entries) {
+      if (entry.date >= forgotten_ && !arrivals.empty()) entry.arrives = arrivals[entry.date - forgotten_];
+      goes_back |= entry.arrives < latest - kClockTolerance;
+      latest = std::max(latest, entry.arrives);
+    }
+    if (goes_back) std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.arrives; });
+    return goes_back;
+  }
+
+ private:
+  RecordedReport recorded_;
+  absl::flat_hash_map<std::string, std::uint32_t> senders_;
+  std::vector<DatedLine> lines_;
+  std::size_t forgotten_ = 0;
+};
+
+class IndexedFile final : public RecordingLines::Source {
+ public:
+  IndexedFile(const std::filesystem::path& path, const std::string& name)
+      : Source(path, name), file_(path, std::ios::binary) {
+    Dates dates;
+    while (const std::optional<Line> line = stream.next())
+      index_.push_back({dates.add(*line), line->offset, line->text.size(), line->number});
+    if (dates.put_in_order(index_))
+      fmt::print(stderr, "{}: it is not in order of arrival, so it is read in that order\n", stream.name());
+  }
+
+  void fill(ArrivingLines& block, std::size_t bytes) override {
+    for (; next_ < index_.size() && block.storage.size() < bytes; ++next_) {
+      const Entry& entry = index_[next_];
+      const std::size_t size = block.storage.size();
+      block.storage.resize(size + entry.size);
+      read(entry, block.storage.data() + size);
+      block.lines.push_back(
+          {{block.storage.data() + size, entry.size}, stream.name(), entry.number, entry.offset});
+      block.arrivals.push_back(now_ = std::max(now_, entry.arrives));
+    }
+  }
+
+ private:
+  struct Entry {
+    std::size_t date = 0;
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    std::uint64_t number = 0;
+    WallTime arrives;
+  };
+
+  void read(const Entry& entry, char* text) {
+    // A seek would throw away what the stream has read ahead.
+    constexpr std::uint64_t kLineEndingBytes = 2;
+    if (entry.offset >= position_ && entry.offset <= position_ + kLineEndingBytes) {
+      for (; position_ < entry.offset; ++position_) file_.get();
+    } else {
+      file_.seekg(static_cast<std::streamoff>(entry.offset));
+    }
+    if (!file_.read(text, static_cast<std::streamsize>(entry.size)))
+      throw Error("{}: it changed while it was being read", stream.name());
+    position_ = entry.offset + entry.size;
+  }
+
+  std::ifstream file_;
+  std::uint64_t position_ = 0;
+  std::vector<Entry> index_;
+  std::size_t next_ = 0;
+  WallTime now_;
+};
+
+class Pipe final : public RecordingLines::Source {
+ public:
+  Pipe(const std::filesystem::path& path, const std::string& name, RecordingLines::Pace pace)
+      : Source(path, name), is_live_(pace == RecordingLines::kLive) {}
+
+  void fill(ArrivingLines& block, std::size_t bytes) override {
+    while (due_ == 0 && (!ended_ || !window_.empty())) refill();
+    for (; due_ > 0 && block.storage.size() < bytes; --due_, window_.pop_front()) {
+      const Entry& entry = window_.front();
+      refuse_if_gone_back(entry);
+      window_bytes_ -= entry.text.size();
+      block.storage.insert(block.storage.end(), entry.text.begin(), entry.text.end());
+      block.lines.push_back({entry.text, stream.name(), entry.number});
+      block.arrivals.push_back(now_ = std::max(now_, entry.arrives));
+    }
+  }
+
+ private:
+  struct Entry {
+    std::size_t date = 0;
+    std::string text;
+    std::uint64_t number = 0;
+    Instant read_at;
+    WallTime arrives;
+  };
+
+  bool is_full() const { return window_.size() >= kWindowLines || window_bytes_ >= kWindowBytes; }
+
+  // Reads until the window is full, or a live pipe has run dry, and decides which lines are due.
+  void refill() {
+    const Instant poll_ends = read_clocks().mono + kLivePoll;
+    while (!ended_ && !is_full()) {
+      if (is_live_ && !window_.empty() && !stream.await(poll_ends - read_clocks().mono)) break;
+      const std::optional<Line> line = stream.next();
+      ended_ = !line;
+      if (!line) break;
+      window_.push_back({dates_.add(*line), std::string(line->text), line->number, read_clocks().mono});
+      window_bytes_ += line->text.size();
+    }
+    // Lines that have left the window still show whose clocks are right.
+    dates_.keep_last(window_.size() + kWindowLines / 2);
+    dates_.put_in_order(window_);
+    const auto is_recent = [now = read_clocks().mono](const Entry& entry) {
+      return now - entry.read_at < kLiveHold;
+    };
+    due_ = ended_      ? window_.size()
+           : is_full() ? (window_.size() + 1) / 2
+                       : std::ranges::find_if(window_, is_recent) - window_.begin();
+  }
+
+  void refuse_if_gone_back(const Entry& entry) {
+    late_ = entry.arrives < now_ - kTooLate ? late_ + 1 : 0;
+    if (late_ < (is_live_ ? kMostLateLive : kMostLate)) return;
+    throw Error(
+        "{}:{}: the recording has gone back {:.1f} s, which is too far to put in order in a pipe. "
+        "Save it to a file, and read that",
+        stream.name(), entry.number, seconds(now_ - entry.arrives));
+  }
+
+  const bool is_live_;
+  Dates dates_;
+  std::deque<Entry> window_;
+  std::size_t window_bytes_ = 0;
+  std::size_t due_ = 0;  // At the window's front.
+  bool ended_ = false;
+  WallTime now_;
+  int late_ = 0;
+};
+
 }  // namespace
 
-RecordingLines::RecordingLines(const std::filesystem::path& path, const std::string& name)
-    : stream_(path, name) {
-  if (path == "-" || !std::filesystem::is_regular_file(path)) return;
-  file_.open(path, std::ios::binary);
-  if (goes_back(path)) index_ = index_of(path);
-  if (!index_.empty())
-    fmt::print(stderr, "{}: it is not in order of arrival, so it is read in that order\n", stream_.name());
-}
-
-bool RecordingLines::goes_back(const std::filesystem::path& path) const {
-  LineReader lines(path, name());
-  ArrivalOrder order(name());
-  RecordedReport recorded;
-  while (const std::optional<Line> line = lines.next()) {
-    if (has_sender(*line, recorded) && order.goes_back(recorded, line->number)) return true;
+RecordingLines::RecordingLines(const std::filesystem::path& path, const std::string& name, Pace pace) {
+  if (path != "-" && std::filesystem::is_regular_file(path)) {
+    source_ = std::make_unique<IndexedFile>(path, name);
+  } else {
+    source_ = std::make_unique<Pipe>(path, name, pace);
   }
-  return false;
 }
 
-// A broken line stays after the line before it.
-std::vector<RecordingLines::Entry> RecordingLines::index_of(const std::filesystem::path& path) const {
-  LineReader lines(path, name());
-  std::vector<Entry> index;
-  RecordedReport recorded;
-  WallTime arrives;
-  while (const std::optional<Line> line = lines.next()) {
-    if (has_sender(*line, recorded)) arrives = recorded.arrives;
-    index.push_back({arrives, line->offset, line->text.size(), line->number});
-  }
-  std::ranges::stable_sort(index, {}, &Entry::arrives);
-  return index;
-}
+RecordingLines::RecordingLines(RecordingLines&&) noexcept = default;
+RecordingLines::~RecordingLines() = default;
 
-bool RecordingLines::next_block(LineBlock& block, std::size_t bytes) {
-  if (index_.empty()) return stream_.next_block(block, bytes);
-  const std::size_t first = next_;
-  std::size_t size = 0;
-  for (; next_ < index_.size() && size < bytes; ++next_) size += index_[next_].size;
-  block.storage.resize(size);
+const std::string& RecordingLines::name() const { return source_->stream.name(); }
+
+bool RecordingLines::next_block(ArrivingLines& block, std::size_t bytes) {
   block.lines.clear();
-  char* text = block.storage.data();
-  for (const Entry& entry : std::span(index_).subspan(first, next_ - first)) {
-    file_.clear();
-    if (!file_.seekg(static_cast<std::streamoff>(entry.offset))
-             .read(text, static_cast<std::streamsize>(entry.size)))
-      throw Error("{}: it changed while it was being read", name());
-    block.lines.push_back({{text, entry.size}, name(), entry.number, entry.offset});
-    text += entry.size;
+  block.storage.clear();
+  block.arrivals.clear();
+  source_->fill(block, bytes);
+  const char* text = block.storage.data();
+  for (Line& line : block.lines) {
+    line.text = {text, line.text.size()};
+    text += line.text.size();
   }
-  indexed_bytes_read_ += size;
+  bytes_read_ += block.storage.size();
   return !block.lines.empty();
 }
 

@@ -102,24 +102,17 @@ void parse_report(const Line& line, RecordedReport& out) {
   if (const auto fault = fault_in(out.report)) throw line.broken(*fault);
 }
 
-void ReportReader::read_line() {
+bool ReportReader::next(RecordedReport& out) {
   if (next_in_block_ == block_.lines.size()) {
     next_in_block_ = 0;
-    if (!lines_.next_block(block_)) return intake_.end();
+    if (!lines_.next_block(block_)) return false;
   }
-  const Line& line = block_.lines[next_in_block_++];
-  RecordedReport recorded;
-  parse_report(line, recorded);
-  intake_.add(std::move(recorded), line.number);
-}
-
-bool ReportReader::next(RecordedReport& out) {
-  while (intake_.wants_more()) read_line();
-  std::optional<Arrival> arrival = intake_.take();
-  if (!arrival) return false;
-  out = std::move(arrival->recorded);
-  line_ = arrival->line;
-  is_arrival_given_ = arrival->is_given;
+  const std::size_t index = next_in_block_++;
+  parse_report(block_.lines[index], out);
+  senders_.identify(out);
+  line_ = block_.lines[index].number;
+  is_arrival_given_ = out.arrives != out.report.measured;
+  out.arrives = block_.arrivals[index];
   return true;
 }
 

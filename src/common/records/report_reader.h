@@ -3,7 +3,8 @@
 
 #include "model/report.h"
 #include "records/broken_lines.h"
-#include "records/intake.h"
+#include "records/recording_lines.h"
+#include "records/senders.h"
 
 namespace harborline::records {
 
@@ -14,7 +15,9 @@ void parse_report(const Line& line, RecordedReport& out);
 class ReportReader {
  public:
   // "-" is standard input.
-  explicit ReportReader(const std::filesystem::path& path) : lines_(path), intake_(lines_) {}
+  explicit ReportReader(const std::filesystem::path& path,
+                        RecordingLines::Pace pace = RecordingLines::kAtOnce)
+      : lines_(path, "", pace) {}
 
   // False at the end. Throws BrokenLine, after which the caller may count it and call again, or Error.
   bool next(RecordedReport& out);
@@ -27,11 +30,9 @@ class ReportReader {
   std::uint64_t bytes_read() const { return lines_.bytes_read(); }
 
  private:
-  void read_line();
-
   RecordingLines lines_;
-  Intake intake_;
-  LineBlock block_;
+  Senders senders_;
+  ArrivingLines block_;
   std::size_t next_in_block_ = 0;
   std::uint64_t line_ = 0;
   bool is_arrival_given_ = false;

@@ -10,18 +10,19 @@ namespace {
 constexpr int kLeastWitnesses = 2;
 // The log has a scene this often for a segment with a reporting vehicle on it.
 constexpr Duration kSceneEvery = 100ms;
-// A reported object must be in a scene this soon: the deadline, and then the log's 100 ms between scenes.
-constexpr Duration kShownWithin = kDeadline + kSceneEvery;
+// Promise 3: a scene that is cut this long after a report has its objects, or is marked truncated.
+constexpr Duration kAppearsWithin = 100ms;
+// A live report may take until the deadline to arrive, and the log has only some of the scenes.
+constexpr Duration kShownWithin = kDeadline + kAppearsWithin + kSceneEvery;
 constexpr std::size_t kMaxRecentScenes = 64;
 constexpr std::size_t kMaxRecentAnswers = 8;
 // Until this long after a report, a scene may list its vehicle for the report before, though this one was
 // lost.
 constexpr Duration kListedForEarlierReport = 180ms;
-// The service may refuse or redate a report that is later or earlier than these, or that follows the last one
-// sooner than this.
-constexpr Duration kSurelyOnTime = 300ms;
-constexpr Duration kSurelyNotEarly = 100ms;
-constexpr Duration kSurelySpaced = 80ms;
+// The service refuses a report that is over 500 ms old, and may refuse one within 20 ms of the last. A replay
+// takes a step of 10 ms to bring one to another region.
+constexpr Duration kSurelyOnTime = 490ms;
+constexpr Duration kSurelySpaced = 30ms;
 // Added to a vehicle's reach, for how far it and an object can have moved since it last covered the object.
 constexpr float kReachSlackM = 15;
 constexpr float kPartingMps = 35;  // More slack, for a sender that lists an object seldom.
@@ -111,8 +112,8 @@ void CoverCheck::add(Claims claims) {
   ++summary_.accuracy.reports_examined.total;
   const auto [entry, first] = standpoints_.try_emplace(claims.vehicle, Standpoint{claims.group});
   Standpoint& last = entry->second;
-  const bool spaced = first || (claims.measured >= last.measured + kSurelySpaced &&
-                                claims.arrives >= last.arrives + kSurelySpaced / 2);
+  const bool spaced =
+      first || (claims.measured > last.measured && claims.arrives >= last.arrives + kSurelySpaced);
   float reach_m = claims.range_m;
   for (const Vec2 place : claims.objects) reach_m = std::max(reach_m, norm(place - claims.position));
   // A vehicle answers for the range that it has shown, even if it later claims less.
@@ -127,7 +128,7 @@ void CoverCheck::add(Claims claims) {
   last.arrives = claims.arrives;
   last.position = claims.position;
   const Duration delay = claims.arrives - claims.measured;
-  if (spaced && delay <= kSurelyOnTime && delay >= -kSurelyNotEarly) awaited_.push_back(std::move(claims));
+  if (spaced && delay <= kSurelyOnTime) awaited_.push_back(std::move(claims));
 }
 
 void CoverCheck::add(const DeliveryRecord& delivery) {
@@ -155,17 +156,22 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
   // Live, the report may never have got to that segment. Otherwise the segment owes a scene.
   bool owed = !summary_.options.live;
   bool listed_throughout = true;
+  const WallTime seen = std::min(claims.measured, claims.arrives);  // As the service dates an early report.
+  const WallTime due =
+      claims.arrives + (answer != nullptr ? answer->latency.value_or(0s) : 0s) + kAppearsWithin;
   if (const auto recent = recent_.find(*segment); recent != recent_.end()) {
     for (const Shown& shown : recent->second) {
       if (shown.objects->time() < claims.arrives) continue;
-      if (has_object_for(*shown.objects, place, kind, claims.measured)) return true;
+      if (has_object_for(*shown.objects, place, kind, seen)) return true;
       if (shown.truncated) return std::nullopt;
-      if (answer == nullptr) continue;
-      listed_throughout &= std::ranges::binary_search(shown.vehicles, claims.vehicle);
-      owed |= answer->segment == *segment
-                  ? shown.frame >= answer->frame
-                  : !shown.stale && shown.objects->time() - claims.arrives >= kListedForEarlierReport &&
-                        listed_throughout;
+      if (answer != nullptr) {
+        listed_throughout &= std::ranges::binary_search(shown.vehicles, claims.vehicle);
+        owed |= answer->segment == *segment
+                    ? shown.frame >= answer->frame
+                    : !shown.stale && shown.objects->time() - claims.arrives >= kListedForEarlierReport &&
+                          listed_throughout;
+      }
+      if (owed && !shown.stale && shown.objects->time() >= due) return false;
     }
   }
   return owed ? std::optional(false) : std::nullopt;
@@ -200,7 +206,8 @@ void CoverCheck::advance_to(WallTime time) {
     const Claims& claims = awaited_.front();
     const auto listed = last_listed_.find(claims.vehicle);
     if (listed == last_listed_.end() || listed->second < claims.arrives) {
-      ++unlisted_.try_emplace(claims.vehicle, Unlisted{claims.measured}).first->second.reports;
+      if (segments_.at(claims.position))
+        ++unlisted_.try_emplace(claims.vehicle, Unlisted{claims.measured}).first->second.reports;
       continue;
     }
     ++summary_.accuracy.reports_examined.hits;
@@ -212,17 +219,13 @@ void CoverCheck::advance_to(WallTime time) {
   }
 }
 
-// A replay counts each report that it doesn't use as refused. A live one may be lost, but has a delivery.
+// A replay refuses no timely report from the map. A live one may be lost, but has a delivery.
 void CoverCheck::finish() {
-  std::uint64_t unlisted = 0;
-  for (const auto& [vehicle, own] : unlisted_) unlisted += own.reports;
-  if (!summary_.options.live && unlisted <= summary_.load.refused) return;
   for (const auto& [vehicle, own] : unlisted_) {
     if (delivered_.contains(vehicle) || (summary_.options.live && last_listed_.contains(vehicle))) continue;
     summary_.breaches.add(
         Breach::kObjectMissing,
-        {own.first, vehicle,
-         fmt::format("the log has neither scenes nor refusals for {} of its reports", own.reports)});
+        {own.first, vehicle, fmt::format("the log has no scenes for {} of its timely reports", own.reports)});
   }
 }
 

@@ -18,8 +18,8 @@ namespace harborline::check {
 
 using SceneObjects = Snapshot<SceneObject>;
 
-// An object this near stands for the reported one. It allows for honest errors and for alignment.
-inline constexpr float kShownGateM = 4;
+// An object this near stands for the reported one. It is the bound of docs/fusion.md.
+inline constexpr float kShownGateM = 3.6F;
 // A report may bear on scenes for this long: a vote's life, and a live report's way to the service.
 inline constexpr Duration kBearsOutFor = 700ms;
 

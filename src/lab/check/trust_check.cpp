@@ -11,8 +11,8 @@ namespace {
 constexpr std::size_t kMaxVersions = 64;
 // Every segment must have heard of a flag by then.
 constexpr Duration kFlagSpreadsIn = 300ms;
-// No report stays in a frame this long, so a version that was replaced that long ago has come back.
-constexpr Duration kVersionRetiresIn = 2s;
+// Promise 2: no scene uses a version that was replaced this long ago.
+constexpr Duration kVersionRetiresIn = 1s;
 // Ten minutes, by a vehicle's clock that may be a hundredth fast.
 constexpr Duration kQuickestWorkOff = 594s;
 

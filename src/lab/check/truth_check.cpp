@@ -7,6 +7,8 @@
 namespace harborline::check {
 namespace {
 
+// An object this near to a claim may be what it claimed. It allows for honest errors and for alignment.
+constexpr float kClaimGateM = 4;
 // A position this near a true object's is of that object.
 constexpr float kMatchGateM = 2.5F;
 // The same for an object that a liar may have moved.
@@ -156,7 +158,7 @@ std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime tim
     const auto then = [&](WallTime at) {
       return object.position + object.velocity * static_cast<float>(seconds(at - time));
     };
-    const float gate_m = kShownGateM + kHeadingErrorRad * norm(object.position - claims->position);
+    const float gate_m = kClaimGateM + kHeadingErrorRad * norm(object.position - claims->position);
     const auto near = [&object, gate_m, measured = then(claims->measured),
                        arrived = then(claims->arrives)](Vec2 place) {
       return stands_for(object, measured, place, gate_m) || stands_for(object, arrived, place, gate_m);

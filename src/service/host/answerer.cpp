@@ -113,8 +113,8 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
 // The reports that waited through a takeover name the last leader's frames. The front is sent one whole
 // frame, and the next build on that without waiting for its word. If it was lost, another follows in a round.
 std::optional<wire::Acknowledged> Answerer::base_for(const Bundle& bundle, const Scene& scene, Instant now) {
-  if (bundle.held && region::epoch_of(bundle.held->frame) == region::epoch_of(scene.frame))
-    return bundle.held;
+  const auto epoch_of = [](FrameNumber frame) { return raw(frame) >> region::kCounterBits; };
+  if (bundle.held && epoch_of(bundle.held->frame) == epoch_of(scene.frame)) return bundle.held;
   WholeFrame& whole = whole_frames_[{bundle.path.node, scene.segment}];
   if (now - whole.sent < region::kRound) return wire::Acknowledged{scene.segment, whole.frame};
   whole = {scene.frame, now};

@@ -22,6 +22,4 @@ inline FrameNumber frame_number(Epoch epoch, std::uint32_t counter) {
   return FrameNumber{std::uint64_t{raw(epoch)} << kCounterBits | counter};
 }
 
-inline Epoch epoch_of(FrameNumber frame) { return static_cast<Epoch>(raw(frame) >> kCounterBits); }
-
 }  // namespace harborline::region

@@ -12,6 +12,7 @@ constexpr Duration kEarliest = -50ms;
 constexpr Duration kLatest = 2 * kDeadline;
 // A line may stand a second from its place, among senders that report once a second.
 constexpr Duration kLeastByOrder = 1500ms;
+constexpr float kLeastRepeats = 5;
 constexpr std::size_t kMostDelays = 512;
 // The farthest that the votes reach, and the steps that honest sightings scatter over.
 constexpr float kLongestLeadS = 2;
@@ -56,6 +57,18 @@ void ClockCheck::add_delay(Duration arrival_less_measured, bool is_given) {
 
 void ClockCheck::add_sighting(float lead_s) {
   if (std::abs(lead_s) <= kLongestLeadS) leads_s_.add(lead_s);
+}
+
+void ClockCheck::add_step(WallTime from, WallTime to) {
+  ++steps_;
+  steps_within_a_whole_second_ += from == to && to.time_since_epoch() % 1s == 0s ? 1 : 0;
+}
+
+// At two reports a second, half of the steps are such.
+Verdict ClockCheck::by_steps() const {
+  if (steps_within_a_whole_second_ < std::max(kLeastRepeats, steps_ / 3)) return Verdict::unknown();
+  return Verdict::faulty(
+      "its times are in whole seconds, so several reports share one. Send milliseconds too");
 }
 
 // The vehicles before and behind make peaks too, so a fault shows as none at zero.

@@ -14,7 +14,10 @@ class ClockCheck {
   void add_delay(Duration arrival_less_measured, bool is_given = true);
   // Another vehicle reported something at the place that this one says it will reach in `lead_s`.
   void add_sighting(float lead_s);
+  // The dates of two of its reports in a row.
+  void add_step(WallTime from, WallTime to);
 
+  Verdict by_steps() const;
   Verdict by_arrivals() const;
   // With no arrivals given, from where its lines stand among the others'. It finds only a large offset.
   Verdict by_order() const;
@@ -30,6 +33,8 @@ class ClockCheck {
     std::uint64_t seen = 0;
   };
 
+  float steps_ = 0;
+  float steps_within_a_whole_second_ = 0;
   Delays given_;
   Delays implied_;
   Votes leads_s_{0.02F};

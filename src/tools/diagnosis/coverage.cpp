@@ -17,6 +17,9 @@ constexpr float kLeastLooks = 24;
 // the second finds nothing but by chance.
 constexpr float kWorking = 0.6F;
 constexpr float kBlind = 0.05F;
+constexpr float kMovingMps = 4;
+// A longer vehicle's end may be seen round a corner that blocks its own sensor.
+constexpr float kLongestCarM = 6;
 // For errors of position, at the edges of shadows and of the field of view.
 constexpr float kShadowMarginM = 0.5F;
 constexpr float kViewMarginDeg = 8;
@@ -49,12 +52,19 @@ bool may_hide(const Detection& nearer, Vec2 place) {
   return 2 * aside_m < size.length * std::abs(cross(axis, ray)) + size.width * std::abs(dot(axis, ray));
 }
 
+std::uint32_t neighbours_that_see_it(std::span<const Reference> references) {
+  std::uint32_t seeing = 0;
+  for (const Reference& reference : references) {
+    if (is_within(2 * kSamePlaceM, reference.object.offset, {})) seeing |= reference.listed_by;
+  }
+  return seeing;
+}
+
 // With no map, a neighbour that neither sees the sender nor is seen by it may be behind a wall or on a
 // bridge.
 std::uint32_t neighbours_in_sight(std::span<const Reference> references, std::span<const Detection> listed) {
-  std::uint32_t in_sight = 0;
+  std::uint32_t in_sight = neighbours_that_see_it(references);
   for (const Reference& reference : references) {
-    if (is_within(2 * kSamePlaceM, reference.object.offset, {})) in_sight |= reference.listed_by;
     if (reference.body_of != 0 && match_for(reference.object, listed) != nullptr)
       in_sight |= reference.body_of;
   }
@@ -77,6 +87,7 @@ void CoverageCheck::add(const Sender& sender, std::span<const Reference> referen
     }
   }
   const std::uint32_t in_sight = neighbours_in_sight(references, listed);
+  const std::uint32_t seeing = report.size.length > kLongestCarM ? 0 : neighbours_that_see_it(references);
   const float own_half_m = size_or_typical(report.size, ObjectClass::kCar).length / 2 + kSamePlaceM;
   for (const Reference& reference : references) {
     const Vec2 place = reference.object.offset;
@@ -91,12 +102,12 @@ void CoverageCheck::add(const Sender& sender, std::span<const Reference> referen
     };
     if (std::ranges::none_of(references, hides, &Reference::object) &&
         std::ranges::none_of(report.objects, hides))
-      look_for(reference.object, sender, listed);
+      look_for(reference.object, sender, listed, (reference.body_of & seeing) != 0);
   }
 }
 
-void CoverageCheck::look_for(const Detection& object, const Sender& sender,
-                             std::span<const Detection> listed) {
+void CoverageCheck::look_for(const Detection& object, const Sender& sender, std::span<const Detection> listed,
+                             bool sees_sender) {
   const Report& report = sender.latest().report;
   const float range_m = norm(object.offset);
   const auto step = static_cast<std::size_t>(range_m / kRangeStepM);
@@ -106,8 +117,9 @@ void CoverageCheck::look_for(const Detection& object, const Sender& sender,
   const bool is_remembered = match_for(object, listed) != nullptr;
   const bool is_hit = sender.thinned ? is_remembered : match_for(object, report.objects) != nullptr;
   near_.resize(kSectors);
-  auto& [looks, hits] =
-      near_[sector_of(bearing_of(object.offset, report.heading().value_or(0)))][raw(object.kind)];
+  const std::size_t sector = sector_of(bearing_of(object.offset, report.heading().value_or(0)));
+  telling_misses_[sector] += !is_hit && (sees_sender || norm(sender.velocity) >= kMovingMps) ? 1 : 0;
+  auto& [looks, hits] = near_[sector][raw(object.kind)];
   if (looks < UINT16_MAX) {
     ++looks;
     hits += is_hit ? 1 : 0;
@@ -170,6 +182,10 @@ Verdict CoverageCheck::sectors() const {
   const Tally rest = outside(arc);
   if (rest.looks < kLeastLooks) return Verdict::unknown();
   if (arc.count == 0 || rest.hits < kWorking * rest.looks) return Verdict::sound();
+  float telling = 0;
+  for (std::size_t sector = 0; sector < kSectors; ++sector)
+    telling += arc.has(sector) ? telling_misses_[sector] : 0;
+  if (telling < kLeastLooks / 2) return Verdict::unknown();
   return Verdict::faulty(fmt::format(
       "it lists nothing from {:.0f} to {:.0f} degrees clockwise of its heading, where others see objects. "
       "Clear the sensor, or declare a narrower fov",

@@ -32,13 +32,16 @@ class CoverageCheck {
     bool has(std::size_t sector) const { return (sector + kSectors - first) % kSectors < count; }
   };
 
-  void look_for(const Detection& object, const Sender& sender, std::span<const Detection> listed);
+  void look_for(const Detection& object, const Sender& sender, std::span<const Detection> listed,
+                bool sees_sender);
   Tally outside(Arc arc, bool is_of_all_classes) const;
   Tally outside(Arc arc) const;
   Arc blind_arc() const;
 
   // Looks, and those that it answered, by sector and class. They stop when one is full.
   std::vector<std::array<std::array<std::uint16_t, 2>, kObjectClassCount>> near_;
+  // Misses that no wall beside a standing sender explains: it was moving, or the thing missed saw it.
+  std::array<float, kSectors> telling_misses_{};
   std::array<float, kSectors> listed_in_{};
   std::array<float, kObjectClassCount> listed_as_{};
   std::array<float, 12> looks_by_range_{};  // At vehicles, in steps of 5 m.

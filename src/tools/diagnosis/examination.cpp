@@ -31,6 +31,7 @@ bool Examination::add(Fix fix, WallTime arrives, bool is_arrival_given) {
   clock_.add_delay(arrives - report.measured, is_arrival_given);
   sender_.arrived = arrives;
   if (!sender_.recent.empty()) {
+    clock_.add_step(sender_.latest().report.measured, report.measured);
     const Duration gap = report.measured - sender_.latest().report.measured;
     if (gap < kLeastGap && gap > -kMemory) return false;
   }
@@ -85,8 +86,8 @@ std::vector<Check> Examination::checks(std::optional<float> shared_scale) const 
                                 (body_.reference_point().is_fault() && !placement.lag.is_fault() &&
                                  (arrivals.checked || body_.is_at_a_bumper()));
   const Verdict clock =
-      first_of({arrivals, clock_.by_order(), is_clock_cleared ? Verdict::sound() : clock_.by_sightings(),
-                placement.lag});
+      first_of({clock_.by_steps(), arrivals, clock_.by_order(),
+                is_clock_cleared ? Verdict::sound() : clock_.by_sightings(), placement.lag});
   const Verdict reference_point =
       unless(clock.is_fault() || shared_scale,
              first_of({body_.reference_point(), placement.shift, placement.anchors}));

@@ -17,6 +17,9 @@ constexpr float kAtRestMps = 0.3F;
 // How far an object with no id may move between close reports, and still be taken for the same.
 constexpr float kSameObjectM = 3;
 constexpr Duration kClose = 350ms;
+// An id is only a hint. It is no track if more than this share stray further than hard braking explains.
+constexpr float kMostLeaping = 0.03F;
+constexpr float kHardestMps2 = 8;
 constexpr int kRatioSteps = 4;
 constexpr float kLargestRatio = 8.5F;
 constexpr float kSmallestRatio = 0.04F;
@@ -28,13 +31,10 @@ constexpr float kLeastTurns = 10;
 constexpr float kMostJumps = 0.3F;
 constexpr float kMostStray = 0.1F;
 
-const Detection* same_object(const Detection& object, const Report& earlier) {
-  const auto distance = [&](const Detection& other) {
-    if (object.id && other.id == object.id) return 0.0F;
-    return object.id || other.kind != object.kind ? kSameObjectM : norm(other.offset - object.offset);
-  };
-  const auto nearest = std::ranges::min_element(earlier.objects, {}, distance);
-  return nearest != earlier.objects.end() && distance(*nearest) < kSameObjectM ? &*nearest : nullptr;
+// Null unless exactly one object has it.
+const Detection* with_id(const Detection& object, const Report& report) {
+  if (std::ranges::count(report.objects, object.id, &Detection::id) != 1) return nullptr;
+  return &*std::ranges::find(report.objects, object.id, &Detection::id);
 }
 
 float median_of(std::vector<float>& values) {
@@ -66,6 +66,7 @@ bool MotionCheck::add(Sender& sender) {
     sender.velocity = direction_of(sender.course_deg.value_or(0)) *
                       (sender.course_deg ? fix.report.speed().value_or(0) : 0);
   } else {
+    test_ids(sender);
     follow_objects(sender.recent[sender.recent.size() - 2].report, fix.report);
     follow_heading(sender);
   }
@@ -73,6 +74,39 @@ bool MotionCheck::add(Sender& sender) {
   if (closes) close_stretch(sender);
   if (is_first || closes) stretch_ = {fix.report.measured, fix.position};
   return closes;
+}
+
+void MotionCheck::test_ids(const Sender& sender) {
+  if (sender.recent.size() < 3) return;
+  const auto three = std::span(sender.recent).last(3);
+  const auto first_s = static_cast<float>(seconds(three[1].report.measured - three[0].report.measured));
+  const auto second_s = static_cast<float>(seconds(three[2].report.measured - three[1].report.measured));
+  for (const Detection& object : three[2].report.objects) {
+    if (!object.id) continue;
+    const bool is_shared = with_id(object, three[2].report) == nullptr;
+    lasting_ids_ += is_shared ? 1 : 0;
+    leaping_ids_ += is_shared ? 1 : 0;
+    const Detection* first = is_shared ? nullptr : with_id(object, three[0].report);
+    const Detection* second = first != nullptr ? with_id(object, three[1].report) : nullptr;
+    if (second == nullptr) continue;
+    const Vec2 expected = second->offset + (second->offset - first->offset) * (second_s / first_s);
+    ++lasting_ids_;
+    leaping_ids_ +=
+        norm(object.offset - expected) > kSameObjectM + kHardestMps2 * second_s * second_s ? 1 : 0;
+  }
+}
+
+bool MotionCheck::goes_by_id(const Detection& object) const {
+  return object.id && leaping_ids_ <= kMostLeaping * lasting_ids_;
+}
+
+const Detection* MotionCheck::same_object(const Detection& object, const Report& earlier) const {
+  if (goes_by_id(object)) return with_id(object, earlier);
+  const auto distance = [&](const Detection& other) {
+    return other.kind != object.kind ? kSameObjectM : norm(other.offset - object.offset);
+  };
+  const auto nearest = std::ranges::min_element(earlier.objects, {}, distance);
+  return nearest != earlier.objects.end() && distance(*nearest) < kSameObjectM ? &*nearest : nullptr;
 }
 
 // An object's velocity over the ground, less the change in its offset, is the vehicle's own velocity in
@@ -84,7 +118,7 @@ void MotionCheck::follow_objects(const Report& before, const Report& next) {
   std::vector<float> north;
   for (const Detection& object : next.objects) {
     const Detection* earlier =
-        object.velocity && (object.id || span <= kClose) ? same_object(object, before) : nullptr;
+        object.velocity && (goes_by_id(object) || span <= kClose) ? same_object(object, before) : nullptr;
     if (earlier == nullptr) continue;
     const Vec2 moved = object.velocity.value_or(Vec2{}) * span_s - (object.offset - earlier->offset);
     east.push_back(moved.x);
@@ -123,7 +157,7 @@ void MotionCheck::time_objects(const Sender& sender) {
     const Fix* then = &now;
     for (std::size_t index = sender.recent.size() - 1; index-- > 0;) {
       const Fix& fix = sender.recent[index];
-      if (!object.id && then->report.measured - fix.report.measured > kClose) break;
+      if (!goes_by_id(object) && then->report.measured - fix.report.measured > kClose) break;
       if (const Detection* earlier = same_object(*first, fix.report)) {
         first = earlier;
         then = &fix;

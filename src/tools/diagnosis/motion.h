@@ -29,6 +29,9 @@ class MotionCheck {
     float seen_s = 0;
   };
 
+  void test_ids(const Sender& sender);
+  bool goes_by_id(const Detection& object) const;
+  const Detection* same_object(const Detection& object, const Report& earlier) const;
   void follow_objects(const Report& before, const Report& next);
   void follow_heading(const Sender& sender);
   void time_objects(const Sender& sender);
@@ -41,6 +44,9 @@ class MotionCheck {
   Votes speed_ratios_{0.05F};
   Votes seen_speed_ratios_{0.05F};
   Votes object_speeds_{0.05F};  // The logarithm of a moving object's stated speed over that of its places.
+  // Ids that lasted three reports, and those of them that no one object could have had.
+  float lasting_ids_ = 0;
+  float leaping_ids_ = 0;
   float headings_ = 0;
   float stray_headings_ = 0;  // Outside the circle, and not the number for unknown.
   // Changes of heading, and those that no vehicle could make: while moving, and at rest.

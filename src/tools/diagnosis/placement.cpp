@@ -19,6 +19,8 @@ constexpr float kLeastReports = 6;
 constexpr float kLongestShiftM = 15;
 constexpr float kLeastShiftM = 1.5F;  // Along the vehicle.
 constexpr float kLeastDriftM = 3;     // In any other direction.
+// A position drifts slowly, so a short drive is one sample of it. One vehicle in 5,000 is this far out.
+constexpr float kLeastSigmas = 3.75F;
 constexpr float kLongestLagS = 2;
 constexpr float kLeastLagS = 0.15F;
 constexpr float kLeastAnchor = 0.6F;
@@ -196,7 +198,7 @@ PlacementCheck::Verdicts PlacementCheck::verdicts() const {
     const Votes::Peak y = second.peak(8);
     const float least_m = &first == &forward_m_ && std::abs(y.value) < kMatchM ? kLeastShiftM : kLeastDriftM;
     propose(verdicts.shift, std::min(x.votes, y.votes),
-            norm({x.value, y.value}) >= std::max(least_m, 3 * sigma_m_),
+            norm({x.value, y.value}) >= std::max(least_m, kLeastSigmas * sigma_m_),
             two_ways({x.value, y.value}, words) + cure);
   };
   const Votes::Peak scale = scales_.peak(2);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "region/frame_number.h"
 #include "region/rhythm.h"
 
 namespace harborline::drive {
@@ -12,8 +11,8 @@ void FeedGaps::on_scene(const SceneRecord& record) {
   Segment& known = segments_[record.scene.segment];
   if (frame <= known.heard) return;
   const std::size_t notes = std::erase_if(known.unheard, [&](FrameNumber served) { return served <= frame; });
-  const bool is_counted = known.serial > 0 && record.serial > known.serial &&
-                          region::epoch_of(frame) == region::epoch_of(known.heard);
+  const bool is_counted =
+      known.serial > 0 && record.serial > known.serial && have_one_maker(frame, known.heard);
   missing_ += is_counted ? (record.serial - known.serial - 1) * region::kFeedGap : gap_in(notes);
   known.heard = frame;
   known.serial = record.serial;

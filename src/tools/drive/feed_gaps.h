@@ -4,8 +4,14 @@
 #include <map>
 
 #include "model/records.h"
+#include "region/frame_number.h"
 
 namespace harborline::drive {
+
+// Each block of frame numbers is used by one leader, or one follower that answers alone.
+inline bool have_one_maker(FrameNumber one, FrameNumber other) {
+  return raw(one) >> region::kBlockBits == raw(other) >> region::kBlockBits;
+}
 
 // Measures what the feed lost. One leader's scenes are numbered, so each that is missing between two counts.
 // Before its first and after its last, only the answers to vehicles show a loss. No I/O.

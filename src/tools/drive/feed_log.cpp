@@ -1,7 +1,6 @@
 #include "drive/feed_log.h"
 
 #include "base/error.h"
-#include "region/frame_number.h"
 
 namespace harborline::drive {
 namespace {
@@ -104,7 +103,7 @@ bool FeedLog::follows_last(const SceneRecord& record) {
   LastScene& last = last_scenes_[scene.segment];
   if (scene.frame <= last.heard) return false;
   last.heard = scene.frame;
-  const bool is_successors = region::epoch_of(scene.frame) != region::epoch_of(last.written);
+  const bool is_successors = !have_one_maker(scene.frame, last.written);
   if (is_successors && !record.stale && last.time && scene.time <= *last.time &&
       *last.time - scene.time < kLongestFeedDelay)
     return false;

@@ -13,6 +13,8 @@ constexpr std::size_t kHeadBytes = 200;
 
 void refuse_unconverted(const SourceText& source) {
   const std::string head = source.text.substr(0, kHeadBytes);
+  if (head.starts_with("\x1f\x8b"))
+    throw Error("{0}: it is compressed. Unpack it first: gunzip -k {0}", source.name);
   if (absl::StrContains(head, "<osm") || absl::StrContains(head, "OSMHeader")) {
     throw Error("{0}: make it GeoJSON first: osmium export --add-unique-id type_id {0} -o export.geojson",
                 source.name);

@@ -13,13 +13,13 @@ constexpr std::size_t kPiecesAhead = 128;
 }  // namespace
 
 ReportPipeline::ReportPipeline(records::RecordingLines lines, records::VehicleNames& names, Voice voice)
-    : reader_(std::move(lines)), intake_(reader_), names_(names), pieces_(kPiecesAhead), voice_(voice) {}
+    : reader_(std::move(lines)), names_(names), pieces_(kPiecesAhead), voice_(voice) {}
 
 bool ReportPipeline::parse_some() {
   if (ended_ || pieces_.full()) return false;
   std::unique_lock lock(reading_, std::try_to_lock);
   if (!lock || pieces_.full()) return false;
-  thread_local records::LineBlock block;
+  thread_local records::ArrivingLines block;
   ended_ = !reader_.next_block(block, kPieceBytes);
   if (ended_) return true;
   const std::size_t place = pieces_.reserve();
@@ -27,12 +27,13 @@ bool ReportPipeline::parse_some() {
 
   Piece& piece = pieces_[place];
   piece.clear();
-  for (const records::Line& line : block.lines) {
+  for (std::size_t index = 0; index < block.lines.size(); ++index) {
     try {
       RecordedReport report;
-      records::parse_report(line, report);
+      records::parse_report(block.lines[index], report);
+      report.arrives = block.arrivals[index];
       names_.add(report.vehicle);
-      piece.emplace_back(Parsed{std::move(report), line.number});
+      piece.emplace_back(std::move(report));
     } catch (const records::BrokenLine& broken) {
       piece.emplace_back(broken.what());
     }
@@ -43,20 +44,15 @@ bool ReportPipeline::parse_some() {
 
 void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedReport&)> on_report,
                            absl::FunctionRef<void()> on_broken_line) {
-  const auto pass_on = [&] {
-    while (std::optional<records::Arrival> arrival = intake_.take()) {
-      ++reports_;
-      on_report(arrival->recorded);
-    }
-  };
   while (true) {
     pool.help_until([this] { return pieces_.front() != nullptr || (ended_ && pieces_.empty()); });
     Piece* piece = pieces_.front();
     if (piece == nullptr) break;
     for (auto& line : *piece) {
-      if (auto* parsed = std::get_if<Parsed>(&line)) {
-        intake_.add(std::move(parsed->report), parsed->line);
-        pass_on();
+      if (auto* report = std::get_if<RecordedReport>(&line)) {
+        senders_.identify(*report);
+        ++reports_;
+        on_report(*report);
       } else {
         if (voice_ == kAloud) broken_lines_.add(std::get<std::string>(line));
         on_broken_line();
@@ -65,8 +61,6 @@ void ReportPipeline::drain(WorkerPool& pool, absl::FunctionRef<void(RecordedRepo
     pieces_.pop();
     pool.nudge();
   }
-  intake_.end();
-  pass_on();
 }
 
 }  // namespace harborline::replay

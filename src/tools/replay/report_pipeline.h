@@ -5,7 +5,8 @@
 
 #include "model/report.h"
 #include "records/broken_lines.h"
-#include "records/intake.h"
+#include "records/recording_lines.h"
+#include "records/senders.h"
 #include "records/vehicle_names.h"
 #include "replay/ordered_queue.h"
 #include "replay/worker_pool.h"
@@ -30,16 +31,12 @@ class ReportPipeline {
   std::uint64_t broken_lines() const { return broken_lines_.count(); }
 
  private:
-  struct Parsed {
-    RecordedReport report;
-    std::uint64_t line = 0;
-  };
   // Each is a report, or why the line is none.
-  using Piece = std::vector<std::variant<Parsed, std::string>>;
+  using Piece = std::vector<std::variant<RecordedReport, std::string>>;
 
   std::mutex reading_;
   records::RecordingLines reader_;
-  records::Intake intake_;
+  records::Senders senders_;
   records::VehicleNames& names_;
   OrderedQueue<Piece> pieces_;
   std::atomic<bool> ended_ = false;
