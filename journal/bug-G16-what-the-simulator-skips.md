@@ -12,11 +12,13 @@ clock gave weight for 250.1 ms after its last commit. `kTrustLease` is now 249 m
 A liar that changes hands every second was allowed 8 s. It now gets 3 s, and half a second for each leader that is killed. A flat 3 s of time with a weight was tried, and failed in 8 of 2,400 seeds, at up to 3.3 s.
 The slowest of 30,000 seeds took 3.6 s in all.
 
+`check` allowed a replaced version for 2 s, and a missing object for 250 ms and 4 m. It now has the promises' 1 s, 100 ms and 3.6 m. It also passed over
+reports that were over 300 ms late, 100 ms early or under 80 ms apart, which the service takes.
+
 **Left.**
 
 - Its new maps keep their roads, and its vouches are for disks that lack nothing.
 - It runs none of the node's sockets, links, threads or store, and always has five nodes, so it could not find [L7](bug-L7-two-members-have-no-lease.md).
 - It excuses a misplaced truck in a truncated scene if the truck is hardly believed in.
-- `check` allows a replaced version for 2 s where the promise says 1 s. It allows a missing object for 250 ms and 4 m, where the promise says 100 ms and 3.6 m.
 
 These are gaps in testing, so no test shows them.

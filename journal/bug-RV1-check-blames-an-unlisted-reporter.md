@@ -9,4 +9,4 @@ Found by a tester of the fixes.
 - **In 0.4.0:** no. Its logs of the same recordings pass either `check`, and the new logs fail both.
 - **Cause:** since the fix of TC4, a voter's sightings show until `stands_until`, but `list_contributors` in src/service/tracker/scene.cpp still drops it at `expires`. `CoverCheck::possible_witnesses` finds no weightless reporter in the list, and so takes one of the true witnesses for the reporter.
 - **Fix:** a reporter is listed for as long as its sightings show, with `null` trust once they have no weight.
-- **Test:** `test_check_passes_a_replay_in_which_a_slow_senders_ghost_is_refuted` in tests/live/test_open_recordings_again.py.
+- **Test:** `test_check_passes_a_replay_in_which_a_slow_senders_ghost_is_refuted` in tests/live/test_check_verdicts.py.

@@ -11,5 +11,5 @@ Found by a tester of the fixes.
 - **Control:** with the same clocks and no stall, `drive` ends, nobody is flagged, and the clock is named.
 - **In 0.4.0:** not the first two. It refuses five of the stalled lines as late. Its `diagnose` never named that clock.
 - **Cause:** `Batches::shown_by` in src/common/records/arrival_order.cpp, from the fix of TV3, takes one step back and climb for a file of batches. `RecordingLines` then sorts every line by `t`, before `Timeline` can see which clocks are wrong.
-- **Fix:** TV3's fix is undone, since this bug was the worse one. Batches of under 2 s are no longer sorted.
-- **Test:** the three tests of a stalled link in tests/live/test_open_recordings_again.py.
+- **Fix:** TV3's fix was undone, since this bug was the worse one. Both are now settled by [one rule for every recording](recordings-out-of-order.md#one-rule).
+- **Test:** the three tests of a stalled link in tests/live/test_recording_order.py.

@@ -8,5 +8,5 @@ Found by a tester of the fixes.
 - **Control:** a silence of 50 s.
 - **In 0.4.0:** no.
 - **Cause:** `Timeline::start` in src/common/records/timeline.cpp passes over every leading line that `is_behind`, and not only the first. It does so even where the line gives its arrival.
-- **Fix:** none yet.
-- **Test:** `test_replay_takes_the_reports_of_a_quiet_start_at_their_given_arrivals` in tests/live/test_open_recordings_again.py.
+- **Fix:** [one rule for every recording](recordings-out-of-order.md#one-rule). Only a single line that is over a minute from the rest is moved.
+- **Test:** `test_replay_takes_the_reports_of_a_quiet_start_at_their_given_arrivals` in tests/live/test_recording_order.py.

@@ -8,5 +8,5 @@ Found by a tester of the fixes.
 - **Control:** without the slow vehicle it fails, as it should.
 - **In 0.4.0:** yes, as U2a, whose fix this gets past.
 - **Cause:** `CoverCheck::finish` in src/lab/check/cover_check.cpp compares the timely reports that no scene lists with all the log's refusals. Late and repeated reports are never among the former, so each of their refusals excuses some other report.
-- **Fix:** none yet.
-- **Test:** `test_check_fails_a_log_that_lacks_a_vehicle_whatever_else_was_refused` in tests/live/test_open_recordings_again.py.
+- **Fix:** refusals excuse nothing. A replay must list every report that is on the map, timely and within the rate.
+- **Test:** `test_check_fails_a_log_that_lacks_a_vehicle_whatever_else_was_refused` in tests/live/test_check_verdicts.py.

@@ -7,5 +7,5 @@ Found by a tester of 0.4.0.
 - **How often:** 3 runs of 3.
 - **Control:** with batches of 2 s the file is sorted, and batches of 0.4 s are within the slack. Neither loses a report.
 - **Cause:** `ArrivalOrder::goes_back` in src/common/records/arrival_order.cpp wants a setback that starts with a new or falling sender, and itself lasts 500 ms. Here each sender's times rise, and each setback is shorter than that.
-- **Fix:** none now, and the test is expected to fail. `Batches` found times that step back and climb to where they were, and the file was then sorted. That was undone, since it caused RV2. A file is now read through once for its order before any work, parsing only the senders' fields. A pipe is not refused for it, since a link that stalled looks the same.
-- **Test:** `test_a_recording_that_is_joined_from_each_vehicles_batches_loses_no_report` in tests/live/test_open_clients_files.py.
+- **Fix:** [one rule for every recording](recordings-out-of-order.md#one-rule). An earlier fix sorted the whole file by `t` once it saw a batch, and was undone because it caused RV2.
+- **Test:** `test_a_recording_that_is_joined_from_each_vehicles_batches_loses_no_report` in tests/live/test_recording_order.py.

@@ -1,6 +1,6 @@
 # XV8: over a slow link `drive`'s log lacks most scenes, and it exits with 0
 
-Found by an independent tester. **Open.** It is what is left of [V7](bug-V7-feed-lost-in-silence.md).
+Found by an independent tester. It is what is left of [V7](bug-V7-feed-lost-in-silence.md).
 
 - **Promise:** a log has a scene for each 100 ms in which a segment had a reporting vehicle. `drive` says how much it lacks, and exits with 1.
 - **How it shows:** 80 vehicles of the town drive for a minute. For 50 s of it, `drive`'s link to the node carries only 2 Mbit/s. For 40 s the log has about a quarter of the
@@ -9,5 +9,5 @@ Found by an independent tester. **Open.** It is what is left of [V7](bug-V7-feed
 - **Control:** with no limit on the link, the log has every scene.
 - **Cause,** from reading: `Connection::send` drops scenes while 8 MiB wait, and takes some whenever there is room. `FeedGaps` in src/tools/drive/feed_gaps.cpp counts a hole only
   if it lasts over 2 s, and never adds up shorter ones.
-- **Fix:** none yet.
-- **Test:** `test_drive_has_or_owns_up_to_the_scenes_that_a_slow_link_could_not_carry` in tests/live/test_open_connectors.py.
+- **Fix:** each scene on the feed has a serial number, which also counts the scenes that were due while nobody was subscribed. `drive` counts each that is missing. A first version compared serials within an epoch, and found 24 s missing in a sound run, since followers that answer alone share their leader's epoch. It compares them within a block of frame numbers. Across a change of leader there is no count, and a hole of up to 2 s still passes.
+- **Test:** `test_drive_has_or_owns_up_to_the_scenes_that_a_slow_link_could_not_carry` in tests/live/test_lost_feed.py.

@@ -165,6 +165,25 @@ TEST_F(Promises, AReportedObjectMissingFromTheSceneIsABreach) {
   EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
 }
 
+TEST_F(Promises, AVersionThatWasReplacedOverASecondAgoIsABreach) {
+  const Scene scene{SegmentId{1}, FrameNumber{1}, CleanRun::time_at(25)};
+  run.scenes.push_back({scene, false, {{vehicle_id("a"), run.stamp(10, 0)}}});
+  EXPECT_THAT(run.breaches(), ElementsAre("version_fell"));
+}
+
+TEST_F(Promises, AnObjectThatIsShownOverItsBoundAwayIsMissing) {
+  for (SceneRecord& record : run.scenes) record.scene.objects[0].size = {1, 1, 1};
+  for (RecordedReport& report : run.reports)
+    for (Detection& object : report.report.objects) object.offset.y += 4;
+  EXPECT_THAT(run.breaches(), Contains("object_missing"));
+}
+
+TEST_F(Promises, AnObjectThatIsInNoSceneFor100MillisecondsIsMissing) {
+  for (const int step : {20, 21}) run.scenes[step].scene.objects.clear();
+  run.deliveries.clear();
+  EXPECT_THAT(run.breaches(), Contains("object_missing"));
+}
+
 TEST_F(Promises, ASceneThatOwnsUpToOverloadMayLeaveObjectsOut) {
   lose_truck();
   for (SceneRecord& scene : run.scenes) scene.scene.truncated = true;

@@ -1,5 +1,8 @@
 """`drive`'s exit status."""
 
+import signal
+
+import convoy
 import pytest
 from rig import ROOT, Cluster, harborline, read_log
 
@@ -18,3 +21,12 @@ def test_drive_plays_all_of_a_second_simulation_or_fails(tmp_path, trigger):
         simulate(2 if trigger else 1)
         driven = cluster.run("drive", "--reports", reports, "--out", log, check=False)
     assert driven.returncode != 0 or len(read_log(log)["delivery"]) == len(reports.read_text().splitlines())
+
+
+def test_a_drive_that_is_stopped_leaves_a_log_that_check_can_read(trio, city, tmp_path):
+    drive = trio.drive(convoy.write_reports(tmp_path / "reports", (0, 20)), tmp_path / "log")
+    drive.wait_until(1)
+    drive.process.terminate()
+    drive.process.communicate()
+    assert drive.process.returncode == -signal.SIGTERM
+    harborline("check", "--city", city, "--log", drive.log)

@@ -1,5 +1,7 @@
 #include "drive/drive.h"
 
+#include <atomic>
+#include <csignal>
 #include <thread>
 #include <utility>
 
@@ -22,6 +24,20 @@ constexpr Duration kCountdown = 300ms;
 constexpr Duration kLogEvery = 20ms;
 // A longer wait would look like a hang.
 constexpr Duration kLongSilence = 10s;
+
+std::atomic<int> interruption = 0;
+
+// A second one ends the process at once.
+void note_interruption(int signal) {
+  interruption = signal;
+  std::signal(signal, SIG_DFL);
+}
+
+void on_interruption(void (*handler)(int)) {
+  for (const int signal : {SIGINT, SIGTERM}) {
+    if (std::signal(signal, handler) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
+}
 
 struct Tally {
   std::uint64_t deliveries = 0;
@@ -119,13 +135,16 @@ class Run {
 
   void log_deliveries(const std::stop_token& stop) {
     std::this_thread::sleep_until(start_);
+    on_interruption(note_interruption);
     fmt::print(stderr, "playing\n");
     for (Progress progress; !stop.stop_requested(); std::this_thread::sleep_for(kLogEvery)) {
       take_deliveries();
+      if (interruption != 0) log_.die_of(interruption);
       progress.show("played {:.0f} s: {} reports, {:.2f}% answered fresh, {} flags",
                     seconds(read_clocks().mono - start_), tally_.deliveries, tally_.fresh_percent(),
                     log_.flags());
     }
+    on_interruption(SIG_DFL);
   }
 
   void take_deliveries() {

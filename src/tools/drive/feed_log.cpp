@@ -1,5 +1,7 @@
 #include "drive/feed_log.h"
 
+#include <csignal>
+
 #include "base/error.h"
 
 namespace harborline::drive {
@@ -94,6 +96,13 @@ void FeedLog::flush() {
   const std::lock_guard lock(writing_);
   if (failure_) std::rethrow_exception(failure_);
   file_.flush();
+}
+
+void FeedLog::die_of(int signal) {
+  const std::lock_guard lock(writing_);
+  std::fflush(nullptr);
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
 }
 
 // A deposed leader goes on publishing until it learns of its successor. Like a vehicle, the log takes nothing

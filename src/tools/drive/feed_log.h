@@ -30,6 +30,8 @@ class FeedLog {
   void write(std::span<const DeliveryRecord> deliveries);
   // Throws Error if anything could not be written.
   void flush();
+  // Ends the process by the signal, with the log ending at a whole line.
+  void die_of(int signal);
   // At the end. If vehicles were served while the feed did not come, it says so on standard error.
   bool is_whole();
 
