@@ -9,5 +9,5 @@ Found by an independent tester.
 - **Control:** with a right clock, or one that is 3 s slow, the log has every second that was served.
 - **Cause:** `FeedLog::follows_last` in src/tools/drive/feed_log.cpp drops a scene that is dated up to 5 s before the last one, though its frame is higher and the last was stale.
   `FeedGaps` has been told of the scene by then, so it counts no loss.
-- **Fix:** only a successor's scenes can have been held up, so only those are dropped for an earlier date, and not if either date is marked stale.
+- **Fix:** only a successor's scenes can have been held up, so only those are dropped for an earlier date, and the last date counts as no later than its scene came. Going by the stale mark was tried, and broke the order of the log after a cut, since a right clock's scenes can be stale too.
 - **Test:** `test_the_log_has_every_second_that_a_leader_with_a_fast_clock_served` in tests/live/test_lost_feed.py.

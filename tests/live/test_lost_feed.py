@@ -152,7 +152,7 @@ def test_check_blames_nobody_for_a_flag_cleared_while_drives_link_was_down(tmp_p
                 clear()
         drive.process.communicate()
     checked = harborline("check", "--city", city, "--log", drive.log, check=False)
-    assert [one["vehicle"] for one in read_log(drive.log)["flag_event"]].count("hider-1") >= 1
+    assert [one["vehicle"] for one in read_log(drive.log)["flag_event"]].count("hider") >= 1
     assert checked.returncode == 0, checked.stdout
 
 

@@ -50,7 +50,7 @@ void FeedLog::on_feed(const Record& record) {
       const std::lock_guard lock(comparing_);
       gaps_.on_scene(*scene);
     }
-    if (!follows_last(*scene)) return;
+    if (!follows_last(scene->scene)) return;
     for (const Contributor& contributor : scene->vehicles) learn_name(contributor.vehicle);
   }
   thread_local std::string line;
@@ -107,17 +107,14 @@ void FeedLog::die_of(int signal) {
 
 // A deposed leader goes on publishing until it learns of its successor. Like a vehicle, the log takes nothing
 // more from it, nor a successor's frame that was cut before its last one and held up on the way.
-bool FeedLog::follows_last(const SceneRecord& record) {
-  const Scene& scene = record.scene;
+bool FeedLog::follows_last(const Scene& scene) {
   LastScene& last = last_scenes_[scene.segment];
   if (scene.frame <= last.heard) return false;
   last.heard = scene.frame;
   const bool is_successors = !have_one_maker(scene.frame, last.written);
-  if (is_successors && !record.stale && last.time && scene.time <= *last.time &&
-      *last.time - scene.time < kLongestFeedDelay)
-    return false;
+  if (is_successors && scene.time <= last.time && last.time - scene.time < kLongestFeedDelay) return false;
   last.written = scene.frame;
-  last.time = record.stale && !scene.degraded ? std::nullopt : std::optional(scene.time);
+  last.time = std::min(scene.time, read_clocks().wall);
   return true;
 }
 

@@ -41,12 +41,12 @@ class FeedLog {
   struct LastScene {
     FrameNumber heard{};
     FrameNumber written{};
-    std::optional<WallTime> time;  // Of the one written, unless its date is in doubt.
+    WallTime time;  // Of the one written. A fast clock can't put it later than it came.
   };
 
   void append(const auto& record, SegmentId segment, std::string& out);
   void put(std::string_view lines);
-  bool follows_last(const SceneRecord& record);
+  bool follows_last(const Scene& scene);
   void learn_name(VehicleId vehicle);
 
   std::mutex writing_;
