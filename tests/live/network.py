@@ -3,6 +3,7 @@
 import ctypes
 import os
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -48,6 +49,7 @@ class WiredCluster(Cluster):
         self._city = city
         self._addresses = {name: f"192.0.2.{index + 1}" for index, name in enumerate([*self.names, VEHICLES])}
         self._processes = {}
+        self.operator_cut_s = 0
 
     def __enter__(self):
         with ExitStack() as closer:
@@ -114,9 +116,12 @@ class WiredCluster(Cluster):
         for name, senders in deaf_to.items():
             addresses = ", ".join(self._addresses[sender] for sender in senders)
             self._filter(name, f"add rule ip cuts in ip saddr {{ {addresses} }} {chance} drop")
+        began = time.monotonic()
         try:
             yield
         finally:
+            if loss_percent == 100 and any(VEHICLES in (name, *senders) for name, senders in deaf_to.items()):
+                self.operator_cut_s += time.monotonic() - began
             for name in deaf_to:
                 self._filter(name, "flush chain ip cuts in")
 

@@ -40,7 +40,9 @@ class Trial:
             self.drive.process.kill()
         _, said = self.drive.process.communicate()
         if not failure:
-            assert self.drive.process.returncode == 0, said
+            # `drive` is on the vehicles' machine. A link that backs off for 5 s is given up, with its scenes.
+            owns_up = getattr(self.cluster, "operator_cut_s", 0) > 3 and "The log lacks" in said
+            assert self.drive.process.returncode == (1 if owns_up else 0), said
             healed = START + self.calm_from + HEALS_IN_S
             self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log, healed)
 
