@@ -15,8 +15,11 @@ region in between. Nothing covers a sensor that is both off the road and long. `
 **Fix.** One measure replaces both. `City::regions_that_see_into` takes the distance between two rasters: where the other region's vehicles may stand, and this one's scenes.
 A longer sensor is announced from where it stands as well as from its region's roads, and by what it lists as well as by the range that it claims.
 
-**Cost.** On a grid of 500 m blocks a region listens to 16 others where it had 7.3, and with 250 m blocks to 18, as before. Finding them takes 0.8 ms of a takeover, once the
-areas are drawn. Measuring to the tracked area, which is 30 m wider than the scenes, would have made each 400 m region of a straight road listen to four and not two.
+**Cost.** On a grid of 500 m blocks a region listens to 16 others where it had 7.3, and with 250 m blocks to 18, as before. A node finds them when it starts, in about 3 ms a region.
+ Measuring to the tracked area, which is 30 m wider than the scenes, would have made each 400 m region of a straight road listen to four and not two.
+
+The first form found them anew at each takeover, and searched rasters that were plainly out of range. On a road of 15 m regions that took 23 ms each, and a cluster that lost a leader every second never
+recovered (`test_liars_change_region_and_lose_their_leaders_every_second`). The search now takes 0.5 ms there, and its answer is kept.
 
 A test said that a road 560 m off, beyond another, marks nothing. Its yards come within 300 m, so it must. That test's roads are now 700 m apart.
 

@@ -40,6 +40,9 @@ bool Area::has_any(std::uint32_t row, std::uint32_t first_column, std::uint32_t 
 
 bool Area::comes_within(float radius_m, Vec2 place) const {
   if (bounds_.empty()) return false;
+  const Vec2 nearest{std::clamp(place.x, bounds_.low.x, bounds_.high.x),
+                     std::clamp(place.y, bounds_.low.y, bounds_.high.y)};
+  if (!(norm_squared(nearest - place) <= radius_m * radius_m)) return false;
   if (contains(place)) return true;
   const Vec2 centre = cell_of(place);
   const float radius = radius_m * cells_per_m_;

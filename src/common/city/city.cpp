@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <mutex>
 
 #include "base/error.h"
@@ -100,6 +101,8 @@ struct City::Indexed {
   mutable std::vector<LazyArea> tracked_areas;
   mutable std::vector<LazyArea> served_areas;
   mutable std::vector<LazyArea> shown_areas;  // All of a region's scene areas in one.
+  mutable std::mutex onlookers_lock;
+  mutable std::map<std::pair<RegionId, float>, std::vector<RegionId>> onlookers;
 };
 
 City::City(CityPlan plan) {
@@ -150,9 +153,19 @@ const Area& City::served_area(RegionId region) const {
                     {.overlap_m = 0, .hysteresis_m = kHysteresisM, .kept_within_m = kTrackingMarginM});
 }
 
+std::vector<RegionId> City::regions_that_see_into(RegionId region, float range_m) const {
+  const std::pair key(region, range_m);
+  std::unique_lock lock(map_->onlookers_lock);
+  if (const auto known = map_->onlookers.find(key); known != map_->onlookers.end()) return known->second;
+  lock.unlock();
+  std::vector<RegionId> found = find_onlookers(region, range_m);
+  lock.lock();
+  return map_->onlookers.try_emplace(key, std::move(found)).first->second;
+}
+
 // Ground is all of one piece with its lines, so that of another region is within range of the outline, or
 // lies inside it with its lines.
-std::vector<RegionId> City::regions_that_see_into(RegionId region, float range_m) const {
+std::vector<RegionId> City::find_onlookers(RegionId region, float range_m) const {
   const Area& shown = map_->area(map_->shown_areas.at(raw(region)), segments_of(region), {kSceneMarginM});
   const std::vector<Vec2> outline = shown.outline(kOutlineStepM);
   const float reach_m = range_m + kOutlineStepM;

@@ -55,6 +55,7 @@ class City {
   // Everywhere that serving_segment may give to the region, so where its vehicles may stand.
   const Area& served_area(RegionId region) const;
   // In rising order, the others from whose served areas a sensor of that range could see into its scenes.
+  // Each answer is kept, as the areas are.
   std::vector<RegionId> regions_that_see_into(RegionId region, float range_m) const;
   // Appends, in rising order, each region whose tracked area may come within `radius_m` of the place.
   // Never too few, but for where a tracked area overlaps what belongs to another region.
@@ -68,6 +69,8 @@ class City {
   bool has_levels_near(Vec2 place, float radius_m) const;
 
  private:
+  std::vector<RegionId> find_onlookers(RegionId region, float range_m) const;
+
   struct Indexed;
   std::shared_ptr<const Indexed> map_;
 };

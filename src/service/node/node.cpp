@@ -72,7 +72,9 @@ std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId 
       for (const SegmentId segment : city.segments_of(region)) city.scene_area(segment);
       for (const RegionId neighbour : region::regions_around(city, region, kSceneMarginM))
         city.tracked_area(neighbour);
-      city.regions_that_see_into(region, std::max(region::kExpectedRangeM, cluster->longest_range_m()));
+      city.regions_that_see_into(region, region::kExpectedRangeM);
+      if (const float range_m = cluster->longest_range_m(); range_m > region::kExpectedRangeM)
+        city.regions_that_see_into(region, range_m);
     }
   });
 }
