@@ -8,8 +8,7 @@ namespace {
 
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
-constexpr float kLongestTaught = 0.7F;  // Of the built-in limit.
-constexpr float kOpenedS = 1e-3F;       // The length of a run that has begun, with nothing yet to count.
+constexpr float kOpenedS = 1e-3F;  // The length of a run that has begun, with nothing yet to count.
 constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
 // A run that all the witnesses have upheld for this long goes on by the word of those that are left.
@@ -318,9 +317,8 @@ class Update {
 
   void end_run(Pair& pair) {
     dossier_.slow_sum = std::min(dossier_.slow_sum + folded(pair), 1.0F);
-    // A run nearly as long as a lie teaches nothing, or liars would excuse each other.
+    // A run teaches only if it was seen to end, and raised no flag.
     if (strength_of(pair.lie, pair.cues) >= 1 && (pair.sudden || pair.lie != Lie::kHidden) &&
-        pair.length_s < kLongestTaught * built_in_model().limits_s[raw(pair.lie)][raw(pair.family)] &&
         pair.serial == 0 && !pair.interrupted)
       long_s_[long_runs_of(pair.lie)] += std::clamp(pair.length_s, kLongRunS[0], kLongRunS[1]) - kLongRunS[0];
     pair.cues = {};

@@ -11,8 +11,8 @@ namespace harborline::trust {
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
 inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 3.7F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {2.7F, 4, 2.7F, 2.3F},      // Hidden.
-    {2.55F, 2.8F, 2.8F, 3.5F},  // Phantom.
+    {2.7F, 2.7F, 2.7F, 2.3F},   // Hidden.
+    {2.55F, 2.8F, 2.8F, 2.8F},  // Phantom.
     {4, 4, 2.25F, 2.6F},        // Moved.
     {6, 6, 2.6F, 2.6F},         // Resized.
     {3.2F, 3.2F, 2.6F, 2.6F},   // Reclassified.
