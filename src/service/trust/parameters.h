@@ -9,7 +9,7 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 3.7F};
+inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 4.4F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 2.7F, 2.7F, 2.3F},   // Hidden.
     {2.55F, 2.8F, 2.8F, 2.8F},  // Phantom.
@@ -206,6 +206,7 @@ inline constexpr float kPriorGroups =
     0.1F;  // The say of the model's own rate, so that a low rate takes many groups.
 
 inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
+inline constexpr float kDimSlips = 0.3F;     // as it does from this rate of slips,
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
 inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
 
