@@ -9,7 +9,7 @@ namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 4.4F};
+inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 4.3F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 2.7F, 2.7F, 2.3F},   // Hidden.
     {2.55F, 2.8F, 2.8F, 2.8F},  // Phantom.
@@ -133,14 +133,14 @@ inline constexpr float kFlaggedMemoryS = 30;  //
 
 // Lies told in pieces. Evidence is in convictions.
 inline constexpr float kDriftPerS = 0.04F;      // Of agreement, off a pair's sum. Less keeps more pairs.
-inline constexpr float kAgreementPerS = 0.13F;  // Onto its Beta. Less convicts of rarer lapses.
+inline constexpr float kAgreementPerS = 0.16F;  // Onto its Beta. Less convicts of rarer lapses.
 inline constexpr float kUnseenAgreement = 4;  // A missed object that has left is forgotten this much faster.
 // Of any run's guilt, and of a phantom's, since ghosts seldom come back. More lets two long errors add up to
 // a flag.
 inline constexpr float kKeptShare[]{0.5F, 0.65F};
 inline constexpr ByFamily<float> kVanishing{0, 0, 0.085F, 0.17F};  // For one report, from a clear view.
 inline constexpr float kLapseGrowth = 16;        // A lapse of x limits adds this * x^1.5 times as much,
-inline constexpr float kLongestLapse = 3.2F;     // up to this.
+inline constexpr float kLongestLapse = 3;     // up to this.
 inline constexpr float kSteadyNats[]{5.5F, 8};   // The odds of seeing from which it counts, and in full.
 inline constexpr float kOpenNats[]{4.2F, 5.2F};  // The same where nothing could be in the way,
 inline constexpr float kOpenShare = 0.65F;       // for this share.
