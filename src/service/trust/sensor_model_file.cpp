@@ -134,8 +134,7 @@ std::string text_of(const MakeModel& model) {
       to_json(model.forest, sight::kFeatures));
 }
 
-MakeModel read_make(Fields fields) {
-  MakeModel model = built_in_model();
+MakeModel read_make(Fields fields, MakeModel model) {
   if (const Json* name = fields.find("make")) {
     if (!name->is_string()) throw Error("{} must be text", fields.path("make"));
     model.name = name->get<std::string>();
@@ -154,10 +153,9 @@ MakeModel read_make(Fields fields) {
 
 // Format 1 has one model for every make. Each of its values scales today's by as much as it did its own
 // default.
-MakeModel read_format_1(Fields& fields) {
+MakeModel read_format_1(Fields& fields, MakeModel model) {
   constexpr ByFamily<float> kMissLimitsS{2.75F, 6, 2.7F, 2};
   constexpr ByFamily<float> kGhostLimitsS{2.4F, 2.6F, 2.8F, 2.8F};
-  MakeModel model = built_in_model();
   const auto ratio = [](Fields& from, std::string_view key, Bounds bounds, float usual) {
     float value = usual;
     from.number(key, bounds, value);
@@ -198,17 +196,18 @@ MakeModel read_format_1(Fields& fields) {
   return model;
 }
 
-SensorModel read_model(const Json& json) {
+SensorModel read_model(const Json& json, const MakeModel& defaults) {
   Fields fields(json, "");
   const Json* format = fields.find("format");
   if (format == nullptr || (*format != 1 && *format != kFormat))
     throw Error("not a sensor model: \"format\" must be 1 or {}", kFormat);
   std::vector<MakeModel> makes;
   if (*format == 1) {
-    if (MakeModel make = read_format_1(fields); make != built_in_model()) makes.push_back(std::move(make));
+    if (MakeModel make = read_format_1(fields, defaults); make != defaults) makes.push_back(std::move(make));
   } else if (const Json* list = fields.find("makes")) {
     if (!list->is_array()) throw Error("/makes must be a list");
-    for (const Json& make : *list) makes.push_back(read_make({make, fmt::format("/makes/{}", makes.size())}));
+    for (const Json& make : *list)
+      makes.push_back(read_make({make, fmt::format("/makes/{}", makes.size())}, defaults));
   }
   fields.finish();
   SensorModel model;
@@ -224,13 +223,13 @@ SensorModel read_model(const Json& json) {
 
 }  // namespace
 
-SensorModel parse_sensor_model(std::string_view text, std::string_view source) {
+SensorModel parse_sensor_model(std::string_view text, std::string_view source, const MakeModel& defaults) {
   const auto bound_nesting = [](int depth, Json::parse_event_t, Json&) {
     if (depth > kMaxNesting) throw Error("it nests over {} deep", kMaxNesting);
     return true;
   };
   try {
-    return read_model(Json::parse(text, bound_nesting));
+    return read_model(Json::parse(text, bound_nesting), defaults);
   } catch (const Json::exception& fault) {
     throw Error("{}: {}", source, fault.what());
   } catch (const Error& fault) {
@@ -238,9 +237,9 @@ SensorModel parse_sensor_model(std::string_view text, std::string_view source) {
   }
 }
 
-SensorModel read_sensor_model(const std::filesystem::path& path) {
+SensorModel read_sensor_model(const std::filesystem::path& path, const MakeModel& defaults) {
   InputFile file(path);
-  return parse_sensor_model(read_text(file, kMaxFileBytes), file.name());
+  return parse_sensor_model(read_text(file, kMaxFileBytes), file.name(), defaults);
 }
 
 std::string to_json(const SensorModel& model) {

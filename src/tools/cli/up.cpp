@@ -53,8 +53,11 @@ void require_same(const cluster::Directory& directory, const FoundingOptions& fo
         (cluster.map_generation == 0 || remap(*cluster.city, city).plan() != cluster.city->plan()))
       differs(cluster.map_generation > 0, "another map", "publish --city");
   }
-  if (!founding.sensor_model.empty() &&
-      !has_model(directory, cluster, trust::read_sensor_model(founding.sensor_model))) {
+  const auto is_stored_with = [&](const trust::MakeModel& defaults) {
+    return has_model(directory, cluster, trust::read_sensor_model(founding.sensor_model, defaults));
+  };
+  if (!founding.sensor_model.empty() && !is_stored_with(trust::built_in_model()) &&
+      !is_stored_with(trust::built_in_model_of_0_4_0())) {
     differs(has_act([](const cluster::Act& act) { return act.detail.starts_with("sensor model"); }),
             "another sensor model", "publish --sensor-model");
   }
