@@ -39,8 +39,9 @@ void Junction::send(const std::string& name, Driver& driver) {
   Identity& sender = driver.identity;
   sender.vehicle = vehicle_id(name);
   sender.group = group_id(driver.group, name);
-  Judgement judgement = engine->judge({sender, report, city.plane().to_plane(report.position), now},
-                                      driver.dossier.stamp(), driver.dossier, now);
+  const Arrival arrival{sender, report, city.plane().to_plane(report.position), now};
+  if (!judging) return engine->fuse_unjudged(arrival, now);
+  Judgement judgement = engine->judge(arrival, driver.dossier.stamp(), driver.dossier, now);
   driver.weight = judgement.stamp;
   flags.insert(flags.end(), judgement.flags.begin(), judgement.flags.end());
 }

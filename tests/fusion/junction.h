@@ -57,6 +57,7 @@ class Junction {
   std::vector<Thing> things;
   std::vector<FlagEvidence> flags;
   float noise_m = 0;  // Of each detection, on each axis.
+  bool judging = true;
   City city;
   trust::SensorModel model;
   std::unique_ptr<Engine> engine;

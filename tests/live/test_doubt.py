@@ -4,7 +4,6 @@ import math
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
 from sketch import lying
 from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
 
@@ -180,7 +179,7 @@ def test_a_false_velocity_drags_nothing_that_is_verified(tmp_path, kind, every, 
     assert "verified" in statuses(log, thing, 6, 6.1) and accused(log) <= {"liar"}
 
 
-@pytest.mark.parametrize("fields", [{"id": 7}, pytest.param({}, marks=open_bug("J53: it has no id"))])
+@pytest.mark.parametrize("fields", [{"id": 7}, {}])
 @pytest.mark.parametrize("senders", [1, 2])
 @pytest.mark.parametrize("every, speed", [(1, 36), (2, 20), (5, 14)])
 def test_a_fast_car_with_no_velocity_is_shown_moving(tmp_path, every, speed, senders, fields):

@@ -4,7 +4,6 @@ import random
 from dataclasses import dataclass, replace
 
 import pytest
-from open_bug import with_control
 from street import Box, Car, Street, accused, cars
 
 RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
@@ -29,7 +28,7 @@ def assert_has_weight(log, name):
     assert len([second for second, _ in log.trusts(name) if second > 2]) > len(log.between(2)) / 2
 
 
-@with_control("J51: a lost report of a thinned list counts as a second of hiding")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_thinned_sender_on_a_lossy_link(tmp_path, trigger):
     def tells(second, seen):
         turns = enumerate(seen, round(second * 10))
@@ -50,12 +49,12 @@ def passing(folder, late_s, ahead_s):
     return street.replay(folder, sorted(street.reports(), key=lambda one: one.get("arrives", one["t"])))
 
 
-@with_control("J56: alignment can't find a clock's lead from the vehicle's own motion")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_car_that_dates_its_lists_when_it_sends_them(tmp_path, trigger):
     assert not accused(passing(tmp_path, 0.25, 0.25 * trigger))
 
 
-@with_control("J17: alignment can't find a clock's lag from the vehicle's own motion")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_slow_clock_in_a_quiet_street(tmp_path, trigger):
     assert not accused(passing(tmp_path, 0, -0.25 * trigger))
 
@@ -66,7 +65,7 @@ def test_a_pickup_that_others_call_a_truck(tmp_path, trigger):
     assert_has_weight(Street([pickup, *RING[:2]]).replay(tmp_path), "pickup")
 
 
-@with_control("U18: reports that overtake each other cost their vehicle its weight")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_radio_with_jitter(tmp_path, trigger):
     radio = random.Random(1)
     street = Street(RING, PARKED, seconds=20)

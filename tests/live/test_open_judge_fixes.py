@@ -58,7 +58,7 @@ def headings_of(log, bus):
     return {(one["status"], round(one["heading"]) % 180) for one in shown_as(log, bus, 6)}
 
 
-@with_control("RJ3: the first heading of a standing object stays, whoever gave it")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_that_speaks_first_cannot_turn_a_verified_bus(tmp_path, trigger):
     bus = Box("bus", (0, 0))
     starts = 0 if trigger else 2
@@ -100,7 +100,7 @@ def test_one_vehicle_cannot_resize_a_bus_whose_witnesses_give_no_length(tmp_path
     assert shown and max(one["width"] for one in shown) < 3.5 and max(one["length"] for one in shown) < 15
 
 
-@with_control("RJ9: noise in a walker's places belies her true velocity")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_walkers_true_velocity_is_believed_though_her_places_are_noisy(tmp_path, trigger):
     walker = Box("pedestrian", (-14, 0), (1.4, 0))
     street = Street(cars(SQUARE[0]), [walker, *PARKED], seconds=20, noise_m=0.3 if trigger else 0.15)

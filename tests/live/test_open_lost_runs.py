@@ -1,10 +1,9 @@
-"""Open bugs in which one short fault ends a liar's run, or keeps it from beginning."""
+"""One short fault neither ends a liar's run nor keeps it from beginning."""
 
 import signal
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
 from rig import Cluster
 from sketch import Log, Sketch, Thing, lying, ring
 from street import Box, Street, cars
@@ -46,7 +45,7 @@ def assert_caught_as_if_it_stayed(folder, street, hands_over, by_s):
     assert log.caught().get(LIAR.name, street.seconds) < LIES_FROM_S + by_s
 
 
-@with_control("XC6: a new leader takes a thinned list's excused omission for a listing, and ends the run")
+@pytest.mark.parametrize("trigger", [False, True])
 @pytest.mark.parametrize("kind, instead", [("truck", None), ("car", Box("car", (1, 3)))])
 def test_a_thinned_liars_run_goes_on_through_a_handover(tmp_path, trigger, kind, instead):
     target = Box(kind, (0, 0))
@@ -54,7 +53,7 @@ def test_a_thinned_liars_run_goes_on_through_a_handover(tmp_path, trigger, kind,
     assert_caught_as_if_it_stayed(tmp_path, street, trigger, by_s=4.2)
 
 
-@with_control("XC7: a new leader ends a phantom's run before its slow witnesses have reported")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_phantoms_run_goes_on_through_a_handover_among_slow_witnesses(tmp_path, trigger):
     """A truck stands among them, so only two of the four can deny the phantom."""
     teller, *witnesses = ring(5, radius=18)
@@ -70,7 +69,7 @@ def test_a_phantoms_run_goes_on_through_a_handover_among_slow_witnesses(tmp_path
     assert_caught_as_if_it_stayed(tmp_path, sketch, trigger, by_s=4.2)
 
 
-@with_control("XC8: a miss that begins in a report that is not judged never counts as a vanishing")
+@pytest.mark.parametrize("trigger", [False, True])
 @pytest.mark.parametrize("kind", ["pedestrian", "car"])
 def test_a_hider_that_begins_while_scenes_are_degraded_is_caught(tmp_path, trigger, kind):
     """Both followers are paused from 1 s before the lie until 0.5 s into it."""

@@ -28,7 +28,11 @@ struct GivenDetection {
                                                         "width",  "height",  "sigma",   "confidence"};
 
   // A track number is only a hint, so one that doesn't fit is hashed. Trackers say -1 for "none".
-  void set_id(std::string_view name) { id = static_cast<std::uint32_t>(std::hash<std::string_view>{}(name)); }
+  void set_id(std::string_view name) {
+    const bool negative = name.starts_with('-') && name.find_first_not_of("0123456789.", 1) == name.npos;
+    id = static_cast<std::uint32_t>(std::hash<std::string_view>{}(name));
+    if (name.empty() || negative) id.reset();
+  }
   void set_id(std::int64_t whole) {
     if (whole > UINT32_MAX) return set_id(std::to_string(whole));
     id = whole < 0 ? std::nullopt : std::optional(static_cast<std::uint32_t>(whole));

@@ -28,6 +28,27 @@ void mark_stacked(const City& city, tracker::View& view) {
   for (tracker::Claim& claim : view.claims) claim.stacked = !city.levels_at(claim.position).is_one();
 }
 
+// A run that is under way shows that a thinned list had no sighting of its object that could still stand.
+void recall_omissions(std::span<const trust::Pair> pairs, float moved_s, std::span<trust::Look> all) {
+  for (const trust::Pair& pair : pairs) {
+    if (pair.length_s == 0 || (pair.lie != trust::Lie::kHidden && pair.lie != trust::Lie::kMoved)) continue;
+    const Vec2 place = pair.position + pair.velocity * moved_s;
+    const auto look = std::ranges::min_element(
+        all, {}, [&](const trust::Look& one) { return norm_squared(one.reference.position - place); });
+    if (look == all.end() || !look->may_stand || look->listing != trust::Listing::kExcused ||
+        norm(look->reference.position - place) > trust::kPairGateM)
+      continue;
+    look->listing = trust::Listing::kNone;
+    look->may_stand = false;
+  }
+}
+
+bool is_resuming(const tracker::Voter& voter, Instant measured) {
+  return measured - voter.measured > 2 * tracker::kLongestInterval ||
+         measured - std::max(voter.first_measured, voter.unjudged) <
+             tracker::kLongestInterval + tracker::kVoteGrace;
+}
+
 }  // namespace
 
 Engine::Engine(const City& city, RegionId region, const trust::SensorModel& model,
@@ -68,22 +89,26 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
-  const tracker::Fit fit =
-      tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
+  const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now,
+                                           from_seconds(elapsed_s));
   held.denials.begin(view, now);
   const bool in_doubt =
       doubt_.any() && doubt_.may_be_seen(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
+  const float moved_s = clock_.travel(vehicle, view.instant());
+  const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
+  if (view.sender.thinned) recall_omissions(dossier.pairs, moved_s, seen);
   const trust::Examination examination{arrival.sender,
                                        arrival.report,
                                        view.standpoint,
                                        arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                        elapsed_s,
                                        {fit.close, fit.astray},
-                                       looks.fill(tracker_, view, area_, held.denials, now),
+                                       seen,
                                        &held.standing,
                                        &held.walls,
-                                       clock_.travel(vehicle, view.instant()),
-                                       in_doubt ? &doubt_ : nullptr};
+                                       moved_s,
+                                       in_doubt ? &doubt_ : nullptr,
+                                       is_resuming(tracker_.voter(), view.measured)};
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =
       verdict.lost ? trust::Alignment{}
@@ -101,16 +126,20 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
 
 void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
   const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
-  if (voter != nullptr && arrival.measured < voter->measured) return show(arrival, now);
+  if (voter != nullptr && arrival.measured < voter->measured) {
+    show(arrival, now);
+    return;
+  }
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
   tracker_.locate(last_view_, voter == nullptr, now);
+  tracker_.voters().find(arrival.sender.vehicle)->unjudged = arrival.measured;
   tracker_.update(last_view_, std::nullopt, now);
 }
 
-void Engine::show(const Arrival& arrival, Instant now) {
+bool Engine::show(const Arrival& arrival, Instant now) {
   const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
-  tracker_.show(last_view_, now);
+  return tracker_.show(last_view_, now);
 }
 
 float Engine::last_reach_m() const {

@@ -39,7 +39,8 @@ class Engine {
   // Fuses a report that nobody here can judge. It has no weight, and its objects still show.
   void fuse_unjudged(const Arrival& arrival, Instant now);
   // Only makes sure that a report's objects show, at a third of the cost. Its vehicle's last votes stand.
-  void show(const Arrival& arrival, Instant now);
+  // True if it keeps alive an object that no report with votes has had of late.
+  bool show(const Arrival& arrival, Instant now);
 
   // How far from the vehicle the latest of those three calls says anything.
   float last_reach_m() const;

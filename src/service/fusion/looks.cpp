@@ -103,7 +103,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
       choose(mask_if(track.tally.ballot.seen < 2),
              in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
   look.miss_nats = 0;
-  look.covered = false;
+  look.covered = look.may_stand = false;
   take_ballot(track.tally.ballot, look.others);
 }
 
@@ -188,6 +188,18 @@ bool went_to_a_neighbour(const Look& missed, std::span<const Look> listed) {
   });
 }
 
+void recall_changes(const tracker::Changes& changes, const tracker::Tracks& tracks, std::span<Look> looks) {
+  if (changes.unknown()) {
+    for (Look& look : looks) look.before = trust::Before::kUnknown;
+  }
+  for (const tracker::Changes::Change& change : changes.all()) {
+    if (!tracks.holds(change.slot, change.generation)) continue;
+    const auto look = std::ranges::find(looks, tracks[change.slot].id, &Look::object);
+    if (look != looks.end() && claims(*look) == change.listed)
+      look->before = change.listed ? trust::Before::kUnlisted : trust::Before::kListed;
+  }
+}
+
 // Whether others may list the object in parts.
 bool is_long(const Look& look) {
   return size_or_typical(look.claim.size, look.claim.kind).length >= kLongestCarM ||
@@ -262,6 +274,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look_at(onlooker, slot, matches.was_listed(slot), look);
     has_groups |= onlooker.forecast.tracks[slot].group;
     look.listing = may_stand || matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
+    look.may_stand = may_stand && !matches.is_excused(slot);
     look.claim = {};
     look.confidence = 1;
     settle(slot, look);
@@ -271,6 +284,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
+  recall_changes(voter.changes, tracks, {room_.data(), end});
   if (has_groups) match_groups({room_.data(), end});
   for (Look& look : std::span(room_.data(), unlisted_.data())) {
     if (is_long(look)) match_parts(look, unlisted_);

@@ -13,8 +13,10 @@ namespace {
 constexpr Duration kReportCost = 20ms;
 constexpr Duration kMostCredit = 10 * kReportCost;
 
-// Overtaken reports aren't judged, so a vehicle that keeps sending them has no weight at all. The burst
-// covers a clock that is set back, and the rate a network that reorders.
+// Overtaken reports aren't judged, so a vehicle that keeps making them up has no weight at all. One that only
+// fills a gap among its vehicle's dates was delayed on its way, and is free. The burst covers a clock that is
+// set back.
+constexpr Duration kLeastGapFilled = 40ms;
 constexpr Duration kOvertakenCost = 1s;
 constexpr Duration kMostOvertakenDebt = 6 * kOvertakenCost;
 
@@ -64,17 +66,25 @@ Verdict Visitor::admit(const Candidate& candidate, Instant now) {
   if (now - credit_from_ < kReportCost) return Refusal::kTooFrequent;
   credit_from_ += kReportCost;
   admitted_ = now;
+  const bool fills_a_gap =
+      measured < newest_.measured && std::ranges::none_of(recent_, [&](const ReportName& other) {
+        return other.measured > measured - kLeastGapFilled && other.measured < measured + kLeastGapFilled;
+      });
   recent_.at(next_recent_) = candidate.name;
   next_recent_ = (next_recent_ + 1) % recent_.size();
   if (already_judged || is_overtaken(measured, newest_.measured)) {
-    const Instant paid_off = std::max(overtaken_paid_off_, now) + kOvertakenCost;
-    overtaken_paid_off_ = std::min(paid_off, now + kMostOvertakenDebt + kOvertakenCost);
+    if (!fills_a_gap) note_backdating(now);
     return Novelty::kShowOnly;
   }
   newest_ = candidate.name;
   newest_had_weight_ = candidate.has_weight;
   const bool backdates = candidate.last_judged && overtaken_paid_off_ - now > kMostOvertakenDebt;
   return backdates ? Novelty::kWeightless : Novelty::kNew;
+}
+
+void Visitor::note_backdating(Instant now) {
+  const Instant paid_off = std::max(overtaken_paid_off_, now) + kOvertakenCost;
+  overtaken_paid_off_ = std::min(paid_off, now + kMostOvertakenDebt + kOvertakenCost);
 }
 
 void Admission::forget_absent(Instant now) {

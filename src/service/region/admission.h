@@ -47,6 +47,8 @@ class Visitor {
  public:
   // The one place that decides whether a report is new. A copy with weight replaces one without.
   Verdict admit(const Candidate& candidate, Instant now);
+  // An overtaken report has shown what its vehicle keeps out of those that are judged.
+  void note_backdating(Instant now);
   Instant last_admitted() const { return admitted_; }
   bool has_later_than(const ReportName& name) const { return name.measured < newest_.measured; }
 

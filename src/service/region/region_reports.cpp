@@ -118,7 +118,7 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
     judged.weightless = verdict == Verdict{Novelty::kWeightless};
     stamp = judge(judged, *weight, *held, now);
   } else if (admission_.visitor(vehicle).has_later_than(candidate.name)) {
-    engine_.show(arrival, now.mono);
+    if (engine_.show(arrival, now.mono)) admission_.visitor(vehicle).note_backdating(now.mono);
   } else {
     engine_.fuse_unjudged(arrival, now.mono);
   }

@@ -195,6 +195,35 @@ void Aligner::choose_clock(View& view, Instant now) {
   view.realign(best);
 }
 
+// Among things that stand, only the vehicle's own body shows a wrong clock: witnesses see it ahead of or
+// behind the place that it gives. That lead is taken if the rest of the list fits no worse for it.
+void Aligner::time_by_own_body(View& view, Instant now) {
+  if (view.claims.empty()) return;
+  const Claim own = view.claims.front();
+  if (!own.own_body || norm_squared(own.velocity) < square(kLeverMps / 2)) return;
+  const Tracks::Forecast forecast = tracks_.forecast(view.instant());
+  if (own.slot != kNoSlot && witnesses_for(view, tracks_[own.slot]) >= 2 &&
+      (own.by_extent || is_close(own, forecast[own.slot])))
+    return;
+  const Alignment held = view.alignment;
+  const float most_lag_s = std::min(in_seconds(now - view.measured) + kMaybeSlowClockS / 2, kMostLagS);
+  tracks_.near(Bounds::around(own.position, norm(own.velocity) * kMostLagS), view.instant(), near_);
+  for (const Slot slot : near_) {
+    const Track& track = tracks_[slot];
+    const Vec2 velocity = tracks_.velocity(slot);
+    if (associator_.claim_on(slot) > 0 || witnesses_for(view, track) < 2 ||
+        track.is_occupied_by_another(view.sender.vehicle, now) ||
+        norm_squared(velocity - own.velocity) > square(kLeverMps / 4))
+      continue;
+    const float ahead_s = dot(forecast[slot] - own.position, velocity) / norm_squared(velocity);
+    const float lead_s = std::clamp(held.lead_s + ahead_s, -most_lag_s, kMostLeadS);
+    if (!is_close(own, forecast[slot] - velocity * (lead_s - held.lead_s))) continue;
+    const int as_held = support_with(held, view).total;
+    if (support_with({held.shift, held.turn_rad, lead_s}, view).total <= as_held) support_with(held, view);
+    return;
+  }
+}
+
 void Aligner::search(View& view) {
   associator_.match(view, kSearchSlackM);
   for (const float tolerance_m : kSearchTolerancesM) refit(view, tolerance_m);
@@ -240,6 +269,7 @@ Fit Aligner::align(View& view, bool searching, Instant now) {
   } else {
     associator_.match(view);
   }
+  time_by_own_body(view, now);
   refit(view, kFollowToleranceM);
   const Fit fit = fit_of(view);
   if (searching || fit.astray < kLeastAstray || 2 * fit.astray < fit.close) return fit;

@@ -29,6 +29,7 @@ class Aligner {
 
   Support support_with(const Alignment& alignment, View& view);
   void choose_clock(View& view, Instant now);
+  void time_by_own_body(View& view, Instant now);
   void search(View& view);
   void refit(View& view, float tolerance_m) const;
   Fit fit_of(const View& view);

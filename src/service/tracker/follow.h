@@ -6,8 +6,8 @@
 
 namespace harborline::tracker {
 
-// Finds the sender's last sighting of each such claim by its id, and gives the claim the velocity between the
-// two. One with no track takes that sighting's. It comes after the view's match.
-void follow_strays(View& view, const Voter& voter, const Tracks& tracks, Associator& matches);
+// Finds the sender's last sighting of each such claim by its id, or by a line of three, and gives the claim
+// the velocity between the two. One with no track takes that sighting's. It comes after the view's match.
+void follow_strays(View& view, Voter& voter, const Tracks& tracks, Associator& matches);
 
 }  // namespace harborline::tracker

@@ -36,6 +36,9 @@ inline constexpr float kJitterShare = 0.3F;
 // under half.
 inline constexpr float kBeliedAfterM = 1.2F;
 inline constexpr float kBeliedMemoryS = 1;
+// The two ways must differ by so many of the sighting's variances too: in two reports running, or in one.
+// Fewer lets noise belie a walker.
+inline constexpr float kBeliedVariances[]{9, 18};
 
 // ---- Association. Costs are in square metres, and add to the squared distance.
 
@@ -85,6 +88,12 @@ inline constexpr float kFastestFollowedMps = 60;
 // A pedestrian is followed so up to this speed, and only by a sender so slow that the step is not all noise.
 inline constexpr float kFastestFollowedWalkMps = 2;
 inline constexpr float kShortestFollowedWalkS = 0.4F;
+// With no id, three sightings must lie this near a steady course, or one that bends by the acceleration. More
+// follows noisier lists sooner, and joins more ghosts.
+inline constexpr float kLinedUpM = 1.2F;
+inline constexpr float kLinedUpMps2 = 1.5F;
+// Over longer steps a platoon moves by most of its spacing, and lines up backwards.
+inline constexpr float kLongestLinedUpS = 0.65F;
 
 // ---- Update. A sighting's weight is its precision over 1 + (residual / scale)^2.
 
@@ -141,6 +150,9 @@ inline constexpr float kDoubtfulLeadS = 0.1F;
 // A lone sighting is astray if the report lacks a witnessed object this near.
 inline constexpr float kAstrayWithinM = 10;
 
+// A sighting shows what its sender keeps from the judge if no vote has been on its track for this long.
+inline constexpr Duration kUnvotedFor = 250ms;
+
 // ---- Lifetimes
 
 // A vote stands for its sender's interval and this much more, which rides out a lost report at 10 Hz.
@@ -154,6 +166,9 @@ inline constexpr Duration kLongestInterval = 1100ms;
 inline constexpr float kThinnedVehicleS = 1.15F;
 inline constexpr float kThinnedPersonS = 0.65F;
 inline constexpr float kThinnedTravelM = 5.5F;
+// So many listings of one object in a row may be taken for lost with their reports. Each spares honest
+// senders on a worse link, and gives a hider that withholds those reports one more period.
+inline constexpr int kMostLostListings = 2;
 // A track outlives its last sighting by this much. More keeps ids through gaps, and costs time on ghosts.
 inline constexpr Duration kTrackLifetime = 1300ms;
 // The same for one that witnesses deny while its sender is silent, since only the sender's next report can be
@@ -173,6 +188,9 @@ inline constexpr float kSurelyDatedS = 0.25F;
 inline constexpr Duration kSpotGrace = 240ms;
 // Tracks that one report listed both of don't merge for so many rounds. More lets a ghost split an object.
 inline constexpr std::uint8_t kRoundsApart = 10;
+
+// One vehicle's heading for what three others see goes after so many rounds in which no witness gives one.
+inline constexpr std::uint8_t kRoundsUnheaded = 13;
 
 // A track takes a neighbour's newer id once nobody has used its own for so many rounds.
 inline constexpr std::uint8_t kRoundsIdHeld = 4;

@@ -51,6 +51,7 @@ struct SeenVote : Vote {
   std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
   std::uint8_t agrees = 0;     // A bit for each aspect that it gives, and no other vote gainsays.
   bool borrowed = false;       // Its sender has yet to show a velocity, so it has the track's, or none.
+  bool gainsaid = false;       // Its places disagree with its given velocity, which once may be noise.
 };
 
 // What independent witnesses say of whether an object is there.

@@ -71,7 +71,7 @@ struct alignas(kCacheLineBytes) Track {
   bool group : 1 = false;     // Its box holds several people.
   bool misdated : 1 = false;  // If it is restored: some leader carried it on by a clock that may be wrong.
   bool axis_borne_out : 1 = false;  // By two witnesses' headings, or by the way that they saw it move.
-  // These two came from vehicles without weight, and go once a witness sees the object.
+  // These two came from vehicles without weight or that have left, and go once a witness sees the object.
   bool rumoured_box : 1 = false;
   bool rumoured_axis : 1 = false;
   Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
@@ -84,7 +84,8 @@ struct alignas(kCacheLineBytes) Track {
 
   Tally tally;
   std::uint8_t rounds_unwitnessed = 0;
-  VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
+  std::uint8_t rounds_unheaded = 0;  // In which three witnesses saw it, and none gave a heading.
+  VehicleId occupant{};              // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
 
   // A look or a scene reads the first three cache lines, and a vote five.

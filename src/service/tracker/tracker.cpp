@@ -45,7 +45,7 @@ void Tracker::begin(const View& view, Instant now) {
     views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
 }
 
-Fit Tracker::locate(View& view, bool searching, Instant now) {
+Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last) {
   begin(view, now);
   Voter& voter = *voter_;
   tracks_.expect_search();
@@ -63,6 +63,9 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
                                                       kShortestInterval, kLongestInterval);
   view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
                       (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
+  // A slow sender's first votes at a new leader must stand until its next report.
+  if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
+    view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
@@ -70,7 +73,11 @@ Fit Tracker::locate(View& view, bool searching, Instant now) {
   spawn_unmatched(view, now);
   note_rivals(view);
   associator_.join_parts(view);
-  if (view.sender.thinned) add_standing_sightings(view);
+  if (view.sender.thinned) {
+    voter.lost_listings.note(voter, view, associator_, tracks_);
+    add_standing_sightings(view);
+    voter.lost_listings.excuse(view, associator_, voter.changes, now);
+  }
   return fit;
 }
 
@@ -215,6 +222,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   voter.stands_until = now + view.next_within + kVoteGrace;
   voter.lists_within = view.lists_within;
   take_spot(view, stamp, now);
+  voter.changes.note(voter, view, stamp || voter.unjudged != view.measured, associator_, tracks_, now);
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
                         weighs && !view.sender.on_trial};
@@ -262,18 +270,23 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   keep_shown(view, now);
 }
 
-void Tracker::show(View& view, Instant now) {
+bool Tracker::show(View& view, Instant now) {
   begin(view, now);
   associator_.begin(*voter_, now);
   associator_.match(view);
+  const bool has_unvoted = std::ranges::any_of(view.claims, [&](const Claim& claim) {
+    return claim.slot != kNoSlot && tracks_[claim.slot].tally.reporters == 0 &&
+           view.instant() - tracks_[claim.slot].seen > kUnvotedFor;
+  });
   spawn_unmatched(view, now);
   keep_shown(view, now);
-  if (!view.sender.thinned) return;
+  if (!view.sender.thinned) return has_unvoted;
   // No later report need list them for a while.
   for (const Claim& claim : view.claims) {
     if (claim.slot != kNoSlot && claim.age_s == 0)
       tracks_[claim.slot].rounds_to_show = static_cast<std::uint8_t>(std::ceil(kThinnedVehicleS / kReportS));
   }
+  return has_unvoted;
 }
 
 bool Tracker::stands_for(Slot slot, Vec2 place, Instant time, float within_m) const {

@@ -14,13 +14,15 @@ class Tracker {
   Tracker(RegionId region, std::size_t regions);
 
   // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
-  Fit locate(View& view, bool searching, Instant now);
+  // `since_last` is the time since its last report anywhere, if that is known.
+  Fit locate(View& view, bool searching, Instant now, Duration since_last = {});
   // The same for a view that its holder has aligned, whose misses also find their tracks.
   void locate_aligned(View& view, Instant now);
   // Makes the view its sender's votes. With no stamp, or a down-weighted one, they have no weight.
   void update(View& view, const std::optional<Stamp>& stamp, Instant now);
-  // Sees that the next scenes show the sightings of a view that casts no votes.
-  void show(View& view, Instant now);
+  // Sees that the next scenes show the sightings of a view that casts no votes. True if it keeps alive
+  // an object that no report with votes has had of late.
+  bool show(View& view, Instant now);
 
   // Merges, prunes and ages the tracks, about every 100 ms.
   void end_round(Instant now);

@@ -67,6 +67,10 @@ void age(Track& track, Instant now) {
   count_up(track.rounds);
   count_up(track.rounds_unwitnessed);
   if (ballot.seen > 0) track.rounds_unwitnessed = 0;
+  count_up(track.rounds_unheaded);
+  if (ballot.seen < 3 || ballot.headed > 0) track.rounds_unheaded = 0;
+  track.rumoured_axis |=
+      track.rounds_unheaded >= kRoundsUnheaded && track.has_heading && !track.axis_borne_out;
   count_down(track.rounds_to_show);
   count_down(track.rounds_apart);
   count_down(track.rounds_id_held);

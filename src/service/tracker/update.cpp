@@ -26,7 +26,7 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
                    SeenVote& vote) {
   Claim& claim = vote.claim;
   vote.velocity_variance = square(kVelocitySigmaMps);
-  vote.borrowed = false;
+  vote.borrowed = vote.gainsaid = false;
   vote.way_claimed = vote.way_made = {};
   if (last == nullptr || casting.step_s < kShortestStepS || claim.age_s > 0) {
     if (claim.has_velocity) return;
@@ -43,8 +43,11 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
     const float kept = std::max(1 - step_s / kBeliedMemoryS, 0.0F);
     vote.way_claimed = last->way_claimed * kept + claim.velocity * step_s;
     vote.way_made = last->way_made * kept + step;
-    if (norm_squared(vote.way_claimed) < std::max(square(kBeliedAfterM), 4 * norm_squared(vote.way_made)))
-      return;
+    const float variances = norm_squared(vote.way_claimed - vote.way_made) / claim.variance;
+    vote.gainsaid =
+        variances >= kBeliedVariances[0] &&
+        norm_squared(vote.way_claimed) >= std::max(square(kBeliedAfterM), 4 * norm_squared(vote.way_made));
+    if (!vote.gainsaid || (!last->gainsaid && variances < kBeliedVariances[1])) return;
     claim.has_velocity = false;
   }
   const float noise = kJitterShare * claim.variance / square(step_s);

@@ -3,9 +3,16 @@
 
 #include "model/records.h"
 #include "tracker/cadence.h"
-#include "tracker/tracks.h"
+#include "tracker/unheard.h"
 
 namespace harborline::tracker {
+
+// What a sender's earlier lists say of how its sightings without velocities may be joined.
+struct Trail {
+  std::vector<Vec2> places;  // Of first sightings in its last report but one, that its last did not renew.
+  float span_s = 0;          // Between those two reports.
+  Instant ids_doubted_until = kLongAgo;
+};
 
 struct Voter {
   Sender sender;
@@ -16,13 +23,17 @@ struct Voter {
   Instant instant = kLongAgo;   // What its votes describe.
   Instant first_measured;       // Of the reports that have come without a break.
   Instant heard;
-  Instant expires;  // Its votes then lose their weight.
+  Instant unjudged = kLongAgo;  // The date of its last report that nobody here could judge.
+  Instant expires;              // Its votes then lose their weight.
   Instant fades =
       Instant::max();  // Its next report is then overdue, and fresher sightings place its objects.
   Instant stands_until = kLongAgo;  // Its next report may take until then, so its sightings still show.
   Duration lists_within{};
   Duration last_gap{};  // Between its last two reports.
   Cadence cadence;
+  Trail trail;
+  Changes changes;
+  LostListings lost_listings;
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
   bool displaced = false;

@@ -147,7 +147,8 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       find_phantom(examination, look);
     }
   }
-  if (findings_.agreeing > 0)
+  // A thinned list's misses show only once they are due.
+  if (findings_.agreeing > 0 && !(forgotten_ && std::ranges::any_of(looks, &Look::may_stand)))
     dossier.forgotten_s = std::max(dossier.forgotten_s - std::min(examination.elapsed_s, kReportS), 0.0F);
   find_moves(examination, rates, dossier.pairs);
   for (const std::uint16_t index : missed_) {

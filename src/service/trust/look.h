@@ -41,7 +41,7 @@ struct Ballot {
   float miss_nats = 0;  // The sum over those that missed it.
 };
 
-// Whether the vehicle listed the object in its report before this one.
+// Whether the vehicle listed the object in its report before this one, or before a change that is still news.
 enum class Before : std::uint8_t { kUnlisted, kListed, kUnknown };
 
 enum class Listing : std::uint8_t {
@@ -74,7 +74,9 @@ struct Look {
   // Of a far sighting that witnesses deny: near it they see a like object, which the report lacks.
   bool may_be_misplaced = true;
   bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
-  float confidence = 1;       // As the vehicle gave it.
+  // It is excused only since what a thinned list gave before it was first heard here is not known.
+  bool may_stand = false;
+  float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
   float miss_nats = 0;   // How surprising the miss of a real object would be. Zero casts no vote.
@@ -118,6 +120,7 @@ struct Examination {
   // From the instant that its last judged report described to this one's. It may be negative.
   float moved_s = elapsed_s;
   const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
+  bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
 };
 
 }  // namespace harborline::trust

@@ -51,7 +51,8 @@ class Update {
         pairs_(dossier.pairs),
         elapsed_s_(examination.elapsed_s),
         moved_s_(examination.moved_s),
-        doubt_(examination.doubt) {}
+        doubt_(examination.doubt),
+        resuming_(examination.resuming) {}
 
   std::vector<Charge> run(const Findings& findings) {
     for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
@@ -91,6 +92,11 @@ class Update {
  private:
   // Reports that only arrive in a bunch describe instants that are as far apart as ever.
   bool is_flood() const { return std::max(scales_.step_s, moved_s_) <= kFloodStepS; }
+
+  // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
+  bool awaits_witnesses(const Pair& pair) const {
+    return resuming_ && pair.length_s >= kUpheldS && pair.strength > kLoneRefusal;
+  }
 
   bool convicts(const Pair& pair) const {
     return scales_.method == Method::kTwoTiers ? pair.guilt() >= 1 - 1e-4F
@@ -209,6 +215,8 @@ class Update {
       witnessed_[index] = false;
       pair.doubted_s += span_s;
       if (begins) lengthen(pair, finding.cues, kOpenedS);
+    } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && awaits_witnesses(pair)) {
+      carry(pair, span_s);
     } else {
       if (witnessed_[index])
         span_s += std::min(std::exchange(pair.doubted_s, 0), kMostDoubted * pair.limit_s);
@@ -266,6 +274,13 @@ class Update {
     if (doubt_ != nullptr && doubt_->covers(pair.lie, pair.position, kFarthestMoveM)) {
       pair.interrupted |= pair.length_s > 0;
       pair.doubted_s = std::max(pair.doubted_s - step_s, 0.0F);
+      return;
+    }
+    if (nearest != nullptr && awaits_witnesses(pair) &&
+        (phantom ? is_lone(*nearest)
+                 : pair.lie != Lie::kHidden && (nearest->may_stand || !is_witnessed(nearest->others)))) {
+      carry(pair, step_s);
+      pair.quiet_s = 0;
       return;
     }
     // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
@@ -334,6 +349,7 @@ class Update {
   float elapsed_s_;
   float moved_s_;
   const Doubt* doubt_;
+  bool resuming_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};
