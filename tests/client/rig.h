@@ -28,7 +28,7 @@ class Rig final : Driver {
   // Nodes 0, 1 and 2 serve the region, in that order, and node 3 is the vehicle's seed.
   explicit Rig(std::size_t objects = 20, CoreOptions options = {},
                std::vector<wire::Contact> seeds = {samples::contact(3)})
-      : street_(objects, 1), core(samples::credentials("v1", std::move(seeds)), *this, options) {
+      : street_(objects, 1), core(samples::credentials("v1", std::move(seeds)), *this, std::move(options)) {
     for (std::size_t node = 0; node < nodes.size(); ++node) restart(node);
     route_to({0, 1, 2});
   }
