@@ -4,8 +4,8 @@ Found by a review of 0.4.0's figures and code.
 
 **How it showed.** [Detection](../docs/detection.md) has the figures.
 
-**Cause, from reading.** A miss in a doubtful view looks like an honest one. [Trees over runs](trees-over-runs.md) has what was tried.
+**Cause.** A miss in a doubtful view looks like an honest one. [Trees over runs](trees-over-runs.md) has what was tried.
 
-**Fix.** None yet.
+**Fix.** Still open. [Evidence across runs](evidence-across-runs.md) has the attempts.
 
 **Test.** `test_hidden_trucks_are_caught_in_time` in `tests/live/test_open_rates.py`, expected to fail.

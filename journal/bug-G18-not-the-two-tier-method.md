@@ -4,8 +4,9 @@ Found by a review of 0.4.0's figures and code.
 
 **How it showed.** By reading the code. It shows as G11.
 
-**Cause, from reading.** A pair's score is a formula of its latest run.
+**Cause.** A pair's score is a formula of its latest run.
 
-**Fix.** None yet.
+**Fix.** A pair's cumulative sum promotes it. Its Beta gathers the evidence of every run, and the agreement between them, and is stored in the dossier. This replaces the account
+of returns. [Evidence across runs](evidence-across-runs.md) has the design.
 
-**Test.** `test_a_truck_that_is_hidden_once_a_second` in `tests/live/test_open_rates.py`, expected to fail.
+**Test.** `KeepsAPairsEvidenceThroughTrueReportsAndTakeovers` and `BanksNoCreditForASteadyLieWhileAPairIsKept` in `tests/trust/judge_test.cpp`.

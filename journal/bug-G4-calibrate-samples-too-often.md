@@ -4,8 +4,8 @@ Found by a review of 0.4.0's figures and code.
 
 **How it showed.** By counting the samples of one recording in both.
 
-**Cause, from reading.** A newcomer is known by its broad Beta, which an observing judge never updates. Mending it calls for a new fit of the trees.
+**Cause.** A newcomer is known by its broad Beta, which an observing judge never updates. Mending it calls for a new fit of the trees.
 
-**Fix.** None yet.
+**Fix.** An observing judge updates the broad Beta too. A new fit of the run trees gained nothing, so they are unchanged, and the view trees were not fitted again.
 
-**Test.** `OpenBugs.CalibrationSamplesAsOftenAsTheServiceDoes` in `tests/trust/open_bugs_test.cpp`, expected to fail.
+**Test.** `CalibrationSamplesAsOftenAsTheServiceDoes` in `tests/trust/census_test.cpp`.

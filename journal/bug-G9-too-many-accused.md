@@ -4,8 +4,8 @@ Found by a review of 0.4.0's figures and code.
 
 **How it showed.** [Detection](../docs/detection.md) has the figures.
 
-**Cause, from reading.** Honest runs of errors overlap with lies in length and strength. [Trees over runs](trees-over-runs.md) has what was tried.
+**Cause.** Honest runs of errors overlap with lies in length and strength. [Trees over runs](trees-over-runs.md) has what was tried.
 
-**Fix.** None yet.
+**Fix.** Still open. Flatland's research-grade makes fell from 22 to 11%, and production-grade ones hardly moved. [Evidence across runs](evidence-across-runs.md) has the attempts.
 
 **Test.** `test_under_two_in_a_hundred_honest_vehicles_are_accused` in `tests/live/test_open_rates.py`, expected to fail.

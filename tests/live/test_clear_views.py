@@ -12,8 +12,8 @@ TRUCK, PERSON, CAR = (Thing(kind, (0, 0)) for kind in ("truck", "pedestrian", "c
 PARKED = [Thing("car", place) for place in [(-40, 20), (45, -25), (10, 45), (-20, -40), (50, 30)]]
 
 
-def seconds_to_catch(folder, liar, things, delay_s=0):
-    sketch = Sketch([liar, *ring(5, radius=18)], things + PARKED, seconds=SINCE + 8)
+def seconds_to_catch(folder, liar, things, delay_s=0, witnesses=5):
+    sketch = Sketch([liar, *ring(witnesses, radius=18)], things + PARKED, seconds=SINCE + 8)
     log = sketch.replay(folder, [one | {"arrives": one["t"] + delay_s} for one in sketch.reports()])
     return log.caught().get("liar", math.inf) - SINCE
 
@@ -58,3 +58,13 @@ def test_a_truck_that_is_called_a_car(tmp_path, trigger):
     truck = replace(TRUCK, fields=box)
     told = replace(truck, kind="car" if trigger else "pedestrian")
     assert seconds_to_catch(tmp_path, liar(hides=truck, adds=told), [truck]) <= 3
+
+
+@with_control("G19: nothing shows that this make sees people so far off")
+def test_a_far_pedestrian_that_is_hidden_in_clear_view(tmp_path, trigger):
+    assert seconds_to_catch(tmp_path, liar(40 if trigger else 20, hides=PERSON), [PERSON]) <= 3
+
+
+@with_control("G12: a catch has no slack until a make is known never to slip")
+def test_a_phantom_car_behind_a_slow_uplink_among_few(tmp_path, trigger):
+    assert seconds_to_catch(tmp_path, liar(adds=CAR), [], delay_s=0.4 * trigger, witnesses=3) <= 3

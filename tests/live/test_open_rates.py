@@ -44,6 +44,13 @@ def test_a_make_whose_ghosts_last_for_seconds(tmp_path, trigger):
     assert not Sketch(vehicles, PARKED, seconds=40).replay(tmp_path).caught()
 
 
+@open_bug("G11: honest sensors flicker as often")
+def test_a_truck_that_is_hidden_once_a_second_by_an_ordinary_sensor(tmp_path):
+    lies = ["--drives", 0, "--lie-runs", 1, "--lies", "hidden-once-a-second"]
+    cell = evaluated(tmp_path, "simulator/production/default", *lies)
+    assert cell["lies"]["detection"]["lies"]["hidden-once-a-second"]["caught_in_3_s"]["share"] >= 0.95
+
+
 @open_bug("G11: the adversary's open recipes go free")
 def test_the_adversarys_open_recipes():
     command = ["python3", "-m", "bench.adversary", "check", "bench/adversary/open.txt"]
