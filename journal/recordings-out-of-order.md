@@ -32,4 +32,6 @@ It was tried on 2,000 random fleets of each of four kinds, with 4 to 150 vehicle
 The last six misplace only the wrong clock's own lines. The test leaves that out for fleets of four, where one stall and one wrong clock
 leave no majority. Where most senders share a wrong clock, it is taken for the right one, since nothing in the file says otherwise.
 
+A fifth kind has clocks that are set midway, and so keep their votes. No right clock was moved. In 5 of 2,000 some of a wrong clock's own lines were misplaced.
+
 The cost is memory: about 130 bytes a line while a file is read through, and 40 afterwards. A file in order used to take none.

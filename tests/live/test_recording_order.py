@@ -249,3 +249,21 @@ def test_a_recording_that_is_joined_from_each_vehicles_batches_loses_no_report(t
     reports.write_text("".join(json.dumps(report) + "\n" for report in joined))
     said = harborline("replay", "--city", city, "--reports", reports, "--out", tmp_path / "log").stderr
     assert "refused" not in said, said
+
+
+@pytest.mark.parametrize("ahead_s", [-18, 3600])
+def test_a_wrong_clock_that_joins_a_live_pipe_holds_nobody_up(cluster, tmp_path, ahead_s):
+    command = [PROGRAM, "drive", "--dir", cluster.dir, "--reports", "-", "--out", tmp_path / "log"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as driven:
+        for tick in range(40):
+            lines = [report(f"q{n}", tick / 10, 1000 + 20 * n) for n in range(3 if tick < 20 else 4)]
+            driven.stdin.writelines(json.dumps(one) + "\n" for one in set_clocks(lines, q3=ahead_s))
+            driven.stdin.flush()
+            time.sleep(0.1)
+        try:
+            driven.communicate(timeout=15)
+        finally:
+            driven.kill()
+    deliveries = read_log(tmp_path / "log")["delivery"]
+    delays = [one.get("delay_ms", 0) for one in deliveries if one["vehicle"] == "q0"]
+    assert driven.returncode == 0 and delays == pytest.approx([0] * 40, abs=50)

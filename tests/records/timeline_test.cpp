@@ -142,6 +142,20 @@ TEST(Timeline, WrongClocksArePutInTheirPlacesAndCostTheOthersNothing) {
   for (unsigned seed = 0; seed < kSeeds; ++seed) EXPECT_TRUE(RandomFleet(seed, true).is_placed(1.1)) << seed;
 }
 
+TEST(Timeline, AClockThatIsSetMidwayCostsTheOthersNothing) {
+  unsigned placed = 0;
+  for (unsigned seed = 0; seed < kSeeds; ++seed) {
+    RandomFleet fleet(seed, true);
+    const bool is_mended = seed % 2 == 0;
+    for (Sent& one : fleet.sent) {
+      if (one.vehicle % 3 != 2 && (one.time_s > 9) == is_mended) one.error_s = 0;
+    }
+    EXPECT_TRUE(fleet.is_placed(INFINITY)) << seed;
+    placed += fleet.is_placed(1.1) ? 1 : 0;
+  }
+  EXPECT_GT(placed, kSeeds * 98 / 100);
+}
+
 TEST(Timeline, AStalledLinkChangesNobodysTimes) {
   for (unsigned seed = 0; seed < kSeeds; ++seed) {
     RandomFleet fleet(seed, true);

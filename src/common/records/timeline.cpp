@@ -229,6 +229,7 @@ bool Timeline::is_wrong(const Stint& stint, Run run) const {
 
 void Timeline::for_each_wrong_run(const Stint& stint, auto&& act) const {
   const Run own = stint.lines;
+  bool acted = false;
   for (std::size_t begin = 0; begin < own.size();) {
     int side = 0;
     std::size_t end = begin;
@@ -239,7 +240,12 @@ void Timeline::for_each_wrong_run(const Stint& stint, auto&& act) const {
       side = place.side > 0 ? 1 : -1;
     }
     const Run run = own.subspan(begin, end - begin);
-    if (side != 0 && is_wrong(stint, run)) act(run);
+    if (side != 0 && is_wrong(stint, run)) {
+      // Before the others had reported, its first lines may have had only its own vote to agree with.
+      const bool opens = abs(stated(own[begin]) - stated(own.front())) < kOpening && !acted;
+      act(opens ? own.first(end) : run);
+      acted = true;
+    }
     begin = std::max(end, begin + 1);
   }
 }
@@ -263,7 +269,9 @@ void Timeline::put_in_place(Run run) {
   for (std::size_t step = 0; step < run.size(); ++step) {
     const std::size_t index = run[step];
     const Place& place = places_[index];
-    if (place.voters > 0 && (!lead || place.agreed > agreed)) {
+    // In a recording's first lines, not all who know the time have spoken.
+    const bool is_settled = place.agreed >= 2 * std::uint64_t{place.voters} || step + 1 == run.size();
+    if (place.side != 0 && is_settled && (!lead || place.agreed > agreed)) {
       const WallTime arrives = std::clamp(place.last_agreed, place.earliest, place.latest);
       if (!lead)
         for (const std::size_t earlier : run.first(step)) arrivals_[earlier] -= stated(index) - arrives;
