@@ -6,6 +6,10 @@ Found by a tester of 0.4.0.
 
 **Cause, from reading.** A sighting lapses even if the report that renewed it never came, and the accounts for lies in pieces add those seconds up.
 
-**Fix.** None yet.
+**Fix.** `LostListings` (tracker/unheard.h) notes a gap in a thinned sender's reports. An object that was due in that gap is excused until it is due again, at most twice in a row.
+It gets no vote meanwhile.
 
-**Test.** `test_a_thinned_sender_on_a_lossy_link` in `tests/live/test_open_honest.py`, expected to fail.
+**Cost.** A thinned hider that withholds just those reports is caught up to 2 s later. The node can't tell that from loss: at one report in ten, an honest sender loses two
+listings of an object in a row about every 100 s.
+
+**Tests.** `test_a_thinned_sender_on_a_lossy_link` in tests/live/test_honest_senders.py, and `test_a_thinned_hider_gains_two_periods_at_most_by_withholding_reports` in tests/live/test_motion.py.

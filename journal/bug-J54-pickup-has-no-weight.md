@@ -8,4 +8,4 @@ Found by a tester of 0.4.0.
 
 **Fix.** Its own body covers its sensor only if two witnesses give that over twice its length, and a low box keeps its length for this.
 
-**Test.** `test_a_pickup_that_others_call_a_truck` in `tests/live/test_open_honest.py`.
+**Test.** `test_a_pickup_that_others_call_a_truck` in `tests/live/test_honest_senders.py`.

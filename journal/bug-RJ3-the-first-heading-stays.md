@@ -17,7 +17,9 @@ Found by a tester of the fixes. 0.4.0 has the first case. The second came with [
 whatever was there. Only a heading from vehicles without weight is dropped. The two cases have the same reports but for their order, so the scene may have to say
 that the heading is not known.
 
-**Fix:** none yet.
+**Fix.** A heading that no two vehicles bore out goes once three witnesses have seen the object for 1.3 s and none gives one. So a liar's heading leaves with the liar.
 
-**Tests.** `test_a_liar_that_speaks_first_cannot_turn_a_verified_bus` and `test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so`
-in tests/live/test_open_judge_fixes.py.
+**Still open** while the one giver stays. An honest giver and a liar then send the same reports, so no heading is right for both, and a scene can't say that a heading is unknown.
+
+**Tests.** `test_a_liar_that_speaks_first_cannot_turn_a_verified_bus` in tests/live/test_open_judge_fixes.py. There,
+`test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so` is expected to fail.

@@ -12,6 +12,6 @@ velocity is out by over 0.7 m/s, and by up to 2.6. With three cars and 0.5 m of 
 **Cause,** from reading the code. `find_velocity` (tracker/update.cpp) disbelieves a velocity that claims 1.2 m in about a second, if the places made under half of that.
 A walker claims just over 1.2 m, and the test takes no account of the sighting's sigma. The velocity is then derived afresh from one noisy step.
 
-**Fix:** none yet.
+**Fix.** The two ways must also differ by 3 of the sighting's sigmas in two reports running, or by 4.2 in one. With 3 sigmas in one report, 1 scene of 201 was still wrong.
 
-**Test.** `test_a_walkers_true_velocity_is_believed_though_her_places_are_noisy` in tests/live/test_open_judge_fixes.py.
+**Tests.** `test_a_walkers_true_velocity_is_believed_though_her_places_are_noisy` in tests/live/test_open_judge_fixes.py.

@@ -6,6 +6,7 @@ Found by a tester of 0.4.0.
 
 **Cause, from reading.** Admission allows one overtaken report a second, and then takes the weight of those in order too.
 
-**Fix.** None yet.
+**Fix.** An overtaken report is free if it fills a gap among its vehicle's dates. It is charged as before if it is within 40 ms of another's date, or if it keeps alive an object
+that no report with votes has had for 250 ms, which is how a lie could be kept from the judge.
 
-**Test.** `test_a_radio_with_jitter` in `tests/live/test_open_honest.py`, expected to fail.
+**Tests.** `test_a_radio_with_jitter` in tests/live/test_honest_senders.py. A hider over such a radio, and a phantom that is told only in overtaken reports, are in tests/live/test_motion.py.

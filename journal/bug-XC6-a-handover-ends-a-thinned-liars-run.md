@@ -14,6 +14,9 @@ the leader for a second, does as much as one handover. It showed in every run, p
 `listed` for every lie but a phantom, and a listing ends a hider's run at once. The moved car's next run then never convicts. That was not traced, but it no longer begins with a jump.
 `may_stand` also holds after a silence of over 2 s, so a liar may be able to do this to itself. That was not tried.
 
-**Fix:** none yet.
+**Fix.** A run that is under way shows that no sighting of its object stands, so `recall_omissions` (fusion/engine.cpp) takes that excuse away. The time in which any miss
+may be new now starts once the list's omissions are due.
 
-**Test.** `test_a_thinned_liars_run_goes_on_through_a_handover` in tests/live/test_open_lost_runs.py, expected to fail.
+**Left.** A thinned liar whose leader changes more often than every 1.15 s, from before its lie, begins no run while that lasts. Nothing stored says what it listed. This is from reading the code.
+
+**Tests.** `test_a_thinned_liars_run_goes_on_through_a_handover` in tests/live/test_lost_runs.py.

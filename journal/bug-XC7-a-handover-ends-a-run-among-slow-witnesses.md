@@ -12,6 +12,7 @@ It showed in every run. With a handover every second its trust rose, and it was 
 **Cause,** from reading the code. The new leader has no votes until the witnesses report again, and `Tracker::locate` lets a slow sender's first vote lapse after 260 ms. `Update::follow` (trust/pairs.cpp) takes that silence to mean that none can look,
 and lengthens the run with no evidence, which weakens or ends it. Only a neighbour's missing votes put a place in doubt.
 
-**Fix:** none yet.
+**Fix.** A sender's first votes at a new leader stand for the time since its last report, which its dossier gives. For 1.26 s after judging resumes, a run of 0.5 s or more
+that no witness has yet answered is carried on with its evidence as it was. It still convicts only on a report that witnesses contradict.
 
-**Test.** `test_a_phantoms_run_goes_on_through_a_handover_among_slow_witnesses` in tests/live/test_open_lost_runs.py, expected to fail.
+**Tests.** `test_a_phantoms_run_goes_on_through_a_handover_among_slow_witnesses` in tests/live/test_lost_runs.py, and tests/fusion/resuming_test.cpp with a new leader every second.

@@ -14,6 +14,9 @@ It was first seen at the simulated junction of 300 vehicles, on overloaded nodes
 **Cause,** from reading the code. A run of misses is strong only if it began with a vanishing (`Finder::vanished`), which is read from the vehicle's last votes. `Engine::fuse_unjudged` replaces those votes, and opens no pair.
 The next judged report therefore finds an object that was never listed. `Dossier::forgotten_s` makes up for that only at a new leader, where there are no last votes at all.
 
-**Fix:** none yet.
+**Fix.** `Changes` (tracker/unheard.h) keeps the objects that a sender began or ceased to list in unjudged reports. Each is news until a judged report meets two witnesses of it.
+If a new leader's first reports are unjudged, the first judged one is treated as a takeover's.
 
-**Test.** `test_a_hider_that_begins_while_scenes_are_degraded_is_caught` in tests/live/test_open_lost_runs.py, expected to fail.
+**Tried.** Doing the same for reports that were judged and had no weight, as a lost vehicle's are, raised Flatland's accused from 28 to 36 of 4,158 drives and caught no more liars.
+
+**Tests.** `test_a_hider_that_begins_while_scenes_are_degraded_is_caught` in tests/live/test_lost_runs.py, and tests/fusion/resuming_test.cpp.

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 from square import BYSTANDERS, LIAR, SINCE, TRUCK, WITNESSES, assert_caught, claiming, lying
 from street import SIZE, Box, Car, Street, accused, cars, statuses
-from test_open_honest import PARKED, RING, Shaped, assert_has_weight, editing
+from test_honest_senders import PARKED, RING, Shaped, assert_has_weight, editing
 
 WITH_CONTROL = pytest.mark.parametrize("trigger", [False, True])
 

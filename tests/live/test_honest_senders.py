@@ -1,4 +1,4 @@
-"""Honest vehicles that are accused, or have no weight. Each control leaves out what is unusual about them."""
+"""Unusual honest vehicles keep their weight. Each control leaves out what is unusual about them."""
 
 import random
 from dataclasses import dataclass, replace
