@@ -200,6 +200,12 @@ void recall_changes(const tracker::Changes& changes, const tracker::Tracks& trac
   }
 }
 
+// What a thinned list gave before it was first heard here is not known.
+bool may_have_listed_anything(const tracker::Voter& voter, const tracker::View& view, bool has_last) {
+  return view.sender.thinned &&
+         (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
+}
+
 // Whether others may list the object in parts.
 bool is_long(const Look& look) {
   return size_or_typical(look.claim.size, look.claim.kind).length >= kLongestCarM ||
@@ -264,10 +270,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
            (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
   });
 
-  // What a thinned list gave before it was first heard here is not known.
-  const bool may_stand =
-      view.sender.thinned &&
-      (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
+  const bool may_stand = may_have_listed_anything(voter, view, has_last);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
