@@ -88,8 +88,8 @@ TEST(ClientSearch, ShutsOutANodeOnItsOwnAuthoritysWordAlone) {
 TEST(ClientSearch, FindsTheHeirOfASeedThatItKnowsToBeRevoked) {
   Rig rig(20, {.revoked_keys = std::vector{contact(9).key}},
           {{NodeId{9}, contact(3).endpoint, contact(9).key}});
-  wire::Succession& succession = rig.nodes[3].succession =
-      wire::Succession{NodeId{3}, contact(3).key, {NodeId{9}}};
+  wire::Succession& succession =
+      rig.nodes[3].succession.emplace(wire::Succession{NodeId{3}, contact(3).key, {NodeId{9}}});
   succession.signature = wire::sign(samples::authority(), succession);
   rig.drive(3);
   EXPECT_EQ(rig.scenes.size(), 3);
