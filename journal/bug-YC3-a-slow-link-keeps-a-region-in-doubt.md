@@ -1,0 +1,19 @@
+# YC3: a slow link between two leaders stops the catching of liars for as long as it is slow
+
+Found by an independent tester. It comes from the fix of [TC2](bug-TC2-a-cut-link-convicts-the-honest.md), and [RJ7's](bug-RJ7-doubt-ends-at-90-m.md) widened it to 300 m.
+
+**The promise.** A steady liar is caught within 3 s. The one stated limit is a lie during a cut. No page gives a longest delay for links between nodes.
+
+**How it showed.** Five nodes are up, and no packet is lost. The link between two neighbouring regions' leaders takes 90 to 120 ms each way. A liar invents a pedestrian 100 m from the boundary, among
+three or four honest witnesses. It is not caught in a lie of 6 to 9 s, and the phantom is never refuted. That is so even with no vehicle in the next region. It showed in 5 runs of 5.
+
+If every link takes 45 or 60 ms each way, it is the same, in 3 runs of 3. Vehicles' scenes are fresh and not degraded. They are marked truncated, as in 0.4.0.
+
+**Control.** With 60 ms on the one link, or 40 ms on all, the catch takes 2.5 to 2.6 s. **0.4.0** catches the liar in 2.5 to 2.6 s at each of these delays.
+
+**Cause,** from reading the code. A batch gives weight until 295 ms after its region's last commit was sent, reckoned from the earliest that the batch can have left. On a slow link that runs out
+before the next commit's batch comes. Each lapse, however short, makes `Neighbours::account_for` start another 140 ms of doubt (`votes_from`), and a round is 100 ms. So the doubt never ends.
+
+It also makes no difference that every batch arrives and shows that the neighbour has no vehicle near the place.
+
+**Test.** tests/live/test_open_slow_link.py.
