@@ -11,6 +11,9 @@ It showed in every run.
 If two vehicles park, 240 m to either side, the hider of a truck between them takes 10.3 s to catch, and the truck is unverified meanwhile.
 The vehicle may stop at any time in the 8 s after the crash, so in a busy region this should follow most crashes.
 
+In an 80 s campaign of kills and restarts alone, on five nodes with vehicles coming and going, 8 of 62 liars kept their weight for too long, and at least two were never caught.
+Those were not traced to this cause.
+
 **Control.** If the far vehicle goes on reporting, the catch takes 2.5 s. **0.4.0** catches the phantom in 2.5 s and the hider in 2.2 s, with the same crash and the same parking.
 
 **Cause,** from reading the code. `Absentees::find` takes any vehicle that stops within a dead member's lease for one that is cut off with it. Three things make that much wider than the missing vote.
