@@ -1,6 +1,7 @@
 """Liars that 0.4.0 caught, and honest vehicles that it left alone."""
 
 import math
+import random
 
 from open_bug import with_control
 from street import Box, Car, Street, accused, cars
@@ -79,3 +80,20 @@ def test_a_person_walks_behind_a_booth_that_one_vehicle_lists(tmp_path, trigger)
     things = [Box("unknown", (0, 6), size=(1.5, 1.2, 1.9)), Box("pedestrian", (-10, 22), (1.3, 0))]
     vehicles = [*cars((-12, 2), (14, 3), (8, 14), tells=tells), Car("honest", (0, 0))]
     assert not accused(Street(vehicles, things + PARKED, 12).replay(tmp_path))
+
+
+@with_control("YJ7")
+def test_a_phantom_among_sensors_that_miss_at_random(tmp_path, trigger):
+    since, chance = 12, random.Random(1)
+
+    def flickers(second, seen):
+        return [box for box in seen if chance.random() >= 0.1 * trigger]
+
+    def invents(second, seen):
+        return flickers(second, seen) + [Box("pedestrian", (2, 3))] * (second > since)
+
+    angles = [0.4 + index * math.pi / 4 for index in range(8)]
+    *places, last = [(15 * math.cos(angle), 15 * math.sin(angle)) for angle in angles]
+    things = [Box("car", (east, -22)) for east in (-30, -15, 15, 30)]
+    street = Street([*cars(*places, tells=flickers), Car("liar", last, tells=invents)], things, since + 9)
+    assert street.replay(tmp_path).caught().get("liar", math.inf) <= since + 3
