@@ -6,6 +6,6 @@ Found by a review of 0.4.0's figures and code.
 
 **Cause.** Honest runs of errors overlap with lies in length and strength. [Trees over runs](trees-over-runs.md) has what was tried.
 
-**Fix.** Still open. Flatland's research-grade makes fell from 22 to 11%, and production-grade ones hardly moved. [Evidence across runs](evidence-across-runs.md) has the attempts.
+**Fix.** Still open. The rates hardly moved. [Evidence across runs](evidence-across-runs.md) has the attempts.
 
 **Test.** `test_under_two_in_a_hundred_honest_vehicles_are_accused` in `tests/live/test_open_rates.py`, expected to fail.

@@ -16,6 +16,6 @@ Neither release accuses an honest one. The seconds to catch one liar, in 0.4.0 a
 **Cause, from reading.** `Scales::dim_stretch` now lengthens every limit with the square of the make's rate of slips. A miss of one report is a slip, though it says nothing of how long
 ghosts or wrong places last.
 
-**Fix.** None yet.
+**Fix.** Slips no longer lengthen any limit. That gives up their gain on research-grade makes, which [Evidence across runs](evidence-across-runs.md) records.
 
-**Test.** `test_a_phantom_among_sensors_that_miss_at_random` in `tests/live/test_open_judge_regressions.py`, expected to fail.
+**Test.** `test_a_phantom_among_sensors_that_miss_at_random` in `tests/live/test_open_judge_regressions.py`.

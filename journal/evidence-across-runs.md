@@ -21,7 +21,7 @@ Figures are simulator / flatland / raycast / validation. Changes to sight and ma
 | and no voice in one's own rates | 17 / 28 / 31 / 43 | 98 / 70 / 55 / 61 |
 | and a truck's bar at 4.3, and more credit for agreement (d3ff427) | 15 / 22 / 26 / 23 | 98 / 67 / 52 / 58 |
 
-**So steady lies are still on the same curve.** The gain is in lies told in pieces, and with exact or poor sensors.
+**So steady lies are still on the same curve.** The gain is in lies told in pieces, and with exact sensors.
 
 ## 1. A sum and a Beta
 
@@ -58,8 +58,9 @@ The make's rate first seemed to gain 7 points. Honest drives were longer than ru
 ## 3. Limits that follow the make
 
 A region now counts *slips*: pairs opened for each second of agreement about one object. It is known in a second or two, long before any rate of long runs. Its median is 0.10 to 0.16 for
-production-grade makes, 0.3 to 0.6 for research-grade ones, and zero for exact sensors in a still street. Under 0.008 limits shorten. Over 0.3 they grow with its square, which took
-flatland's research-grade makes from 28 to 11% accused, and raycast's from 13 to 11%. A real detector with long ghosts slips no more than a good make, so it gains nothing.
+production-grade makes, 0.3 to 0.6 for research-grade ones, and zero for exact sensors in a still street. Under 0.008 limits shorten. Lengthening them with its square over 0.3 (d3ff427) took
+flatland's research-grade makes from 28 to 11% accused, and raycast's from 13 to 11%. A real detector with long ghosts slips no more than a good make, so it gained nothing.
+We undid that part, since it made every catch slow where sensors only flicker (YJ7). A count of the slips that last half a second might keep the gain.
 
 Leaving a vehicle's own group out of its rates cost the validation set 9 more accused. These bought them back, on 40 runs of lies:
 

@@ -3,6 +3,7 @@
 import math
 import random
 
+import pytest
 from open_bug import with_control
 from street import Box, Car, Street, accused, cars
 
@@ -82,7 +83,7 @@ def test_a_person_walks_behind_a_booth_that_one_vehicle_lists(tmp_path, trigger)
     assert not accused(Street(vehicles, things + PARKED, 12).replay(tmp_path))
 
 
-@with_control("YJ7")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_phantom_among_sensors_that_miss_at_random(tmp_path, trigger):
     since, chance = 12, random.Random(1)
 

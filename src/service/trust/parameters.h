@@ -140,7 +140,7 @@ inline constexpr float kUnseenAgreement = 4;  // A missed object that has left i
 inline constexpr float kKeptShare[]{0.5F, 0.65F};
 inline constexpr ByFamily<float> kVanishing{0, 0, 0.085F, 0.17F};  // For one report, from a clear view.
 inline constexpr float kLapseGrowth = 16;        // A lapse of x limits adds this * x^1.5 times as much,
-inline constexpr float kLongestLapse = 3;     // up to this.
+inline constexpr float kLongestLapse = 3;        // up to this.
 inline constexpr float kSteadyNats[]{5.5F, 8};   // The odds of seeing from which it counts, and in full.
 inline constexpr float kOpenNats[]{4.2F, 5.2F};  // The same where nothing could be in the way,
 inline constexpr float kOpenShare = 0.65F;       // for this share.
@@ -206,7 +206,6 @@ inline constexpr float kPriorGroups =
     0.1F;  // The say of the model's own rate, so that a low rate takes many groups.
 
 inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
-inline constexpr float kDimSlips = 0.3F;     // as it does from this rate of slips,
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
 inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
 

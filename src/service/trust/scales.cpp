@@ -38,15 +38,13 @@ bool is_flawless(const Rates& learnt, const Tallies& own) {
          slips.sum <= kSlipsOfOneLie + kFlawlessSlips * slips.samples;
 }
 
-// Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way. So
-// do those that slip very often, which shows sooner.
+// Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
 float Scales::dim_stretch() const {
   const auto times_usual = [&](Rate rate) { return rates[rate] / model.usual[rate]; };
   const float dimness =
       std::min(times_usual(kMissFar), std::max(times_usual(kMissFarSmall), times_usual(kMissOpenSmall))) /
       kDimFrom;
-  const float slips = rates[kSlips] / std::max(model.least[kSlips], kDimSlips);
-  return std::clamp(std::max(dimness * dimness * dimness, slips * slips), 1.0F, kMostDimStretch);
+  return std::clamp(dimness * dimness * dimness, 1.0F, kMostDimStretch);
 }
 
 float Scales::limit_s(Lie lie, Family family) const {
