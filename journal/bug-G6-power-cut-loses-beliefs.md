@@ -28,3 +28,4 @@ takes a sync's time, and a power cut no longer excuses a lost belief.
 
 **Slow disks.** A tester made one run of each, with syncs slowed on all five nodes. At 40 ms nothing suffered. At 50 ms, 47% of scenes were truncated, against 2% on 0.4.0. At 60 ms,
 47% of answers were fresh and 0 of 6 liars were caught, against 98% and 6 of 6. So the example alert on slow syncs fires above 40 ms, where it used to wait for 60.
+A later tester found 27% of scenes truncated at 40 ms already, in three runs of three, against none on 0.4.0.
