@@ -134,16 +134,25 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   neighbour.sees_further = batch.in_reach();
   if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
-  if (neighbour.leader > departure.epoch) {
-    if (had_views) neighbour.reports.note_gap(now, slowest_listing);
-    return;
-  }
+  std::optional<Instant> attested;
+  if (departure.earliest && batch.has_complete_to_age_us())
+    attested = *departure.earliest - schema::duration_of(batch.complete_to_age_us());
+  if (neighbour.handover && now - neighbour.handover->began > kViewsDueWithin)
+    neighbour.reports.note_gap(std::exchange(neighbour.handover, std::nullopt)->began, slowest_listing);
+  if (neighbour.leader > departure.epoch)
+    return hear_last_leader(neighbour, batch, departure.epoch, dropped, now);
 
   const std::optional<Epoch> last_leader = std::exchange(neighbour.leader, departure.epoch);
   const bool same_leader = last_leader.value_or(departure.epoch) == departure.epoch;
+  // Views may have died with the last leader, and what a thinned list left standing always does.
+  bool carries_on = false;
   if (!same_leader) {
-    neighbour.follows_on = neighbour.leader_left && last_leader == Epoch{raw(departure.epoch) - 1} &&
-                           neighbour.reports.complete(now);
+    const bool at_once = last_leader == Epoch{raw(departure.epoch) - 1} && neighbour.reports.complete(now) &&
+                         !neighbour.handover;
+    neighbour.follows_on = at_once && neighbour.leader_left;
+    carries_on = at_once && slowest_listing < kIncompleteFor;
+    neighbour.handover.reset();
+    if (carries_on && !neighbour.leader_left) neighbour.handover = {now, neighbour.batches_heard};
     neighbour.batches_heard = 0;
   }
   neighbour.leader_left = batch.last();
@@ -152,19 +161,36 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.absentees = {{disc.x(), disc.y()}, disc.radius_m()};
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
-  // Views may have died with the last leader, and what a thinned list left standing always does.
-  const bool carries_on = neighbour.follows_on && slowest_listing < kIncompleteFor;
   if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
     neighbour.reports.note_gap(now, slowest_listing);
   if (now >= neighbour.votes_until) neighbour.votes_from = now + kWitnessesBackWithin;
   neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
-  if (departure.earliest && batch.has_complete_to_age_us() &&
-      (neighbour.follows_on || !batch.just_took_over()))
-    neighbour.reports.advance_to(*departure.earliest - schema::duration_of(batch.complete_to_age_us()));
+  if (attested && neighbour.handover) {
+    neighbour.handover->attested = *attested;
+  } else if (attested && (neighbour.follows_on || !batch.just_took_over())) {
+    neighbour.reports.advance_to(*attested);
+  }
   if (batch.listens()) {
     if (now >= neighbour.listens_until || !same_leader) owe_reply(neighbour);
     neighbour.listens_until = now + kListenFor;
   }
+}
+
+// The old leader is often the busier, so its successor's first batch may overtake its last.
+void Neighbours::hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,
+                                  Instant now) {
+  const bool had_views = batch.views_size() > 0;
+  std::optional<Handover>& handover = neighbour.handover;
+  if (!handover || neighbour.leader != Epoch{raw(epoch) + 1} || (had_views && dropped) ||
+      batch.batches() != handover->batches_heard + (had_views ? 1 : 0)) {
+    if (had_views) neighbour.reports.note_gap(now, schema::duration_of(batch.slowest_listing_us()));
+    return;
+  }
+  handover->batches_heard = batch.batches();
+  if (!batch.last()) return;
+  neighbour.follows_on = true;
+  neighbour.reports.advance_to(handover->attested);
+  handover.reset();
 }
 
 bool Neighbours::just_heard(RegionId region, Instant now) const {

@@ -64,6 +64,14 @@ class Neighbours {
   void flush_all(const Attestation& own, Now now);
 
  private:
+  // A new leader has been heard, and the last one's final batch may be just behind. Nothing is attested
+  // meanwhile.
+  struct Handover {
+    Instant began;
+    std::uint32_t batches_heard = 0;  // From the last leader.
+    Instant attested{-1h};            // By the new one.
+  };
+
   struct Neighbour {
     const Area* tracked = nullptr;
     // Its vehicles may see into our scenes, until it is heard from after this. Silence ends no doubt.
@@ -83,12 +91,15 @@ class Neighbours {
     std::uint32_t batches_heard = 0;  // With views, from that leader.
     bool leader_left = false;         // It has sent its last batch.
     bool follows_on = false;          // From one that did, at once, so nothing was lost between the two.
+    std::optional<Handover> handover;
     Completeness reports;
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
     std::optional<trust::Whereabouts> absentees;  // By its last batch.
   };
 
+  static void hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,
+                               Instant now);
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
   void owe_reply(Neighbour& neighbour);
