@@ -1,10 +1,13 @@
 """`drive`'s exit status."""
 
 import signal
+import subprocess
+import time
+from contextlib import suppress
 
 import convoy
 import pytest
-from rig import ROOT, Cluster, harborline, read_log
+from rig import PROGRAM, ROOT, Cluster, harborline, read_log
 
 
 @pytest.mark.parametrize("trigger", [False, True])
@@ -30,3 +33,20 @@ def test_a_drive_that_is_stopped_leaves_a_log_that_check_can_read(trio, city, tm
     drive.process.communicate()
     assert drive.process.returncode == -signal.SIGTERM
     harborline("check", "--city", city, "--log", drive.log)
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+def test_sigterm_ends_a_drive_whose_log_is_not_being_read(tmp_path, city, trigger):
+    reports = convoy.write_reports(tmp_path / "reports", (0, 20))
+    with Cluster(tmp_path, city, nodes=1) as cluster:
+        command = [PROGRAM, "drive", "--dir", cluster.dir, "--reports", reports, "--out", "-"]
+        log = subprocess.PIPE if trigger else subprocess.DEVNULL
+        with subprocess.Popen(command, stdout=log, stderr=subprocess.PIPE, text=True) as drive:
+            if "playing\n" not in drive.stderr:
+                raise RuntimeError("drive never started")
+            time.sleep(3)  # The pipe is full by then.
+            drive.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                drive.wait(4)
+            drive.kill()
+    assert drive.returncode == -signal.SIGTERM

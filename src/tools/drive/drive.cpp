@@ -1,5 +1,7 @@
 #include "drive/drive.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
 #include <thread>
@@ -27,10 +29,15 @@ constexpr Duration kLongSilence = 10s;
 
 std::atomic<int> interruption = 0;
 
+// A log whose reader has stalled gets this long to take its last line.
+constexpr unsigned kLastLineWithinS = 1;
+
 // A second one ends the process at once.
 void note_interruption(int signal) {
   interruption = signal;
   std::signal(signal, SIG_DFL);
+  std::signal(SIGALRM, [](int) { std::raise(interruption); });
+  alarm(kLastLineWithinS);
 }
 
 void on_interruption(void (*handler)(int)) {
