@@ -16,4 +16,9 @@ before the next commit's batch comes. Each lapse, however short, makes `Neighbou
 
 It also makes no difference that every batch arrives and shows that the neighbour has no vehicle near the place.
 
-**Test.** tests/live/test_open_slow_link.py.
+**Fix,** in part. A neighbour whose batches arrive in step, and have held no vote for 2.2 s, has none to lack. Its lease is then taken to last 300 ms longer, for doubt alone.
+
+**Still open** where its vehicles do see into the region. Their votes come after their lease, and really have no weight, so shortening the doubt would bring TC2 back. The doubt could be
+narrowed to where those vehicles stand, which a batch would have to say. We had no time for that.
+
+**Tests.** tests/live/test_slow_link.py, and `NorDoesOneToANeighbourThatHasNoVotes` in tests/region/doubt_test.cpp. `ASlowLinkToVehiclesThatSeeIntoTheRegionDelaysNoCatch` is expected to fail.

@@ -1,5 +1,6 @@
 // While a neighbour's witnesses are missing, what they could see counts neither against a vehicle nor for it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/region/cast.h"
 
@@ -35,6 +36,14 @@ class DoubtTest : public testing::Test, protected Cast {
     cut(false);
     gather(-40, after_cut, true);
     return sites[0].stamp_of("liar").value().down_weighted();
+  }
+  bool is_caught_beside_a_slow_link() {
+    for (Site& site : sites) site.mail_delay = 110ms;
+    cars.insert(cars.begin(), {{"liar", {-48, 0}}, {"a", {-75, 0}}, {"b", {-72, 14}}, {"c", {-73, -13}}});
+    play(4s);
+    cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-60, 9}}); };
+    play(3s);
+    return dossier_of("liar").stamp().down_weighted();
   }
   void let_two_hide_the_walker() {
     for (const std::size_t hider : {1, 2}) {
@@ -198,6 +207,16 @@ TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   play(1800ms);
   EXPECT_THAT(sites[0].flags, SizeIs(1));
 }
+
+// YC3, an open bug: votes that come this late have no weight, and leave all that a neighbour could see in
+// doubt.
+TEST_F(DoubtTest, ASlowLinkToVehiclesThatSeeIntoTheRegionDelaysNoCatch) {
+  add_eastern_witnesses();
+  const bool caught = is_caught_beside_a_slow_link();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
+
+TEST_F(DoubtTest, NorDoesOneToANeighbourThatHasNoVotes) { EXPECT_TRUE(is_caught_beside_a_slow_link()); }
 
 TEST_F(DoubtTest, NoFlagIsWorkedOffDuringACut) {
   start_a_steady_lie();

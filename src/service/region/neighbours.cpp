@@ -12,6 +12,11 @@ constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
+// Every vehicle that sees into this region has sent a view within this.
+constexpr Duration kQuietAfter = 2 * tracker::kLongestInterval;
+// A slow link uses up a lease on the way. A neighbour with no votes is believed for this much longer. More
+// allows for slower links, and is later to doubt one that can't commit.
+constexpr Duration kQuietGrace = 300ms;
 constexpr float kRoadSampleM = 20;
 constexpr float kLongestRangeM = kMaxOffsetM * std::numbers::sqrt2_v<float>;
 // A claim beyond kExpectedRangeM is rounded up to the first, and is told to the regions within its reach for
@@ -163,6 +168,9 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
     neighbour.reports.note_gap(now, slowest_listing);
+  if (had_views || batch.denials_size() > 0 || !same_leader || !in_step) neighbour.voted = now;
+  neighbour.quiet_until =
+      now - neighbour.voted > kQuietAfter ? weight_until(batch, departure) + kQuietGrace : Instant::min();
   if (now >= neighbour.votes_until) neighbour.votes_from = now + kWitnessesBackWithin;
   neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
   if (attested && neighbour.handover) {
@@ -228,7 +236,8 @@ std::span<const trust::Absence> Neighbours::without_votes(const std::optional<tr
   for (const auto& [region, neighbour] : neighbours_) {
     if (!awaits(neighbour)) continue;
     const bool lacks_all =
-        now < neighbour.votes_from || now >= neighbour.votes_until || now - neighbour.heard > kViewsDueWithin;
+        ((now < neighbour.votes_from || now >= neighbour.votes_until) && now >= neighbour.quiet_until) ||
+        now - neighbour.heard > kViewsDueWithin;
     if (lacks_all || neighbour.absentees)
       without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_,
                                 lacks_all ? std::nullopt : neighbour.absentees});

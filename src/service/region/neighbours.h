@@ -95,6 +95,8 @@ class Neighbours {
     Completeness reports;
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
+    Instant voted{-1h};                           // When a batch last held votes, or some may have been lost.
+    Instant quiet_until{-1h};                     // It is known to have no votes, so it lacks none.
     std::optional<trust::Whereabouts> absentees;  // By its last batch.
   };
 

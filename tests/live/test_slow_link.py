@@ -8,7 +8,6 @@ from contextlib import ExitStack, suppress
 
 import pytest
 from network import VEHICLES, WiredCluster, shell
-from open_bug import with_control
 from rig import read_log
 from sketch import Log, Sketch, Thing, lying, ring
 
@@ -75,7 +74,7 @@ def delay_calls(cluster, closer, caller, called, delay_s):
               f"add rule ip far out ip daddr {host} tcp dport {port} dnat to {address}'")
 
 
-@with_control("YC3: a slow link between two leaders keeps 300 m of road in doubt for good")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_liar_is_caught_though_the_link_to_the_next_leader_is_slow(tmp_path, trigger):
     sketch = street(tmp_path)
     with WiredCluster(tmp_path, tmp_path / "city.geojson", nodes=5) as cluster, ExitStack() as closer:
