@@ -9,5 +9,5 @@ Found by an independent tester. It is what is left of [V7](bug-V7-feed-lost-in-s
 - **Control:** with no limit on the link, the log has every scene.
 - **Cause,** from reading: `Connection::send` drops scenes while 8 MiB wait, and takes some whenever there is room. `FeedGaps` in src/tools/drive/feed_gaps.cpp counts a hole only
   if it lasts over 2 s, and never adds up shorter ones.
-- **Fix:** each scene on the feed has a serial number, which also counts the scenes that were due while nobody was subscribed. `drive` counts each that is missing. A first version compared serials within an epoch, and found 24 s missing in a sound run, since followers that answer alone share their leader's epoch. It compares them within a block of frame numbers. Across a change of leader there is no count, and a hole of up to 2 s still passes. One fault test cut `drive` itself off for 4 s, and its log lacked 6 s of three segments, unsaid. Fault tests that cut it off for over 3 s now accept its saying so.
+- **Fix:** each scene on the feed has a serial number, which also counts the scenes that were due while nobody was subscribed. `drive` counts each that is missing. A first version compared serials within an epoch, and found 24 s missing in a sound run, since followers that answer alone share their leader's epoch. It compares them within a block of frame numbers. Across a change of leader there is no count, and a hole of up to 2 s still passes. One fault test cut `drive` itself off for 4 s, and its log lacked 6 s of three segments, unsaid. Fault tests that cut it from one node for over 3 s without a break now accept its saying so, up to that cut's length for each segment.
 - **Test:** `test_drive_has_or_owns_up_to_the_scenes_that_a_slow_link_could_not_carry` in tests/live/test_lost_feed.py.

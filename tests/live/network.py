@@ -49,7 +49,7 @@ class WiredCluster(Cluster):
         self._city = city
         self._addresses = {name: f"192.0.2.{index + 1}" for index, name in enumerate([*self.names, VEHICLES])}
         self._processes = {}
-        self.operator_cut_s = 0
+        self._operator_cuts = {name: [] for name in self.names}
 
     def __enter__(self):
         with ExitStack() as closer:
@@ -109,6 +109,16 @@ class WiredCluster(Cluster):
             chain = "add chain ip cuts in { type filter hook input priority 0; }"
             shell(f"nft 'add table ip cuts; {chain}; {rule}'")
 
+    def _note_operator_cut(self, node, began):
+        cuts = self._operator_cuts[node]
+        if cuts and began - cuts[-1][1] < 0.5:  # Too soon for a link that is backing off to notice.
+            began = min(began, cuts.pop()[0])
+        cuts.append((began, time.monotonic()))
+
+    def longest_operator_cut_s(self):
+        """The longest that one node was cut from the vehicles' machine, without a break."""
+        return max((end - began for cuts in self._operator_cuts.values() for began, end in cuts), default=0)
+
     @contextmanager
     def deafened(self, deaf_to, loss_percent=100):
         """Each key silently loses the packets that come from the names in its value."""
@@ -120,8 +130,9 @@ class WiredCluster(Cluster):
         try:
             yield
         finally:
-            if loss_percent == 100 and any(VEHICLES in (name, *senders) for name, senders in deaf_to.items()):
-                self.operator_cut_s += time.monotonic() - began
+            for node in self.names if loss_percent == 100 else ():
+                if VEHICLES in deaf_to.get(node, ()) or node in deaf_to.get(VEHICLES, ()):
+                    self._note_operator_cut(node, began)
             for name in deaf_to:
                 self._filter(name, "flush chain ip cuts in")
 

@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import re
 import shutil
 import signal
 import time
@@ -13,7 +14,7 @@ from types import SimpleNamespace
 import promises
 from convoy import START
 from platoons import THIN_SEGMENT
-from rig import ROOT, eventually, harborline
+from rig import ROOT, eventually, harborline, read_log
 
 # The end of each recording is left free of faults, to show that the cluster healed.
 CALM_S = 2
@@ -40,11 +41,20 @@ class Trial:
             self.drive.process.kill()
         _, said = self.drive.process.communicate()
         if not failure:
-            # `drive` is on the vehicles' machine. A link that backs off for 5 s is given up, with its scenes.
-            owns_up = getattr(self.cluster, "operator_cut_s", 0) > 3 and "The log lacks" in said
-            assert self.drive.process.returncode == (1 if owns_up else 0), said
+            self._assert_drive_succeeded(said)
             healed = START + self.calm_from + HEALS_IN_S
             self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log, healed)
+
+    def _assert_drive_succeeded(self, said):
+        """`drive` is on the vehicles' machine. After a cut of 3 s its link backs off until it is given up."""
+        cut_s = getattr(self.cluster, "longest_operator_cut_s", lambda: 0)()
+        lack = re.search(r"The log lacks about ([\d.]+) s", said)
+        if cut_s <= 3 or not lack:
+            assert self.drive.process.returncode == 0, said
+            return
+        segments = {scene["segment"] for scene in read_log(self.log)["scene"]}
+        assert self.drive.process.returncode == 1 and "It left out" not in said, said
+        assert float(lack[1]) <= cut_s * len(segments), said
 
     def at(self, second):
         self.drive.wait_until(second)
