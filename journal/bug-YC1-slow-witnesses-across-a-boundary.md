@@ -18,6 +18,12 @@ In those runs the five reported at the same instants. In one run with their repo
 **Cause,** from reading the code. `Region::fuse_view` ends a neighbour's vote with the lease of the batch that brought it (`Engine::expire_by`), at most 295 ms after that region's last commit.
 Later batches renew `Neighbour::votes_until` and not the votes, so a witness at 1 Hz has a say for under a third of the time. Nothing is in doubt meanwhile, since the batches are on time.
 
-A fix must also cover a takeover and a healed cut. `kWitnessesBackWithin` ends the doubt after 140 ms, and the neighbour's slow witnesses may take a second to be heard.
+**Fix.** Each batch names the slow vehicles whose votes still stand at their holder, with their stamps. That gives their last views the batch's lease, up to their own interval.
+A renewal says just what a stamp on a view says, so a flag still ends the old weight within 300 ms, whichever batches are lost. For 2.4 s after a takeover or a cut,
+a renewal that finds no vote keeps the doubt going.
 
-**Tests.** The two tests of slow witnesses in tests/live/test_open_missing_votes.py.
+**Cost.** A batch carries an id and a stamp for each slow vehicle in reach. Beside slow witnesses, the doubt after a fault lasts up to 2.4 s longer.
+
+**Left,** from reading the code. A slow witness that is handed off, or is new to a region, may have no weight there for one of its intervals, and that puts nothing in doubt.
+
+**Tests.** tests/region/slow_witnesses_test.cpp, and the two tests of slow witnesses in tests/live/test_open_missing_votes.py.

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import pytest
 from open_bug import with_control
 from rig import Cluster
 from sketch import START, Log, Sketch, Thing, Vehicle, lying, ring
@@ -42,13 +43,13 @@ def before_slow_witnesses(folder, places, across_a_boundary):
     return play(folder, SlowInTheEast([*liars, *FIVE], seconds=10, **roads))
 
 
-@with_control("YC1: a slow sender's vote counts in the next region for only 0.3 s")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_phantom_is_not_verified_whose_slow_deniers_are_across_a_boundary(tmp_path, trigger):
     log = before_slow_witnesses(tmp_path, [(240, 20), (243, -6), (234, 6)], trigger)
     assert "verified" not in statuses(log, PHANTOM, 5, 9)
 
 
-@with_control("YC1: a slow sender's vote counts in the next region for only 0.3 s")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_is_caught_whose_slow_witnesses_are_across_a_boundary(tmp_path, trigger):
     assert set(before_slow_witnesses(tmp_path, [(234, 6)], trigger).caught()) == {"liar0"}
 

@@ -200,6 +200,14 @@ void Engine::expire_by(VehicleId vehicle, Instant latest) {
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().expire_by(*voter, latest);
 }
 
+bool Engine::renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now) {
+  tracker::Voter* voter = tracker_.voters().find(vehicle);
+  if (voter == nullptr || !voter->counted || !voter->stamp || now > voter->expires) return false;
+  tracker_.voters().restamp(*voter, committed);
+  voter->expires = std::max(voter->expires, std::min(latest, voter->overdue));
+  return true;
+}
+
 void Engine::close(VehicleId vehicle) {
   held_.erase(vehicle);
   clock_.forget(vehicle);

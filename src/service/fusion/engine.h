@@ -44,6 +44,7 @@ class Engine {
 
   // How far from the vehicle the latest of those three calls says anything.
   float last_reach_m() const;
+  Duration last_interval() const { return last_view_.interval; }
   // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
   bool write_last_view(const Area& area, Bytes& out) const;
   // Fuses a neighbour's view. It replaces the vehicle's last, even one of the same instant. False if
@@ -62,6 +63,8 @@ class Engine {
   // The vehicle's current report loses its weight at this instant, if it hasn't before. Its objects still
   // show.
   void expire_by(VehicleId vehicle, Instant latest);
+  // Puts that instant off, as far as the report's own interval allows. False if it has no weight to keep.
+  bool renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now);
   // The dossier is leaving, or starting afresh. Drops what is kept beside it.
   void close(VehicleId vehicle);
 

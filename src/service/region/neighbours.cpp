@@ -57,7 +57,8 @@ Instant weight_until(const pb::ViewBatch& batch, const Departure& departure) {
                             : Instant::min();
 }
 
-Neighbours::Neighbours(const City& city, RegionId self, Post& post) : city_(city), self_(self), post_(post) {
+Neighbours::Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp)
+    : city_(city), self_(self), post_(post), standing_stamp_(std::move(standing_stamp)) {
   listen_as_far_as(kExpectedRangeM);
 }
 
@@ -114,6 +115,11 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
     view.set_only_shown(only_shown);
     view.set_age_is_guessed(arrival.age_is_guessed);
     if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);
+    if (stamp && engine.last_interval() > kSlowInterval) {
+      neighbour.slow.insert(arrival.sender.vehicle);
+    } else {
+      neighbour.slow.erase(arrival.sender.vehicle);
+    }
     anything_queued_ = true;
   }
 }
@@ -168,10 +174,14 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
     neighbour.reports.note_gap(now, slowest_listing);
-  if (had_views || batch.denials_size() > 0 || !same_leader || !in_step) neighbour.voted = now;
+  if (had_views || batch.denials_size() + batch.renewals_size() > 0 || !same_leader || !in_step)
+    neighbour.voted = now;
   neighbour.quiet_until =
       now - neighbour.voted > kQuietAfter ? weight_until(batch, departure) + kQuietGrace : Instant::min();
-  if (now >= neighbour.votes_until) neighbour.votes_from = now + kWitnessesBackWithin;
+  if (now >= neighbour.votes_until) {
+    neighbour.votes_resumed = now;
+    neighbour.votes_from = now + kWitnessesBackWithin;
+  }
   neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
   if (attested && neighbour.handover) {
     neighbour.handover->attested = *attested;
@@ -199,6 +209,13 @@ void Neighbours::hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& bat
   neighbour.follows_on = true;
   neighbour.reports.advance_to(handover->attested);
   handover.reset();
+}
+
+// With no fault, a missing vote is only a newcomer's, and no vehicle may put a place in doubt by itself.
+void Neighbours::note_missing_vote(RegionId from, Instant now) {
+  Neighbour& neighbour = neighbours_[from];
+  if (now - neighbour.votes_resumed < kSlowWitnessesBackWithin)
+    neighbour.votes_from = now + kWitnessesBackWithin;
 }
 
 bool Neighbours::just_heard(RegionId region, Instant now) const {
@@ -283,6 +300,17 @@ void Neighbours::flush_all(const Attestation& own, Now now) {
   }
 }
 
+void Neighbours::renew_votes(Neighbour& neighbour, Instant now) {
+  absl::erase_if(neighbour.slow, [&](VehicleId vehicle) {
+    const std::optional<Stamp> stamp = standing_stamp_(vehicle, now);
+    if (!stamp) return true;
+    pb::Renewal& renewal = *neighbour.outgoing.mutable_views()->add_renewals();
+    renewal.set_vehicle(raw(vehicle));
+    *renewal.mutable_stamp() = schema::to_message(*stamp);
+    return false;
+  });
+}
+
 void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now) {
   pb::ViewBatch& batch = *neighbour.outgoing.mutable_views();
   for (pb::View& view : *batch.mutable_views())
@@ -301,10 +329,12 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
     disc.set_y(own.absentees->centre.y);
     disc.set_radius_m(own.absentees->radius_m);
   }
+  renew_votes(neighbour, now.mono);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
   batch.clear_views();
   batch.clear_absentees();
   batch.clear_denials();
+  batch.clear_renewals();
   batch.clear_complete_to_age_us();
   neighbour.owed_reply = false;
   neighbour.sent = now.mono;

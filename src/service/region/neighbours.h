@@ -1,6 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
 
 #include "fusion/engine.h"
 #include "region/admission.h"
@@ -34,7 +37,10 @@ Instant weight_until(const pb::ViewBatch& batch, const Departure& departure);
 // listens to its neighbours, and they then send a batch at least every kPulse, with views or without.
 class Neighbours {
  public:
-  Neighbours(const City& city, RegionId self, Post& post);
+  // The stamp of a vehicle that is judged here, if its last votes still stand with it.
+  using StandingStamp = std::function<std::optional<Stamp>(VehicleId, Instant)>;
+
+  Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp);
 
   // Queues the report that the engine fused last.
   void share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
@@ -44,6 +50,8 @@ class Neighbours {
   // With `dropped`, the batch's views were not fused.
   void account_for(RegionId from, const pb::ViewBatch& batch, const Departure& departure, bool dropped,
                    Instant now);
+  // The neighbour has a witness of this region whose votes don't count here.
+  void note_missing_vote(RegionId from, Instant now);
   bool just_heard(RegionId region, Instant now) const;
 
   // Returns whether it begins to.
@@ -79,7 +87,8 @@ class Neighbours {
 
     bool sees_further = false;  // Than regions expect, by its last batch.
 
-    pb::Envelope outgoing;  // Until it leaves, each view's age is counted from the clock's zero.
+    pb::Envelope outgoing;            // Until it leaves, each view's age is counted from the clock's zero.
+    absl::btree_set<VehicleId> slow;  // Those whose last view for it had a stamp, and outlasts its lease.
     Instant sent{-1h};
     Instant attested{-1h};  // By the last batch. As `sent`, if that attested nothing.
     bool owed_reply = false;
@@ -95,8 +104,9 @@ class Neighbours {
     Completeness reports;
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
-    Instant voted{-1h};                           // When a batch last held votes, or some may have been lost.
-    Instant quiet_until{-1h};                     // It is known to have no votes, so it lacks none.
+    Instant voted{-1h};        // When a batch last held votes, or some may have been lost.
+    Instant quiet_until{-1h};  // It is known to have no votes, so it lacks none.
+    Instant votes_resumed{-1h};
     std::optional<trust::Whereabouts> absentees;  // By its last batch.
   };
 
@@ -105,11 +115,13 @@ class Neighbours {
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
   void owe_reply(Neighbour& neighbour);
+  void renew_votes(Neighbour& neighbour, Instant now);
   void send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now);
 
   const City& city_;
   RegionId self_;
   Post& post_;
+  StandingStamp standing_stamp_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
   float listened_to_m_ = 0;
   float range_m_ = 0;  // The longest that has been noted, until the instant below.

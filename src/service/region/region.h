@@ -126,6 +126,8 @@ class Region {
   std::optional<Stamp> judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
+  std::optional<Stamp> standing_stamp(VehicleId vehicle, Instant now);
+  void renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now);
   std::optional<Stamp> take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now);
   void note_input(Instant measured, Instant now);
 

@@ -161,6 +161,7 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
     fuse_view(from, view, measured, until, now);
   }
   if (now.mono >= until) return;
+  for (const pb::Renewal& renewal : batch.renewals()) renew_vote(from, renewal, until, now);
   for (const pb::Denial& denial : batch.denials())
     engine_.hear_denial(VehicleId{denial.vehicle()}, schema::bytes_in(denial.packed()), now.mono);
 }
@@ -188,6 +189,25 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   neighbours_.answer(engine_, from, vehicle);
   if (weight) engine_.expire_by(vehicle, weight_until);
   ++counters_.views;
+}
+
+// It is what a report would carry now, so a flag or a handoff ends the renewals as it ends the stamps on
+// views.
+std::optional<Stamp> Region::standing_stamp(VehicleId vehicle, Instant now) {
+  const Held* held = holdings_.find(vehicle);
+  std::optional<Stamp> stamp = stamps_.usable(vehicle);
+  if (held == nullptr || !held->is_believed() || !held->synced || !stamp || !trusted(now) ||
+      !engine_.has_vote(vehicle, now) || discredits(held->dossier.stamp(), *stamp))
+    return std::nullopt;
+  return held->synced->version > stamp->version ? held->synced : stamp;
+}
+
+void Region::renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now) {
+  const VehicleId vehicle{renewal.vehicle()};
+  const Stamp stamp = schema::from_message(renewal.stamp());
+  const std::optional<Stamp> weight = take_stamp(from, vehicle, stamp, now);
+  const bool counts = weight && trusted(now.mono) && engine_.renew(vehicle, *weight, weight_until, now.mono);
+  if (!counts && !stamp.down_weighted()) neighbours_.note_missing_vote(from, now.mono);
 }
 
 // Returns the stamp to weigh the vehicle by.

@@ -60,6 +60,11 @@ constexpr Duration incomplete_for(Duration slowest_listing) {
 }
 // After its votes were lost, a neighbour's witnesses have all reported again and been passed on within this.
 inline constexpr Duration kWitnessesBackWithin = kRound + 2 * kViewGap;
+// A vehicle that reports less often than this has its votes' lease renewed between its reports.
+inline constexpr Duration kSlowInterval = 150ms;
+// After its votes were lost, a neighbour's slow witnesses are waited for this long at most: two reports,
+// since the first may bring a stamp that has yet to be committed.
+inline constexpr Duration kSlowWitnessesBackWithin = 2400ms;
 // A dossier sent to a region that is down is out of reach until it returns, so one goes only to a region
 // heard from this recently.
 inline constexpr Duration kJustHeard = 300ms;

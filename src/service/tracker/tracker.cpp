@@ -220,7 +220,7 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
 void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {
   Voter& voter = *voter_;
   const Instant instant = view.instant();
-  voter.fades = voter.expires = now + view.interval + kVoteGrace;
+  voter.overdue = voter.fades = voter.expires = now + view.interval + kVoteGrace;
   voter.stands_until = now + view.next_within + kVoteGrace;
   voter.lists_within = view.lists_within;
   take_spot(view, stamp, now);

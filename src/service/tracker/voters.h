@@ -23,6 +23,7 @@ struct Voter {
   Instant instant = kLongAgo;   // What its votes describe.
   Instant first_measured;       // Of the reports that have come without a break.
   Instant heard;
+  Instant overdue;              // No lease lets its votes keep their weight beyond this.
   Instant unjudged = kLongAgo;  // The date of its last report that nobody here could judge.
   Instant expires;              // Its votes then lose their weight.
   Instant fades =
