@@ -20,6 +20,12 @@ constexpr float kGroupGapM = 2.5F;
 // Parts of one vehicle are at most this far apart, and out of line. More lets a box swallow the next in a
 // queue.
 constexpr float kCouplingM = 1.2F;
+// Only what is coupled keeps so small a gap at this speed.
+constexpr float kTowingMps = 4;
+// What is called a car, and is higher than this, may be a tractor or a caravan.
+constexpr float kHighestCarM = 2.2F;
+// A box round a part has at least this share of its width and height.
+constexpr float kLeastGirthShare = 0.65F;
 
 Footprint footprint_of(const Figure& figure) {
   return {figure.position, figure.axis, size_or_typical(figure.size, figure.kind)};
@@ -113,6 +119,31 @@ bool may_be_coupled(const Figure& whole, const Figure& part, Vec2 axis) {
           norm_squared(whole.velocity - part.velocity) < square(tracker::kLoneSpeedErrorMps));
 }
 
+// Whether a box is wide and high enough to be round a part that witnesses see.
+bool encloses(const Figure& claim, const Figure& part) {
+  const Size given = size_or_typical(claim.size, apparent_class(claim.kind, claim.size.length));
+  return given.width >= kLeastGirthShare * part.size.width &&
+         given.height >= kLeastGirthShare * part.size.height;
+}
+
+// Whether witnesses see a car and another vehicle, which may just be waiting in line.
+bool is_a_queue(const Look& one, const Look& other) {
+  const auto is_vehicle = [](const Look& look) {
+    return look.others.seen >= 2 && look.reference.kind != ObjectClass::kUnknown &&
+           !(look.reference.has_velocity && norm_squared(look.reference.velocity) > square(kTowingMps));
+  };
+  const auto is_car = [](const Figure& figure) {
+    return figure.kind == ObjectClass::kCar && figure.size.height < kHighestCarM;
+  };
+  return is_vehicle(one) && is_vehicle(other) && (is_car(one.reference) || is_car(other.reference));
+}
+
+// Whether what others see allows that the box which went to one object is round the other too.
+bool may_span(const Look& whole, const Look& part) {
+  if (whole.others.seen >= 2 && !encloses(whole.claim, whole.reference)) return false;
+  return part.others.seen < 2 || (encloses(whole.claim, part.reference) && !is_a_queue(whole, part));
+}
+
 }  // namespace
 
 void match_groups(std::span<Look> looks) {
@@ -138,7 +169,8 @@ void match_parts(Look& whole, std::span<Look> unlisted) {
     const Figure part = look.likeliest();
     const Extent extent = Extent::of(footprint_of(part), seen.position, axis);
     const Extent joined{std::min(all.low_m, extent.low_m), std::max(all.high_m, extent.high_m)};
-    const bool held = claimed.gap_to(extent) < -tracker::kPartShare * extent.length_m();
+    const auto holds = [&](Extent box) { return box.gap_to(extent) < -tracker::kPartShare * extent.length_m(); };
+    const bool held = holds(claimed) && (holds(first) || may_span(whole, look));
     const bool towed = tows && family_of(part.kind) == Family::kLarge &&
                        dot(part.position - seen.position, whole.claim.axis) < 0;
     if (!(held || towed) || !may_be_coupled(seen, part, axis) || all.gap_to(extent) > kCouplingM ||
