@@ -176,3 +176,62 @@ def test_one_object_above_another_on_a_bridge(tmp_path, lower, upper, omits):
     if "pedestrian" in (lower, upper) or not omits:
         for scene in log.between(2):
             assert {entry["class"] for entry in log.find(scene, beneath)} == {lower, upper}
+
+
+@pytest.mark.parametrize("omits", [(), ("heading",)])
+@pytest.mark.parametrize(
+    ("kind", "told"),
+    [
+        ("truck", Box("pedestrian", (1, 2))),
+        ("truck", Box("car", (1, 2), heading=0)),
+        ("truck", Box("truck", (1, 2), size=(3, 1, 1.4)).told(heading=None)),
+        ("truck", Box("truck", (1, 2)).told(heading=None, v_east=9)),
+        ("pedestrian", Box("car", (1, 2))),
+        ("pedestrian", Box("car", (1, 2), heading=0)),
+        ("pedestrian", Box("car", (1, 2)).told(heading=None)),
+    ],
+)
+def test_a_bridge_excuses_no_lie_about_what_is_under_it(tmp_path, kind, told, omits):
+    real = Box(kind, (1, 2))
+    liar = lying([real], [told], liar=Car("liar", (20, 5)))
+    witnesses = cars((-14, -2), (18, -3), (-24, 6), omits=omits)
+    roads = {"main": [(-200, 0), (200, 0)], "over": [(0, -200), (0, 200)]}
+    parked = [Box("car", (east, -6)) for east in (-45, -32, -20, 22, 34, 46)]
+    street = Street([*witnesses, liar], [real, *parked], SECONDS, roads)
+    city = street.city()
+    city["features"][1]["properties"] |= {"bridge": "yes", "layer": "1"}
+    street.city = lambda: city
+    log = street.replay(tmp_path)
+    assert accused(log) == {"liar"}
+    assert log.caught()["liar"] - SINCE <= 3
+
+
+@pytest.mark.parametrize(
+    ("kinds", "kind", "girth"),
+    [
+        (("car", "truck"), "car", (1.8, 1.5)),
+        (("car", "truck"), "truck", (2.5, 3.5)),
+        (("car", "car"), "car", (1.8, 1.5)),
+        (("truck", "truck"), "car", (1.8, 1.5)),
+    ],
+)
+def test_a_hider_that_lists_a_tight_queue_as_one_box(tmp_path, kinds, kind, girth):
+    back, front = (Box(each, (0, 0)).size[0] for each in kinds)
+    queue = [Box(kinds[0], (-(front + 1) / 2, 22)), Box(kinds[1], ((back + 1) / 2, 22))]
+    liar = lying(queue, [Box(kind, (0, 22), size=(back + 1 + front, *girth))], liar=Car("liar", (0, 0)))
+    parked = [Box("car", (east, -6)) for east in (-45, -32, -20, 22, 34, 46)]
+    log = Street([*cars((-12, 2), (14, 3), (8, 14)), liar], queue + parked, SECONDS).replay(tmp_path)
+    assert accused(log) == {"liar"}
+    assert log.caught()["liar"] - SINCE <= 3
+
+
+@pytest.mark.parametrize("height", [1.2, 2.6])
+def test_a_car_and_its_trailer_that_one_lists_whole(tmp_path, height):
+    parts = [Box("car", (2.4, 0)), Box("unknown", (-2.65, 0), size=(4, 2, height))]
+    whole = Box("car", (0, 0), size=(9.3, 2, max(height, 1.5)))
+
+    def joins(second, seen):
+        return [whole, *[thing for thing in seen if thing not in parts]]
+
+    vehicles = [*cars(*ROUND_THE_LORRY[:4]), Car("whole", ROUND_THE_LORRY[4], tells=joins)]
+    assert not accused(Street(vehicles, parts + PARKED, 15).replay(tmp_path))

@@ -28,6 +28,30 @@ void mark_stacked(const City& city, tracker::View& view) {
   for (tracker::Claim& claim : view.claims) claim.stacked = !city.levels_at(claim.position).is_one();
 }
 
+std::vector<Levels> witness_levels(const City& city, const tracker::Tracker& tracker,
+                                   const trust::Look& look) {
+  const tracker::Sender& judged = tracker.voter().sender;
+  const tracker::Slot slot = tracker.tracks().find(look.object);
+  const auto sees_it = [&](const tracker::SeenVote& vote) {
+    return vote.slot == slot && tracker.tracks().holds(slot, vote.generation) &&
+           vote.standing >= tracker::Standing::kWitness;
+  };
+  std::vector<Levels> levels;
+  for (const tracker::Voter& voter : tracker.voters().all()) {
+    if (!voter.counted || voter.sender.group == judged.group || (voter.sender.on_trial && !judged.on_trial) ||
+        norm_squared(voter.standpoint - look.reference.position) > square(kTrackingMarginM) ||
+        std::ranges::none_of(voter.sightings, sees_it))
+      continue;
+    const auto body = std::ranges::find_if(voter.sightings, [](const tracker::SeenVote& vote) {
+      return vote.claim.own_body && vote.claim.has_heading;
+    });
+    levels.push_back(city.levels_at(voter.standpoint, body == voter.sightings.end()
+                                                          ? std::nullopt
+                                                          : std::optional(kDirections[body->claim.heading])));
+  }
+  return levels;
+}
+
 // A run that is under way shows that a thinned list had no sighting of its object that could still stand.
 void recall_omissions(std::span<const trust::Pair> pairs, float moved_s, std::span<trust::Look> all) {
   for (const trust::Pair& pair : pairs) {
@@ -97,18 +121,21 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const float moved_s = clock_.travel(vehicle, view.instant());
   const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
   if (view.sender.thinned) recall_omissions(dossier.pairs, moved_s, seen);
-  const trust::Examination examination{arrival.sender,
-                                       arrival.report,
-                                       view.standpoint,
-                                       arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
-                                       elapsed_s,
-                                       {fit.close, fit.astray},
-                                       seen,
-                                       &held.standing,
-                                       &held.walls,
-                                       moved_s,
-                                       in_doubt ? &doubt_ : nullptr,
-                                       is_resuming(tracker_.voter(), view.measured)};
+  trust::Examination examination{arrival.sender,
+                                 arrival.report,
+                                 view.standpoint,
+                                 arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
+                                 elapsed_s,
+                                 {fit.close, fit.astray},
+                                 seen,
+                                 &held.standing,
+                                 &held.walls,
+                                 moved_s,
+                                 in_doubt ? &doubt_ : nullptr,
+                                 is_resuming(tracker_.voter(), view.measured)};
+  examination.witness_levels = [this](const trust::Look& look) {
+    return witness_levels(city_, tracker_, look);
+  };
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =
       verdict.lost ? trust::Alignment{}

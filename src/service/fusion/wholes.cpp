@@ -169,7 +169,9 @@ void match_parts(Look& whole, std::span<Look> unlisted) {
     const Figure part = look.likeliest();
     const Extent extent = Extent::of(footprint_of(part), seen.position, axis);
     const Extent joined{std::min(all.low_m, extent.low_m), std::max(all.high_m, extent.high_m)};
-    const auto holds = [&](Extent box) { return box.gap_to(extent) < -tracker::kPartShare * extent.length_m(); };
+    const auto holds = [&](Extent box) {
+      return box.gap_to(extent) < -tracker::kPartShare * extent.length_m();
+    };
     const bool held = holds(claimed) && (holds(first) || may_span(whole, look));
     const bool towed = tows && family_of(part.kind) == Family::kLarge &&
                        dot(part.position - seen.position, whole.claim.axis) < 0;

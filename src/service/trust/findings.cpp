@@ -193,12 +193,12 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
     }
     if (best == missed_.end()) return false;
     const std::size_t first = findings_.against.size();
-    find_alterations(examination, looks[*best], lone, rates, nullptr, best_kinship.jumped);
-    float strongest = 0;
-    for (Finding& finding : std::span(findings_.against).subspan(first)) {
-      strongest = std::max(strongest, finding.strength());
+    const float strongest =
+        find_alterations(examination, looks[*best], lone, rates, nullptr, best_kinship.jumped);
+    // What may be on another level doesn't stand for the object. Each is then judged by itself.
+    if (strongest >= 1 && findings_.against.size() == first) return false;
+    for (Finding& finding : std::span(findings_.against).subspan(first))
       finding.cues[kEvidence] *= best_kinship.sureness;
-    }
     // A sighting that is plainly wrong for the object, and may be of another, leaves the miss standing.
     if (strongest < 1 || strongest * best_kinship.sureness >= 1) missed_.erase(best);
     return true;
@@ -255,8 +255,9 @@ void Finder::find_overlap(const Examination& examination, const Look& lone, cons
     const Footprint real = ground_of(look);
     const bool overlaps = real.distance_to(claimed.centre) == 0 ||
                           (claimed.axis != Vec2{} && claimed.distance_to(real.centre) == 0);
-    if (overlaps && claimed.outreaches(real))
-      return find_alterations(examination, look, lone, rates, nullptr, false);
+    if (!overlaps || !claimed.outreaches(real)) continue;
+    find_alterations(examination, look, lone, rates, nullptr, false);
+    return;
   }
 }
 
@@ -290,23 +291,26 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
                                .isolation = ramp(near.like_m, kEchoM, 2 * kEchoM)});
 }
 
-void Finder::find_alterations(const Examination& examination, const Look& look, const Look& listed,
-                              const Rates& rates, Tallies* tallies, bool jumped) {
+float Finder::find_alterations(const Examination& examination, const Look& look, const Look& listed,
+                               const Rates& rates, Tallies* tallies, bool jumped) {
   const Figure& claim = listed.claim;
   const Figure& reference = look.reference;
   const float range_m = norm(reference.position - examination.position);
   const auto family = family_of(reference);
   if (!family || range_m > kLookRangeM) {
     findings_.agreeing += 1;
-    return;
+    return 0;
   }
   const std::size_t before = findings_.against.size();
+  float strongest = 0;
   const auto find = [&](Lie lie, float strength) {
-    if (survey_.may_be_stacked(claim, reference) || suits_another(examination.looks, claim, look)) return;
+    if (suits_another(examination.looks, claim, look)) return;
     if (strength > kDrift)
       strength *= apartness(examination.looks, look, reference,
                             [](const Look& other) { return other.others.seen > 0; });
-    if (strength > kDrift)
+    if (strength <= kDrift) return;
+    strongest = std::max(strongest, strength);
+    if (!survey_.may_be_stacked(examination, listed, look))
       findings_.against.emplace_back(finding_on(look, lie, {strength})).sudden =
           jumped && lie == Lie::kMoved && strength >= kWeakestJump;
   };
@@ -349,6 +353,7 @@ void Finder::find_alterations(const Examination& examination, const Look& look, 
       look.others.sized >= 2)
     find(Lie::kTurned, rising(sine, kTurnedSine));
   findings_.agreeing += findings_.against.size() == before ? 1 : 0;
+  return strongest;
 }
 
 }  // namespace harborline::trust

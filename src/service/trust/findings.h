@@ -44,8 +44,9 @@ class Finder {
   void count_other_misses();
   void find_overlap(const Examination& examination, const Look& lone, const Rates& rates);
   void find_phantom(const Examination& examination, const Look& look);
-  void find_alterations(const Examination& examination, const Look& look, const Look& listed,
-                        const Rates& rates, Tallies* tallies, bool jumped);
+  // Returns the strongest difference, even if that is no finding since the two may be on different levels.
+  float find_alterations(const Examination& examination, const Look& look, const Look& listed,
+                         const Rates& rates, Tallies* tallies, bool jumped);
 
   bool vanished(const Look& look) const { return forgotten_ || look.before == Before::kListed; }
 

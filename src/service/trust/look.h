@@ -2,9 +2,12 @@
 // Places and directions are on the city's plane, aligned, and at the instant of the report.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
+#include <vector>
 
+#include "city/levels.h"
 #include "model/report.h"
 
 namespace harborline::trust {
@@ -121,6 +124,8 @@ struct Examination {
   float moved_s = elapsed_s;
   const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
+  // The levels on which an object's witnesses stand, one entry for each. It is slow.
+  std::function<std::vector<Levels>(const Look&)> witness_levels{};
 };
 
 }  // namespace harborline::trust

@@ -156,9 +156,21 @@ Levels Survey::levels_of(const Figure& figure) const {
   return city_.levels_at(figure.position, follows_road ? std::optional(figure.axis) : std::nullopt);
 }
 
-bool Survey::may_be_stacked(const Figure& claim, const Figure& reference) const {
-  return levels_ && !levels_of(claim).is_surely(levels_of(reference)) &&
-         !(city_.levels_at(claim.position).is_one() && city_.levels_at(reference.position).is_one());
+bool Survey::may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const {
+  const Figure& claim = listed.claim;
+  const Figure& reference = look.reference;
+  if (!levels_ || levels_of(claim).is_surely(levels_of(reference)) ||
+      (city_.levels_at(claim.position).is_one() && city_.levels_at(reference.position).is_one()))
+    return false;
+  // The sighting's class and heading are its sender's word, so the rest goes by what others say.
+  if (&listed == &look && levels_->is_surely(levels_of(reference))) return false;
+  if ((&listed != &look && listed.others.seen > 0) || !examination.witness_levels) return true;
+  // Witnesses on the vehicle's own level see what it sees. A track that is seen from two levels may be of two
+  // objects, so it must then be their sighting that the report lacks.
+  const std::vector<Levels> witnesses = examination.witness_levels(look);
+  const auto beside = std::ranges::count_if(witnesses, [&](Levels one) { return levels_->is_surely(one); });
+  const bool mixed = std::ranges::any_of(witnesses, [&](Levels one) { return !levels_->meets(one); });
+  return beside < 2 || (mixed && &listed == &look);
 }
 
 bool Survey::view_of(const Examination& examination, std::size_t index, Family family, sight::View& view) {

@@ -36,8 +36,8 @@ class Survey {
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
   const Miss& miss(std::size_t look) const { return misses_[look]; }
-  // Whether a sighting and a reference may be of two objects, one above the other.
-  bool may_be_stacked(const Figure& claim, const Figure& reference) const;
+  // Whether the sighting of `listed` and the reference of `look` may be of two objects, one above the other.
+  bool may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const;
   bool blinded() const { return blinding_.blinded; }
   bool entangled() const { return blinding_.entangled; }
 
