@@ -10,6 +10,13 @@ can be listed as one in the same way. 0.4.0 catches the hidden truck in 2.3 s, a
 **Cause.** The fix of J14. `match_parts` lets any long box stand for the vehicles inside it that are within 1.2 m of each other, whatever its class, width and height, and though
 witnesses call a part a car.
 
-**Fix.** None yet.
+**Fix.** The box must have 65% of the width and height that witnesses measure for each part. What two witnesses call a car, under 2.2 m high, is coupled to no other named vehicle,
+unless it moves at over 4 m/s or the witnesses' own box holds both. A trailer with no class still is.
 
-**Test.** `test_a_hider_that_stretches_a_car_over_the_truck_in_front` in `tests/live/test_open_judge_regressions.py`, expected to fail.
+**Still open.** Two trucks that are listed as one car, halfway between them, are caught in 4.3 s at a gap of 1 m or 2 m. 0.4.0 takes 3.3 s. Two trucks within 1.2 m that are listed as one
+truck of their full size are excused: the reports are those of an honest vehicle that sees a truck and its trailer whole (J14).
+
+**Cost.** A vehicle that lists a standing car and its caravan as one box is blamed, as in 0.4.0, if two witnesses list them apart and call the caravan a vehicle.
+
+**Test.** `test_a_hider_that_lists_a_tight_queue_as_one_box` and `test_a_car_and_its_trailer_that_one_lists_whole` in `tests/live/test_matching.py`, and
+`test_a_hider_that_stretches_a_car_over_the_truck_in_front` in `tests/live/test_open_judge_regressions.py`.

@@ -9,7 +9,7 @@ guess as grounds to. So every condition under which association, looks or findin
 | The same for a thinly held track | That track reaches under 2.7 m beyond the first (J37) |
 | A group's box excuses its people | Short steps link the people whom others see in it (J35) |
 | A person excuses the miss of a group | Two witnesses see the group, or people fill its box (J34) |
-| A long box excuses its parts | Others see them in line and touching (J14) |
+| A long box excuses its parts | Others see them in line and touching (J14). It encloses each, and they are no queue (YJ4) |
 | A lone sighting stands for a missed object | It is within the tolerances, or is itself convicting. Otherwise the miss stands (J32) |
 | A short box at one end of a truck | It is as wide as the witnesses' box, and as high if it is called a car |
 | A phantom near a real object is a copy or a piece | It reaches under 2.7 m beyond it, or is no longer and lies along it |
@@ -18,7 +18,7 @@ guess as grounds to. So every condition under which association, looks or findin
 | A sighting is beyond the holder's area | Gone: the neighbour sends its votes (J40) |
 | A far sighting may be misplaced | Witnesses see a like object near it, which the report lacks. The sender's distance was enough |
 | Two witnesses saw it lately | They have not since seen the place empty (RC5) |
-| It may be on another level | The map (J15) |
+| It may be on another level | The map (J15), and the levels of the witnesses (YJ3) |
 | An altered object is over 56 m away | Nothing, but the sighting has almost no weight beside two witnesses |
 | A small phantom has no class | Nothing. It can't be told from clutter that only some makes list, and stays unverified |
 

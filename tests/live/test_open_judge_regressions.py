@@ -43,7 +43,7 @@ def test_a_sender_with_room_for_its_ten_nearest_objects(tmp_path, trigger):
     assert not accused(Street(vehicles, [*people, Box("truck", (38, 12))]).replay(tmp_path))
 
 
-@with_control("YJ3")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_calls_a_truck_a_person_under_a_bridge(tmp_path, trigger):
     truck = Box("truck", (1, 2))
     liar = Car("liar", (20, 5), tells=swapping([truck], [Box("pedestrian", truck.place)]))
@@ -55,7 +55,7 @@ def test_a_hider_that_calls_a_truck_a_person_under_a_bridge(tmp_path, trigger):
     assert_caught(street, tmp_path)
 
 
-@with_control("YJ4")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_stretches_a_car_over_the_truck_in_front(tmp_path, trigger):
     gap = 1 if trigger else 2
     queue = [Box("car", (-5, 22)), Box("truck", (2.25 + gap, 22))]
