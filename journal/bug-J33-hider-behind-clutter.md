@@ -10,6 +10,6 @@ invented so near the liar that the witnesses' sightings of the liar excused thei
 **Fix.** Witnesses with a good view cast a token vote against clutter that only one vehicle lists. Two such votes take its shadow away. They don't refute it or blame
 its sender, since no make is bound to list clutter. A box that nobody else has seen, and that touches its sender's witnessed body, casts no shadow either.
 
-The cost is that a vehicle can be blamed for a miss behind real clutter that it alone lists, as one that lists no clutter always could.
+The cost is that a vehicle can be blamed for a miss behind real clutter that it alone lists, as one that lists no clutter always could. YJ6 removed that cost for people and riders.
 
 **Test.** The three tests of a hider behind something invented, and `test_clutter_that_one_vehicle_lists_is_not_refuted`, in `tests/live/test_sight.py`.

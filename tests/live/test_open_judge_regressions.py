@@ -23,23 +23,14 @@ def assert_caught(street, folder):
     assert street.replay(folder).caught().get("liar", math.inf) <= SINCE + 3
 
 
-@with_control("YJ1")
-def test_a_hider_that_has_always_claimed_a_range_that_it_sees_far_past(tmp_path, trigger):
-    def edit(second, report):
-        return report | {"range": 1} if trigger and report["vehicle"] == "liar" else report
-
-    truck = Box("truck", (0, 25), heading=0)
-    liar = Car("liar", (0, 0), tells=swapping([truck]))
-    assert_caught(Street([*WITNESSES, liar], [truck, *PARKED], 15, edit=edit), tmp_path)
-
-
 @with_control("YJ2")
-def test_a_sender_with_room_for_its_ten_nearest_objects(tmp_path, trigger):
-    def nearest(second, seen):
-        return sorted(seen, key=lambda box: math.hypot(*box.place))[: 10 if trigger else None]
+def test_a_sender_that_sees_a_short_way_and_gives_no_range(tmp_path, trigger):
+    def near(second, seen):
+        return [box for box in seen if math.hypot(*box.place) < 30]
 
-    people = [Box("pedestrian", (4 * index - 20, -7 if index % 2 else -10)) for index in range(9)]
-    vehicles = [*cars((10, -2), (14, 8), (-10, 3)), Car("short", (0, 0), tells=nearest)]
+    people = [Box("pedestrian", (4 * index - 20, -7 if index % 2 else -10)) for index in range(5)]
+    short = Car("short", (0, 0), tells=near, fields={} if trigger else {"range": 30})
+    vehicles = [*cars((10, -2), (14, 8), (-10, 3)), short]
     assert not accused(Street(vehicles, [*people, Box("truck", (38, 12))]).replay(tmp_path))
 
 
@@ -62,25 +53,6 @@ def test_a_hider_that_stretches_a_car_over_the_truck_in_front(tmp_path, trigger)
     stretched = Box("car", (gap / 2, 22), size=(14.5 + gap, 1.8, 1.5))
     liar = Car("liar", (0, 0), tells=swapping(queue, [stretched]))
     assert_caught(Street([*WITNESSES, liar], queue + PARKED, 15), tmp_path)
-
-
-@with_control("YJ5")
-def test_a_hider_beside_a_car_in_lists_with_no_headings(tmp_path, trigger):
-    omits = ("heading",) * trigger
-    truck = Box("truck", (22, 4))
-    liar = Car("liar", (0, 0), tells=swapping([truck]), omits=omits)
-    witnesses = cars((14, 14), (30, -1), (26, 16), omits=omits)
-    assert_caught(Street([*witnesses, liar], [truck, Box("car", (6, 4.5)), *PARKED], 15), tmp_path)
-
-
-@with_control("YJ6")
-def test_a_person_walks_behind_a_booth_that_one_vehicle_lists(tmp_path, trigger):
-    def tells(second, seen):
-        return [box for box in seen if box.kind != "unknown" or not trigger]
-
-    things = [Box("unknown", (0, 6), size=(1.5, 1.2, 1.9)), Box("pedestrian", (-10, 22), (1.3, 0))]
-    vehicles = [*cars((-12, 2), (14, 3), (8, 14), tells=tells), Car("honest", (0, 0))]
-    assert not accused(Street(vehicles, things + PARKED, 12).replay(tmp_path))
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])

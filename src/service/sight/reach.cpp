@@ -19,9 +19,17 @@ constexpr float kFadePerS = 0.1F;
 constexpr float kRoomFadePerS = 0.0005F;
 constexpr float kFullListShare = 0.5F;
 // No sender has room for fewer objects.
-constexpr float kShortestFullList = 20;
+constexpr float kShortestFullList = 10;
 // Sensors that see far ahead and far behind may leave a wider gap than this to each side.
 constexpr float kWidestGapDeg = 100;
+// One whose claim is belied has no such excuse. It may still see far in only one direction.
+constexpr float kWidestBeliedGapDeg = 220;
+// A claim of less than these is of no use on a road.
+constexpr float kShortestRangeM = 10;
+constexpr float kNarrowestFieldDeg = 30;
+// A sighting this near to abeam, and this many times as far off as it claims to see, belies a claim.
+constexpr float kAbeamDeg = 35;
+constexpr float kBelyingRanges = 2;
 
 // A blind circle's radius, in heights of its sensor, and its greatest.
 constexpr float kBlindHeights = 2;
@@ -64,6 +72,15 @@ Reach field_seen(std::span<const Listed> listed) {
   return seen;
 }
 
+bool is_belied(const Reach& reach, std::span<const Listed> listed) {
+  if (reach.claimed_m < kShortestRangeM || 2 * reach.claimed_half_deg < kNarrowestFieldDeg) return true;
+  return reach.symmetric && std::ranges::any_of(listed, [&](const Listed& object) {
+           return object.confirmed &&
+                  norm_squared(object.offset) > square(kBelyingRanges * reach.claimed_m) &&
+                  std::abs(degrees_off(reach.ahead, object.offset) - 90) < kAbeamDeg;
+         });
+}
+
 }  // namespace
 
 float Reach::inside_deg(Vec2 offset) const {
@@ -89,7 +106,7 @@ float Reach::gap_deg(Vec2 offset, std::span<const Listed> listed) const {
 
 bool Reach::is_shown(Vec2 offset, std::span<const Listed> listed) const {
   return (norm_squared(offset) <= square(claimed_m) && degrees_off(ahead, offset) <= claimed_half_deg) ||
-         gap_deg(offset, listed) <= kWidestGapDeg;
+         gap_deg(offset, listed) <= (belied ? kWidestBeliedGapDeg : kWidestGapDeg);
 }
 
 Reach reach_of(const Report& report, const SensorProfile& profile, std::optional<Vec2> ahead,
@@ -105,6 +122,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   precedent.claimed_m = std::min(precedent.claimed_m, kLongestClaimM);
   reach.claimed_half_deg = precedent.claimed_half_deg;
   reach.symmetric = ahead.has_value();
+  reach.belied = is_belied(reach, listed);
   SecondGreatest farthest;
   SecondGreatest confirmed;
   SecondGreatest widest;

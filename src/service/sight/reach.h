@@ -27,6 +27,7 @@ struct Reach {
   float claimed_m = 0;
   float claimed_half_deg = 180;
   bool symmetric = false;  // Its heading is known, so what it sees on one side it would see on the other.
+  bool belied = false;     // No real sensor would make its claim and have its sightings.
   int room = 0;            // For how many more objects its list is known to have room.
 
   // How far inside the field of view the place lies. Negative outside it.

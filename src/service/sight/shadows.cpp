@@ -64,8 +64,11 @@ HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
       const int first = bearing(right);
       const int span = std::min(std::max(((bearing(left) - first + 64) & 0xFFFF) - 64, 1), 32767);
       const int middle = wrapped(bearing(centre) - first);
-      const auto wider =
-          static_cast<int>(std::min((kWiderM + block.slack_m[lane]) * bearings_per_m, kMostWidening));
+      // A sweep is the worst case already, so each of its margins is one step narrower.
+      const float swept = block.matter[lane] == static_cast<int>(Matter::kSweep) ? 1.0F : 0.0F;
+      const float wide_m = kWideM * (1 - swept);
+      const float wider_m = kWiderM + (kWideM - kWiderM) * swept + block.slack_m[lane];
+      const auto wider = static_cast<int>(std::min(wider_m * bearings_per_m, kMostWidening));
       const auto round = static_cast<int>(std::min(block.half_length[lane] * bearings_per_m, kMostRound)) &
                          -(block.half_width[lane] > 0);
       const int from = std::min(-wider, middle - round);
@@ -79,7 +82,7 @@ HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
       block.first[lane] = first;
       block.span[lane] = span;
       block.centre[lane] = middle;
-      block.wide[lane] = static_cast<int>(std::min(kWideM * bearings_per_m, kMostWidening));
+      block.wide[lane] = static_cast<int>(std::min(wide_m * bearings_per_m, kMostWidening));
       block.wider[lane] = wider;
       block.round[lane] = round;
       block.shadow_first[lane] = first + from;
@@ -167,7 +170,8 @@ void shade(const Block& block, int count, const Target target, float sensor_heig
       return only_if(block.matter[lane] == static_cast<int>(matter)) & only_if(lane < count);
     };
     const Rays tall = only_if(block.height_m[lane] > tall_m);
-    const Rays solid = is(Matter::kVehicle) | (is(Matter::kWall) & ~only_if(level < kLowerRow));
+    const Rays solid = is(Matter::kVehicle) | (is(Matter::kWall) & ~only_if(level < kLowerRow)) |
+                       (is(Matter::kSweep) & (tall | only_if(level > kMiddleRow)));
     const auto widened = [&](int by) {
       return rays_between(from - by, to + by, target.rays_per_bearing) & only_if(met_m < end_m);
     };

@@ -10,8 +10,9 @@
 
 namespace harborline::sight {
 
-// What casts a shadow. A doubtful object is one that neither the sensor nor two witnesses have.
-enum class Matter : std::uint8_t { kNone, kDoubtful, kPerson, kVehicle, kWall };
+// What casts a shadow. A doubtful object is one that neither the sensor nor two witnesses have. A sweep
+// is all that a vehicle with no heading could fill, whichever way it lies.
+enum class Matter : std::uint8_t { kNone, kDoubtful, kPerson, kVehicle, kWall, kSweep };
 
 struct Box {
   Vec2 centre;  // From the sensor.

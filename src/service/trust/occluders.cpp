@@ -246,7 +246,7 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
     if (holds_sensor != 0) return std::nullopt;
     return sight::Box{centre, axis, {length_m, size.width, size.height}, 0, matter};
   }
-  return screen_for(centre, size, matter, examination);
+  return screen_for(centre, size, is_small(family) ? matter : Matter::kSweep, examination);
 }
 
 HARBORLINE_VECTORISED void add_occluders(const Examination& examination, Shadows& shadows,

@@ -132,11 +132,13 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   shadows_.stand(height_m);
   add_occluders(examination, shadows_, holders_);
   blinding_ = blinding_of(examination, holders_, shared);
+  clutter_.gather(examination);
   const Look* body = own_body(examination);
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
-    if ((levels_ && !levels_->meets(levels_of(look.likeliest()))) || is_impossible(look, body)) {
+    if ((levels_ && !levels_->meets(levels_of(look.likeliest()))) || is_impossible(look, body) ||
+        is_new_clutter(look)) {
       shadows_.remove_matter(index);
     } else if (const std::optional<sight::Box> box = largest_box(examination, look)) {
       twins_[index] = shadows_.count();
@@ -325,6 +327,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool sized = look.reference.size.length > 0;
     if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) continue;
     const Family family = known.value_or(lone && !sized ? Family::kCar : Family::kPedestrian);
+    if (missed && is_small(family) && clutter_.hides(examination, look, dossier.pairs)) continue;
     const StandingView* standing = standing_view(look);
     if (standing != nullptr && (standing->hidden || !sampled)) {
       vote(look, index, *standing);

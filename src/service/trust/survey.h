@@ -4,6 +4,7 @@
 #include "city/city.h"
 #include "sight/reach.h"
 #include "trust/blinding.h"
+#include "trust/clutter.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
 #include "trust/standing_views.h"
@@ -70,6 +71,7 @@ class Survey {
   static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
   Blinding blinding_;
+  LoneClutter clutter_;
   std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
