@@ -18,8 +18,8 @@ The scenes are not degraded. For 8 s they are marked truncated, which says only 
 **Cause,** from reading the code. `trust::Doubt` is fed only by `Neighbours::without_votes`. When a member may be answering the region's own vehicles, `Leadership::watch_members` calls `Region::note_rival`,
 which marks scenes and keeps tracks alive, but puts nothing in doubt. The same should hold at the neighbours, since this leader's batches still carry votes, and for witnesses whose reports are dropped in overload.
 
-**Fix.** `Absentees` (region/absentees.h) finds the region's own vehicles that were reporting when a member fell silent or a takeover came, and have no vote now. One disc holds their last places, and grows by 20 m a second.
-What they could see from it is in doubt, here and at the neighbours, until they are heard again or for 2.35 s after the member's lease has run out.
+**Fix.** `Absentees` (region/absentees.h) finds the region's own vehicles that were reporting when a member fell silent or a takeover came, and have no vote now. A disc round each one's last place grows by 20 m a second.
+What [enough of them](bug-YC2-a-parking-car-stops-the-judge.md) could see from there is in doubt, here and at the neighbours, until they are heard again or for 2.35 s after the member's lease has run out.
 
 **Why not the whole region.** A dead follower looks like one that is cut off. Each crash would then stop all verifying and catching in several regions for 8 s. In a crash the vehicles go on reporting, so none is absent.
 

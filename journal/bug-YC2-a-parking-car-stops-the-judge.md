@@ -24,4 +24,8 @@ Those were not traced to this cause.
 
 The time in doubt is also lost if the lie ends first.
 
-**Test.** `test_a_liar_is_caught_though_a_far_vehicle_parks_while_a_follower_is_down` in tests/live/test_open_missing_votes.py.
+**Fix.** Each absentee has its own disc and the range that it has shown this leader, or 300 m if none. Over 16 share one disc. They are counted: a finding or a status is in doubt only if enough are in reach to level the votes on its object.
+
+**Limit.** Where as many vehicles stop within reach as the witnesses outnumber the liar by, the catch still waits for the lease. The leader can't tell them from seconders that are cut off.
+
+**Tests.** `DoubtTest.NorDoesOneThatKeepsTooFewAwayToMatter`, and `test_a_liar_is_caught_though_a_far_vehicle_parks_while_a_follower_is_down` in tests/live/test_open_missing_votes.py.

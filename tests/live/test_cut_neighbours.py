@@ -15,7 +15,7 @@ NEXT_DOOR = [Vehicle(f"east{index}", place, fields={"range": 45})
              for index, place in enumerate([(270, 0), (272, 18), (262, -10), (261, 26)])]
 
 
-def play(folder, sketch, cut_from, cut, other="next"):
+def play(folder, sketch, cut_from, cut, other="next", late_s=0.8):
     """Plays the sketch on five nodes. From that second, the two regions' leaders can't hear each other."""
     sketch.write_with_a_region_for_each_road(folder)
     with WiredCluster(folder, folder / "city.geojson", nodes=5) as cluster:
@@ -25,7 +25,7 @@ def play(folder, sketch, cut_from, cut, other="next"):
         drive = cluster.drive(folder / "sent.jsonl", folder / "log.jsonl")
         drive.wait_until(cut_from)
         with cluster.split(leaders[:1], leaders[1:]) if cut else nullcontext():
-            late = drive.elapsed() > cut_from + 0.8
+            late = drive.elapsed() > cut_from + late_s
             records = drive.finish()
             if late or leaders != [cluster.segment(name)["leader"] for name in ("main", other)]:
                 pytest.skip("a busy machine made the cut late, or moved a leader away from it")
@@ -93,7 +93,7 @@ def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path,
     roads = {name: [(-250, north), (250, north)]
              for name, north in {"main": 0, "between": 80, "far": 480}.items()}
     sketch = Sketch([Vehicle("watcher", (200, 0)), seer], [walker], seconds=16, roads=roads)
-    log = play(tmp_path, sketch, cut_from=2, cut=cut, other="far")
+    log = play(tmp_path, sketch, cut_from=2, cut=cut, other="far", late_s=3)
     log = Log([scene for scene in log.scenes if scene["segment"] == "main"], sketch.ground)
     unmarked = [scene for scene in log.between(8, 15) if not scene.get("truncated")]
     assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]

@@ -54,7 +54,7 @@ def test_a_liar_is_caught_whose_slow_witnesses_are_across_a_boundary(tmp_path, t
     assert set(before_slow_witnesses(tmp_path, [(234, 6)], trigger).caught()) == {"liar0"}
 
 
-@with_control("YC2: a vehicle that parks while a follower is down stops the catching of liars for 10 s")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_is_caught_though_a_far_vehicle_parks_while_a_follower_is_down(tmp_path, trigger):
     """A follower dies at 3 s, and the lie lasts from 4 s to 10 s. In the control nobody parks."""
     first, *witnesses = ring(5)

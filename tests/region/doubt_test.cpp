@@ -195,6 +195,17 @@ TEST_F(DoubtTest, AFaultThatKeepsNoWitnessAwayDelaysNoCatch) {
   EXPECT_TRUE(sites[0].stamp_of("liar").value().down_weighted());
 }
 
+TEST_F(DoubtTest, NorDoesOneThatKeepsTooFewAwayToMatter) {
+  cars = {{"liar", {-265, -6}}, {"a", {-235, -6}},      {"b", {-265, 8}},           {"c", {-235, 8}},
+          {"d", {-250, 22}},    {"parks", {-250, -30}}, {"parks far off", {-20, 0}}};
+  play(2s);
+  cars.resize(5);
+  cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-250, 1}}); };
+  for (int turn = 0; turn < 30; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
+  EXPECT_TRUE(sites[0].stamp_of("liar").value().down_weighted());
+  EXPECT_EQ(object_at(sites[0].scenes.back(), {-250, 1}).value().status, Status::kRefuted);
+}
+
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   start_a_steady_lie();
   play(1700ms);

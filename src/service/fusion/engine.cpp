@@ -245,8 +245,11 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
   const bool whole = cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
   if (doubt_.any()) {
     for (SceneObject& object : objects) {
-      if ((object.status == Status::kRefuted && doubt_.may_be_seen(object.position)) ||
-          (object.status == Status::kVerified && doubt_.may_be_denied(object.position)))
+      if (object.status == Status::kUnverified) continue;
+      const auto& ballot = tracker_.tracks()[tracker_.tracks().find(object.id)].tally.ballot;
+      if (object.status == Status::kRefuted
+              ? doubt_.may_be_seen(object.position, 0, ballot.covered - ballot.seen)
+              : doubt_.may_be_denied(object.position, 0, ballot.seen - ballot.missed))
         object.status = Status::kUnverified;
     }
   }

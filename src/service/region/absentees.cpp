@@ -1,5 +1,6 @@
 #include "region/absentees.h"
 
+#include "region/neighbours.h"
 #include "region/rhythm.h"
 
 namespace harborline::region {
@@ -12,6 +13,9 @@ constexpr Duration kAwaitFor = 2 * tracker::kLongestInterval + kDeadline;
 constexpr Duration kOverdueAfter = tracker::kShortestInterval + tracker::kVoteGrace;
 // More allows for faster vehicles, and puts more ground in doubt.
 constexpr float kDrivesOnMps = 20;
+
+// More bounds the doubt more closely in a large cut, and lengthens each batch.
+constexpr std::size_t kMostApart = 16;
 
 // By the node's time of day, which no vehicle can choose.
 WallTime judged_at(const Held& held) { return held.dossier.judged + held.dossier.counted_beyond; }
@@ -27,22 +31,28 @@ void Absentees::note_fault(const Holdings& holdings, Instant now) {
   }
 }
 
-std::optional<trust::Whereabouts> Absentees::find(const Holdings& holdings, fusion::Engine& engine,
-                                                  Now now) const {
-  if (now.mono >= awaited_until_) return std::nullopt;
-  Bounds places;
-  Duration longest{};
+std::vector<trust::Whereabouts> Absentees::find(const Holdings& holdings, fusion::Engine& engine,
+                                                Now now) const {
+  std::vector<trust::Whereabouts> found;
+  if (now.mono >= awaited_until_) return found;
   for (const auto& [vehicle, held] : holdings.all()) {
     const auto& position = held.dossier.bearings.position;
     if (now.mono - held.last_report <= kOverdueAfter || !position || judged_at(held) < judged_since_ ||
         held.dossier.stamp().down_weighted() || engine.has_vote(vehicle, now.mono))
       continue;
-    places.add(*position);
-    longest = std::max({longest, now.mono - held.last_report, now.wall - judged_at(held)});
+    const Duration silent = std::max(now.mono - held.last_report, now.wall - judged_at(held));
+    found.push_back({*position, kDrivesOnMps * static_cast<float>(seconds(std::min(silent, kParkAfter))),
+                     std::max(held.range_m.value_or(kExpectedRangeM), trust::kLookRangeM)});
   }
-  if (places.empty()) return std::nullopt;
-  const auto driven_s = static_cast<float>(seconds(std::min(longest, kParkAfter)));
-  return trust::Whereabouts{places.centre(), norm(places.extent()) / 2 + kDrivesOnMps * driven_s};
+  if (found.size() <= kMostApart) return found;
+  Bounds places;
+  for (const trust::Whereabouts& one : found) places.add(one.centre);
+  trust::Whereabouts all{.centre = places.centre(), .vehicles = static_cast<int>(found.size())};
+  for (const trust::Whereabouts& one : found) {
+    all.radius_m = std::max(all.radius_m, norm(one.centre - all.centre) + one.radius_m);
+    all.range_m = std::max(all.range_m, one.range_m);
+  }
+  return {all};
 }
 
 }  // namespace harborline::region

@@ -11,8 +11,8 @@ class Absentees {
  public:
   // The region's vehicles may be reporting elsewhere, or have yet to find this leader.
   void note_fault(const Holdings& holdings, Instant now);
-  // Where they may be, if there are any.
-  std::optional<trust::Whereabouts> find(const Holdings& holdings, fusion::Engine& engine, Now now) const;
+  // Where each may be, or all together if there are many.
+  std::vector<trust::Whereabouts> find(const Holdings& holdings, fusion::Engine& engine, Now now) const;
 
  private:
   WallTime judged_since_;  // Those last judged before this had stopped by themselves.

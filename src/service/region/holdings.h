@@ -34,6 +34,7 @@ struct Held {
   float recorded_trust = 1;       // Before it is rounded down to a step.
   custody::Hop hop = 0;
   Instant last_report;
+  std::optional<float> range_m;  // The farthest that it has claimed or listed to this leader.
   Instant judge_by;  // Until then a lane that is behind may show its reports without judging them.
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
   // unjudged only while that one is being synced.

@@ -167,9 +167,9 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.batches_heard = 0;
   }
   neighbour.leader_left = batch.last();
-  neighbour.absentees.reset();
-  if (const pb::Whereabouts& disc = batch.absentees(); batch.has_absentees())
-    neighbour.absentees = {{disc.x(), disc.y()}, disc.radius_m()};
+  neighbour.absentees.clear();
+  for (const pb::Whereabouts& disc : batch.absentees())
+    neighbour.absentees.push_back({{disc.x(), disc.y()}, disc.radius_m(), disc.range_m(), disc.vehicles()});
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
@@ -244,20 +244,19 @@ bool Neighbours::complete(Instant now) const {
 }
 
 // The first votes lapse well before the last, so a late batch is enough.
-std::span<const trust::Absence> Neighbours::without_votes(const std::optional<trust::Whereabouts>& own,
+std::span<const trust::Absence> Neighbours::without_votes(std::span<const trust::Whereabouts> own,
                                                           Instant now) {
   without_votes_.clear();
-  if (own)
-    without_votes_.push_back(
-        {self_, std::max(listened_to_m_, now < range_noted_until_ + kWarnFor ? range_m_ : 0), own});
+  for (const trust::Whereabouts& some : own) without_votes_.push_back({self_, some.range_m, some});
   for (const auto& [region, neighbour] : neighbours_) {
     if (!awaits(neighbour)) continue;
     const bool lacks_all =
         ((now < neighbour.votes_from || now >= neighbour.votes_until) && now >= neighbour.quiet_until) ||
         now - neighbour.heard > kViewsDueWithin;
-    if (lacks_all || neighbour.absentees)
-      without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_,
-                                lacks_all ? std::nullopt : neighbour.absentees});
+    if (lacks_all)
+      without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_});
+    for (const trust::Whereabouts& some : neighbour.absentees)
+      without_votes_.push_back({region, some.range_m, some});
   }
   return without_votes_;
 }
@@ -323,11 +322,13 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_just_took_over(own.just_took_over);
   batch.set_slowest_listing_us(own.slowest_listing.count());
   batch.set_last(own.last);
-  if (own.absentees) {
-    pb::Whereabouts& disc = *batch.mutable_absentees();
-    disc.set_x(own.absentees->centre.x);
-    disc.set_y(own.absentees->centre.y);
-    disc.set_radius_m(own.absentees->radius_m);
+  for (const trust::Whereabouts& some : own.absentees) {
+    pb::Whereabouts& disc = *batch.add_absentees();
+    disc.set_x(some.centre.x);
+    disc.set_y(some.centre.y);
+    disc.set_radius_m(some.radius_m);
+    disc.set_range_m(some.range_m);
+    disc.set_vehicles(some.vehicles);
   }
   renew_votes(neighbour, now.mono);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);

@@ -26,7 +26,7 @@ struct Attestation {
   bool just_took_over = false;
   Duration slowest_listing{};
   bool last = false;
-  std::optional<trust::Whereabouts> absentees;
+  std::vector<trust::Whereabouts> absentees;
 };
 
 // Until when the stamps in a neighbour's batch give weight.
@@ -63,7 +63,7 @@ class Neighbours {
   bool complete(Instant now) const;
   // Those whose vehicles may be looking, and whose votes don't count here now. `own` is where this region's
   // are. Valid until the next call.
-  std::span<const trust::Absence> without_votes(const std::optional<trust::Whereabouts>& own, Instant now);
+  std::span<const trust::Absence> without_votes(std::span<const trust::Whereabouts> own, Instant now);
   bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be.
@@ -107,7 +107,7 @@ class Neighbours {
     Instant voted{-1h};        // When a batch last held votes, or some may have been lost.
     Instant quiet_until{-1h};  // It is known to have no votes, so it lacks none.
     Instant votes_resumed{-1h};
-    std::optional<trust::Whereabouts> absentees;  // By its last batch.
+    std::vector<trust::Whereabouts> absentees;  // By its last batch.
   };
 
   static void hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,

@@ -41,7 +41,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
   }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
   if (raw(setup.epoch) > 1) inherit_gap(now.mono);
-  engine_.lack_witnesses_of(neighbours_.without_votes(std::nullopt, now.mono));
+  engine_.lack_witnesses_of(neighbours_.without_votes({}, now.mono));
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.

@@ -50,7 +50,9 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     ++second_.reports;
     counters_.null_trust_reports += outcome.weighed ? 0 : 1;
     counters_.wrong_clock_reports += -age > kClockTolerance ? 1 : 0;
-    neighbours_.note_range(std::max(report.range_m, engine_.last_reach_m()), position, now.mono);
+    const float range_m = std::max(report.range_m, engine_.last_reach_m());
+    neighbours_.note_range(range_m, position, now.mono);
+    if (held != nullptr) held->range_m = std::max(held->range_m.value_or(0), range_m);
     if (is_here) visitor.presence = {position, report.measured, now.mono};
     if (held == nullptr) {
       send_stray(arrival, likely_holder, now);

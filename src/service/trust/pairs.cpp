@@ -25,6 +25,12 @@ constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
 
+// How many more votes it would take to level those on the object, the vehicle's own among them.
+int majority_of(const Look& look) {
+  return std::max(std::abs(look.others.seen - look.others.missed + (look.listing == Listing::kNone ? -1 : 1)),
+                  1);
+}
+
 // Takes a run that is under way to have gone on while nobody could judge it.
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
@@ -181,6 +187,14 @@ class Update {
     return static_cast<int>(weakest - pairs_.begin());
   }
 
+  int majority_on(const Finding& finding) const {
+    const auto look = std::ranges::find(looks_, finding.track, &Look::object);
+    if (look == looks_.end()) return 1;
+    // Any other lie is about an object that all of them see.
+    return finding.lie == Lie::kHidden || finding.lie == Lie::kPhantom ? majority_of(*look)
+                                                                       : std::max(look->others.seen - 1, 1);
+  }
+
   void disagree(int index, const Finding& finding) {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
@@ -210,7 +224,8 @@ class Update {
     pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
     span_s *= finding.pace;
-    const bool doubted = doubt_ != nullptr && doubt_->covers(finding.lie, finding.position);
+    const bool doubted =
+        doubt_ != nullptr && doubt_->covers(finding.lie, finding.position, 0, majority_on(finding));
     if (doubted && (pair.length_s < kUpheldS || pair.strength < 1)) {
       witnessed_[index] = false;
       pair.doubted_s += span_s;
@@ -271,7 +286,8 @@ class Update {
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
     // In doubt, a pair keeps to its object and waits. Its finding may have lain a little way off.
-    if (doubt_ != nullptr && doubt_->covers(pair.lie, pair.position, kFarthestMoveM)) {
+    if (doubt_ != nullptr && doubt_->covers(pair.lie, pair.position, kFarthestMoveM,
+                                            nearest != nullptr ? majority_of(*nearest) : 1)) {
       pair.interrupted |= pair.length_s > 0;
       pair.doubted_s = std::max(pair.doubted_s - step_s, 0.0F);
       return;
