@@ -26,4 +26,4 @@ a renewal that finds no vote keeps the doubt going.
 
 **Left,** from reading the code. A slow witness that is handed off, or is new to a region, may have no weight there for one of its intervals, and that puts nothing in doubt.
 
-**Tests.** tests/region/slow_witnesses_test.cpp, and the two tests of slow witnesses in tests/live/test_open_missing_votes.py.
+**Tests.** tests/region/slow_witnesses_test.cpp, and the two tests of slow witnesses in tests/live/test_missing_votes.py.

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 
 import pytest
-from open_bug import with_control
 from rig import Cluster
 from sketch import START, Log, Sketch, Thing, Vehicle, lying, ring
 from street import statuses
