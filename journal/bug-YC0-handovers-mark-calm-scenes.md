@@ -11,4 +11,7 @@ Found by the benchmark on 120 nodes: 0.15 to 1.36% of scenes were truncated afte
 **Fix.** A neighbour waits up to 100 ms for the last batch. It takes no attestation from the successor meanwhile, so its scenes are whole only as far as the old leader vouched. Only a region's own vehicles can be overdue,
 and one that drives in keeps the rate that its last holder gave.
 
-**Tests.** tests/region/handover_test.cpp.
+**Still open.** Three runs on a quiet machine then had 0.13 to 0.23% marked after the warm-up, where 0.4.0 has none. Those marks were not counted by cause. The earlier logs show two that remain.
+Some neighbours hear the successor only after the old leader's word has run out, perhaps since it must first make a link to them. And now and then a batch is over 100 ms late. Both reach more regions now that each listens to 16.
+
+**Tests.** tests/region/handover_test.cpp. `TheSuccessorMayHaveToMakeALinkFirst` shows the first of those two, and is expected to fail. Only the benchmark shows the rate.

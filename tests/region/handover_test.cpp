@@ -1,4 +1,5 @@
 // A planned handover marks no scene of the next region.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -32,6 +33,21 @@ class Handover : public testing::Test, protected Cast {
 TEST_F(Handover, TheLastBatchMayBeOvertaken) { EXPECT_FALSE(marks_the_west(15ms)); }
 
 TEST_F(Handover, ItMayNotBeLost) { EXPECT_TRUE(marks_the_west(std::nullopt)); }
+
+// Expected to fail: journal/bug-YC0-handovers-mark-calm-scenes.md.
+TEST_F(Handover, TheSuccessorMayHaveToMakeALinkFirst) {
+  sites[0].scenes.clear();
+  sites[1].region->stop_leading(true, now);
+  wait(5ms);
+  fail_over(1);
+  sites[1].mail_delay = 120ms;
+  wait(5ms);
+  sites[1].mail_delay = {};
+  play(1s);
+  const bool is_marked =
+      std::ranges::any_of(sites[0].scenes, [](const SceneRecord& record) { return record.scene.truncated; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_marked), "is_marked");
+}
 
 TEST_F(Handover, AVehicleThatHasGoneOutOfViewIsNotTakenForSlow) {
   cars.push_back({"passer", {-30, 0}});
