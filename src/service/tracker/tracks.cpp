@@ -51,9 +51,11 @@ void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 void age(Track& track, Instant now) {
   // It is kept through an outage, but what turns up in its place may be another thing.
   const bool long_gone = now - track.seen > kTrackLifetime && !track.denied;
-  // So it may where witnesses have seen the place empty. That may be a lapse, so scenes still refute nothing.
+  // So it may where witnesses have seen a vehicle's place empty. That may be a lapse, so scenes still refute
+  // nothing. People are lost by all too often for that to mean that they have gone.
   const Ballot& ballot = track.tally.ballot;
-  const bool vacated = track.tally.reporters == 0 && ballot.covered >= 2 && now - track.seen > kVacatedAfter;
+  const bool vacated = !is_small(track.family) && track.tally.reporters == 0 && ballot.covered >= 2 &&
+                       now - track.seen > kVacatedAfter;
   if (long_gone || vacated) track.seen_by_two = kLongAgo;
   if (long_gone) track.seen_by_three = kLongAgo;
   const int seen = ballot.seen - track.seen_otherwise();

@@ -35,9 +35,11 @@ float refusal_of(const Look& look) {
   // With the vehicle itself, as many may see it as miss it.
   if (!is_refuted(others) || others.missed == others.seen + 1) return kLoneRefusal;
   const Figure& figure = claims(look) ? look.claim : look.reference;
+  const Family family = family_of(figure).value_or(Family::kCar);
+  const bool once_witnessed =
+      look.since_witnessed_s < (is_small(family) ? kSmallOnceWitnessedS : kOnceWitnessedS);
   const float needed_nats =
-      kRefusalNats[raw(family_of(figure).value_or(Family::kCar))] +
-      kSeconderNats * (others.seen + (look.since_witnessed_s < kOnceWitnessedS ? 2.5F : 0.0F));
+      kRefusalNats[raw(family)] + kSeconderNats * (others.seen + (once_witnessed ? 2.5F : 0.0F));
   return std::clamp((others.miss_nats - kSharedNats * others.missed) / needed_nats, kLoneRefusal,
                     kStrongestRefusal);
 }

@@ -75,6 +75,8 @@ inline constexpr float kStrongestRefusal =
 inline constexpr float kLoneRefusal =
     0.25F;                                   // One witness can't refute, but its miss starts the run's clock.
 inline constexpr float kOnceWitnessedS = 5;  // What two saw this lately needs a stronger refusal.
+// The same for a person or rider, whom witnesses lose for longer.
+inline constexpr float kSmallOnceWitnessedS = 20;
 inline constexpr ByFamily<float> kRefusalNats{3.3F, 4.3F, 8,
                                               8};  // Of the witnesses' misses together, for a strength of 1.
 inline constexpr float kSharedNats =

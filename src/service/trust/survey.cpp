@@ -209,7 +209,9 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
   view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
-  view[kInsideListM] = std::clamp(reach_.listed_m - range_m, uncut_ ? kListEdgeM : -10.0F, 10.0F);
+  // A short list is no excuse for missing what witnesses see, but it is no evidence against anything else.
+  const bool uncut = uncut_ && is_witnessed(examination.looks[index].others);
+  view[kInsideListM] = std::clamp(reach_.listed_m - range_m, uncut ? kListEdgeM : -10.0F, 10.0F);
   view[kInsideFieldDeg] = std::min(inside_deg, 45.0F);
   // A list may have been cut short only if it ends before the object.
   view[kListLength] =
@@ -320,6 +322,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool missed = look.listing == Listing::kNone;
     const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
     if (!missed && !sampled) continue;
+    // A box on the sensor that excuses nothing may still be in the way, so this vehicle refutes nothing.
+    if (missed && !holders_.empty() && !is_witnessed(look.others)) continue;
     // No make is bound to list clutter. But what has no size either may be a car that this vehicle has
     // dropped, and what only one lists may be its excuse for a miss.
     const auto known = family_of(look.reference);
