@@ -93,7 +93,7 @@ def test_the_crowd_is_served_while_its_fronts_are(tmp_path: Path, fault: str) ->
             assert len(fronts) == 2 and set(fronts).isdisjoint(members)
             for turn, (count, with_leader) in enumerate([(1, False), (2, False), (1, True), (2, True)]):
                 trial.at(3 + 4.5 * turn)
-                leader = eventually(lambda: cluster.status()["regions"][0]["leader"])
+                leader = eventually(lambda: cluster.status()["regions"][0]["leader"], timeout=0.5)
                 with FAULTS[fault](cluster, fronts[:count] + [leader] * with_leader):
                     struck[f"{count} of the fronts" + " and the leader" * with_leader] = trial.drive.elapsed()
                     time.sleep(FAULT_S)

@@ -52,7 +52,8 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   voters_.withdraw(voter);
   const bool was_foreign = !std::exchange(voter.judged_here, true) && voter.lists_within > 0s;
   // A neighbour sends only the views that concern this region, so the gaps between those say nothing.
-  const Duration gap = std::min(view.measured - voter.measured, was_foreign ? voter.lists_within : Duration::max());
+  const Duration gap =
+      std::min(view.measured - voter.measured, was_foreign ? voter.lists_within : Duration::max());
   if (was_foreign) voter.last_gap = gap;
   // The lesser of two gaps, so that one lost report lengthens no vote.
   const bool has_one_gap = voter.last_gap == 0s && gap <= 2 * kLongestInterval;

@@ -167,7 +167,8 @@ Duration Voters::slowest_listing(Instant now) const {
   Duration slowest{};
   for (const Voter& voter : voters_) {
     // One that is overdue may be slower than it has yet shown. A neighbour's may only have gone out of view.
-    const bool overdue = voter.counted && voter.judged_here && now - voter.heard > voter.lists_within + kVoteGrace;
+    const bool overdue =
+        voter.counted && voter.judged_here && now - voter.heard > voter.lists_within + kVoteGrace;
     slowest = std::max(slowest, overdue ? voter.stands_until - kVoteGrace - voter.heard : voter.lists_within);
   }
   return slowest;
