@@ -26,6 +26,4 @@ what this saves in them is the evidence about vehicles.
 **Tests.** `KeepsEachRoundOfWorkingStateInItsSyncedLog` and `ARoundOfWorkingStateIsNotDoneUntilItIsSynced` in `tests/node`. In the fault simulator, every write
 takes a sync's time, and a power cut no longer excuses a lost belief.
 
-**Slow disks.** A tester made one run of each, with syncs slowed on all five nodes. At 40 ms nothing suffered. At 50 ms, 47% of scenes were truncated, against 2% on 0.4.0. At 60 ms,
-47% of answers were fresh and 0 of 6 liars were caught, against 98% and 6 of 6. So the example alert on slow syncs fires above 40 ms, where it used to wait for 60.
-A later tester found 27% of scenes truncated at 40 ms already, in three runs of three, against none on 0.4.0.
+**Slow disks.** This fix made them mark scenes and stop catches, which [BC1](bug-BC1-slow-disks-mark-scenes.md) mended. The example alert on slow syncs fires above 40 ms, where it used to wait for 60.

@@ -66,12 +66,18 @@ void Ledger::lost_working_state(int machine) {
   for (Region& region : regions_) region.lineage.lost_working_state(machine);
 }
 
-void Ledger::watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats) {
+void Ledger::watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats,
+                   Instant its_now) {
   seats.resize(regions_.size());
   for (std::size_t index = 0; index < seats.size(); ++index) {
     const auto id = static_cast<RegionId>(index);
     const std::optional<Epoch> epoch = registers.leading(id);
     const bool pending = epoch && registers.has_pending(id);
+    if (epoch) {
+      Term& term = regions_[index].terms.try_emplace(*epoch, Term{.began = world_.now()}).first->second;
+      if (const Instant led = registers.last_confirmed(id); std::exchange(term.led_by_its_clock, led) != led)
+        term.led = world_.now() - (its_now - led);
+    }
     if (epoch == seats[index].epoch && pending == seats[index].pending) continue;
     const Seat before = std::exchange(seats[index], {epoch, pending, {}, world_.now()});
     if (!epoch) continue;
@@ -220,6 +226,14 @@ Duration Ledger::confirmed_at(RegionId region, Epoch epoch) const {
   const auto& confirmed = regions_.at(raw(region)).confirmed;
   require(confirmed.contains(epoch), "frame numbers: r{} has no leader of epoch {}", raw(region), raw(epoch));
   return confirmed.at(epoch);
+}
+
+Duration Ledger::led_at(RegionId region, Epoch epoch) const {
+  const Duration committed = confirmed_at(region, epoch);
+  const auto& terms = regions_.at(raw(region)).terms;
+  const auto next = terms.upper_bound(epoch);
+  const Duration replaced = next == terms.end() ? world_.now() : next->second.began;
+  return std::min(std::max(committed, terms.at(epoch).led), replaced);
 }
 
 const Ledger::Record* Ledger::find(VehicleId vehicle) const {

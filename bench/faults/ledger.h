@@ -34,7 +34,7 @@ class Ledger {
   // To a power cut, or with its disk.
   void lost_working_state(int machine);
   // Call it after every call of a host. `seats` is that host's own, by region.
-  void watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats);
+  void watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats, Instant its_now);
   // A message from one node to another, as it is sent.
   void check_message(ByteView message) const;
 
@@ -42,6 +42,8 @@ class Ledger {
   const Record* find(VehicleId vehicle) const;
   // When the latest commit that this leader knows to have succeeded was begun, or later.
   Duration confirmed_at(RegionId region, Epoch epoch) const;
+  // When a quorum last confirmed this leader, by a commit or a poll, and no successor had begun.
+  Duration led_at(RegionId region, Epoch epoch) const;
   bool lost_working_state_since(RegionId region, Duration time) const {
     return regions_.at(raw(region)).lineage.working_state_lost_at() >= time;
   }
@@ -59,11 +61,18 @@ class Ledger {
     std::optional<trust::Dossier> working;
   };
 
+  struct Term {
+    Duration began{};
+    Duration led{};  // When the latest question that a quorum has answered was sent.
+    Instant led_by_its_clock;
+  };
+
   struct Region {
     Lineage lineage;
     std::vector<Copy> copies;
     std::map<RegionId, custody::Sequence> accepted;
     std::map<Epoch, Duration> confirmed;
+    std::map<Epoch, Term> terms;
     std::size_t bytes = 0;
   };
 

@@ -194,7 +194,7 @@ void Machine::give_all(const Input& input) {
 
 void Machine::call(Lane& lane, const Input& input) {
   input(*lane.host, clocks_.read(ties_.world));
-  ties_.ledger.watch(number_, lane.host->registers(), lane.seats);
+  ties_.ledger.watch(number_, lane.host->registers(), lane.seats, clocks_.read(ties_.world).mono);
   for (const Bytes& reply : std::exchange(lane.replies, {})) ties_.referee.on_reply(number(), reply);
 }
 

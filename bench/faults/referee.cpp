@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kFreshWithin = 150ms;
 constexpr Duration kOldWeightWithin = 300ms;
 constexpr Duration kConfirmedWithin = 250ms;
+constexpr Duration kCommittedWithin = 750ms;
 constexpr int kFewestWitnesses = 2;
 
 // A belief this strong, in a truck that the last leader saw or showed this lately, must not be back near the
@@ -84,11 +85,13 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
   require(scene.frame > std::exchange(stream.last_by_machine[machine], scene.frame) &&
               (next == stream.published.end() || block_of(next->first) != block_of(scene.frame)),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
-  const Duration unconfirmed =
-      world_.now() - ledger_.confirmed_at(city_.segment(scene.segment).region, leader_of(scene.frame));
-  require(scene.degraded || unconfirmed < kConfirmedWithin,
-          "no weight unjudged: segment {} is not degraded, {} ms after its last commit", raw(scene.segment),
-          unconfirmed / 1ms);
+  const RegionId region = city_.segment(scene.segment).region;
+  const Duration unconfirmed = world_.now() - ledger_.led_at(region, leader_of(scene.frame));
+  const Duration uncommitted = world_.now() - ledger_.confirmed_at(region, leader_of(scene.frame));
+  require(
+      scene.degraded || (unconfirmed < kConfirmedWithin && uncommitted < kCommittedWithin),
+      "no weight unjudged: segment {} is not degraded, {} ms after its last quorum and {} ms after a commit",
+      raw(scene.segment), unconfirmed / 1ms, uncommitted / 1ms);
   check_objects(scene, stream);
   tracers.on_scene(scene, machine);
   measure_errors(record);

@@ -185,6 +185,16 @@ TEST_P(Scripted, NoSceneIsMarkedTruncatedWithoutAFault) {
   EXPECT_EQ(outcomes_of(10s).truncated, 0);
 }
 
+// The simulated syncs take from the delay to twice that.
+TEST_P(Scripted, SlowDisksMarkNoSceneAndOnlyDelayACatch) {
+  for (Machine& machine : testbed_.machines) machine.set_disk_delay(40ms);
+  world_.run_for(3s);
+  const Vehicle::Outcomes during = outcomes_of(10s);
+  EXPECT_LT(testbed_.referee.caught_at().value_or(1h), 6s);
+  EXPECT_EQ(during.truncated + during.missed, 0);
+  EXPECT_LE(during.degraded, 2 * Convoy::kCars);
+}
+
 // The leader has long forgotten the car, and can't know that it is back. The cut outlasts the member's seat.
 TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut) {
   // Each two stand close, and one boundary can part only one of them.

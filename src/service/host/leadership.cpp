@@ -12,7 +12,7 @@ constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
 
 // A member that is cut off looks just like one that has stopped.
 bool is_silent(const replica::Peer& member, Instant now) {
-  return !member.version || member.only_heard || (member.asked_at && now - *member.asked_at >= kOutOfTouch);
+  return !member.version || member.only_heard || now - member.unheard_since().value_or(now) >= kOutOfTouch;
 }
 
 template <class Message>
@@ -117,8 +117,8 @@ Instant Leadership::watch_members(Instant now) {
     lease_ends_[peer.node] = lease_end(peer);
     if (has_left(peer.node) || now >= std::max(peer.last_well, started_) + replica::kSurelySilentAfter)
       leaseless_.push_back(peer.node);
-    if (peer.asked_at && now - *peer.asked_at < kOutOfTouch)
-      next = std::min(next, *peer.asked_at + kOutOfTouch);
+    if (const auto since = peer.unheard_since(); since && now - *since < kOutOfTouch)
+      next = std::min(next, *since + kOutOfTouch);
   }
   for (const auto& [node, end] : lease_ends_) {
     if (now >= end || has_left(node)) continue;
@@ -152,7 +152,9 @@ Instant Leadership::work(Now now) {
     region_.confirm(registers.last_commit_started(id_));
     return std::min(watch_members(now.mono), region_.work(now));
   }
-  if (member_was_absent_) watch_members(now.mono);
+  const Instant confirmed = registers.last_confirmed(id_);
+  if (std::exchange(confirmed_, confirmed) < confirmed || member_was_absent_) watch_members(now.mono);
+  region_.still_leads(confirmed, now.mono);
   if (waits_for_predecessors_) wait_for_predecessors(now.mono);
   const Instant next = region_.work(now);
   if (region_.needs_new_block()) {

@@ -67,6 +67,7 @@ class Leadership : private region::Outlet {
   bool commit_pending_ = false;
   bool waits_for_predecessors_ = true;
   Instant started_;
+  Instant confirmed_;
   // Until when each member, or former member, may answer vehicles if it is cut off.
   std::map<NodeId, Instant> lease_ends_;
   std::vector<NodeId> leaseless_;  // The members that hold no lease, as active ones or as standbys.

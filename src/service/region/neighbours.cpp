@@ -53,7 +53,7 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
 }
 
 Instant weight_until(const pb::ViewBatch& batch, const Departure& departure) {
-  return departure.earliest ? *departure.earliest - schema::duration_of(batch.commit_age_us()) + kForeignLease
+  return departure.earliest ? *departure.earliest - schema::duration_of(batch.lease_age_us()) + kForeignLease
                             : Instant::min();
 }
 
@@ -317,7 +317,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   if (batch.views_size() > 0) batch.set_batches(batch.batches() + 1);
   batch.set_in_reach(now.mono < neighbour.in_reach_until);
   batch.set_listens(awaits(neighbour));
-  batch.set_commit_age_us((now.mono - own.commit_sent).count());
+  batch.set_lease_age_us((now.mono - own.lease_from).count());
   if (own.through) batch.set_complete_to_age_us((now.mono - *own.through).count());
   batch.set_just_took_over(own.just_took_over);
   batch.set_slowest_listing_us(own.slowest_listing.count());

@@ -22,7 +22,7 @@ std::vector<RegionId> regions_around(const City& city, RegionId region, float ra
 // What a leader can tell its neighbours of its own region's reports.
 struct Attestation {
   std::optional<Instant> through;  // It has shared all that it accepted before this, and has had no rival.
-  Instant commit_sent;
+  Instant lease_from;              // Of its stamps.
   bool just_took_over = false;
   Duration slowest_listing{};
   bool last = false;

@@ -24,6 +24,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       upgrade_(upgrade(committed, setup.city, setup.id)),
       lacks_commits_(committed.contains({Table::kLoss})),
       commit_sent_(commit_sent),
+      led_at_(commit_sent),
+      lease_from_(commit_sent),
       proposal_{.sent = commit_sent},
       next_sync_beat_(next_beat(now.mono, kSyncBeat, setup.round_phase)),
       last_input_(now.mono),
@@ -134,11 +136,18 @@ void Region::stop_leading(bool members_in_touch, Now now) {
 
 Attestation Region::attest(Instant now) {
   if (std::exchange(has_shed_, false)) own_reports_.note_gap(now, slowest_listing(now));
-  own_reports_.advance_to(std::min(now, commit_sent_ + kAttestFor));
-  return {own_reports_.through(now), commit_sent_, now < inherited_gap_until_, slowest_listing(now)};
+  own_reports_.advance_to(std::min(now, led_at_ + kAttestFor));
+  return {own_reports_.through(now), lease_from_, now < inherited_gap_until_, slowest_listing(now)};
 }
 
-bool Region::trusted(Instant now) const { return now - commit_sent_ < kTrustLease; }
+// A flag's old weight must end in time however slow its commit is, so no lease runs from after it was raised.
+void Region::still_leads(Instant sent, Instant now) {
+  led_at_ = std::max(led_at_, sent);
+  if (!sync_now_ && !proposal_.is_urgent) nothing_urgent_at_ = now;
+  lease_from_ = std::max(lease_from_, std::min({led_at_, nothing_urgent_at_, commit_sent_ + kRenewLeaseFor}));
+}
+
+bool Region::trusted(Instant now) const { return now - lease_from_ < kTrustLease; }
 
 bool Region::has_majority(Instant now) const {
   const bool resting = asleep_ || now < waking_until_;
@@ -188,7 +197,7 @@ Instant Region::work(Now now) {
   const auto absentees = absentees_.find(holdings_, engine_, now);
   engine_.lack_witnesses_of(neighbours_.without_votes(absentees, now.mono));
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
-  if (!has_majority(now.mono)) note_rival(now.mono);
+  if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   Attestation own = attest(now.mono);
   own.absentees = absentees;
@@ -248,7 +257,7 @@ Changes Region::prepare_commit(Now now) {
   // From the last proposal, so that input before a long stall is still saved after it.
   const bool active = !is_idle(proposal_.sent);
   const Instant last_round = proposal_.sent;
-  proposal_ = {.sent = now.mono, .syncs = should_sync(last_round, now.mono)};
+  proposal_ = {.sent = now.mono, .is_urgent = sync_now_, .syncs = should_sync(last_round, now.mono)};
   proposal_.has_round = active || (proposal_.syncs && !holdings_.all().empty());
   commit_early_ = sync_now_ = false;
 
@@ -315,6 +324,9 @@ void Region::save_round(Changes& changes, Now now) {
 
 void Region::committed(Now now) {
   commit_sent_ = proposal_.sent;
+  led_at_ = std::max(led_at_, proposal_.sent);
+  lease_from_ = std::max(lease_from_, proposal_.sent);
+  proposal_.is_urgent = false;
   counters_.commit_time.add(now.mono - proposal_.sent);
   if (proposal_.has_round) {
     engine_.committed();

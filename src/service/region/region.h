@@ -74,6 +74,8 @@ class Region {
   Changes prepare_commit(Now now);
   void committed(Now now);
 
+  // A majority has answered a question that was sent then, though it may not have synced the pending commit.
+  void still_leads(Instant sent, Instant now);
   // Whether a majority has confirmed this leader recently enough for it to give weight.
   bool trusted(Instant now) const;
   // With no vehicles, dossiers or listeners, a region makes no commits until something comes.
@@ -114,6 +116,7 @@ class Region {
   // What the pending commit holds, and what waits for it.
   struct Proposal {
     Instant sent;
+    bool is_urgent = false;  // It is pending, and has a flag or the like.
     bool has_round = false;  // The stamps and tracks.
     bool syncs = false;
     std::vector<Finding> findings;
@@ -179,7 +182,10 @@ class Region {
   Changes upgrade_;             // From the format that this leader found. Its first commit makes them.
   bool lacks_commits_ = false;  // So none of the dossiers that this leader found can be believed.
   Instant commit_sent_;         // Of the latest commit that a majority holds.
-  Proposal proposal_;           // The latest commit begun.
+  Instant led_at_;              // No successor had been elected by then.
+  Instant lease_from_;          // Nor was any flag waiting for its commit.
+  Instant nothing_urgent_at_{-1h};
+  Proposal proposal_;  // The latest commit begun.
   bool asleep_ = false;
   Instant confirmed_{-1h};
   Instant waking_until_;  // Or until a commit.

@@ -14,13 +14,16 @@ inline constexpr Duration kSyncBeat = 600ms;
 inline constexpr Duration kCheckpointAfter = 1250ms;
 // Between a commit and an early one that a flag or a waiting vehicle asks for. It bounds what they can cost.
 inline constexpr Duration kEarlyCommitGap = 20ms;
-// A leader whose latest committed write was sent this long ago may have been replaced, and gives no weight.
+// A leader that a quorum last confirmed this long ago may have been replaced, and gives no weight.
 // It is under 250 ms by more than a clock can drift.
 inline constexpr Duration kTrustLease = 249ms;
 // The same for a neighbour that got its stamp from that leader. Under 300 ms, so that an old weight is gone
 // by then however long its view was held up. Shorter drops witnesses over a boundary when a commit or a
 // report is late.
 inline constexpr Duration kForeignLease = 295ms;
+// A lease is renewed without a commit for this long after the last one was sent. Longer rides out slower
+// disks, and lets trust fall further behind the evidence.
+inline constexpr Duration kRenewLeaseFor = 500ms;
 
 // Between a busy segment's frames. It is most of a report's latency. Longer shares a frame among more
 // reports.
@@ -34,9 +37,9 @@ inline constexpr Duration kPulse = 60ms;
 // A scene has every report that a neighbour accepted this long before, or is marked truncated. Shorter marks
 // more scenes on a busy machine.
 inline constexpr Duration kViewsDueWithin = 100ms;
-// A leader vouches for its region's reports until this long after its last commit was sent, and a successor
+// A leader vouches for its region's reports until this long after a quorum confirmed it, and a successor
 // that can't reach it answers none until then. Longer slows a takeover, and shorter marks scenes for a slower
-// commit.
+// follower.
 inline constexpr Duration kAttestFor = kRound;
 // The longest between a segment's frames on the feed. Under 100 ms, so that a late timer still meets that.
 inline constexpr Duration kFeedGap = 90ms;

@@ -95,6 +95,7 @@ void Replica::progress(Leading& leading) {
   if (!leading.pending) govern(leading);
   count_acks(leading);  // A sole member's heartbeat.
   replicate(leading);
+  poll(leading);
 }
 
 void Replica::count_acks(Leading& leading) {
@@ -106,6 +107,9 @@ void Replica::count_acks(Leading& leading) {
   if (!membership_.is_quorum(votes)) return;
   if (!leading.last_commit_started) note(fmt::format("leads, in epoch {}", raw(promise_)));
   leading.last_commit_started = leading.pending->started;
+  // The host could propose nothing while its commit was pending, and must not pass for idle.
+  if (leading.pending->proposed)
+    leading.last_proposed = std::max(leading.last_proposed, context_.now - kStall);
   leading.pending.reset();
   leading.committed_beat = leading.beat;
   served_under_ = context_.environment.file_version();
@@ -236,6 +240,7 @@ Instant Replica::next_pulse(const Leading& leading) const {
 Instant Replica::deadline(const Leading& leading) const {
   Instant earliest = leading.handing ? leading.handing->until : Instant::max();
   if (!leading.pending && !leading.handing) earliest = next_pulse(leading);
+  earliest = std::min(earliest, next_poll(leading));
   for (const Peer& peer : leading.peers) {
     if (!peer.asked_at) continue;
     earliest = std::min(earliest, peer.is_late(leading.progressed_at) ? peer.remind_at : peer.late_at);

@@ -25,10 +25,16 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   }
   if (is_late(now)) late_until = now + kLateMemory;
   if (fitness != Fitness::kSlowDisk) last_well = now;
+  reached_at = std::max(reached_at, *asked_at);
   asked_at.reset();
   answered_serial = serial;
   version = held;
   only_heard = false;
+}
+
+std::optional<Instant> Peer::unheard_since() const {
+  if (asked_at) return std::max(*asked_at, reached_at);
+  return polled_at > reached_at ? std::optional(reached_at) : std::nullopt;
 }
 
 bool Peer::is_late(Instant now) const { return asked_at && now >= late_at; }

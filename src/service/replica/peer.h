@@ -26,6 +26,9 @@ struct Peer {
   std::uint64_t serial = 0;         // Of the latest Append to it.
   std::optional<Instant> asked_at;  // While that is unanswered.
   std::uint64_t answered_serial = 0;
+  Instant polled_at{-1h};
+  Instant reached_at{-1h};    // When the latest Append or poll that it has answered was sent.
+  Instant confirmed_at{-1h};  // The same for a poll, if it had recovered.
   Instant late_at;
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
@@ -48,6 +51,8 @@ struct Peer {
   bool awaits_admission() const {
     return recovery != Recovery::kRecovered && fitness != Fitness::kFailedDisk;
   }
+  // Since when it may not have heard this leader, if an answer is awaited.
+  std::optional<Instant> unheard_since() const;
   bool is_late(Instant now) const;
   // A commit can count on it, with no standby in its place.
   bool is_dependable(Instant now) const;

@@ -157,6 +157,10 @@ Instant Registers::last_commit_started(RegionId region) const {
   return slots_.at(region)->replica.last_commit_started();
 }
 
+Instant Registers::last_confirmed(RegionId region) const {
+  return slots_.at(region)->replica.last_confirmed();
+}
+
 void Registers::renew_epoch(RegionId region, Instant now) {
   act(region, now, [](Replica& replica) { replica.renew_epoch(); });
 }

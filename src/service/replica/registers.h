@@ -72,6 +72,8 @@ class Registers {
   bool has_pending(RegionId region) const;
   // While leading: when the latest committed write was sent.
   Instant last_commit_started(RegionId region) const;
+  // While leading: no later epoch had a quorum then. It runs ahead of commits that wait for slow disks.
+  Instant last_confirmed(RegionId region) const;
   // While leading: takes over afresh, for a new epoch.
   void renew_epoch(RegionId region, Instant now);
   // While leading: what is known of the active followers.

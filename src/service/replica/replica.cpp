@@ -92,6 +92,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   auto* leading = std::get_if<Leading>(&role_);
   const NodeId from = sender.node;
   if (leading && message.has_ack()) return on_ack(*leading, sender, message.ack());
+  if (leading && message.has_echo()) return on_echo(*leading, sender, message.echo());
   if (standing && message.has_promise()) return on_promise(*standing, sender, message.promise());
   if (message.has_refusal()) return on_refusal(from, message.refusal());
   if (leading && message.has_accept()) {
@@ -104,6 +105,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   if (!roster_.has(from)) return;
 
   if (message.has_append()) return on_append(from, message.append());
+  if (message.has_poll()) return on_poll(from, message.poll());
   if (message.has_prepare()) return on_prepare(sender, message.prepare());
   if (message.has_invite()) return on_invite(from);
   if (message.has_vouch()) return on_vouch(from, read(message.vouch()));

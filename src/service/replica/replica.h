@@ -50,6 +50,7 @@ class Replica {
   void propose(Changes changes);
   bool has_pending() const;
   Instant last_commit_started() const;
+  Instant last_confirmed() const;
   void renew_epoch();
   std::span<const Peer> peers() const;
   std::span<const Peer> all_peers() const;
@@ -172,6 +173,13 @@ class Replica {
   bool is_idle(const Leading& leading, Instant now) const;
   Instant next_pulse(const Leading& leading) const;
   Instant deadline(const Leading& leading) const;
+
+  // polling.cpp
+  Instant next_poll(const Leading& leading) const;
+  void poll(Leading& leading);
+  void on_poll(NodeId from, const pb::Poll& poll);
+  void on_echo(Leading& leading, const Sender& sender, const pb::Poll& echo);
+  void count_echoes(Leading& leading, Instant sent);
 
   // governing.cpp
   void govern(Leading& leading);

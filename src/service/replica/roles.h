@@ -80,6 +80,8 @@ struct Leading {
   std::optional<Commit> pending;
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   Instant last_proposed;
+  Instant polled_at{-1h};
+  Instant confirmed_at{-1h};  // When the latest poll that a quorum has echoed was sent.
   Instant progressed_at;
   std::optional<Handing> handing;
   Instant plan_at;

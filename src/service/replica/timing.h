@@ -22,6 +22,9 @@ inline constexpr Duration kLate = 55ms;
 inline constexpr Duration kLatePerKilobyte = 100us;
 // A standby then stays active for this long.
 inline constexpr Duration kLateMemory = 1s;
+// A leader polls its followers once a commit has been pending for this long. Shorter sends more messages, and
+// longer leaves less time for the answer before scenes are marked.
+inline constexpr Duration kPollAfter = 20ms;
 // A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
 // sooner, and depose more leaders that were only waiting for a processor.
 inline constexpr int kFewestProbes = 4;

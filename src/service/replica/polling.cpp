@@ -1,0 +1,60 @@
+// While a commit waits for the disks, its leader asks the followers whether it still leads. The answer needs
+// no disk, and shows what a heartbeat does: no later epoch had a quorum when the question left.
+#include "replica/replica.h"
+#include "replica/timing.h"
+
+namespace harborline::replica {
+
+Instant Replica::next_poll(const Leading& leading) const {
+  if (!leading.pending || is_idle(leading, leading.pending->started)) return Instant::max();
+  return std::max(leading.pending->started + kPollAfter, leading.polled_at + kRetry);
+}
+
+void Replica::poll(Leading& leading) {
+  if (context_.now < next_poll(leading)) return;
+  leading.polled_at = context_.now;
+  pb::Message message;
+  message.mutable_poll()->set_epoch(raw(promise_));
+  message.mutable_poll()->set_sent_us(context_.now.time_since_epoch().count());
+  for (Peer& peer : leading.peers) {
+    if (!peer.may_be_active && !peer.asked_at) continue;
+    peer.polled_at = context_.now;
+    send(peer.node, message);
+  }
+  count_echoes(leading, context_.now);  // A sole member needs none.
+}
+
+// To a successor and to a member that might answer alone, it counts as an Append does.
+void Replica::on_poll(NodeId from, const pb::Poll& poll) {
+  if (Epoch{poll.epoch()} < promise_) return;
+  appended_at_[from] = context_.now;
+  leader_heard_ = std::max(leader_heard_, context_.now);
+  pb::Message reply;
+  *reply.mutable_echo() = poll;
+  send(from, std::move(reply));
+}
+
+void Replica::on_echo(Leading& leading, const Sender& sender, const pb::Poll& echo) {
+  const auto peer = std::ranges::find(leading.peers, sender.node, &Peer::node);
+  const Instant sent{Duration{echo.sent_us()}};
+  if (peer == leading.peers.end() || echo.epoch() != raw(promise_) || sent > peer->polled_at) return;
+  peer->reached_at = std::max(peer->reached_at, sent);
+  if (sender.vote() != Vote{sender.node}) return;
+  peer->confirmed_at = std::max(peer->confirmed_at, sent);
+  count_echoes(leading, sent);
+}
+
+void Replica::count_echoes(Leading& leading, Instant sent) {
+  std::vector votes{self().vote()};
+  for (const Peer& peer : leading.peers) {
+    if (peer.confirmed_at >= sent) votes.push_back({peer.node});
+  }
+  if (membership_.is_quorum(votes)) leading.confirmed_at = std::max(leading.confirmed_at, sent);
+}
+
+Instant Replica::last_confirmed() const {
+  const auto* leading = std::get_if<Leading>(&role_);
+  return leading ? std::max(leading->confirmed_at, last_commit_started()) : Instant{};
+}
+
+}  // namespace harborline::replica

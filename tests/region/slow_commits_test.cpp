@@ -1,0 +1,44 @@
+// What a quorum's confirmation renews while a commit waits for the disks.
+#include <gtest/gtest.h>
+
+#include "tests/region/street.h"
+
+namespace harborline::region {
+namespace {
+
+class SlowCommits : public testing::Test, protected Street {
+ protected:
+  void play_confirmed(Duration span, bool hiding) {
+    for (const Instant end = now.mono + span; now.mono < end; gather(-250, 100ms, hiding))
+      sites[0].region->still_leads(now.mono, now.mono);
+  }
+  bool has_flag() const {
+    return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.flags_raised > 0;
+  }
+};
+
+TEST_F(SlowCommits, WeightsLastForAWhileAndScenesStayWhole) {
+  gather(-250, 2s);
+  sites[0].stalled = true;
+  play_confirmed(500ms, false);
+  EXPECT_FALSE(sites[0].scenes.back().scene.degraded);
+  play_confirmed(500ms, false);
+  EXPECT_TRUE(sites[0].scenes.back().scene.degraded);
+  EXPECT_FALSE(sites[0].scenes.back().scene.truncated);
+}
+
+TEST_F(SlowCommits, AFlagEndsTheOldWeightInTimeThoughItIsNotCommitted) {
+  gather(-250, 2s);
+  for (int round = 0; round < 50 && !has_flag(); ++round) {
+    sites[0].stalled = false;
+    wait(10ms);
+    sites[0].stalled = true;
+    play_confirmed(100ms, true);
+  }
+  ASSERT_TRUE(has_flag());
+  play_confirmed(200ms, true);
+  EXPECT_FALSE(sites[0].region->trusted(now.mono));
+}
+
+}  // namespace
+}  // namespace harborline::region
