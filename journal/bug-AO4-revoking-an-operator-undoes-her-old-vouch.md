@@ -1,0 +1,19 @@
+# AO4: revoking an operator undoes a sound vouch of hers, and every flag since is lost
+
+Found by a tester of the operator's tools. It comes from the fix of [XO1](bug-XO1-a-revoked-operator-vouches.md), which meant to avoid just this.
+
+**Promise.** A vouch loses only "a commit that only the missing disks held". A node that returns afterwards has its own copy set aside (docs/runbook.md). No failure clears a flag.
+
+**How it showed.** Four of five cabinets are lost, and maria, in good standing, vouches. The cluster serves on, and a liar is flagged and confirmed. Later she leaves, and her key is
+revoked. The four cabinets are repaired after all, and start while the fifth is down for 3 s. An operator runs `status` meanwhile. When the fifth returns, it undoes the vouch and sets its copy aside.
+Every region is back at its state from before the disaster: `flags list` is empty, and the audit has lost the flag, its confirmation and the vouch itself. The alarm is raised, and all that it offers is
+to accept the loss. It showed in 3 runs of 3.
+
+**Control.** If another operator is revoked instead, the vouched copy wins, and the confirmed flag stays.
+
+**Cause.** The four elect a leader among themselves, get the newest cluster file from any operator or node, and commit a heartbeat. That sets `served_under_` to the newest version (`Replica::on_append`).
+`Replica::is_void` takes that as proof that the region "went on committing" after the revocation, and `Host::was_withdrawn` finds one between the vouch's file and that version. But a quorum that was dead throughout
+also gets there, by returning after the revocation. The side that has served for weeks is then the one that is given up.
+
+**To repeat.** On five nodes, each with its own directory: add the operator maria, kill n1 to n4, and `vouch --all-stuck` as maria. Catch a liar and confirm its flag. `revoke --operator maria`.
+Stop n0, start the four, and run `status` a few times. Start n0, and list the flags.
