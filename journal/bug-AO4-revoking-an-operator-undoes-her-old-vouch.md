@@ -17,3 +17,7 @@ also gets there, by returning after the revocation. The side that has served for
 
 **To repeat.** On five nodes, each with its own directory: add the operator maria, kill n1 to n4, and `vouch --all-stuck` as maria. Catch a liar and confirm its flag. `revoke --operator maria`.
 Stop n0, start the four, and run `status` a few times. Start n0, and list the flags.
+
+**It needs no second fault.** After the vouch, add three nodes, drain the four lost ones, and in time replace n0. Confirm six flags, and revoke maria. Then switch the four on, while every other node is up.
+They have no member left to tell them of the newer roster, so they lead at once. Within 5 s every region has undone the vouch, and all six flags are gone. That showed in 3 runs of 3, and the control kept the flags.
+Even in the control, the four led from their old state, and every region then raised the alarm and took its vehicles' weight, though nothing had been lost.
