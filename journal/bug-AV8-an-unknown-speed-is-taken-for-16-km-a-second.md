@@ -7,5 +7,5 @@ Found by a tester of the clients and connectors.
   Seeds 3, 10, 20, 25 and 34 go from none to one. On a live node, seed 20 flags v21 after 2.5 s.
 - **Control:** the same recordings with their speeds give no flag on those seeds, and none live on seed 20.
 - **Cause:** `Finder::find_miss` in src/service/trust/findings.cpp makes the cue `kPassingMps` from `report.speed_mps`, and not from `report.speed()`. With a known heading, every miss then seems to have lasted through a view that changes at 16 km/s, which the trees take for a lie.
-  `LoneClutter::hides` in src/service/trust/clutter.cpp reads the same raw field, so a standing vehicle of unknown speed counts as moving.
+  With the heading unknown too, the speed drops out of that cue, and seeds 20 and 34 have no flag. `LoneClutter::hides` in src/service/trust/clutter.cpp reads the same raw field, so a standing vehicle of unknown speed counts as moving.
 - **To repeat:** simulate `town.toml` without its `[[liars]]` on seed 20, pass the reports through `sed -E 's/"speed":[-0-9.]+/"speed":16383/'`, and `replay` or `drive` them.
