@@ -113,6 +113,37 @@ TEST(Flags, AfterALossSerialsSkipThoseOfTheLostCopyWhoseFlagsCanStillReturn) {
   EXPECT_THAT(afresh.open_flags, ElementsAre(Field(&OpenFlag::serial, 1), Field(&OpenFlag::serial, 5001)));
 }
 
+TEST(Flags, ASecondLossRevivesNoClearedFlagAndShutsOutNoLostOne) {
+  Dossier lost;
+  raise_flag({}, 1, false, lost);
+  Dossier dossier;
+  dossier.skip_serials(WallTime{5000s});
+  raise_flag({}, 1, false, dossier);
+  const Dossier before_the_clear = dossier;
+  dossier.clear_flags();
+  dossier.skip_serials(WallTime{6000s});
+  dossier = read_dossier(stored(dossier)).value();
+  dossier.merge_flags(before_the_clear);
+  EXPECT_EQ(dossier.stamp().flags, 0);
+  EXPECT_EQ(raise_flag({}, 1, false, dossier)->serial, 6001);
+  dossier.merge_flags(lost);
+  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::serial, 1), Field(&OpenFlag::serial, 6001)));
+  EXPECT_EQ(dossier.count_of_flags(), 3);
+}
+
+TEST(Flags, ALostCopysFlagThatReturnedAndWasClearedStaysCleared) {
+  Dossier lost;
+  raise_flag({}, 1, false, lost);
+  Dossier dossier;
+  dossier.skip_serials(WallTime{5000s});
+  dossier.merge_flags(lost);
+  ASSERT_EQ(dossier.stamp().flags, 1);
+  dossier.clear_flags();
+  dossier.merge_flags(lost);
+  EXPECT_EQ(dossier.stamp().flags, 0);
+  EXPECT_EQ(raise_flag({}, 1, false, dossier)->serial, 5001);
+}
+
 TEST(Flags, MergingTakesARivalsNewFlagsOnceAndRevivesNoClosedOne) {
   Bench rival;
   rival.play(3, {hidden()});

@@ -3,6 +3,26 @@
 #include <algorithm>
 
 namespace harborline::trust {
+namespace {
+
+std::vector<Skipped> unknown_to_both(const Dossier& one, const Dossier& other) {
+  const auto unknown_to = [last = std::max(one.last_serial(), other.last_serial())](const Dossier& dossier) {
+    std::vector<Skipped> ranges = dossier.skipped;
+    std::erase_if(ranges, [&](const Skipped& range) { return range.after >= dossier.flags_raised; });
+    ranges.push_back({dossier.flags_raised, last});
+    return ranges;
+  };
+  std::vector<Skipped> common;
+  for (const Skipped& first : unknown_to(one)) {
+    for (const Skipped& second : unknown_to(other)) {
+      const Skipped overlap{std::max(first.after, second.after), std::min(first.through, second.through)};
+      if (overlap.after < overlap.through) common.push_back(overlap);
+    }
+  }
+  return common;
+}
+
+}  // namespace
 
 Stamp Dossier::stamp() const {
   const float steps = std::floor(trust * kTrustSteps + 1e-4F);
@@ -13,7 +33,22 @@ Stamp Dossier::stamp() const {
 void Dossier::skip_serials(WallTime lost_before) {
   const auto through = static_cast<std::uint32_t>(
       std::clamp<std::int64_t>(lost_before.time_since_epoch() / 1s, 0, UINT32_MAX));
-  if (through > std::max(flags_raised, skipped.through)) skipped = {count_of_flags(), through};
+  if (through <= last_serial()) return;
+  if (last_serial() == flags_raised) skipped.push_back({flags_raised});
+  skipped.back().through = through;
+}
+
+bool Dossier::knows_of(std::uint32_t serial) const {
+  return serial <= flags_raised && std::ranges::none_of(skipped, [serial](const Skipped& range) {
+           return range.after < serial && serial <= range.through;
+         });
+}
+
+std::uint32_t Dossier::count_of_flags() const {
+  std::uint32_t count = flags_raised;
+  for (const Skipped& range : skipped)
+    count -= range.through < flags_raised ? range.through - range.after : 0;
+  return count;
 }
 
 bool Dossier::hold_flags(std::uint32_t first_serial, std::uint32_t last_serial) {
@@ -43,8 +78,7 @@ void Dossier::merge_flags(const Dossier& rival) {
     trust = std::min(trust, kFlaggedTrust);
   }
   std::ranges::sort(open_flags, {}, &OpenFlag::serial);
-  if (rival.skipped.through > skipped.through)
-    skipped = {std::max(count_of_flags(), rival.skipped.after), rival.skipped.through};
+  skipped = unknown_to_both(*this, rival);
   flags_raised = std::max(flags_raised, rival.flags_raised);
   if (rival.decisions.count > decisions.count) decisions = rival.decisions;
   history = std::max(history, rival.history);

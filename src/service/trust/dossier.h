@@ -70,7 +70,7 @@ struct Skipped {
 struct Dossier {
   std::uint64_t version = 0;       // Rises whenever stamp() would change.
   std::uint32_t flags_raised = 0;  // The serial of the latest.
-  Skipped skipped;
+  std::vector<Skipped> skipped;  // In rising order. One at most for each loss that an operator has accepted.
   std::vector<OpenFlag> open_flags;  // Oldest first.
   Decisions decisions;
   float lied_s = 0;              // Witnessed, in the episodes of the open flags.
@@ -105,12 +105,12 @@ struct Dossier {
   // It may lack flags from before then. Its next serial counts the seconds since 1970, so no earlier one is
   // as high.
   void skip_serials(WallTime lost_before);
-  bool knows_of(std::uint32_t serial) const {
-    return serial <= flags_raised && (serial <= skipped.after || serial > skipped.through);
+  // The highest that was given or skipped.
+  std::uint32_t last_serial() const {
+    return std::max(flags_raised, skipped.empty() ? 0 : skipped.back().through);
   }
-  std::uint32_t count_of_flags() const {
-    return flags_raised > skipped.through ? flags_raised - (skipped.through - skipped.after) : flags_raised;
-  }
+  bool knows_of(std::uint32_t serial) const;
+  std::uint32_t count_of_flags() const;
 
   // An operator's act: holds the open flags with these serials. False if there is none.
   bool hold_flags(std::uint32_t first_serial, std::uint32_t last_serial);

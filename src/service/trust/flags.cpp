@@ -23,7 +23,7 @@ const OpenFlag* raise_flag(FlagKind kind, float lied_s, bool hold_all, Dossier& 
   dossier.history += 1;
   dossier.lied_s += lied_s;
   for (OpenFlag& flag : dossier.open_flags) flag.agreed_s = 0;
-  dossier.flags_raised = std::max(dossier.flags_raised, dossier.skipped.through) + 1;
+  dossier.flags_raised = dossier.last_serial() + 1;
   return &dossier.open_flags.emplace_back(OpenFlag{dossier.flags_raised, kind, hold});
 }
 

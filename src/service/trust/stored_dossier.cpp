@@ -130,12 +130,22 @@ Confirmed confirmation_of(const pb::Dossier::Flag& flag) {
   return flag.hold() == raw(HoldCause::kNone) ? Confirmed::kNo : Confirmed::kPerhaps;
 }
 
+std::vector<Skipped> skipped_in(const pb::Dossier& in) {
+  std::vector<Skipped> ranges;
+  for (int index = 0; index < std::min(in.skipped_after_size(), in.skipped_through_size()); ++index) {
+    const Skipped range{in.skipped_after(index), in.skipped_through(index)};
+    if (range.after < range.through && (ranges.empty() || ranges.back().through <= range.after))
+      ranges.push_back(range);
+  }
+  return ranges;
+}
+
 std::optional<Dossier> read(const pb::Dossier& in) {
   if (in.open_flags_size() > int{kMaxOpenFlags}) return std::nullopt;
   Numbers numbers;
   Dossier dossier{.version = in.version(),
                   .flags_raised = in.flags_raised(),
-                  .skipped = {std::min(in.skipped_after(), in.skipped_through()), in.skipped_through()},
+                  .skipped = skipped_in(in),
                   .decisions = {in.decisions(), {in.latest_decisions().begin(), in.latest_decisions().end()}},
                   .lied_s = numbers.from_zero(in.lied_s()),
                   .history = numbers.from_zero(in.history()),
@@ -210,8 +220,10 @@ Bytes stored(const Dossier& dossier) {
   }
   out.set_unsampled_s(dossier.unsampled_s);
   out.set_flags_raised(dossier.flags_raised);
-  out.set_skipped_after(dossier.skipped.after);
-  out.set_skipped_through(dossier.skipped.through);
+  for (const Skipped& range : dossier.skipped) {
+    out.add_skipped_after(range.after);
+    out.add_skipped_through(range.through);
+  }
   for (const OpenFlag& flag : dossier.open_flags) {
     pb::Dossier::Flag& written = *out.add_open_flags();
     written.set_serial(flag.serial);
