@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/frame_file.h"
+#include "src/service/replica/timing.h"
 #include "tests/base/scratch_folder.h"
 #include "tests/client/rig.h"
 
@@ -39,6 +40,34 @@ TEST(ClientRestart, WithNoMemoryBeginsWithASceneThatIsNotDegraded) {
   EXPECT_EQ(scenes_after(true), 0);
   EXPECT_GE(scenes_after(false), 3);
   EXPECT_GE(scenes_after(true), 3);
+}
+
+// The middle run could write nothing, and its machine then restarted.
+TEST(ClientRestart, FramesDoNotGoBackAfterARunThatLeftNoTrace) {
+  const ScratchFolder scratch;
+  const auto scenes_of_a_run = [&](const char* name, std::uint64_t frame, bool degraded) {
+    FrameFile file(scratch.path() / name);
+    Rig rig(20, {.memory = &file, .traced_since = Instant{}});
+    for (Rig::Node& node : rig.nodes) {
+      node.stuck_at = FrameNumber{frame};
+      node.degraded = degraded;
+    }
+    rig.drive(static_cast<int>(replica::kSurelySilentAfter / 100ms));
+    return rig.scenes.size();
+  };
+  ASSERT_EQ(scenes_of_a_run("frames", 10, false), 1);
+  ASSERT_EQ(scenes_of_a_run("lost", 30, false), 1);
+  EXPECT_EQ(scenes_of_a_run("frames", 20, true), 0);
+}
+
+TEST(ClientRestart, TakesDegradedScenesOnANewRoadOnceEveryEarlierLeaseHasRunOut) {
+  for (const bool is_a_pair : {false, true}) {
+    Rig rig(20, {.traced_since = Instant{}});
+    if (is_a_pair) rig.route_to({0, 1});
+    for (Rig::Node& node : rig.nodes) node.degraded = true;
+    rig.drive(static_cast<int>(Core::kDeposedAnswerFor / 100ms) + 3);
+    EXPECT_EQ(rig.scenes.empty(), is_a_pair);
+  }
 }
 
 TEST(ClientHeld, IsToldOnlyIfItAsksAndKeepsTheLastWordWhileTheDossierIsAway) {

@@ -1,6 +1,7 @@
 """Nodes that go on answering vehicles when the cluster has left them behind."""
 
 import shutil
+import signal
 import time
 
 import convoy
@@ -8,6 +9,7 @@ import pytest
 from client_kit import enrol, kit, next_scene
 from machines import Machines
 from network import WiredCluster
+from open_bug import with_control
 from rig import eventually
 
 
@@ -84,3 +86,56 @@ def test_a_vehicle_that_is_being_served_learns_of_a_revocation_at_once(tmp_path,
             assert not kept.exists()  # Every node is a seed.
             cluster.run("revoke", "--node", "n3", "--force")
             eventually(lambda: next_scene(client) and kept.exists(), timeout=10)
+
+
+def test_a_vehicle_with_the_longest_name_keeps_what_it_learns_of_nodes(tmp_path, city):
+    with Machines(tmp_path, city, nodes=4) as cluster:
+        cluster.run("enrol", "\u00fc" * 40, "--out", tmp_path / "keys")
+        [key] = (tmp_path / "keys").iterdir()
+        with kit.Client(key) as client:
+            assert next_scene(client)
+            cluster.run("revoke", "--node", "n3", "--force")
+            eventually(lambda: next_scene(client) and list(key.parent.glob("*.contacts")), timeout=10)
+
+
+def test_frames_do_not_go_back_after_a_run_that_left_no_trace(tmp_path, city):
+    def frames(client):
+        return [scene.frame for _ in range(20) if (scene := next_scene(client, east=200, tries=1))]
+
+    with Machines(tmp_path, city, nodes=2) as cluster:
+        key = enrol(cluster, tmp_path)
+        with kit.Client(key) as client:
+            leader = cluster.segment(eventually(lambda: next_scene(client, east=200)).segment)["leader"]
+        [follower] = set(cluster.names) - {leader}
+        # To the next run, this is a run that could write nothing and was followed by a reboot.
+        with kit.Client(key, frame_file=tmp_path / "lost") as client:
+            assert frames(client)
+            cluster.processes[leader].send_signal(signal.SIGSTOP)
+            highest = max(eventually(lambda: frames(client)) + eventually(lambda: frames(client)))
+        cluster.stop(follower)
+        cluster.processes[leader].send_signal(signal.SIGCONT)
+        with kit.Client(key) as client:
+            assert min(frames(client), default=highest) >= highest
+            cluster.start(follower)
+            assert min(eventually(lambda: frames(client))) > highest
+
+
+@with_control("L7: a quorum can't tell a vouch beyond a cut from a dead node")
+def test_a_quorum_drops_nothing_that_a_node_beyond_a_cut_is_told(tmp_path, city, trigger):
+    def answer(client, east, objects=()):
+        client.submit(kit.Report(time.time(), *convoy.lat_lon(east, 0), 90, 0, objects))
+        return client.read(timeout=0.1)
+
+    with WiredCluster(tmp_path, city, nodes=3) as cluster:
+        keys = [enrol(cluster, tmp_path, name) for name in ("near", "beyond")]
+        with cluster.split(["n2"], ["n0", "n1", "vehicles"]), kit.Client(keys[0]) as near:
+            with cluster.beside("n2"), kit.Client(keys[1]) as beyond:
+                vouch = ["--all-stuck", "--reason", "n0 and n1 are thought to be dead"]
+                if trigger:
+                    eventually(lambda: cluster.run("vouch", *vouch, check=False).returncode == 0)
+                deadline = time.monotonic() + 15
+                while time.monotonic() < deadline:
+                    answered = answer(beyond, 1250, [kit.Detection(10, 3, kit.Kind.PEDESTRIAN)])
+                    scene = answer(near, 1270)
+                    if answered and scene and not (scene.degraded or scene.truncated):
+                        assert kit.Kind.PEDESTRIAN in [one.kind for one in scene.objects]

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstring>
 
 #include "base/error.h"
@@ -11,7 +12,9 @@
 namespace harborline {
 
 void replace_file(const std::filesystem::path& path, ByteView content, Readers readers) {
-  std::string draft = path.string() + ".XXXXXX";
+  const std::string suffix = ".XXXXXX";
+  std::string draft =
+      path.parent_path() / (path.filename().string().substr(0, NAME_MAX - suffix.size()) + suffix);
   const int file = mkostemp(draft.data(), O_CLOEXEC);
   errno = file < 0 ? errno : ENOSPC;  // A short write sets none.
   const bool written = file >= 0 && fchmod(file, readers == Readers::kAll ? 0644 : 0600) == 0 &&

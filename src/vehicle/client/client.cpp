@@ -29,7 +29,7 @@ constexpr Duration kKeepContactsEvery = 1min;
 constexpr Duration kLongestTimeout = std::chrono::years{30};
 
 std::filesystem::path contacts_beside(const FrameFile& frames) {
-  return frames.path().string() + ".contacts";
+  return companion_of(frames.path(), ".contacts");
 }
 
 PlacedObject place_object(const SceneObject& object, const Plane& plane) {
@@ -80,7 +80,8 @@ class Client::Connection final : Driver, FrameMemory {
                .wants_uncertainty = options.uncertainty,
                .memory = frames_ ? static_cast<FrameMemory*>(this) : nullptr,
                .earlier_frames_unknown = !frames_,
-               .revoked_keys = revoked_keys}),
+               .revoked_keys = revoked_keys,
+               .traced_since = gaps_noted_since()}),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   // A forked child has none of the threads, and its copies of their locks may be held for good.

@@ -304,7 +304,9 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   }
   const wire::FrameHead head = decoded->frame.head;
   Order& order = order_of(decoded->setting.segment_name);
-  const bool deposed = head.number < order.last || (head.degraded && order.uncertain);
+  const bool in_doubt =
+      order.uncertain || (!order.is_of_this_run && may_precede_untraced_run(pending, opened.answer));
+  const bool deposed = head.number < order.last || (head.degraded && in_doubt);
   if (deposed || head.degraded) {
     if (opened.node == contacts_.first().node) contacts_.doubt_first();
   } else {
@@ -335,6 +337,13 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   settle_oldest(&pending - pending_.data() + (head.degraded ? 0 : 1));
 }
 
+// One of a region's only two members has no lease, and may answer alone for ever.
+bool Core::may_precede_untraced_run(const Pending& pending, const wire::Answer& answer) const {
+  const wire::Steering& steering = answer.steering ? *answer.steering : contacts_.steering();
+  return options_.traced_since &&
+         (pending.due < *options_.traced_since + kDeposedAnswerFor || steering.contacts.size() == 2);
+}
+
 Core::Order& Core::order_of(const std::string& segment) {
   const auto [entry, is_new] =
       orders_.try_emplace(segment, Order{.uncertain = options_.earlier_frames_unknown});
@@ -351,7 +360,7 @@ void Core::deliver(wire::HeldFrame frame, Freshness freshness, Order& order) {
                           raw(*order.last) >> kBitsOfOneSource != raw(number) >> kBitsOfOneSource;
   if (new_source && options_.memory != nullptr && city_)
     options_.memory->keep({*city_, sealer_.vehicle(), frame.setting.segment_name}, number);
-  order = {number};
+  order = {.last = number, .is_of_this_run = true};
   base_ = std::make_shared<const wire::HeldFrame>(std::move(frame));
   driver_.deliver({base_, freshness});
 }

@@ -46,6 +46,9 @@ struct CoreOptions {
   bool earlier_frames_unknown = false;
   // The revoked keys that it knows of. With these, even none, it asks the nodes for the rest.
   std::optional<std::vector<wire::PublicKey>> revoked_keys;
+  // A run that ended before this may have left no trace. That has the same effect as unknown frames, but only
+  // while a node that was deposed by then could still answer.
+  std::optional<Instant> traced_since;
 };
 
 // All that a vehicle's client decides, with no I/O and no clock.
@@ -53,6 +56,9 @@ class Core {
  public:
   // A report that has had no scene for this long is settled as unanswered.
   static constexpr Duration kGiveUpAfter = 1s;
+  // By this long after a frame, the leases of all nodes that make lower ones have run out. It must exceed a
+  // lease, and longer withholds more degraded scenes after a boot.
+  static constexpr Duration kDeposedAnswerFor = 12s;
 
   Core(const wire::Credentials& credentials, Driver& driver, CoreOptions options = {});
 
@@ -95,6 +101,7 @@ class Core {
     std::optional<FrameNumber> last;
     // An earlier run may have had a later one. Only a leader that has its majority is sure to be past that.
     bool uncertain = false;
+    bool is_of_this_run = false;
   };
 
   void send_new(Pending& pending, Instant now);
@@ -115,6 +122,7 @@ class Core {
   void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
   void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
+  bool may_precede_untraced_run(const Pending& pending, const wire::Answer& answer) const;
   Order& order_of(const std::string& segment);
   void deliver(wire::HeldFrame frame, Freshness freshness, Order& order);
   void served_by(NodeId node);

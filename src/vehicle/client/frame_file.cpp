@@ -7,6 +7,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/codec.h"
 #include "base/error.h"
 
@@ -176,8 +178,25 @@ void FrameFile::sync_when_asked(const std::stop_token& stop) {
   }
 }
 
+// A time of day that has been set since can't put it before the boot, or after the present.
+Instant gaps_noted_since() {
+  struct statx folder {};
+  if (statx(AT_FDCWD, "/dev/shm", 0, STATX_BTIME, &folder) != 0) return BootClock::now();
+  if ((folder.stx_mask & STATX_BTIME) == 0) return {};
+  const Duration age = read_clocks().wall - WallTime{std::chrono::seconds{folder.stx_btime.tv_sec + 1}};
+  const Instant now = BootClock::now();
+  return std::clamp(now - age, Instant{}, now);
+}
+
+std::filesystem::path companion_of(const std::filesystem::path& path, std::string_view suffix) {
+  const std::string name = path.filename();
+  const bool fits = name.size() + suffix.size() <= NAME_MAX;
+  return path.parent_path() /
+         fmt::format("{}{}", fits ? name : fmt::format("{:016x}", hash_of(name)), suffix);
+}
+
 std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials) {
-  const std::string name = credentials.filename().string() + ".frames";
+  const std::filesystem::path name = companion_of(credentials, ".frames").filename();
   std::vector<std::filesystem::path> folders{std::filesystem::absolute(credentials).parent_path()};
   if (const char* state = secure_getenv("XDG_STATE_HOME")) {
     folders.push_back(std::filesystem::path(state) / "harborline");

@@ -50,6 +50,12 @@ class FrameFile final : public FrameMemory {
   std::jthread syncer_;
 };
 
+// The notes of gaps that no disk could take go back to this, the start of the machine or its container.
+Instant gaps_noted_since();
+
+// The path with the suffix added. A name that would then be too long gives way to its hash.
+std::filesystem::path companion_of(const std::filesystem::path& path, std::string_view suffix);
+
 // Beside the credentials or, if that can't be written, in the user's folder for state. Null if neither can,
 // and the next run then finds a gap.
 std::unique_ptr<FrameFile> default_frame_file(const std::filesystem::path& credentials);
