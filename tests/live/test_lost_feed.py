@@ -189,3 +189,15 @@ def test_drive_has_or_owns_up_to_the_scenes_that_a_slow_link_could_not_carry(tmp
         scenes = sum('"scene"' in line for line in lines)
     drive.log.unlink()  # Hundreds of megabytes.
     assert drive.process.returncode == 1 or scenes >= 0.95 * 6 * 300
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+def test_drive_owns_up_to_a_second_of_scenes_that_died_with_their_leader(wired, tmp_path, trigger):
+    leader = wired.segment("road-0")["leader"]
+    drive = wired.drive(write(tmp_path / "reports", standing(4, 50, seconds=6)), tmp_path / "log")
+    drive.wait_until(2)
+    with wired.without_tcp(VEHICLES, [leader]):
+        time.sleep(1.2 if trigger else 0)
+        wired.kill(leader)
+    said = drive.process.communicate()[1]
+    assert (drive.process.returncode, "The log lacks" in said) == (int(trigger), trigger), said

@@ -49,6 +49,11 @@ class Trial:
         """`drive` is on the vehicles' machine. After a cut of 3 s its link backs off until it is given up."""
         cut_s = getattr(self.cluster, "longest_operator_cut_s", lambda: 0)()
         lack = re.search(r"The log lacks about ([\d.]+) s", said)
+        holes = re.search(r"it lacks ([\d.]+) s of scenes, at most ([\d.]+) s in a row", said)
+        # What a leader could not send through a short cut is lost with it.
+        if lack and holes and hasattr(self.cluster, "split") and lack[1] == holes[1] and float(holes[2]) < 2:
+            assert self.drive.process.returncode == 1 and "It left out" not in said, said
+            return
         if cut_s <= 3 or not lack:
             assert self.drive.process.returncode == 0, said
             return

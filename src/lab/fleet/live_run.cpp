@@ -114,6 +114,7 @@ class Run {
     collector = {};
     collect();
     std::this_thread::sleep_for(drive::kFeedTail);
+    if (log_) log_->await_feed();
   }
 
   // Enrolling takes far longer than reporting, so the first vehicles are enrolled before the clock starts.

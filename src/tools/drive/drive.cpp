@@ -122,6 +122,7 @@ class Run {
       while (auto report = read()) submit(std::move(*report));
       fleet_.wait();
       std::this_thread::sleep_for(kFeedTail);
+      log_.await_feed();
     }
     take_deliveries();
   }

@@ -20,28 +20,35 @@ class FeedGaps {
   void on_scene(const SceneRecord& record);
   void on_delivery(const DeliveryRecord& delivery);
 
-  // The seconds of service for which scenes are missing so far, summed over the segments.
-  double missing_s() const;
+  // The service for which scenes are missing, summed over the segments.
+  struct Losses {
+    Duration counted{};  // Between two scenes of one leader.
+    Duration holes{};    // Before a leader's first and after its last.
+    Duration longest_hole{};
+
+    void add_hole(Duration hole);
+  };
+  Losses losses() const;
+  // Whether vehicles have had frames that the feed has yet to come near.
+  bool is_behind() const;
 
  private:
-  // One answer is noted in each of these.
-  static constexpr Duration kStep = 500ms;
-  // Fewer notes in a row may come of a leader that died with scenes unsent, or of a link being made.
-  static constexpr std::size_t kShortestGap = 5;
+  struct Answer {
+    FrameNumber frame{};
+    WallTime time;
+  };
 
   struct Segment {
     FrameNumber heard{};
     std::uint32_t serial = 0;
     WallTime noted = WallTime::min();
-    std::deque<FrameNumber> unheard;
+    std::deque<Answer> unheard;
+
+    Duration hole_before(FrameNumber frame) const;
   };
 
-  static Duration gap_in(std::size_t notes) {
-    return notes < kShortestGap ? 0s : static_cast<int>(notes) * kStep;
-  }
-
   std::map<SegmentId, Segment> segments_;
-  Duration missing_{};
+  Losses losses_;
 };
 
 }  // namespace harborline::drive

@@ -1,6 +1,7 @@
 #include "drive/feed_log.h"
 
 #include <csignal>
+#include <thread>
 
 #include "base/error.h"
 
@@ -10,6 +11,11 @@ namespace {
 // A scene dated further back than this was not held up: its leader's clock is wrong. Longer keeps the order
 // through a longer cut, and leaves a longer hole after a change to a leader whose clock is behind.
 constexpr Duration kLongestFeedDelay = 5s;
+// A feed that is behind at the end is given this many more of kFeedTail.
+constexpr int kMostTails = 4;
+// A leader gathers 100 ms of scenes before it sends them, and a restarted one is dialled within as long. So a
+// crash leaves a hole, which fails the run only if it is longer than this. Less fails one on a busy machine.
+constexpr Duration kLongestUnsent = 500ms;
 
 }  // namespace
 
@@ -70,16 +76,31 @@ void FeedLog::write(std::span<const DeliveryRecord> deliveries) {
   for (const DeliveryRecord& delivery : deliveries) gaps_.on_delivery(delivery);
 }
 
+void FeedLog::await_feed() {
+  const auto is_behind = [this] {
+    const std::lock_guard lock(comparing_);
+    return gaps_.is_behind();
+  };
+  for (int tail = 0; tail < kMostTails && is_behind(); ++tail) std::this_thread::sleep_for(kFeedTail);
+}
+
 bool FeedLog::is_whole() {
   const std::lock_guard lock(comparing_);
-  const double missing_s = gaps_.missing_s();
-  if (missing_s > 0) {
+  const FeedGaps::Losses losses = gaps_.losses();
+  const bool is_whole = losses.counted == 0s && losses.longest_hole <= kLongestUnsent;
+  if (!is_whole) {
     fmt::print(stderr,
                "The log lacks about {:.1f} s of scenes, summed over segments, and may lack flags. "
                "The feed from a leader did not come: check this machine's links to the nodes.\n",
-               missing_s);
+               seconds(losses.counted + losses.holes));
   }
-  return missing_s == 0;
+  if (losses.holes > 0s) {
+    fmt::print(
+        stderr,
+        "Where a leader's feed began or ended, it lacks {:.1f} s of scenes, at most {:.1f} s in a row.\n",
+        seconds(losses.holes), seconds(losses.longest_hole));
+  }
+  return is_whole;
 }
 
 // Writers run on threads that can't throw. A failed write's cause waits for the next flush.

@@ -32,6 +32,8 @@ class FeedLog {
   void flush();
   // Ends the process by the signal, with the log ending at a whole line.
   void die_of(int signal);
+  // After the last answer, waits a little for a feed that is behind.
+  void await_feed();
   // At the end. If vehicles were served while the feed did not come, it says so on standard error.
   bool is_whole();
 
