@@ -27,5 +27,7 @@ It keeps its promise, so the region's epoch rises above the undone one, and fram
 
 **What no design can do.** Until the cut heals, the cut-off node can't know, and serves on her word. If the region never committed after hearing of the revocation, nothing shows that the vouch came later.
 
+`spec/register.pml` leaves vouching out, and so its undoing too. An undone disk returns as a blank one, which the model covers.
+
 **Tests.** `test_a_revoked_operator_rolls_no_region_back` in `tests/live/test_after_operators.py`, and `AVouchByAnOperatorWhomTheRegionKnewToBeRevokedIsUndone` and
 `AVouchStandsThoughItsOperatorIsRevokedLater` in `tests/replica/old_copies_test.cpp`.

@@ -19,6 +19,12 @@ It also waits until all the rest are steady. Until then the region needs the rev
 **Fix.** A revoked member counts as lost, and leaves at once. The commit that removes it notes that it may still be answering, as a [vouch](bug-L7-two-members-have-no-lease.md) does, so any leader marks
 its scenes for the rest of the lease. A leader puts off a planned handover until then. Statuses call such a member "the revoked n2".
 
-**What is left.** In a cluster of three, the heir must have run for 2 s before it is seated, as in 0.4.0. A restart before then needs a `vouch`, since two restarted disks of three are no quorum.
+**Second fix.** In a cluster of three the revoked member kept its seat until its heir had run for 2 s, however long the heir took to start, and a restart before then needed a `vouch`.
+The two that remain need each other for every commit anyway, so the leader now drops the revoked one without waiting. A pair can restart, since each has every commit.
+The leader acts as soon as it has the file, and `nodes replace` and `revoke --node` wait up to 3 s for that.
 
-**Tests.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` in `tests/live/test_after_operators.py`, and `ARevokedMemberGivesUpItsSeatAtOnce...` in `tests/replica/old_copies_test.cpp`.
+**What is open.** A restart while that command runs, or of a member that was down already, still needs a `vouch`. No design that allows for an old disk can help it. The restarted member and the revoked one may have
+committed without the third, and the restarted disk may be an old one that lacks this. The two that are left would see just the same as after a plain restart, and the revoked one can't be asked.
+
+**Tests.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` and `test_a_restart_before_the_heir_runs_stops_no_region` in `tests/live/test_after_operators.py`. In `tests/replica/old_copies_test.cpp`,
+`ARevokedMemberGivesUpItsSeatAtOnce...`, `ThreeMembersSurviveARestartBeforeTheHeir...`, and `ThreeMembersSurviveARestartAtTheMoment...`, which is expected to fail.

@@ -1,5 +1,6 @@
 // No copy is given up unseen, and no old copy wins.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/error.h"
 #include "tests/replica/rig.h"
@@ -368,6 +369,42 @@ TEST(OldCopies, LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm) {
   }
 }
 
+// Every node dies the moment that the leader counts the change as committed, and all but the witness go back
+// to just before it.
+bool loss_raises_the_alarm(Key key, int witness) {
+  Rig rig(5);
+  rig.expects_loss = rig.idle = true;
+  rig.run(4s);
+  const std::array old_disks{rig.disk(0), rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
+  rig.put(key, Bytes{1});
+  rig.idle = false;
+  EXPECT_LT(rig.run_until([&] { return served(rig).contains(key) && !rig.at(0).has_pending(kRegion); }, 1s),
+            1s);
+  for (int node = 0; node < 5; ++node) rig.kill(node);
+  rig.idle = true;
+  for (int node = 0; node < 5; ++node) {
+    if (node == witness) continue;
+    rig.disk(node) = old_disks.at(node);
+    rig.start(node);
+  }
+  rig.run(5s);
+  rig.start(witness);
+  rig.run(8s);
+  return has_alarm(rig);
+}
+
+TEST(OldCopies, EachMemberThatCommittedAChangeNoticesItsLossHoweverSoonThatComes) {
+  for (const Table table : {Table::kFlag, Table::kClearance}) {
+    for (const int witness : {0, 1, 2}) EXPECT_TRUE(loss_raises_the_alarm({table, 1}, witness)) << witness;
+  }
+}
+
+// L5, of the README's known issues. It passes only for as long as its inner check fails.
+TEST(OpenBugs, AMemberNoticesTheLossOfALastStepOfTrustHoweverSoonThatComes) {
+  const bool noticed = loss_raises_the_alarm({Table::kDossier, 1}, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+}
+
 TEST(OldCopies, EachMemberWritesTheLastCommitDownOnce) {
   Rig rig(5);
   rig.idle = true;
@@ -465,6 +502,43 @@ TEST(OldCopies, AVouchStandsThoughItsOperatorIsRevokedLater) {
   rig.run(6s);
   EXPECT_TRUE(served(rig).contains(kFlag));
   EXPECT_EQ(rig.members().size(), 3);
+}
+
+TEST(OldCopies, ThreeMembersSurviveARestartBeforeTheHeirOfARevokedOneRuns) {
+  for (const int revoked : {0, 2}) {
+    for (const int restarted : {1, 2 - revoked}) {
+      SCOPED_TRACE(testing::Message() << revoked << " " << restarted);
+      Rig rig(4, 1, 3);
+      rig.kill(3);
+      rig.prefer({0, 1, 2});
+      commit_flag(rig);
+      rig.kill(revoked);
+      rig.revoked = {revoked};
+      rig.prefer({2 - revoked, 1, 3});
+      rig.run(500ms);
+      rig.kill(restarted);
+      rig.start(restarted);
+      rig.run(2s);
+      ASSERT_TRUE(rig.leader());
+      rig.start(3);
+      rig.run(4s);
+      EXPECT_EQ(rig.members(), (std::set{2 - revoked, 1, 3}));
+      EXPECT_TRUE(served(rig).contains(kFlag));
+      EXPECT_FALSE(has_alarm(rig));
+    }
+  }
+}
+
+// XO9, of the README's known issues. It passes only for as long as its inner check fails.
+TEST(OpenBugs, ThreeMembersSurviveARestartAtTheMomentThatOneIsRevoked) {
+  Rig rig(3);
+  for (const int node : {1, 2}) rig.kill(node);
+  rig.revoked = {2};
+  rig.prefer({0, 1});
+  rig.start(1);
+  rig.run(10s);
+  const bool is_led = rig.leader().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_led), "is_led");
 }
 
 TEST(OldCopies, ARevokedMemberGivesUpItsSeatAtOnceAndIsRememberedForItsLease) {

@@ -98,7 +98,7 @@ Loss Replica::accept(const pb::Append& append) {
   const bool is_heartbeat = version() == read(patch.version());
   if (!adopt(patch)) return Loss::kNone;
   if (version_in(append.committed()) > version_in(committed_)) committed_ = append.committed();
-  if (is_heartbeat) store_commit();
+  if (is_heartbeat || append.confirms()) store_commit();
   if (append.has_admits() && append.admits() == life_ && recovery_ != Recovery::kRecovered) {
     note(fmt::format("recovered, at epoch {} and sequence {}", raw(copy_.version().epoch),
                      copy_.version().sequence));

@@ -12,6 +12,12 @@ bool may_admit(const Peer& peer, const Leading& leading) {
   return peer.awaits_admission() && peer.admit_at_beat <= leading.committed_beat;
 }
 
+// Only a member that has written down a commit can show later that it was lost. These are rare enough to wait
+// for that, which takes a second commit.
+bool needs_confirming(const Change& change) {
+  return change.key.table == Table::kFlag || change.key.table == Table::kClearance;
+}
+
 bool is_behind(const Peer& peer, const Leading& leading) {
   return peer.beat != leading.beat || may_admit(peer, leading);
 }
@@ -65,6 +71,7 @@ std::span<const Peer> Replica::all_peers() const { return std::get<Leading>(role
 void Replica::propose(Changes changes) {
   invariant(can_propose(), "a leader proposes only when it can");
   auto& leading = std::get<Leading>(role_);
+  const bool to_confirm = !leading.peers.empty() && std::ranges::any_of(changes, needs_confirming);
   if (touches_record(changes)) {
     write_record(std::move(changes));
   } else if (!changes.empty()) {
@@ -73,6 +80,7 @@ void Replica::propose(Changes changes) {
   }
   leading.last_proposed = context_.now;
   start_commit(leading, true);
+  leading.pending->to_confirm = to_confirm;
   progress(leading);
 }
 
@@ -110,7 +118,7 @@ void Replica::count_acks(Leading& leading) {
   // The host could propose nothing while its commit was pending, and must not pass for idle.
   if (leading.pending->proposed)
     leading.last_proposed = std::max(leading.last_proposed, context_.now - kStall);
-  leading.pending.reset();
+  const bool to_confirm = std::exchange(leading.pending, std::nullopt)->to_confirm;
   leading.committed_beat = leading.beat;
   served_under_ = context_.environment.file_version();
   write(copy_.version().record(), *committed_.mutable_version());
@@ -119,6 +127,9 @@ void Replica::count_acks(Leading& leading) {
   leader_epoch_ = promise_;
   stand_backoff_ = {};
   ++commits_;
+  if (!to_confirm || context_.now - *leading.last_commit_started >= kConfirmWithin) return;
+  start_commit(leading, true);
+  leading.pending->confirms = true;
 }
 
 // Too few have recovered for the commit that would admit the rest, but together they can elect a leader.
@@ -175,6 +186,7 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   append.set_serial(peer.serial);
   append.set_beat(leading.beat);
   *append.mutable_committed() = committed_;
+  append.set_confirms(leading.pending && leading.pending->confirms);
   if (peer.life && may_admit(peer, leading)) append.set_admits(*peer.life);
   send(peer.node, std::move(message));
 }

@@ -33,6 +33,10 @@ std::optional<Move> choose_move(NodeId leader, const std::vector<Peer>& peers,
   // A lost member only raises the quorum, so it leaves without waiting for a successor while three remain.
   const auto lost = std::ranges::find_if(peers, [now](const Peer& peer) { return peer.is_lost(now); });
   if (lost != peers.end() && peers.size() > kActiveFollowers) return Move{lost->node};
+  // A revoked one will never answer, so two that remain need each other anyway. As a pair they can also
+  // restart.
+  const auto revoked = std::ranges::find_if(peers, &Peer::is_revoked);
+  if (revoked != peers.end() && peers.size() == kActiveFollowers) return Move{revoked->node};
   if (seated < wanted) return Move{std::nullopt, outsiders};
   if (lost != peers.end() && !outsiders.empty()) return Move{lost->node, outsiders};
   if (peers.empty() || wanted == 0) return std::nullopt;

@@ -167,7 +167,14 @@ void Replica::expect() {
 
 void Replica::placement_changed() {
   preferred_ = context_.environment.preferred_nodes(region_);
-  if (auto* leading = std::get_if<Leading>(&role_)) rank_peers(*leading);
+  auto* leading = std::get_if<Leading>(&role_);
+  if (!leading) return;
+  rank_peers(*leading);
+  // Until a revoked member has left, a restart may stop the region.
+  const auto is_revoked = [this](const Peer& peer) { return context_.environment.is_revoked(peer.node); };
+  if (std::ranges::none_of(leading->peers, is_revoked)) return;
+  leading->plan_at = context_.now;
+  progress(*leading);
 }
 
 // It took over without asking the nodes that it now knows of.

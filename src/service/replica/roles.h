@@ -55,7 +55,9 @@ struct Standing {
 struct Leading {
   struct Commit {
     Instant started;
-    bool proposed = false;  // The host's, not the register's own.
+    bool proposed = false;    // The host's, not the register's own.
+    bool to_confirm = false;  // The host hears of it only after one more,
+    bool confirms = false;    // in which a quorum writes down that it was committed.
   };
   struct Handing {
     NodeId to{};

@@ -67,6 +67,9 @@ inline constexpr Duration kPatience = 100ms;
 inline constexpr Duration kGrace = 2 * kProbeInterval;
 // A write or commit that takes this long is stalled: at 250 ms from the last commit, scenes lose their trust.
 inline constexpr Duration kStall = 100ms;
+// A flag's commit is confirmed by a second only if it took less than this. Longer lets slower disks notice
+// its loss, and marks their scenes, since no lease is renewed until the flag is shown.
+inline constexpr Duration kConfirmWithin = 40ms;
 // A disk counts as slow for this long after a stalled write.
 inline constexpr Duration kSlowDiskMemory = 2s;
 // A leader steps aside after this many stalled writes. At one, every hiccup would cost an epoch.
