@@ -22,7 +22,7 @@ can't tell such a start from a plain restart. The nodes' links and the vehicles 
 - Each request names the highest node that its vehicle has heard of, from its seeds, its kept contacts or steering. A node that is alone in its file, and
   doesn't list that one, refuses the report as `unserved`. A false claim costs only the vehicle that makes it.
 - A sole member that is given a cluster file which added a node before it started doubts its disk again, and waits as if it had started from that file.
-  Any operator's command or feed brings one. This compares the times of day of two machines. If they are far apart, the node either leads on, or waits needlessly for a listed node to start.
+  Any operator's command or feed brings one. [No clock is asked](bug-BS3-an-operators-clock-stops-a-sole-member.md).
 
 | option | verdict |
 | --- | --- |
@@ -33,7 +33,10 @@ can't tell such a start from a plain restart. The nodes' links and the vehicles 
 **What no design can do.** Take the same image in two worlds: in one the cluster never grew, and in the other it did. Until the node hears from a peer, an operator or a
 vehicle that has seen the growth, it has the same disk and the same input in both. It must serve in the first, so it serves in the second. Vehicles that never
 heard of another node, or whose library is older than 0.5.0, are therefore served. If it commits anything meanwhile, even the parking of a dossier, the alarm is raised when the peers return.
-The same goes for a node whose old file already lists the others, as drained. [The promises](../docs/promises.md) state this.
+The same goes for a node whose old file already lists the others, as drained.
+A node could refuse every start as a sole member until an operator vouches, but then no cluster of one would return from a power cut by itself. Noticing that its files were copied would miss a
+disk's image, and would stop a node whose folder was only moved. **This part is open.** `test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it` in
+`tests/live/test_old_disks.py` shows it, and is expected to fail.
 
 **Cost.** The number has four bits, which 0.4.0 ignores, so it protects only a node numbered under 15. A field of its own was tried, and stranded vehicles after going back to 0.4.0. A cluster that is rolled back to one node on purpose refuses those vehicles until as many nodes have been added again.
 

@@ -7,8 +7,10 @@ import time
 import convoy
 import pytest
 from liars import catch, states
+from machines import Machines
 from network import VEHICLES, WiredCluster
 from rig import Cluster, eventually, harborline
+from test_sole_members import is_all_served
 from trial import end
 
 
@@ -80,3 +82,12 @@ def test_a_restart_just_after_a_replacement_stops_no_region_for_good(trio, trigg
     time.sleep(4) if trigger else trio.settle()
     end(trio, "n1")
     trio.run("up", "--timeout", 10)
+
+
+@pytest.mark.parametrize("replaced, restarted", [("n2", "n1"), ("n0", "n2")])
+def test_a_restart_before_the_heir_runs_stops_no_region(tmp_path, city, replaced, restarted):
+    with Machines(tmp_path, city, nodes=3) as cluster:
+        cluster.run("nodes replace", replaced)
+        cluster.stop(restarted)
+        cluster.start(restarted)
+        eventually(lambda: is_all_served(cluster), timeout=10)

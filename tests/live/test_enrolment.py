@@ -120,3 +120,13 @@ def test_any_file_in_utf_16_is_refused_with_the_cause(trio, city, tmp_path, enco
     ):
         refusal = harborline(*command, wide, check=False)
         assert refusal.returncode == 2 and "it is UTF-16" in refusal.stderr, command
+
+
+def test_the_audit_has_each_vehicle_that_drive_enrolled_once(trio, tmp_path):
+    trio.run("enrol", "w1", "--out", tmp_path)
+    for _ in range(2):
+        vehicles = answered(convoy.drive_honestly(trio, seconds=1).finish())
+        trio.run("publish")
+    events = json.loads(trio.run("audit", "--json").stdout)["events"]
+    assert len(vehicles) > 1
+    assert sorted(one["subject"] for one in events if one["type"] == "enrol") == sorted(vehicles | {"w1"})

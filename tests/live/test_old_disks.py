@@ -8,6 +8,7 @@ import convoy
 import pytest
 from client_kit import enrol, kit, next_scene
 from machines import Machines
+from open_bug import with_control
 from rig import Cluster, eventually
 from trial import copy_disk, end, swap_disk
 
@@ -132,3 +133,26 @@ def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others
                 cluster.start(node)
             assert next_scene(client, east=2250)
         assert alarmed(cluster) == []
+
+
+@with_control("RS3: nothing that reaches the node shows that the cluster has grown")
+def test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=1) as cluster:
+        key = enrol(cluster, tmp_path)
+        cluster.stop("n0")
+        image = shutil.copytree(cluster.machine("n0"), tmp_path / "image")
+        cluster.start("n0")
+        cluster.settle()
+        for node in ("n1", "n2"):
+            cluster.run("nodes add", node)
+            cluster.deploy(node)
+            cluster.start(node)
+        cluster.settle()
+        cluster.stop("n0", "n1", "n2")
+        if not trigger:
+            shutil.copy(cluster.dir / "cluster", image)
+        shutil.rmtree(cluster.machine("n0"))
+        image.rename(cluster.machine("n0"))
+        cluster.start("n0")
+        with kit.Client(key) as client:
+            assert next_scene(client, tries=30) is None

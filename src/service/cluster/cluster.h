@@ -52,6 +52,8 @@ struct Act {
   std::string kind;     // Such as "rekey" or "node_replaced".
   std::string subject;  // The name of the vehicle, node, operator, make or group.
   std::string detail;
+  // If it brings a node, the StatusReply::starts of those that were then a region's only member.
+  std::vector<Instant> sole_members_starts;
 
   auto operator<=>(const Act&) const = default;
 };

@@ -71,12 +71,17 @@ void write(const Act& act, pb::Act& entry) {
   entry.set_kind(act.kind);
   entry.set_subject(act.subject);
   entry.set_detail(act.detail);
+  for (const Instant start : act.sole_members_starts)
+    entry.add_sole_members_starts_us(start.time_since_epoch().count());
 }
 
 Act read(const pb::Act& entry) {
-  return {entry.version(),       schema::time_of(entry.time_us()),
+  Act act{entry.version(),       schema::time_of(entry.time_us()),
           entry.operator_name(), entry.kind(),
           entry.subject(),       entry.detail()};
+  for (const std::int64_t start : entry.sole_members_starts_us())
+    act.sole_members_starts.emplace_back(Duration{start});
+  return act;
 }
 
 void write(VehicleId vehicle, const std::optional<wire::PublicKey>& key, pb::VehicleKey& entry) {

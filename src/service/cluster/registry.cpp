@@ -23,23 +23,23 @@ constexpr int kFormat = 1;
 // More seeds find a live node when more are dead, and make each vehicle's credentials bigger.
 constexpr std::size_t kSeeds = 8;
 
-std::string line_of(const Enrolment& enrolment) {
-  const nlohmann::json line{{"format", kFormat},
-                            {"name", enrolment.name},
-                            {"group", enrolment.group},
-                            {"make", enrolment.make},
-                            {"roadside", enrolment.station == Station::kRoadside},
-                            {"thinned", enrolment.thinned},
-                            {"profile", enrolment.profile},
-                            {"key_number", enrolment.key_number}};
+constexpr const char* kUnauditedKey = "unaudited_us";
+
+std::string line_of(const Enrolment& enrolment, std::optional<WallTime> unaudited) {
+  nlohmann::json line{{"format", kFormat},
+                      {"name", enrolment.name},
+                      {"group", enrolment.group},
+                      {"make", enrolment.make},
+                      {"roadside", enrolment.station == Station::kRoadside},
+                      {"thinned", enrolment.thinned},
+                      {"profile", enrolment.profile},
+                      {"key_number", enrolment.key_number}};
+  if (unaudited) line[kUnauditedKey] = unaudited->time_since_epoch().count();
   // The leading break keeps this line whole even if a crash cut the one before it short.
   return "\n" + line.dump() + "\n";
 }
 
-// Nothing if the line is blank, or was cut short before anyone was told that it was recorded.
-std::optional<Enrolment> enrolment_in(const std::string& text) {
-  const auto line = nlohmann::json::parse(text, nullptr, false);
-  if (line.is_discarded()) return std::nullopt;
+Enrolment enrolment_in(const nlohmann::json& line) {
   if (line.at("format") != kFormat) throw Error("written by a later version of harborline");
   return Enrolment{.name = line.at("name"),
                    .group = line.at("group"),
@@ -60,8 +60,14 @@ void Registry::read_new_lines() {
   // A line with no end is still being written.
   for (std::string text; std::getline(file, text) && !file.eof();) {
     try {
-      const auto enrolment = enrolment_in(text);
-      if (enrolment && !published_.contains(vehicle_id(enrolment->name))) remember(*enrolment);
+      // It is blank, or was cut short before anyone was told that it was recorded, unless it parses.
+      if (const auto line = nlohmann::json::parse(text, nullptr, false); !line.is_discarded()) {
+        const Enrolment enrolment = enrolment_in(line);
+        const VehicleId id = vehicle_id(enrolment.name);
+        if (!published_.contains(id)) remember(enrolment);
+        if (line.contains(kUnauditedKey))
+          unaudited_.try_emplace(id, Duration{line.at(kUnauditedKey).get<Duration::rep>()});
+      }
     } catch (const std::exception& error) {
       throw Error("{}:{}: {}", path_.string(), lines_read_ + 1, error.what());
     }
@@ -70,13 +76,13 @@ void Registry::read_new_lines() {
   }
 }
 
-void Registry::record(const Enrolment& enrolment) {
+void Registry::record(const Enrolment& enrolment, std::optional<WallTime> unaudited) {
   const std::lock_guard lock(mutex_);
   const VehicleId id = vehicle_id(enrolment.name);
   if (const auto known = vehicles_.find(id); known != vehicles_.end() && known->second.name != enrolment.name)
     throw Error("\"{}\" hashes to the same id as \"{}\": rename it", enrolment.name, known->second.name);
   // One write to the end of the file, so that lines from several processes don't mix.
-  const std::string line = line_of(enrolment);
+  const std::string line = line_of(enrolment, unaudited);
   const int file = open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
   const bool written = file >= 0 && write(file, line.data(), line.size()) == std::ssize(line);
   const int cause = errno;
@@ -112,7 +118,7 @@ void Registry::adopt(const Cluster& cluster) {
 Enrolment Registry::enrol(const Enrolment& enrolment) {
   const VehicleId id = vehicle_id(enrolment.name);
   if (auto known = find(id); known && known->name == enrolment.name) return std::move(*known);
-  record(enrolment);
+  record(enrolment, read_clocks().wall);
   return find(id).value_or(enrolment);
 }
 
@@ -153,6 +159,12 @@ std::map<VehicleId, Enrolment> Registry::all() {
   const std::lock_guard lock(mutex_);
   read_new_lines();
   return {vehicles_.begin(), vehicles_.end()};
+}
+
+std::optional<WallTime> Registry::enrolled_unaudited_at(VehicleId vehicle) {
+  const std::lock_guard lock(mutex_);
+  const auto found = unaudited_.find(vehicle);
+  return found == unaudited_.end() ? std::nullopt : std::optional(found->second);
 }
 
 Issuer::Issuer(const wire::SigningKey& authority, const std::shared_ptr<const Cluster>& cluster)

@@ -23,8 +23,9 @@ class Registry {
   void adopt(const Cluster& cluster);
   // Records the enrolment unless the vehicle is enrolled already, and returns what is on record.
   Enrolment enrol(const Enrolment& enrolment);
-  // Records the enrolment, in place of any earlier one of that name.
-  void record(const Enrolment& enrolment);
+  // Records the enrolment, in place of any earlier one of that name. A caller that notes no act for the audit
+  // gives the time.
+  void record(const Enrolment& enrolment, std::optional<WallTime> unaudited = std::nullopt);
   // Makes all that was recorded survive a power cut.
   void sync() const;
 
@@ -33,6 +34,8 @@ class Registry {
   // The id in hexadecimal, if the vehicle is not known here.
   std::string name_of(VehicleId vehicle);
   std::map<VehicleId, Enrolment> all();
+  // When `enrol` took in one of those, which the publication that lists it must note.
+  std::optional<WallTime> enrolled_unaudited_at(VehicleId vehicle);
 
   // Ids are hashes of bytes, so the spelling that was enrolled first stands for those that differ from it in
   // Unicode form or, for a group or make, in letter case.
@@ -49,6 +52,7 @@ class Registry {
   absl::flat_hash_map<VehicleId, Enrolment> vehicles_;
   FleetSpellings spellings_;
   absl::flat_hash_set<VehicleId> published_;
+  absl::flat_hash_map<VehicleId, WallTime> unaudited_;
   std::uint64_t bytes_read_ = 0;
   std::uint64_t lines_read_ = 0;
 };

@@ -38,6 +38,7 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       feed_(context_),
       stand_ins_(services()),
       relay_(context_, registers_, router_, door_),
+      vitals_(now.mono),
       round_phase_(round_phase_of(self)) {}
 
 void Host::send(NodeId to, RegionId region, Bytes message) {
@@ -109,10 +110,11 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   const bool new_map_or_model = cluster->map_generation != context_.cluster->map_generation ||
                                 cluster->city != context_.cluster->city ||
                                 cluster->sensor_model != context_.cluster->sensor_model;
-  const WallTime started = clock_.correct(now).wall - vitals_.uptime(now.mono);
+  // Unless the operator found this run alone, an earlier run may have shared its regions with the new node.
   const bool started_from_old_file = std::ranges::any_of(cluster->history, [&](const cluster::Act& act) {
     const bool brings_a_node = act.kind == cluster::kNodeAdded || act.kind == cluster::kNodeRestored;
-    return brings_a_node && act.version > context_.cluster->version && act.time < started;
+    return brings_a_node && act.version > context_.cluster->version &&
+           !contains(act.sole_members_starts, vitals_.started());
   });
   context_.cluster = std::move(cluster);
   door_.follow_revocations();

@@ -101,6 +101,7 @@ void put(const StatusReply& status, operators::Status* out) {
   out->set_software(status.software);
   out->set_disk_failure(status.disk_failure);
   out->set_uptime_us(status.uptime.count());
+  for (const Instant start : status.starts) out->add_starts_us(start.time_since_epoch().count());
   for (const auto& [node, ago] : status.heard_ago) {
     operators::Heard* heard = out->add_heard();
     heard->set_node(raw(node));
@@ -127,6 +128,7 @@ StatusReply status_in(const operators::Status& message) {
                      .recent_reports = message.recent_reports(),
                      .recent_null_trust = message.recent_null_trust()};
   for (const operators::Replica& replica : message.replicas()) status.replicas.push_back(replica_in(replica));
+  for (const std::int64_t start : message.starts_us()) status.starts.emplace_back(Duration{start});
   for (const operators::Heard& heard : message.heard())
     status.heard_ago[static_cast<NodeId>(heard.node())] = schema::duration_of(heard.ago_us());
   for (const operators::Rollback& entry : message.rollbacks()) {

@@ -90,6 +90,7 @@ struct StatusReply {
   std::uint64_t recent_reports = 0;      // Of about the last minute.
   std::uint64_t recent_null_trust = 0;   // Those of them that had no weight.
   std::vector<Rollback> rollbacks;
+  std::vector<Instant> starts;  // Of each lane, by its own clock. They tell this run of the node from others.
 };
 
 struct RegionFlags {

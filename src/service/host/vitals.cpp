@@ -11,7 +11,6 @@ constexpr Duration kRecent = 60s;
 std::string_view software_version() { return HARBORLINE_VERSION; }
 
 void Vitals::count(std::uint64_t reports, std::uint64_t null_trust, Instant now) {
-  started_ = started_.value_or(now);
   totals_.push_back({now, reports, null_trust});
   while (now - totals_.front().time > kRecent) totals_.pop_front();
 }
@@ -20,6 +19,7 @@ void Vitals::describe(StatusReply& status, Instant now) const {
   status.software = software_version();
   status.disk_failure = disk_failure_;
   status.uptime = uptime(now);
+  status.starts = {started_};
   for (std::size_t node = 0; node < last_heard_.size(); ++node) {
     if (const auto& heard = last_heard_[node]) status.heard_ago[static_cast<NodeId>(node)] = now - *heard;
   }

@@ -16,6 +16,8 @@ inline constexpr Duration kHeardJustNow = 250ms;
 // What a lane remembers only so that it can tell an operator.
 class Vitals {
  public:
+  explicit Vitals(Instant started) : started_(started) {}
+
   void heard_from(NodeId peer, Instant now) {
     if (raw(peer) >= last_heard_.size()) last_heard_.resize(raw(peer) + 1);
     last_heard_[raw(peer)] = now;
@@ -24,7 +26,8 @@ class Vitals {
   // Takes the lane's running totals. Call it from the start, about once a second.
   void count(std::uint64_t reports, std::uint64_t null_trust, Instant now);
 
-  Duration uptime(Instant now) const { return now - started_.value_or(now); }
+  Instant started() const { return started_; }
+  Duration uptime(Instant now) const { return now - started_; }
   void describe(StatusReply& status, Instant now) const;
 
  private:
@@ -34,7 +37,7 @@ class Vitals {
     std::uint64_t null_trust = 0;
   };
 
-  std::optional<Instant> started_;
+  Instant started_;
   std::deque<Totals> totals_;                       // The last minute's, oldest first.
   std::vector<std::optional<Instant>> last_heard_;  // By node.
   std::string disk_failure_;

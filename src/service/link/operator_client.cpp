@@ -36,6 +36,7 @@ void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
   whole.replicas.insert(whole.replicas.end(), lane.replicas.begin(), lane.replicas.end());
   whole.serving.insert(whole.serving.end(), lane.serving.begin(), lane.serving.end());
   whole.rollbacks.insert(whole.rollbacks.end(), lane.rollbacks.begin(), lane.rollbacks.end());
+  whole.starts.insert(whole.starts.end(), lane.starts.begin(), lane.starts.end());
   if (abs(lane.clock_offset) > abs(whole.clock_offset)) whole.clock_offset = lane.clock_offset;
   whole.recent_reports += lane.recent_reports;
   whole.recent_null_trust += lane.recent_null_trust;

@@ -40,11 +40,6 @@ std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles,
   return enrolments;
 }
 
-std::string description_of(const cluster::Enrolment& enrolment) {
-  return fmt::format("group \"{}\", make \"{}\", {}{}", enrolment.group, enrolment.make,
-                     name_of(enrolment.station), enrolment.thinned ? ", thinned" : "");
-}
-
 // A cluster's directory has keys of its own with such names.
 void require_no_other_key(const std::vector<cluster::Enrolment>& enrolments,
                           const std::filesystem::path& folder) {
@@ -100,7 +95,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
     if (known == enrolment && next.draft().vehicles.contains(id)) continue;
     (known && known != enrolment ? any_changed : any_new) = true;
     next.draft().vehicles[id] = enrolment;
-    next.note("enrol", enrolment.name, description_of(enrolment));
+    next.note(kEnrolled, enrolment.name, description_of(enrolment));
   }
   std::filesystem::create_directories(folder);
   // A newcomer's certificate says all that a node needs, so with too few nodes in reach its listing can wait

@@ -59,6 +59,15 @@ void require_dispensable(const Publication& next, const cluster::Node& node) {
       node.name, shortfall_without(node.id, *region, survey));
 }
 
+std::vector<Instant> starts_of_sole_members(const Survey& survey) {
+  std::vector<Instant> starts;
+  for (const NodeView& view : survey.nodes) {
+    if (view.status && contains(survey.regions, std::vector{view.node.id}, &RegionView::replicas))
+      starts.insert(starts.end(), view.status->starts.begin(), view.status->starts.end());
+  }
+  return starts;
+}
+
 // Its data is kept for the record, out of the way of a node that takes its name.
 void archive_folder(const cluster::Directory& directory, const std::string& name) {
   const cluster::NodeFolder folder = directory.node(name);
@@ -92,7 +101,8 @@ void add_node(Publication& next, const std::string& name, const std::string& add
     throw Error("this cluster is on several machines: give the new node's address");
   admit(next, address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address));
   draft.place_regions();
-  next.note(cluster::kNodeAdded, name, draft.nodes.back().host);
+  next.note(cluster::kNodeAdded, name, draft.nodes.back().host).sole_members_starts =
+      starts_of_sole_members(next.before());
 }
 
 void drain_node(Publication& next, const std::string& name) {
@@ -108,7 +118,7 @@ void drain_node(Publication& next, const std::string& name) {
 
 void restore_node(Publication& next, const std::string& name) {
   node_named(next, name).standing = cluster::Standing::kActive;
-  next.note(cluster::kNodeRestored, name);
+  next.note(cluster::kNodeRestored, name).sole_members_starts = starts_of_sole_members(next.before());
   next.draft().place_regions();
 }
 

@@ -1,5 +1,6 @@
 #include "admin/publication.h"
 
+#include "admin/application.h"
 #include "admin/founding.h"
 #include "base/contains.h"
 #include "base/error.h"
@@ -12,6 +13,8 @@ namespace {
 
 // For a big map to reach every node, and be checked there.
 constexpr Duration kSpreadTimeout = 20s;
+// For a takeover from a revoked leader, and a change of membership.
+constexpr Duration kUnseatTimeout = 3s;
 
 bool has_folder(const cluster::Directory& directory, const NodeView& view) {
   return std::filesystem::exists(directory.node(view.node.name).key_path());
@@ -78,6 +81,26 @@ Survey Publication::await_spread(bool awaits_disks) {
   });
 }
 
+// Until a node that this revokes has left a region, one restart may stop that.
+void Publication::await_unseating() {
+  std::vector<std::pair<std::size_t, NodeId>> seats;
+  for (std::size_t region = 0; region < before_.regions.size(); ++region) {
+    const RegionView& view = before_.regions[region];
+    for (const NodeId node : view.replicas) {
+      const cluster::Node* listed = draft_.find(node);
+      if (view.leader && listed != nullptr && listed->is_revoked() && view.has_quorum_without(node))
+        seats.emplace_back(region, node);
+    }
+  }
+  if (seats.empty()) return;
+  survey_until(client_, kUnseatTimeout, [&](const Survey& survey) {
+    return std::ranges::all_of(seats, [&](const auto& seat) {
+      const RegionView& view = survey.regions.at(seat.first);
+      return view.leader && !contains(view.replicas, seat.second);
+    });
+  });
+}
+
 bool Publication::starts_from_newest() const {
   std::set<NodeId> holders;
   for (const RegionView& region : before_.regions)
@@ -119,9 +142,9 @@ Published Publication::spread_in(const Survey& survey) {
   return published;
 }
 
-void Publication::note(std::string kind, std::string subject, std::string detail) {
-  draft_.history.push_back({draft_.version + 1, read_clocks().wall, operator_name_, std::move(kind),
-                            std::move(subject), std::move(detail)});
+cluster::Act& Publication::note(std::string kind, std::string subject, std::string detail) {
+  return draft_.history.emplace_back(cluster::Act{draft_.version + 1, read_clocks().wall, operator_name_,
+                                                  std::move(kind), std::move(subject), std::move(detail)});
 }
 
 void Publication::list_vehicles() {
@@ -131,7 +154,11 @@ void Publication::list_vehicles() {
   std::erase_if(recorded, [](const auto& entry) {
     return fault_in_names(entry.second.name, entry.second.group, entry.second.make).has_value();
   });
-  draft_.vehicles.merge(recorded);
+  for (const auto& [id, enrolment] : recorded) {
+    const auto time = registry_.enrolled_unaudited_at(id);
+    if (!draft_.vehicles.try_emplace(id, enrolment).second || !time) continue;
+    note(kEnrolled, enrolment.name, description_of(enrolment)).time = *time;
+  }
   const cluster::Issuer issuer(authority_, before_.cluster);
   for (const auto& [id, enrolment] : draft_.vehicles) {
     // Only the authority can tell whether a key that 0.3.0 revoked is still the vehicle's latest.
@@ -175,8 +202,8 @@ void Publication::postpone() {
 
 Published Publication::publish(Risk risk) {
   if (risk == Risk::kRefuse) require_newest();
-  ++draft_.version;
   list_vehicles();
+  ++draft_.version;
   spell_as_enrolled(draft_.sensor_model, registry_);
   const cluster::ClusterFile file =
       cluster::open_cluster(sign_within_limit(draft_, authority_), draft_.authority, before_.cluster.get());
@@ -189,6 +216,7 @@ Published Publication::publish(Risk risk) {
   const Survey survey = await_spread(true);
   if (!draft_.history.empty() && !contains(survey.cluster->history, draft_.history.back()))
     throw Error("another directory published at the same time, and this change was lost. Make it again");
+  await_unseating();
   Published published = spread_in(survey);
   published.stranded = published.behind.size() == published.node_count &&
                        std::ranges::any_of(before_.nodes, [&](const NodeView& view) {
@@ -196,6 +224,11 @@ Published Publication::publish(Risk risk) {
                                 (view.status || runs_here(directory_, view));
                        });
   return published;
+}
+
+std::string description_of(const cluster::Enrolment& enrolment) {
+  return fmt::format("group \"{}\", make \"{}\", {}{}", enrolment.group, enrolment.make,
+                     name_of(enrolment.station), enrolment.thinned ? ", thinned" : "");
 }
 
 void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry) {

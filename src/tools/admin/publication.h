@@ -39,7 +39,7 @@ class Publication {
   cluster::Registry& registry() { return registry_; }
 
   // Adds to the history, in the name of the directory's operator.
-  void note(std::string kind, std::string subject, std::string detail = {});
+  cluster::Act& note(std::string kind, std::string subject, std::string detail = {});
 
   // Leaves what has been noted in the directory, for the history of the next publication.
   void postpone();
@@ -54,6 +54,7 @@ class Publication {
  private:
   Survey gather_newest();
   Survey await_spread(bool awaits_disks);
+  void await_unseating();
   void list_vehicles();
   void leave_with_stopped_nodes();
   bool is_in_use(const Survey& survey);
@@ -70,6 +71,10 @@ class Publication {
   std::string operator_name_;
   std::vector<std::function<void()>> steps_;
 };
+
+// An enrolment in the audit.
+inline constexpr const char* kEnrolled = "enrol";
+std::string description_of(const cluster::Enrolment& enrolment);
 
 // A model is found by its make's id, which only the enrolled spelling is sure to give.
 void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry);
