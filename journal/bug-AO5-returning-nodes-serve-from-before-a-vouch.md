@@ -1,0 +1,20 @@
+# AO5: nodes that return after a sound vouch serve from their old state, and raise a false alarm
+
+Found by a tester of the operator's tools. It is related to L7, but there is no cut, and the vouch lost nothing.
+
+**Promise.** No failure raises a vehicle's trust, and a node that returns with an old disk catches up before it votes or leads (docs/promises.md). The alarm is for a node that returns
+"with a newer copy" (docs/runbook.md).
+
+**How it showed.** Four of five idle cabinets are lost, and an operator vouches. Three nodes are added, the four are drained, and later the fifth is replaced. Three liars are flagged and confirmed.
+Then the four are repaired and switched on, while every other node is up.
+
+- They elect leaders among themselves, in epoch 2, and serve beside the real ones, in epoch 1002, for 2 to 3 s. The three liars start up then, with new frame files and the four among their seeds,
+  and invent a person. In 3 runs of 11, all three reached the old side, where they were newcomers with weight. About 60 fresh scenes that were not degraded showed the person as **verified**. They were marked truncated.
+- In 11 runs of 11, every region then raised "records were lost", which takes all its vehicles' weight until a second vouch. No flag had been lost. The old side's own commits are what the region lacks.
+
+**Control.** With the four left off, the phantom is never verified, and there is no alarm. If the member that was vouched for is still there, it tells the four at once, and there is no alarm either.
+
+**Cause.** A vouch does not fence the members that it passes over, and the cluster file does not record it. Four of five are a quorum of the old roster. They ask outsiders only after `kLongestRetry`
+without a quorum (`Replica::probe`), so they elect first, and learn of the newer roster only when they invite a preferred node.
+
+**To repeat.** Follow the steps above on five nodes with directories of their own, with the liars enrolled before the loss. Start three Python clients 0.2 s after the four nodes.
