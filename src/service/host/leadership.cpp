@@ -140,6 +140,7 @@ void Leadership::follow_register(Now now) {
   commit_pending_ = false;
   watch_members(now.mono);
   lender_.overtake_the_silent(services_.registers.peers(id_), !region_.has_majority(now.mono), now.mono);
+  for (const replica::Peer& follower : services_.registers.peers(id_)) lend_to(follower, now.mono);
   follow_lender();
   region_.committed(now);
   answerer_.arrange(region_, now.mono);
@@ -199,15 +200,23 @@ void Leadership::on_borrow(NodeId from, const peer::Borrow& borrow, Instant now)
   if (follower == followers.end()) return;
   if (borrow.first_since_start() && std::exchange(last_newcomer_, borrow.nonce()) != borrow.nonce())
     answerer_.reintroduce_vehicles(now);
-  if (const auto lent = lender_.lend(*follower, borrow.nonce(), now)) {
-    peer::Message message;
-    peer::Loan& loan = *message.mutable_loan();
-    loan.set_nonce(borrow.nonce());
-    loan.set_epoch(raw(epoch()));
-    loan.set_block(*lent);
-    services_.context.send(from, id_, message, Delivery::kFleeting);
-  }
+  borrowers_[from] = borrow.nonce();
+  lend_to(*follower, now);
   follow_lender();
+}
+
+void Leadership::lend_to(const replica::Peer& follower, Instant now) {
+  const auto borrower = borrowers_.find(follower.node);
+  if (borrower == borrowers_.end()) return;
+  const auto lent = lender_.lend(follower, borrower->second, now);
+  if (!lent) return;
+  peer::Message message;
+  peer::Loan& loan = *message.mutable_loan();
+  loan.set_nonce(borrower->second);
+  loan.set_epoch(raw(epoch()));
+  loan.set_block(*lent);
+  borrowers_.erase(borrower);
+  services_.context.send(follower.node, id_, message, Delivery::kFleeting);
 }
 
 void Leadership::on_check_in(NodeId from, const peer::CheckIn& check_in, Now now) {

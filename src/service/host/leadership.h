@@ -53,6 +53,7 @@ class Leadership : private region::Outlet {
   Instant lease_end(const replica::Peer& member) const;
   void wait_for_predecessors(Instant now);
   Instant watch_members(Instant now);
+  void lend_to(const replica::Peer& follower, Instant now);
   void follow_lender();
 
   Services services_;
@@ -63,6 +64,8 @@ class Leadership : private region::Outlet {
   region::Region region_;
   Answerer answerer_;
   Lender lender_;
+  // The nonces of the followers that wait for a loan. They ask only once a second.
+  std::map<NodeId, std::uint64_t> borrowers_;
   std::uint64_t last_newcomer_ = 0;  // Its nonce, which it repeats until it gets a loan.
   bool commit_pending_ = false;
   bool waits_for_predecessors_ = true;
