@@ -1,6 +1,6 @@
 # G8: some fresh seeds of the fault simulator fail
 
-Known since 0.4.0, where 2 or 3 seeds in 100,000 [failed](rare-faults-in-fresh-seeds.md). **Mended, but for one case.**
+Known since 0.4.0, where 2 or 3 seeds in 100,000 [failed](rare-faults-in-fresh-seeds.md). **Mended.**
 
 **The old seeds.** The simulator now draws other faults, so they play other runs. Seed 42082685 flagged an honest car, and nothing shows whether that is mended.
 
@@ -26,11 +26,24 @@ Tracing each failing seed showed five ways in which that, or its like, got past 
 
 The script above then passed 6,000 runs. Of 30,000 seeds from 50000000, three failed before the last two fixes. After them, 8,000 from 70000000 passed, and so did 8,000 with `--strain`. No bound was changed.
 
-**Still open.** If the outages since the last confirmed clock add up to the uplink's delay, the bound says nothing. The straggler drags the believed track back, and the true sightings begin another, at the prior.
-Those scenes are stale, and the belief is earned again in a few rounds. It was 1 of the 30,000 seeds.
+**The last case.** If the outages since the last confirmed clock add up to the uplink's delay, the bound says nothing. The straggler drags the believed track back, and the true sightings begin another, at the prior.
+Those scenes were stale, and the belief was earned again in a few rounds. It was 1 of the 30,000 seeds.
 
 Making no guess without an echo was tried. It ends this case and opens its mirror: with a clock 100 to 480 ms fast at a restart, 14 of 400 runs lost a belief, where none had. The two look the same until the
-first echo. A fix would have to date the tracks anew then, and was not built.
+first echo.
+
+They need not be told apart. Two reports' dates say how far apart they are, whatever the node's clock says, and the fault was that each report had a guess of its own while the tracks stayed where they were.
+Now a region remembers the time line of its last report, or of the clock that aged its inherited tracks. When a report is aged by a time line that is 60 to 560 ms away, every track and vote is moved onto it first.
+That happens only while a clock is unconfirmed or the scenes are already marked for their time, so the truck may still jump 5 m in stale scenes, but it keeps its track.
+
+| script, 2,000 seeds each | beliefs lost before | after |
+| --- | --- | --- |
+| an outage of 400 ms, an uplink delay of 400 to 450 ms, and a second restart | 19 | 0 |
+| the same with outages of 20 to 600 ms and delays of 200 to 480 ms | 6 | 0 |
+| clocks 100 to 480 ms fast, with the delay or without | 0 | 0 |
+
+Dating the saved tracks by their own time line was built too. It changed no result, since the next leader dates such tracks by the traffic, and was removed.
+A postdated report under an unconfirmed clock moves nothing, since the clock may be slow or the vehicle's fast. The cost on a report's path is a subtraction, two comparisons and a look at whether the clock is confirmed.
 
 **Tests.** `TwoRestarts` in tests/faults/time_test.cpp, `FleetClockTest.NorIsItTakenForFreshByAClockThatASaveShowsToBeSlow` and `Silence.AnOverdueSightingDoesNotHoldATrackFromAFreshOne`.
-`OpenBugs.ABeliefOutlastsLongRestartsBehindASlowUplink` is expected to fail. It searches a script's seeds, since a pinned seed stops failing when the service changes.
+The last case has `GuessedAges` in tests/region/guessed_ages_test.cpp, and `TwoRestarts.NorIfTheFirstOutageIsAsLongAsTheDelay`, which plays 500 seeds of its script.

@@ -207,24 +207,42 @@ TEST_P(TimeOnTheMove, ARegionThatIsHandedBetweenTwoWrongClocksKeepsItsBeliefs) {
 
 // The first report that the second leader gets may be a straggler, which a fast clock would explain as well.
 // The referee follows the truck's belief.
-class TwoRestarts : public testing::TestWithParam<int> {};
+class TwoRestarts : public testing::TestWithParam<int> {
+ protected:
+  // `stop_first` begins the first outage. The uplink is then slow until the second.
+  static void play(const std::function<void(Testbed&)>& stop_first, std::uint64_t first_seed) {
+    static const Town town;
+    for (std::uint64_t seed = first_seed + 20 * GetParam(), end = seed + 20; seed < end; ++seed) {
+      SCOPED_TRACE(seed);
+      World world(seed, false);
+      Testbed testbed(world, town, Map::kPickets, Convoy::kTopSpeedMps);
+      stop_first(testbed);
+      testbed.network.weather.uplink_delay = world.between(400ms, 450ms);
+      world.run_for(world.between(500ms, 850ms));
+      testbed.network.weather.uplink_delay = {};
+      const Duration outage = world.between(5ms, 30ms);
+      for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kKill, outage);
+      world.run_for(600ms);
+      EXPECT_NO_THROW(check_times_and_places(testbed.referee, true));
+    }
+  }
+};
 
 TEST_P(TwoRestarts, BehindASlowUplinkTheyMisplaceNoTruckAndLoseNoBelief) {
-  static const Town town;
-  for (std::uint64_t seed = 400 + 20 * GetParam(), end = seed + 20; seed < end; ++seed) {
-    SCOPED_TRACE(seed);
-    World world(seed, false);
-    Testbed testbed(world, town, Map::kPickets, Convoy::kTopSpeedMps);
-    world.run_for(400ms);
+  const auto stop_briefly = [](Testbed& testbed) {
+    testbed.world.run_for(400ms);
     for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kPowerLoss, 20ms);
-    testbed.network.weather.uplink_delay = world.between(400ms, 450ms);
-    world.run_for(world.between(500ms, 850ms));
-    testbed.network.weather.uplink_delay = {};
-    const Duration outage = world.between(5ms, 30ms);
-    for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kKill, outage);
-    world.run_for(600ms);
-    EXPECT_NO_THROW(check_times_and_places(testbed.referee, true));
-  }
+  };
+  play(stop_briefly, 400);
+}
+
+// The last save's date then says nothing of a straggler's age.
+TEST_P(TwoRestarts, NorIfTheFirstOutageIsAsLongAsTheDelay) {
+  const auto stop_for_long = [](Testbed& testbed) {
+    testbed.world.run_for(testbed.world.between(600ms, 700ms));
+    for (Machine& machine : testbed.machines) machine.crash(Machine::Crash::kKill, 400ms);
+  };
+  play(stop_for_long, 0);
 }
 
 // Two groups are too few to move a clock.

@@ -96,6 +96,7 @@ class Engine {
   void committed();
   // Whether the next leader could lose a belief that scenes would show now. The next commit ends that.
   bool has_unsaved_belief() const { return tracker_.hard_finds() != finds_committed_; }
+  void retime(Duration later) { tracker_.retime(later); }
   // Adopts the tracks that an earlier leader saved, as committed. `age` is a guess, unless `is_sure`. False
   // if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);

@@ -74,6 +74,7 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
   const ByteView tracks = schema::bytes_in(saved.tracks());
   const Duration age = now.wall - schema::time_of(saved.time_of_day_us());
   engine_.restore(tracks, age, now.mono, saved.time_confirmed());
+  time_line_.follow(now.wall, now.mono);
   time_line_.inherit_error(now.mono + schema::duration_of(saved.misplaced_for_us()));
   if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
   if (!saved.time_confirmed()) return;

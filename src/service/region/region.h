@@ -132,6 +132,7 @@ class Region {
   std::optional<Stamp> standing_stamp(VehicleId vehicle, Instant now);
   void renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now);
   std::optional<Stamp> take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now);
+  void follow_time_line(WallTime date, Instant measured, bool age_is_guessed, Now now);
   void note_input(Instant measured, Instant now);
 
   // region_custody.cpp

@@ -103,6 +103,7 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return {*refusal};
   if (held != nullptr) held->last_report = now.mono;
   note_input(arrival.measured, now.mono);
+  follow_time_line(arrival.report.measured, arrival.measured, arrival.age_is_guessed, now);
 
   std::optional<Stamp> stamp;
   const bool may_judge = held != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
@@ -160,6 +161,7 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
     const Instant measured = departure.likeliest - age;
     // Two confirmed clocks may differ a little for good, and neither is far wrong.
     if (view.age_is_guessed()) time_line_.note(date_of(view), measured, false, now.mono);
+    follow_time_line(date_of(view), measured, view.age_is_guessed(), now);
     fuse_view(from, view, measured, until, now);
   }
   if (now.mono >= until) return;
@@ -224,6 +226,20 @@ std::optional<Stamp> Region::take_stamp(RegionId from, VehicleId vehicle, const 
   *envelope.mutable_for_holder()->mutable_later_stamp() = schema::to_message(highest);
   pass_to_holder(envelope, from, now);
   return weight;
+}
+
+// While ages are guesses, a straggler would otherwise drag each moving track back, and the next prompt report
+// would begin another at the prior.
+void Region::follow_time_line(WallTime date, Instant measured, bool age_is_guessed, Now now) {
+  const bool confirmed = outlet_.time_confirmed(now.mono);
+  if (TimeLine::is_postdated(date, measured, now)) {
+    // A slow clock has aged it wrongly, or its vehicle's is fast.
+    if (!confirmed) time_line_.lose_tracks();
+    return;
+  }
+  const Duration later = time_line_.follow(date, measured);
+  // Two confirmed clocks may differ for good, and their reports' ages are right.
+  if (later != 0s && (age_is_guessed || !confirmed || !time_line_.agrees_with(now))) engine_.retime(later);
 }
 
 void Region::note_input(Instant measured, Instant now) {

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <utility>
 
 #include "base/time.h"
+#include "region/rhythm.h"
 
 namespace harborline::region {
 
@@ -24,6 +27,21 @@ class TimeLine {
     span.earliest = std::min(span.earliest, origin);
     if (!may_be_postdated) span.latest = std::max(span.latest, origin);
   }
+
+  // Two reports' dates say how far apart they are, whatever the node's clock says. So the tracks are kept on
+  // the time line of the latest report, and this returns how much later all that they hold has then happened.
+  Duration follow(WallTime date, Instant measured) {
+    const Duration origin = origin_of({measured, date});
+    const Duration later = std::exchange(tracks_origin_, origin).value_or(origin) - origin;
+    const Duration step = std::chrono::abs(later);
+    return step > kTolerance && step <= kMostFollowed ? later : Duration{};
+  }
+  // Whether a report that was aged so is dated after the time of day, by more than is harmless.
+  static bool is_postdated(WallTime date, Instant measured, Now now) {
+    return origin_of({measured, date}) > origin_of(now) + kTolerance;
+  }
+  // The tracks may be on any time line now.
+  void lose_tracks() { tracks_origin_.reset(); }
 
   // The last leader's tracks were misplaced, and may be until then.
   void inherit_error(Instant until) { inherited_until_ = until; }
@@ -46,6 +64,8 @@ class TimeLine {
   static constexpr Duration kSpan = 200ms;
   // More lets a larger error pass unmarked. Less marks scenes for the uncertainty of a good correction.
   static constexpr Duration kTolerance = 60ms;
+  // A straggler and a prompt report differ by less. Beyond it a clock is wrong, and may be a vehicle's.
+  static constexpr Duration kMostFollowed = kOldestReport + kTolerance;
 
   // Of the origins by which reports were aged.
   struct Span {
@@ -59,6 +79,7 @@ class TimeLine {
 
   std::array<Span, kSpans> spans_{};  // The newest first.
   Instant inherited_until_{-1h};
+  std::optional<Duration> tracks_origin_;
 };
 
 }  // namespace harborline::region

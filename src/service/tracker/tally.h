@@ -191,6 +191,8 @@ struct Tally {
     instants += static_cast<std::uint64_t>(std::int64_t{shares[kPlace]}) * instant.time_since_epoch().count();
   }
 
+  void retime(Duration later) { instants += static_cast<std::uint64_t>(weights[kPlace] * later.count()); }
+
   // The second ballot is seldom in the cache, and seldom needed.
   int seen_with_trials() const {
     return reporters == ballot.seen ? ballot.seen : ballot.seen + on_trial.seen;

@@ -368,6 +368,12 @@ void Tracker::end_round(Instant now) {
   tracks_.end_round(now);
 }
 
+void Tracker::retime(Duration later) {
+  tracks_.retime(later);
+  voters_.retime(later);
+  for (Watched& sighting : watched_) sighting.measured += later;
+}
+
 void Tracker::doubt_restored_age() {
   for (const Slot slot : tracks_.in_id_order()) tracks_[slot].misdated = true;
   some_are_misdated_ = true;

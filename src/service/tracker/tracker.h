@@ -29,6 +29,8 @@ class Tracker {
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
   void doubt_restored_age();
+  // Every sighting so far was made this much later than it was taken to be.
+  void retime(Duration later);
   // How often a restored belief has been found again that the next leader might miss, unless it is saved
   // anew.
   std::uint32_t hard_finds() const { return hard_finds_; }

@@ -277,6 +277,14 @@ void Tracks::merge(Slot one, Slot other) {
   release(other);
 }
 
+void Tracks::retime(Duration later) {
+  epoch_ += later;
+  for (const Slot slot : order_) {
+    tracks_[slot].seen += later;
+    tracks_[slot].tally.retime(later);
+  }
+}
+
 bool Tracks::has_ended(const Track& track, Instant now) const {
   if (track.tally.reporters > 0 || track.rounds_to_show > 0) return false;
   const Duration lifetime = track.denied          ? kDeniedLifetime

@@ -116,6 +116,7 @@ class Tracks {
   void merge(Slot one, Slot other);
   // Moves the epoch to `now`, ages every track, and prunes those that nobody has seen for long.
   void end_round(Instant now);
+  void retime(Duration later);
   // Reports may be going unheard, so for a while tracks live longer.
   void note_outage(Instant now) { outage_until_ = now + kTimeToReturn; }
   void prune_none_before(Instant time) { spared_until_ = time; }

@@ -151,6 +151,14 @@ const Tally& Voters::without_group(const Voter& voter, Slot slot) {
   return others != nullptr ? *others : tracks_[slot].tally;
 }
 
+void Voters::retime(Duration later) {
+  for (Voter& voter : voters_) {
+    for (Instant* instant : {&voter.measured, &voter.instant, &voter.first_measured, &voter.unjudged})
+      *instant += later;
+  }
+  for (auto& [key, seat] : seats_) seat.instant += later;
+}
+
 void Voters::clear() {
   voters_.clear();
   index_.clear();

@@ -77,6 +77,8 @@ class Voters {
   void expire(Instant now);
   // Forgets the vehicles that have long been silent.
   void end_round(Instant now);
+  // The tallies must be retimed alike.
+  void retime(Duration later);
   // Forgets every vote without taking it out, for when the tracks are replaced.
   void clear();
 

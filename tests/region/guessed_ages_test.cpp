@@ -1,0 +1,59 @@
+// Tracks stay on their reports' time line while a node can only guess the reports' ages.
+#include <gtest/gtest.h>
+
+#include "tests/region/street.h"
+
+namespace harborline::region {
+namespace {
+
+class GuessedAges : public testing::Test, protected Street {
+ protected:
+  // Three vehicles in turn report a truck that drives east. Each report was made `late` before it arrives,
+  // and is taken to be `younger` by so much.
+  void watch(int reports, Duration late = {}, Duration younger = {}) {
+    for (int report = 0; report < reports; ++report, ++turn_, wait(35ms)) {
+      const Vec2 place{-280.0F + 20 * static_cast<float>(turn_ % 3), 15};
+      Report sent = report_at(place);
+      sent.measured -= late;
+      sent.objects.push_back({.kind = ObjectClass::kTruck,
+                              .offset = truck_at(now.mono - late) - place,
+                              .velocity = Vec2{kSpeedMps, 0}});
+      site.clock_error = -younger;
+      send(0, std::array{"a", "b", "c"}.at(turn_ % 3), sent);
+      site.clock_error = {};
+    }
+  }
+  Vec2 truck_at(Instant time) const {
+    return {-300 + kSpeedMps * static_cast<float>(seconds(time - began_)), 0};
+  }
+  std::vector<SceneObject> trucks() const {
+    std::vector<SceneObject> found = site.answers.back().second.objects;
+    std::erase_if(found, [](const SceneObject& object) { return object.kind != ObjectClass::kTruck; });
+    return found;
+  }
+
+  Site& site = sites[0];
+
+ private:
+  static constexpr float kSpeedMps = 16;
+  Instant began_ = now.mono;
+  int turn_ = 0;
+};
+
+TEST_F(GuessedAges, AStragglerThatPassesForPromptBeginsNoSecondTrack) {
+  site.time_is_sure = true;
+  watch(60);
+  site.time_is_sure = false;
+  now = {now.mono + 450ms, now.wall + 450ms};
+  fail_over(0);
+  watch(6, 430ms, 430ms);
+  for (int report = 0; report < 9; ++report) {
+    watch(1);
+    ASSERT_EQ(trucks().size(), 1) << report;
+    EXPECT_GT(trucks()[0].existence, 0.9F);
+    EXPECT_LT(norm(trucks()[0].position - truck_at(now.mono - 35ms)), 1);
+  }
+}
+
+}  // namespace
+}  // namespace harborline::region
