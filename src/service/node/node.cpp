@@ -90,6 +90,8 @@ class Node {
         self_(listing_of(*file_.cluster, key_)),
         disk_(std::in_place, folder_.data_path(), self_.key),
         sessions_(io_, file_, session_handlers()) {
+    // A lane that had to draw them would fall silent and be deposed, and its regions handed back in traffic.
+    drawing_.join();
     listen(options.threads > 0 ? options.threads
                                : default_lanes(*file_.cluster, self_.id, available_cores()));
     disk_->start(disk_handlers());
