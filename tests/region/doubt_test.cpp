@@ -189,6 +189,92 @@ TEST_F(OwnWitnessesTest, NorUntilANewLeaderHasHeardItsSlowDeniers) {
   EXPECT_FALSE(was_verified());
 }
 
+TEST_F(OwnWitnessesTest, NorWhenTheLeaderChangesLongAfterTheyWereCutOff) {
+  start_the_lie(-3, 1);
+  const std::vector<Car> all = cars;
+  cars.resize(6);
+  play(2s);
+  cars = all;
+  cars.erase(cars.begin() + 1, cars.begin() + 6);
+  for (int turn = 0; turn < 70; ++turn, play(100ms)) {
+    if (turn == 25 || turn == 50) fail_over(0);
+    sites[0].region->note_rival(now.mono);
+  }
+  EXPECT_FALSE(was_verified());
+}
+
+// Far from the boundary, with vehicles whose home is beyond it.
+class StrangersTest : public DoubtTest {
+ protected:
+  static constexpr Vec2 kPlace{-450, 9};
+
+  std::string next_stranger() {
+    while (custody::home_of(vehicle_id(std::to_string(++serial_)), 2) != region_of(1)) {
+    }
+    return std::to_string(serial_);
+  }
+  void set_out_during_a_cut() {
+    cars = {{"honest", kPlace + Vec2{-21, -3}},
+            {"one", kPlace + Vec2{-15, 11}},
+            {"other", kPlace + Vec2{-12, -15}}};
+    play(3s);
+    cut();
+    for (const Vec2 offset : {Vec2{15, -9}, {17, 9}, {7, -19}, {6, 17}})
+      cars.push_back({next_stranger(), kPlace + offset});
+    play(2s);
+    sites[0].scenes.clear();
+  }
+  bool was_shown_as(Status status) const {
+    return std::ranges::any_of(sites[0].scenes, [&](const SceneRecord& record) {
+      return object_at(record, kPlace).value_or(SceneObject{}).status == status;
+    });
+  }
+  static void invent(std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); }
+
+  int serial_ = 0;
+};
+
+TEST_F(StrangersTest, TwoHidersDoNotOutvoteWitnessesWhoseDossiersAreOutOfReach) {
+  set_out_during_a_cut();
+  things = {{ObjectClass::kPedestrian, kPlace}};
+  let_two_hide_the_walker();
+  play(8s);
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+  EXPECT_FALSE(was_shown_as(Status::kRefuted));
+  cut(false);
+  play(5s);
+  EXPECT_EQ(object_at(sites[0].scenes.back(), kPlace).value().status, Status::kVerified);
+  EXPECT_FALSE(dossier_of("honest").stamp().down_weighted());
+}
+
+TEST_F(StrangersTest, NorDoThreeLiarsVerifyAPhantomBeforeThemUnderAnyLeader) {
+  set_out_during_a_cut();
+  for (const std::size_t liar : {0, 1, 2}) cars[liar].tamper = invent;
+  play(3s);
+  fail_over(0);
+  play(3s);
+  EXPECT_FALSE(was_shown_as(Status::kVerified));
+}
+
+// The accomplice also reports from the other region, which therefore keeps its dossier.
+TEST_F(StrangersTest, OneThatKeepsItsOwnDossierAwayPutsNothingInDoubt) {
+  const std::string accomplice = next_stranger();
+  cars = {{accomplice, {400, 0}},
+          {"liar", kPlace + Vec2{-21, -3}},
+          {"a", kPlace + Vec2{-15, 11}},
+          {"b", kPlace + Vec2{-12, -15}}};
+  play(2s);
+  const auto play_both_stories = [&](Duration span) {
+    for (const Instant end = now.mono + span; now.mono < end; play(100ms))
+      send(0, accomplice, report_at(kPlace + Vec2{60, 0}));
+  };
+  play_both_stories(1s);
+  cars[1].tamper = invent;
+  play_both_stories(3s);
+  EXPECT_FALSE(sites[0].region->holdings().all().contains(vehicle_id(accomplice)));
+  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
+}
+
 TEST_F(DoubtTest, AFaultThatKeepsNoWitnessAwayDelaysNoCatch) {
   gather(-250, 2s);
   for (int turn = 0; turn < 30; ++turn, gather(-250, 100ms, true)) sites[0].region->note_rival(now.mono);

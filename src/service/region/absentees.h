@@ -5,18 +5,42 @@
 
 namespace harborline::region {
 
-// A region's own witnesses that a fault may be keeping from it. They were reporting when a takeover came or a
-// member fell silent, and have no vote now. Most faults leave none, and then put nothing in doubt.
+// A region's own witnesses whose votes a fault may be keeping from it. Some were reporting when a takeover
+// came or a member fell silent, and have no vote now. Others are heard, and their dossiers are out of reach.
+// Most faults leave none, and then put nothing in doubt.
 class Absentees {
  public:
   // The region's vehicles may be reporting elsewhere, or have yet to find this leader.
   void note_fault(const Holdings& holdings, Instant now);
+  // The vehicle's report had no weight, for want of a dossier that can be believed.
+  void note_stranger(VehicleId vehicle, Vec2 position, float range_m, Instant now);
+  // Its dossier is here, or its holder has answered. If it still has no weight, that is its own doing.
+  void forget_stranger(VehicleId vehicle) { strangers_.erase(vehicle); }
+  void end_round(Instant now);
+
   // Where each may be, or all together if there are many.
   std::vector<trust::Whereabouts> find(const Holdings& holdings, fusion::Engine& engine, Now now) const;
 
+  // A fault may outlast its leader, and the next can't tell from the dossiers when it began.
+  void save(Instant now, pb::SavedAbsentees& out) const;
+  void restore(const pb::SavedAbsentees& saved, Instant now);
+
  private:
-  WallTime judged_since_;  // Those last judged before this had stopped by themselves.
+  struct Stranger {
+    Vec2 position;
+    float range_m = 0;
+    Instant heard;
+    Instant missed_from;  // Its dossier should have come by then.
+  };
+
+  void add_silent(const Holdings& holdings, fusion::Engine& engine, Now now,
+                  std::vector<trust::Whereabouts>& found) const;
+
+  WallTime judged_since_;    // Those last judged before this had stopped by themselves.
+  WallTime overdue_before_;  // And those before this had missed a report when the fault was noticed.
+  std::optional<WallTime> inherited_since_;
   Instant awaited_until_ = Instant::min();
+  std::map<VehicleId, Stranger> strangers_;
 };
 
 }  // namespace harborline::region

@@ -43,7 +43,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
   }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
   if (raw(setup.epoch) > 1) inherit_gap(now.mono);
-  engine_.lack_witnesses_of(neighbours_.without_votes({}, now.mono));
+  engine_.lack_witnesses_of(neighbours_.without_votes(absentees_.find(holdings_, engine_, now), now.mono));
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.
@@ -66,6 +66,7 @@ void Region::restore(const State& committed, Now now) {
     return;
   }
   inherited_listing_ = schema::duration_of(tracks->slowest_listing_us());
+  absentees_.restore(tracks->absentees(), now.mono);
   if (tracks->has_surely_past_us()) inherited_past_ = schema::time_of(tracks->surely_past_us());
   if (!tracks->tracks().empty()) restore_tracks(*tracks, now);
 }
@@ -183,6 +184,7 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   wake(now.mono);
   const Departure departure = post_.read(from, envelope->postmark(), now);
   if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
+  if (envelope->has_stray_receipt()) absentees_.forget_stranger(VehicleId{envelope->stray_receipt()});
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
   if (envelope->for_holder().has_stray()) {
     pb::StrayReport& stray = *envelope->mutable_for_holder()->mutable_stray();
@@ -228,6 +230,7 @@ void Region::end_round(Now now) {
   next_round_ = next_beat(now.mono, kRound, setup_.round_phase);
   load_ = engine_.end_round(now.mono);
   admission_.forget_absent(now.mono);
+  absentees_.end_round(now.mono);
   custody_.tick(now.mono);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
@@ -319,6 +322,7 @@ void Region::save_round(Changes& changes, Now now) {
   if (const auto past = outlet_.surely_past(now)) tracks.set_surely_past_us(schema::microseconds_of(*past));
   tracks.set_misplaced_for_us(std::max(time_line_.in_error_until(now) - now.mono, Duration{}).count());
   tracks.set_slowest_listing_us(slowest_listing(now.mono).count());
+  absentees_.save(now.mono, *tracks.mutable_absentees());
   tracks.set_tracks(packed.data(), packed.size());
   changes.push_back({kTracksKey, schema::serialize(tracks)});
 }

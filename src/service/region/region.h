@@ -124,6 +124,7 @@ class Region {
   };
 
   // region_reports.cpp
+  bool lacks_dossier(VehicleId vehicle, const Held* held) const;
   RegionId region_ahead(const fusion::Arrival& arrival, Instant now) const;
   Outcome fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now);
   std::optional<Stamp> judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now);

@@ -88,6 +88,11 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
   const Duration age = std::max(schema::duration_of(stray.age_us()), Duration{});
   const fusion::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age,
                                 stray.age_is_guessed()};
+  if (origin != setup_.id && setup_.durable && held.is_believed() && trusted(now.mono)) {
+    pb::Envelope receipt;
+    receipt.set_stray_receipt(raw(vehicle));
+    post_.send(origin, MessageKind::kStray, receipt, now);
+  }
   const auto serving = city.serving_segment(arrival.position, origin);
   if (!serving) return;
   const bool within_sight = city.tracked_area(setup_.id).contains(arrival.position);
@@ -160,6 +165,7 @@ Held* Region::take_in(const custody::Received& received, bool synced, Instant no
   const VehicleId vehicle = received.vehicle;
   Held* held = holdings_.take_in(received, custody_.hop_of(vehicle).value_or(0), synced, now);
   if (held == nullptr) return nullptr;
+  absentees_.forget_stranger(vehicle);
   if (const auto known = stamps_.highest(vehicle); known && held->lacks(*known))
     fall_behind(*held, known->version);
   // Its vehicle has no weight until the next commit. The sync lets its sender go on with any backlog.

@@ -53,6 +53,11 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     const float range_m = std::max(report.range_m, engine_.last_reach_m());
     neighbours_.note_range(range_m, position, now.mono);
     if (held != nullptr) held->range_m = std::max(held->range_m.value_or(0), range_m);
+    if (lacks_dossier(sender.vehicle, held)) {
+      absentees_.note_stranger(sender.vehicle, position, range_m, now.mono);
+    } else {
+      absentees_.forget_stranger(sender.vehicle);
+    }
     if (is_here) visitor.presence = {position, report.measured, now.mono};
     if (held == nullptr) {
       send_stray(arrival, likely_holder, now);
@@ -65,6 +70,12 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   if (waiter) framer_.await(is_here ? *serving : *left, *waiter);
   const auto stamp = held != nullptr && held->is_believed() ? held->synced : std::nullopt;
   return Accepted{next, stamp ? std::optional(stamp->held) : std::nullopt};
+}
+
+// One that is known to be down-weighted would have no vote anyway.
+bool Region::lacks_dossier(VehicleId vehicle, const Held* held) const {
+  if (held != nullptr) return !held->is_believed() && !held->dossier.stamp().down_weighted();
+  return setup_.durable && !is_down_weighted(vehicle);
 }
 
 // Within a boundary's hysteresis either region may serve a vehicle. So one that would be through it before
