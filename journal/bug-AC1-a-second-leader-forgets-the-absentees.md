@@ -18,4 +18,7 @@ The scenes are fresh and not degraded. They are marked truncated. It showed in e
 dossier. The vehicles that stayed with the quorum have gone on being judged, so those that were cut off over 1.4 s ago are taken to have stopped before the fault. The new
 leader does know that the member's lease is running, and marks its scenes for it. Any new epoch should do the same: a new map or model, a hand-back, or a slow disk.
 
-**To repeat it.** As `test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged`, on five nodes, with SIGTERM to the leader 2 s after the cut, and the walker from 0.7 s after that.
+**Fix.** Each round saves the instant from which silent vehicles count as cut off, while a fault lasts, and the next leader starts from it. It never lies over 11.5 s before the newest report, by when
+such a dossier would have been sent home. Vehicles that were already overdue count from the takeover's first frame.
+
+**Tests.** `NorWhenTheLeaderChangesLongAfterTheyWereCutOff` in tests/region/doubt_test.cpp. The tester's script passes with SIGTERM, SIGKILL and a drain.

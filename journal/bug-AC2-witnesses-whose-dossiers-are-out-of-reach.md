@@ -17,5 +17,11 @@ With the far home, these scenes are fresh and have **no mark at all**, once the 
 **Cause,** from reading the code. `trust::Doubt` knows of a silent neighbour's ground, and of *held* vehicles that have fallen silent (`Absentees::find`). A vehicle that is heard but not held is
 fused by `Engine::fuse_unjudged` with no weight, and is in neither list. So the witnesses that the fault has left decide alone. A home with no quorum should do the same to every vehicle of its own that sets out, all over the city.
 
-**To repeat it.** The cast of `test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged`, in a region whose leader is cut from that of a far one. Give the four witnesses names whose
-home is the far region, start them 2 s after the cut, and the walker 3 s later.
+**Fix.** A vehicle that has been heard for 400 ms with no dossier that can be believed is an absentee at its last place. It is counted as the others are, told to the neighbours, and saved for the next leader.
+
+A liar must not buy doubt with an accomplice that keeps its own dossier away, by a second story or by old dates. So a holder that has its quorum answers each stray report with a receipt, which starts the 400 ms again.
+A vehicle that is lost, backdates or is known to be flagged never counts.
+
+**Cost.** One small message for each stray report. Near such a vehicle nobody earns trust, and a catch waits if there are enough of them to level the votes. For their first 400 ms they count as any newcomer does, for nothing.
+
+**Tests.** `StrangersTest` in tests/region/doubt_test.cpp. The tester's script passes with a far home and with a drive across the cut.

@@ -16,9 +16,11 @@ before the next commit's batch comes. Each lapse, however short, makes `Neighbou
 
 It also makes no difference that every batch arrives and shows that the neighbour has no vehicle near the place.
 
-**Fix,** in part. A neighbour whose batches arrive in step, and have held no vote for 2.2 s, has none to lack. Its lease is then taken to last 300 ms longer, for doubt alone.
+**Fix.** A neighbour whose batches have come in step for 2.2 s, within 300 ms of their lease, has shown all its witnesses. Their votes really have no weight, so ending the doubt would bring TC2 back. It is narrowed
+instead to what each of them says. A late witness may second an object that it lists, and may deny one within 56 m that it does not list. They are counted, as absentees are.
 
-**Still open** where its vehicles do see into the region. Their votes come after their lease, and really have no weight, so shortening the doubt would bring TC2 back. The doubt could be
-narrowed to where those vehicles stand, which a batch would have to say. We had no time for that.
+Their misses were not used, since a miss of a new phantom comes a round trip after it. A first fix excused only a neighbour that sent no votes at all.
 
-**Tests.** tests/live/test_slow_link.py, and `NorDoesOneToANeighbourThatHasNoVotes` in tests/region/doubt_test.cpp. `ASlowLinkToVehiclesThatSeeIntoTheRegionDelaysNoCatch` is expected to fail.
+**Limit.** A hidden object still waits if enough late witnesses are near and can't see it, and so does a moved or altered one that enough of them list. Nobody near a late witness earns trust.
+
+**Tests.** tests/live/test_slow_link.py, and `SlowLink` in tests/region/doubt_test.cpp. `AMovedCarThatLateWitnessesListIsCaught` is expected to fail.

@@ -305,15 +305,76 @@ TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   EXPECT_THAT(sites[0].flags, SizeIs(1));
 }
 
-// YC3, an open bug: votes that come this late have no weight, and leave all that a neighbour could see in
-// doubt.
 TEST_F(DoubtTest, ASlowLinkToVehiclesThatSeeIntoTheRegionDelaysNoCatch) {
   add_eastern_witnesses();
-  const bool caught = is_caught_beside_a_slow_link();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_TRUE(is_caught_beside_a_slow_link());
 }
 
 TEST_F(DoubtTest, NorDoesOneToANeighbourThatHasNoVotes) { EXPECT_TRUE(is_caught_beside_a_slow_link()); }
+
+// The parameters are the link's delay each way, and the rounds between the eastern witnesses' reports.
+class SlowLink : public DoubtTest, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  static constexpr Vec2 kPlace{-3, 9};
+
+  SlowLink() {
+    for (Site& site : sites) site.mail_delay = std::get<0>(GetParam()) * 1ms;
+    cars = {{"honest", {-16, 6}}, {"one", {-10, 20}}, {"other", {-7, -6}}};
+    add_eastern_witnesses();
+    for (Car& car : std::span(cars).last(4)) car.every = std::get<1>(GetParam());
+  }
+  bool was_shown_as(Status status) const {
+    return std::ranges::any_of(sites[0].scenes, [&](const SceneRecord& record) {
+      return object_at(record, kPlace).value_or(SceneObject{}).status == status;
+    });
+  }
+  static void invent(std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); }
+};
+
+TEST_P(SlowLink, APhantomAtTheBoundaryIsCaught) {
+  play(4s);
+  cars[1].tamper = invent;
+  play(3s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+}
+
+TEST_P(SlowLink, SoIsTheHiderOfATruck) {
+  things = {{ObjectClass::kTruck, kPlace}};
+  play(4s);
+  cars[1].tamper = [](std::vector<Thing>& seen) { seen.erase(seen.begin()); };
+  play(3s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+}
+
+TEST_P(SlowLink, TwoHidersDoNotOutvoteLateSeconders) {
+  things = {{ObjectClass::kPedestrian, kPlace}};
+  play(4s);
+  let_two_hide_the_walker();
+  sites[0].scenes.clear();
+  play(15s);
+  EXPECT_FALSE(dossier_of("honest").stamp().down_weighted());
+  EXPECT_FALSE(was_shown_as(Status::kRefuted));
+}
+
+TEST_P(SlowLink, ThreeLiarsVerifyNoPhantomBeforeLateDeniers) {
+  play(4s);
+  for (const std::size_t liar : {0, 1, 2}) cars[liar].tamper = invent;
+  play(6s);
+  EXPECT_FALSE(was_shown_as(Status::kVerified));
+}
+
+// Expected to fail: journal/bug-YC3-a-slow-link-keeps-a-region-in-doubt.md.
+TEST_P(SlowLink, AMovedCarThatLateWitnessesListIsCaught) {
+  things = {{ObjectClass::kCar, kPlace}};
+  play(4s);
+  cars[1].tamper = [](std::vector<Thing>& seen) { seen[0].place.x -= 3; };
+  play(4s);
+  const bool caught = dossier_of("one").stamp().down_weighted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SlowLink,
+                         testing::Combine(testing::Values(90, 110, 150), testing::Values(1, 10)));
 
 TEST_F(DoubtTest, NoFlagIsWorkedOffDuringACut) {
   start_a_steady_lie();

@@ -117,7 +117,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                            from_seconds(elapsed_s));
   held.denials.begin(view, now);
   const bool in_doubt =
-      doubt_.any() && doubt_.may_be_seen(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
+      doubt_.any() && doubt_.bears_on(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
   const float moved_s = clock_.travel(vehicle, view.instant());
   const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
   if (view.sender.thinned) recall_omissions(dossier.pairs, moved_s, seen);
@@ -233,6 +233,22 @@ bool Engine::renew(VehicleId vehicle, const Stamp& committed, Instant latest, In
   tracker_.voters().restamp(*voter, committed);
   voter->expires = std::max(voter->expires, std::min(latest, voter->overdue));
   return true;
+}
+
+void Engine::lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, Instant now) {
+  const tracker::Tracks& tracks = tracker_.tracks();
+  std::vector<trust::LateWitness> late;
+  for (const tracker::Voter& voter : tracker_.voters().all()) {
+    if (voter.judged_here || !voter.counted || (voter.stamp && now <= voter.expires) ||
+        !might_weigh(voter.sender.vehicle))
+      continue;
+    trust::LateWitness& witness = late.emplace_back(trust::LateWitness{voter.standpoint});
+    for (const tracker::Vote& vote : voter.sightings) {
+      if (tracks.holds(vote.slot, vote.generation))
+        witness.sightings.push_back({tracks.position(vote.slot, now), tracks.velocity(vote.slot)});
+    }
+  }
+  doubt_.set_late(std::move(late));
 }
 
 void Engine::close(VehicleId vehicle) {

@@ -71,6 +71,9 @@ class Engine {
   // The votes of these regions' vehicles are not coming in. Where those could see, nobody is blamed or
   // credited, and nothing is verified or refuted.
   void lack_witnesses_of(std::span<const trust::Absence> regions) { doubt_.set_missing(regions); }
+  // The same for what neighbours' vehicles say with no weight, if `might_weigh` picks them.
+  void lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, Instant now);
+  void lack_no_late_votes() { doubt_.set_late({}); }
   bool has_vote(VehicleId vehicle, Instant now) {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
     return voter != nullptr && now <= voter->expires;

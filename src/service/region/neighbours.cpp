@@ -13,10 +13,10 @@ constexpr Duration kReplyGap = 100ms;
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
 // Every vehicle that sees into this region has sent a view within this.
-constexpr Duration kQuietAfter = 2 * tracker::kLongestInterval;
-// A slow link uses up a lease on the way. A neighbour with no votes is believed for this much longer. More
-// allows for slower links, and is later to doubt one that can't commit.
-constexpr Duration kQuietGrace = 300ms;
+constexpr Duration kAllSeenWithin = 2 * tracker::kLongestInterval;
+// A slow link uses up a lease on the way. For this much longer, a neighbour's views are taken to show all its
+// witnesses. More allows for slower links, and is later to doubt one that can't commit.
+constexpr Duration kLateGrace = 300ms;
 constexpr float kRoadSampleM = 20;
 constexpr float kLongestRangeM = kMaxOffsetM * std::numbers::sqrt2_v<float>;
 // A claim beyond kExpectedRangeM is rounded up to the first, and is told to the regions within its reach for
@@ -174,10 +174,10 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
     neighbour.reports.note_gap(now, slowest_listing);
-  if (had_views || batch.denials_size() + batch.renewals_size() > 0 || !same_leader || !in_step)
-    neighbour.voted = now;
-  neighbour.quiet_until =
-      now - neighbour.voted > kQuietAfter ? weight_until(batch, departure) + kQuietGrace : Instant::min();
+  if (!same_leader || !in_step || (had_views && dropped)) neighbour.lost_views = now;
+  neighbour.all_seen_until = now - neighbour.lost_views > kAllSeenWithin
+                                 ? weight_until(batch, departure) + kLateGrace
+                                 : Instant::min();
   if (now >= neighbour.votes_until) {
     neighbour.votes_resumed = now;
     neighbour.votes_from = now + kWitnessesBackWithin;
@@ -250,15 +250,19 @@ std::span<const trust::Absence> Neighbours::without_votes(std::span<const trust:
   for (const trust::Whereabouts& some : own) without_votes_.push_back({self_, some.range_m, some});
   for (const auto& [region, neighbour] : neighbours_) {
     if (!awaits(neighbour)) continue;
-    const bool lacks_all =
-        ((now < neighbour.votes_from || now >= neighbour.votes_until) && now >= neighbour.quiet_until) ||
-        now - neighbour.heard > kViewsDueWithin;
-    if (lacks_all)
+    if ((neighbour.is_late(now) && now >= neighbour.all_seen_until) ||
+        now - neighbour.heard > kViewsDueWithin)
       without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_});
     for (const trust::Whereabouts& some : neighbour.absentees)
       without_votes_.push_back({region, some.range_m, some});
   }
   return without_votes_;
+}
+
+bool Neighbours::any_is_late(Instant now) const {
+  return std::ranges::any_of(neighbours_, [&](const auto& entry) {
+    return awaits(entry.second) && entry.second.is_late(now) && now < entry.second.all_seen_until;
+  });
 }
 
 bool Neighbours::any_listens(Instant now) const {

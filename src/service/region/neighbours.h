@@ -64,6 +64,8 @@ class Neighbours {
   // Those whose vehicles may be looking, and whose votes don't count here now. `own` is where this region's
   // are. Valid until the next call.
   std::span<const trust::Absence> without_votes(std::span<const trust::Whereabouts> own, Instant now);
+  // Whether the views of some other all come, and too late to keep their weight.
+  bool any_is_late(Instant now) const;
   bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be.
@@ -81,6 +83,8 @@ class Neighbours {
   };
 
   struct Neighbour {
+    bool is_late(Instant now) const { return now < votes_from || now >= votes_until; }
+
     const Area* tracked = nullptr;
     // Its vehicles may see into our scenes, until it is heard from after this. Silence ends no doubt.
     Instant matters_until = Instant::min();
@@ -104,8 +108,8 @@ class Neighbours {
     Completeness reports;
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
-    Instant voted{-1h};        // When a batch last held votes, or some may have been lost.
-    Instant quiet_until{-1h};  // It is known to have no votes, so it lacks none.
+    Instant lost_views{-1h};
+    Instant all_seen_until{-1h};  // Each of its witnesses has a view here, with weight or without.
     Instant votes_resumed{-1h};
     std::vector<trust::Whereabouts> absentees;  // By its last batch.
   };

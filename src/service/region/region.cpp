@@ -199,6 +199,7 @@ Instant Region::work(Now now) {
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
   const auto absentees = absentees_.find(holdings_, engine_, now);
   engine_.lack_witnesses_of(neighbours_.without_votes(absentees, now.mono));
+  note_late_votes(now.mono);
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
@@ -224,6 +225,11 @@ Instant Region::work(Now now) {
   };
   if (now.mono >= round_due()) end_round(now);
   return std::min(next, round_due());
+}
+
+void Region::note_late_votes(Instant now) {
+  if (!neighbours_.any_is_late(now)) return engine_.lack_no_late_votes();
+  engine_.lack_late_votes([this](VehicleId vehicle) { return !is_down_weighted(vehicle); }, now);
 }
 
 void Region::end_round(Now now) {

@@ -159,6 +159,7 @@ class Region {
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
+  void note_late_votes(Instant now);
   void end_round(Now now);
   bool should_sync(Instant last_round, Instant now);
   bool checkpoint_due(Instant now) const {

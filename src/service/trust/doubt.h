@@ -1,8 +1,6 @@
 // Where a region knows that it lacks witnesses.
 #pragma once
 
-#include <limits>
-
 #include "city/city.h"
 #include "trust/kinds.h"
 
@@ -23,6 +21,21 @@ struct Absence {
   std::optional<Whereabouts> only;  // If only these are missing. Otherwise there may be any number.
 };
 
+// A neighbour's vehicle whose views come too late to have weight. They still show what it would say.
+struct LateWitness {
+  struct Sighting {
+    Vec2 position;  // Of its track, now.
+    Vec2 velocity;
+  };
+
+  bool lists(Vec2 place, float within_m) const;
+  // Its miss of a new object would come later still.
+  bool may_deny(Vec2 place) const;
+
+  Vec2 standpoint;
+  std::vector<Sighting> sightings;
+};
+
 // The witnesses that are left may be a minority, so what they say of a place in doubt counts neither against
 // a vehicle nor for it, and decides nothing. A missing vehicle may stand anywhere that its region serves. It
 // can see an object as far off as its range, and can deny one only within kLookRangeM.
@@ -32,24 +45,24 @@ class Doubt {
   explicit Doubt(const City& city) : city_(city) {}
 
   void set_missing(std::span<const Absence> regions) { missing_.assign(regions.begin(), regions.end()); }
-  bool any() const { return !missing_.empty(); }
+  void set_late(std::vector<LateWitness> witnesses) { late_ = std::move(witnesses); }
+  bool any() const { return !missing_.empty() || !late_.empty(); }
 
   // Whether `needed` missing vehicles could say so of an object within `within_m` of the place.
-  bool may_be_seen(Vec2 place, float within_m = 0, int needed = 1) const {
-    return are_in_reach(needed, place, within_m, std::numeric_limits<float>::infinity());
-  }
+  bool may_be_seen(Vec2 place, float within_m = 0, int needed = 1) const;
   bool may_be_denied(Vec2 place, float within_m = 0, int needed = 1) const;
   // Whether so many could side with a vehicle that is taken to tell that lie.
-  bool covers(Lie lie, Vec2 place, float within_m = 0, int needed = 1) const {
-    return lie == Lie::kHidden ? may_be_denied(place, within_m, needed)
-                               : may_be_seen(place, within_m, needed);
-  }
+  bool covers(Lie lie, Vec2 place, float within_m = 0, int needed = 1) const;
+  // Whether any could say anything of that ground.
+  bool bears_on(Vec2 place, float within_m) const;
 
  private:
   bool are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const;
+  int less_the_late(int needed, const auto& says_so) const;
 
   const City& city_;
   std::vector<Absence> missing_;
+  std::vector<LateWitness> late_;
 };
 
 }  // namespace harborline::trust
