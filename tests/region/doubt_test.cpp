@@ -363,18 +363,21 @@ TEST_P(SlowLink, ThreeLiarsVerifyNoPhantomBeforeLateDeniers) {
   EXPECT_FALSE(was_shown_as(Status::kVerified));
 }
 
-// Expected to fail: journal/bug-YC3-a-slow-link-keeps-a-region-in-doubt.md.
-TEST_P(SlowLink, AMovedCarThatLateWitnessesListIsCaught) {
-  things = {{ObjectClass::kCar, kPlace}};
-  play(4s);
-  cars[1].tamper = [](std::vector<Thing>& seen) { seen[0].place.x -= 3; };
-  play(4s);
-  const bool caught = dossier_of("one").stamp().down_weighted();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
-}
-
 INSTANTIATE_TEST_SUITE_P(Delays, SlowLink,
                          testing::Combine(testing::Values(90, 110, 150), testing::Values(1, 10)));
+
+// Expected to fail: journal/bug-YC3-a-slow-link-keeps-a-region-in-doubt.md.
+TEST_F(DoubtTest, AMovedCarThatLateWitnessesListIsCaught) {
+  for (Site& site : sites) site.mail_delay = 130ms;
+  cars = {{"liar", {-10, 20}}, {"a", {-16, 6}}, {"b", {-7, -6}}};
+  add_eastern_witnesses();
+  things = {{ObjectClass::kCar, {-3, 9}}};
+  play(4s);
+  cars[0].tamper = [](std::vector<Thing>& seen) { seen[0].place.x -= 3; };
+  play(4s);
+  const bool caught = dossier_of("liar").stamp().down_weighted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
 
 TEST_F(DoubtTest, NoFlagIsWorkedOffDuringACut) {
   start_a_steady_lie();
