@@ -8,3 +8,7 @@ Found by a tester of the clients and connectors.
 - **Control:** with the cars and the objects in one region, both sizes are right.
 - **Cause:** `PackedSize` in src/service/tracker/packing.h has a byte for each side, and saturates at 51 m and 12.75 m. `pack` in src/service/fusion/view_codec.cpp uses it for every view that goes to a neighbour. Saved tracks use it too.
 - **To repeat:** a straight road with regions that meet at 500 m. Cars at 460, 470 and 480 m list each other, and the tram at 540 m. Read the scenes of a car at 800 m.
+
+**Fix.** A side that is too long for its byte is sent and saved in steps of 0.4 m, up to 102 m. A view's row is still 20 bytes, and saved tracks list the few such boxes in a new field.
+
+**Tests.** `ViewCodec.KeepsBoxesOfEverySizeThatAReportMayGive` and `TrackerTest.AVeryLargeBoxIsRestoredWhole`.

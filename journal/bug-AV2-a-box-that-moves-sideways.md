@@ -11,3 +11,7 @@ Found by a tester of the clients and connectors.
 - **Cause:** above `kHeadingFromSpeedMps`, `update_heading` in src/service/tracker/tracks.cpp takes the heading from the velocity and marks it borne out, even if every witness gives another. `put_length_first` has turned a wide box's claim by a quarter, so
   it always lies across its velocity. The judge then holds each claim against that axis (`Lie::kTurned` in src/service/trust/findings.cpp), though no witness gave it.
 - **To repeat:** four standing cars 15 m apart list each other, and that object 20 m to the side, at 10 Hz for 20 s. Read the scenes, and then `flags list`.
+
+**Fix.** A vehicle's course gives its heading only if two witnesses, or its only one, don't give an axis that is over 14 degrees from it.
+
+**Test.** `test_a_box_that_moves_sideways_keeps_its_ground` in `tests/live/test_stated_fields.py`.

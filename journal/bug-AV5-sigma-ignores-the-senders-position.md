@@ -8,3 +8,8 @@ Found by a tester of the clients and connectors.
 - **Control:** with both sigmas and both errors at 0.2 m, she is within 1.1 sigmas.
 - **Cause:** `place_report` in src/service/tracker/view.cpp gives each claim the variance of its `sigma` alone, and never adds `report.sigma_m`, even where no witness aligns the report. The track's variance is also capped at about 2 m², which `showing_of` passes on.
 - **To repeat:** as above, for 3 s, and read the scenes with the option `uncertainty`.
+
+**Fix.** Each sighting carries the error that its sender states, for it and for the sender's own position together, in four bits. A scene's sigma is at least what those give when combined. The profile's
+bounds still hold for weights and gates, so a great sigma widens no gate and blurs nothing that others see.
+
+**Tests.** The two of sigma in `tests/live/test_stated_fields.py`.

@@ -7,3 +7,7 @@ Found by a tester of the clients and connectors.
 - **Control:** with 350 cars, every scene has all.
 - **Cause:** `Tracker::add_standing_sightings` in src/service/tracker/tracker.cpp stops at `kMaxClaims`, which is 384, and does not set `overflow_until_`.
 - **To repeat:** enrol with `--thinned --station roadside`, send as above for 8 s, and count the objects in the scenes of the last 4 s.
+
+**Fix.** The farthest standing sightings that a view has no room for lose their votes, and stay in scenes until they are due.
+
+**Test.** `test_a_thinned_sender_of_more_objects_than_a_view_holds` in `tests/live/test_thinned_senders.py`.

@@ -10,3 +10,8 @@ Found by a tester of the clients and connectors.
 - **Cause:** `place_report` in src/service/tracker/view.cpp does not raise a score to `min_confidence`, but takes the sighting for not `sure`. `is_witnessed` in src/service/trust/survey.h needs two sure sightings, and scenes need none. So raising `min_confidence` at enrolment,
   which reads like a stricter profile, takes more of that fleet's sightings out of the evidence.
 - **To repeat:** as above, with the cars 15 m apart and listing each other, and the truck 14 m to the side.
+
+**Fix.** A low score marks an object that a sensor has lost and only carries on, which is brief. So a sighting counts once it has been listed with a low score for 0.55 s (`outlast_doubt`).
+On 80 drives of the simulator the same number of honest vehicles were accused. **The cost** is that a lie that begins as such an object comes into view is caught that much later.
+
+**Test.** `test_witnesses_that_give_a_truck_a_low_score_catch_its_hider` in `tests/live/test_stated_fields.py`.

@@ -9,3 +9,7 @@ Found by a tester of the clients and connectors.
 - **Cause:** `Finder::find_miss` in src/service/trust/findings.cpp makes the cue `kPassingMps` from `report.speed_mps`, and not from `report.speed()`. With a known heading, every miss then seems to have lasted through a view that changes at 16 km/s, which the trees take for a lie.
   With the heading unknown too, the speed drops out of that cue, and seeds 20 and 34 have no flag. `LoneClutter::hides` in src/service/trust/clutter.cpp reads the same raw field, so a standing vehicle of unknown speed counts as moving.
 - **To repeat:** simulate `town.toml` without its `[[liars]]` on seed 20, pass the reports through `sed -E 's/"speed":[-0-9.]+/"speed":16383/'`, and `replay` or `drive` them.
+
+**Fix.** Both take the vehicle's velocity from `velocity_of`: the stated one, or else its track's. If neither is known, the view is not taken to change. No other code of the judge reads the raw speed or heading.
+
+**Test.** `Findings.AnUnknownSpeedIsNoFastPassing`.

@@ -13,5 +13,9 @@ Found by a tester of 0.4.0.
 **With no ids,** joining two sightings by nearness caused RJ1, and was undone. `follow_by_line` needs three first sightings at a steady pace along a line, where nothing had been standing,
 and none of the three may line up in another way. At 1 Hz that still verified a false speed for a platoon 20 m apart, so it is used only from 2 Hz up.
 
-**Still open.** At 1 Hz such a car is shown standing. If a platoon is already in view when four senders at 2 Hz begin, one of them is accused, as it was before this fix.
-Those cases of `test_a_platoon_with_no_ids_is_not_verified_at_a_false_speed` in tests/live/test_motion.py are expected to fail.
+At 1 Hz it is used only if the three are the only first sightings in their lane.
+
+**A witness was accused** when a platoon was in view as four senders at 2 Hz began. The others' first sightings were half a second old and had no velocity, so they stood 7 m behind their cars, and it was blamed for
+missing them there. A track with no velocity whose place has grown unsure by 1.5 m now gets no votes and is no evidence (`may_have_moved_on`). The tests are in `tests/live/test_motion.py`.
+
+**What no tracker can fix.** Cars 20 m apart that are listed once a second give the same reports at 14 and at 34 m/s (`tests/live/test_identical_recordings.py`). Such a platoon is still shown standing.

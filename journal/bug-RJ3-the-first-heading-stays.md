@@ -20,6 +20,7 @@ that the heading is not known.
 **Fix.** A heading that no two vehicles bore out goes once three witnesses have seen the object for 1.3 s and none gives one. So a liar's heading leaves with the liar.
 
 **Still open** while the one giver stays. An honest giver and a liar then send the same reports, so no heading is right for both, and a scene can't say that a heading is unknown.
+`tests/live/test_identical_recordings.py` has the two recordings.
 
 **Tests.** `test_a_liar_that_speaks_first_cannot_turn_a_verified_bus` in tests/live/test_open_judge_fixes.py. There,
 `test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so` is expected to fail.

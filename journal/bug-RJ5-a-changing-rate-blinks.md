@@ -15,7 +15,8 @@ and `is_shown` then keeps the track for only 300 or 600 ms.
 
 **Fix.** Sightings stand for the longest gap of the sender's last 10 s (`Cadence`), and a thinned sender's for 1.1 s. A gap in the scenes lasts for the longest that has recurred.
 
-A sender that has kept to 10 Hz for over 10 s and then waits a second looks, until its next report, like one that has stopped. Its objects linger for the usual 300 or 600 ms, that once.
-Keeping every sender's for 1.1 s would leave a second of ghosts behind each vehicle that stops.
+A sender that has kept to 10 Hz and then waits a second looks, until its next report, like one that has stopped. So when its votes lapse, what it alone saw stays in scenes until 1.26 s after its last report,
+unless two witnesses see the place empty (`await_next_report`). **The cost** is a second of unverified objects, with a growing age, behind each vehicle that stops.
+`test_what_a_sender_sees_outlasts_its_first_slowdown` shows both.
 
 **Tests.** `SlowSender.ThoughItsRateChanges`, and `test_what_a_sender_of_changing_rate_sees_stays_in_the_scene` in tests/live/test_thinned_senders.py.

@@ -14,7 +14,7 @@ for everything to be listed, and for the real range, so this is a cost of that f
 farthest object goes free, as in 0.4.0. One that drops the object is still caught, since its own list shows the room.
 
 **What no judge can fix.** Take a sender that lists eight things within 30 m, and has never listed the truck at 40 m. It may have room for eight, or see 30 m and give no `range`, which
-means 80 m. Or it may be J16's hider, lying from its first report. All three send the same bytes, and so do their witnesses. Any least room only chooses which to get wrong. Under ten we
+means 80 m. Or it may be J16's hider, lying from its first report. All three send the same bytes, and so do their witnesses (`tests/live/test_identical_recordings.py`). Any least room only chooses which to get wrong. Under ten we
 hold the sender to the client's manual, which asks for a whole list and the real range.
 
 **Test.** `test_a_sender_with_room_for_its_ten_nearest_objects` in `tests/live/test_excuses.py`. `test_a_sender_that_sees_a_short_way_and_gives_no_range` in

@@ -13,8 +13,10 @@ witnesses call a part a car.
 **Fix.** The box must have 65% of the width and height that witnesses measure for each part. What two witnesses call a car, under 2.2 m high, is coupled to no other named vehicle,
 unless it moves at over 4 m/s or the witnesses' own box holds both. A trailer with no class still is.
 
-**Still open.** Two trucks that are listed as one car, halfway between them, are caught in 4.3 s at a gap of 1 m or 2 m. 0.4.0 takes 3.3 s. Two trucks within 1.2 m that are listed as one
-truck of their full size are excused: the reports are those of an honest vehicle that sees a truck and its trailer whole (J14).
+Two trucks that were listed as one car, halfway between them, took 4.3 s, since noise sent the box to each truck by turns and split the run. A box that fits two tracks by its extent now keeps to its last one.
+
+**What no judge can fix.** Two trucks within 1.2 m that are listed as one truck of their full size are excused. `tests/live/test_identical_recordings.py` shows that the reports are those of an honest vehicle
+that sees a truck and its trailer whole (J14). The ground is covered in both, so no driver is misled.
 
 **Cost.** A vehicle that lists a standing car and its caravan as one box is blamed, as in 0.4.0, if two witnesses list them apart and call the caravan a vehicle.
 

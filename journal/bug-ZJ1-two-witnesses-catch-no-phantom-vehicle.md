@@ -15,4 +15,10 @@ don't seem to get. `Pair::run_guilt` is never more than the run's weight, so a s
 **Worse than 0.4.0 at the margin.** In 382 random streets, 0.4.0 caught five phantoms that this code did not, four of them cars that scenes refuted. Lies of all kinds were caught as often
 in both, 180 and 179 times. In one such street 0.4.0 takes 3 s, and this code leaves the liar at 0.5 after 17 s. The change behind that was not found.
 
-**Test.** `test_a_phantom_vehicle_that_just_two_witnesses_refute` in `tests/live/test_open_late_finds.py` is expected to fail.
+**Fix.** A refusal is the sum of the two surest misses, and not of all. The old sum had to ask much of a vehicle's phantom, since seven middling views of a real car in a queue reached it too. It also let
+each poor view take something away, so 18 witnesses could give less than two. A ballot counts its misses by eight levels of sureness, from which the two surest can be read and any vote taken out again.
+[G9](bug-G9-too-many-accused.md) has the measurements.
+
+**Left.** Two witnesses at 35 m convict in 3 s of a car that appears in their view. If it was listed for over 4 s before they came, they take 3.6 s.
+
+**Tests.** `test_a_phantom_vehicle_that_just_two_witnesses_refute` and `test_two_witnesses_suffice_from_near_and_far` in `tests/live/test_lone_sightings.py`, and two in `tests/trust/findings_test.cpp`.

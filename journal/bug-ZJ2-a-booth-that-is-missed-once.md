@@ -12,4 +12,6 @@ booth in every other report, and is flagged as a hider about 3 s later. With the
 **Cause,** from reading. The booth excuses nothing in the report that lacks it, nor in the next, where `is_new_clutter` takes it to have just appeared. A run of misses begins there.
 `LoneClutter::hides` gives no excuse to a run that has begun, so that run goes on for as long as she is hidden.
 
-**Test.** `test_a_booth_is_missed_once_as_a_person_walks_behind_it` in `tests/live/test_open_late_finds.py` is expected to fail.
+**Fix.** Clutter that has been tracked for a second is still there in the few reports that lack it, and is not new when it comes back (`has_blinked`). Clutter that is invented as a miss begins still excuses nothing.
+
+**Tests.** `test_a_booth_is_missed_once_as_a_person_walks_behind_it` and `test_a_booth_that_is_missed_at_random` in `tests/live/test_lone_sightings.py`.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "fusion/view_codec.h"
 #include "tests/fusion/junction.h"
 
 namespace harborline::fusion {
@@ -409,6 +410,22 @@ TEST_F(EngineTest, ANeighbourShowsTheObjectsOfAView) {
   EXPECT_EQ(objects.size(), scene().size());
   view.pop_back();
   EXPECT_FALSE(neighbour.fuse_view(vehicle_id("liar"), GroupId{1}, view, now, Stamp{1, 0.9F, 0}, now));
+}
+
+TEST(ViewCodec, KeepsBoxesOfEverySizeThatAReportMayGive) {
+  const City city{{53.54, 9.97}, {{.name = "road", .line = {{-200, 0}, {200, 0}}}}};
+  for (const Size size : {Size{56, 2.4F, 3.4F}, Size{27, 20, 40}, Size{100, 100, 100}}) {
+    tracker::View view{.claims = {{.size = size, .kind = ObjectClass::kLast, .stated_error = 15}}};
+    Bytes bytes;
+    ASSERT_TRUE(write_view(view, city.tracked_area(RegionId{0}), bytes));
+    ASSERT_TRUE(read_view(VehicleId{1}, GroupId{1}, {}, bytes, view));
+    const tracker::Claim& claim = view.claims.at(0);
+    EXPECT_NEAR(claim.size.length, size.length, 0.2);
+    EXPECT_NEAR(claim.size.width, size.width, 0.01);
+    EXPECT_NEAR(claim.size.height, size.height, 0.01);
+    EXPECT_EQ(claim.kind, ObjectClass::kLast);
+    EXPECT_EQ(claim.stated_error, 15);
+  }
 }
 
 TEST(EngineWithBuildings, ATruckBehindAWallMayBeMissed) {

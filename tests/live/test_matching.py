@@ -214,7 +214,7 @@ def test_a_bridge_excuses_no_lie_about_what_is_under_it(tmp_path, kind, told, om
         (("car", "truck"), "car", (1.8, 1.5)),
         (("car", "truck"), "truck", (2.5, 3.5)),
         (("car", "car"), "car", (1.8, 1.5)),
-        pytest.param(("truck", "truck"), "car", (1.8, 1.5), marks=open_bug("YJ4: caught in 4.3 s")),
+        (("truck", "truck"), "car", (1.8, 1.5)),
         pytest.param(("truck", "truck"), "truck", (2.5, 3.5), marks=open_bug("YJ4: passes for a trailer")),
     ],
 )

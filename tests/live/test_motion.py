@@ -5,7 +5,6 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, lying
 from street import VELOCITY, Box, Car, Street, accused, cars
 
@@ -35,11 +34,8 @@ def test_parked_cars_whose_ids_name_no_track_are_shown_standing(tmp_path, given,
     assert max(math.hypot(one["v_east"], one["v_north"]) for one in shown(log, 1)) < 5
 
 
-AT_2_HZ = pytest.param(70, 5, marks=open_bug("J53: a witness of fast cars at 2 Hz is accused"))
-
-
 @pytest.mark.parametrize("apart_m", [11, 20, 33])
-@pytest.mark.parametrize("front_m, every", [(-70, 2), (-70, 5), (-70, 10), (70, 2), AT_2_HZ, (70, 10)])
+@pytest.mark.parametrize("front_m, every", [(-70, 2), (-70, 5), (-70, 10), (70, 2), (70, 5), (70, 10)])
 def test_a_platoon_with_no_ids_is_not_verified_at_a_false_speed(tmp_path, every, apart_m, front_m):
     passers = [Box("car", (front_m - apart_m * index, 12), (14, 0)) for index in range(20)]
     senders = cars((0, 0), (9, 24), (18, -2), (27, 26), omits=VELOCITY)
@@ -99,3 +95,12 @@ def test_a_thinned_hider_gains_two_periods_at_most_by_withholding_reports(tmp_pa
                    fields={"thinned": True})
     log = Street([liar, *RING[1:]], [truck, *PARKED], seconds=12).replay(tmp_path)
     assert log.caught()["v0"] < 5 + within_s
+
+
+@pytest.mark.parametrize("speed", [8, 14, 22])
+def test_a_lone_car_that_is_listed_once_a_second_with_no_id_is_shown_moving(tmp_path, speed):
+    passer = Box("car", (-70, 12), (speed, 0))
+    slow = Car("slow", (0, 0), omits=VELOCITY, sends=lambda second: tick(second) % 10 == 0)
+    log = Street([slow, Car("watcher", (220, 0))], [passer], seconds=130 / speed).replay(tmp_path)
+    found = [log.find(scene, passer, 2) for scene in log.between(2.2, 120 / speed)]
+    assert found and all(len(one) == 1 and abs(one[0]["v_east"] - speed) < 3 for one in found)

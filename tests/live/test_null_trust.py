@@ -4,7 +4,6 @@ import math
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
 from street import Box, Street, accused, cars
 
 TRUCK, PHANTOM = Box("truck", (0, 0), heading=0), Box("pedestrian", (0, 0))
@@ -17,10 +16,7 @@ def liar_listing(*things):
     return replace(LIAR, tells=lambda second, seen: list(things) if second > SINCE else seen)
 
 
-HIDING = pytest.param([TRUCK], PARKED[:2], marks=open_bug("J23: dropping a dozen objects takes 6 s"))
-
-
-@pytest.mark.parametrize("real, told", [([], [PHANTOM]), HIDING], ids=["phantom", "hidden"])
+@pytest.mark.parametrize("real, told", [([], [PHANTOM]), ([TRUCK], PARKED[:2])], ids=["phantom", "hidden"])
 def test_a_car_invented_on_its_own_sensor_excuses_no_lie(tmp_path, real, told):
     log = Street([liar_listing(*told, LIAR.body()), *HONEST], real + PARKED, seconds=10).replay(tmp_path)
     assert accused(log) == {"v0"} and log.caught()["v0"] <= SINCE + 3

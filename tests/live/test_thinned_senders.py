@@ -88,3 +88,25 @@ def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigge
     slow = Vehicle("slow", (0, 0), sends=lambda second: int(second * 10 + 1e-3) % 20 in ticks)
     log = Sketch([slow, Vehicle("watcher", (200, 0))], [walker], seconds=12).replay(tmp_path)
     assert not silently_lacking(log, [walker], "main", 3, 11)
+
+
+def test_what_a_sender_sees_outlasts_its_first_slowdown(tmp_path):
+    walker = Thing("pedestrian", (10, 8))
+
+    def sends(second):
+        return second < 3 or (second < 6.5 and int(second * 10 + 1e-3) % 10 == 9)
+
+    vehicles = [Vehicle("slow", (0, 0), sends=sends), Vehicle("watcher", (200, 0))]
+    log = Sketch(vehicles, [walker], seconds=9).replay(tmp_path)
+    assert not silently_lacking(log, [walker], "main", 1, 6)
+    assert log.verdicts(walker, 7.5) == {None}
+
+
+def test_a_thinned_sender_of_more_objects_than_a_view_holds(tmp_path):
+    parked = [Thing("car", (-150 + 6 * (index % 50), -22.5 + 5 * (index // 50))) for index in range(500)]
+
+    def tells(second, seen):
+        return parked[int(second * 10 + 1e-3) % 10::10]
+
+    log = Sketch([Vehicle("mast", (0, 0), fields={"thinned": True}, tells=tells)], seconds=4).replay(tmp_path)
+    assert {len(scene["objects"]) for scene in log.between(1.5)} == {len(parked) + 1}

@@ -198,6 +198,21 @@ TEST_F(TrackerTest, ADoubtedEchoDoesNotStandInForItsObjectWhenRestoredTracksAreD
   EXPECT_GT(tracks[send(1, {seen}).at(0)].belief.committed, 0.9F);
 }
 
+TEST_F(TrackerTest, AVeryLargeBoxIsRestoredWhole) {
+  Claim crane = car({60, 0});
+  crane.size = {56, 20, 3.4F};
+  for (const Claim& claim : {car({0, 0}), crane, car({-20, 0})})
+    tracks[add(claim)].belief.working = {.affirmed = kExistenceMemory};
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  const Size size = tracks[tracks.in_id_order()[1]].size;
+  EXPECT_NEAR(size.length, 56, 0.2);
+  EXPECT_NEAR(size.width, 20, 0.2);
+  EXPECT_NEAR(size.height, 3.4, 0.03);
+  EXPECT_LT(tracks[tracks.in_id_order()[2]].size.length, 5);
+}
+
 // As when the first vehicles to report to a new leader don't see the car ahead, or hide it.
 TEST_F(TrackerTest, ASightingOfATrackThatWasFoundAgainDatesNoOtherRestoredTrack) {
   const Claim ahead = car({34, 1.8F}, {8, 0});

@@ -24,6 +24,50 @@ bool has_pair(const Bench& bench, Lie lie) {
   return std::ranges::any_of(bench.dossier.pairs, [&](const Pair& pair) { return pair.lie == lie; });
 }
 
+TEST(Findings, AnUnknownSpeedIsNoFastPassing) {
+  Bench bench;
+  std::vector looks{hidden()};
+  const Report report{.speed_mps = kUnknownSpeedMps};
+  bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier);
+  EXPECT_EQ(bench.dossier.pairs.at(0).cues[kPassingMps], 0);
+}
+
+TEST(Findings, WeakMissesTakeNothingFromTwoSureOnes) {
+  Look look = phantom();
+  look.others = {.missed = 12, .missed_weight = 10, .miss_nats = 28, .surest_nats = 13};
+  EXPECT_LE(Bench{}.seconds_to_catch([&](int) { return std::vector{look}; }), 3);
+}
+
+TEST(Findings, ManyMiddlingMissesDoNotAddUpToASureOne) {
+  Look look = denied(car(), {0, 20});
+  look.others = {.missed = 12, .missed_weight = 10, .miss_nats = 48, .surest_nats = 8};
+  EXPECT_EQ(Bench{}.seconds_to_catch([&](int) { return std::vector{look}; }), INFINITY);
+}
+
+TEST(Findings, AVehiclesOwnBodyDoesNotStandForACarThatAGhostBrieflyStoodFor) {
+  Look body = agreed(ObjectClass::kCar, {}, 102);
+  body.listing = Listing::kOwnBody;
+  body.others = {};
+  body.tracked_s = 25;
+  Look ghost = denied(car(), {4, 15});
+  ghost.before = Before::kUnlisted;
+  Bench bench;
+  bench.play(0.1, {hidden(car({0, 15})), ghost, body});
+  ASSERT_TRUE(has_pair(bench, Lie::kMoved));
+  const Look screen = agreed(ObjectClass::kTruck, {0, 8}, 103);
+  bench.play(6, {never_listed(car({0, 15})), screen, body});
+  EXPECT_TRUE(bench.dossier.open_flags.empty());
+}
+
+TEST(Findings, ALongBoxThatWitnessesLatelySawIsNoAccountOfTheCarThatOverlapsIt) {
+  Look lorry = denied(truck(), {0.5F, 20});
+  lorry.others = {};
+  lorry.since_witnessed_s = 4;
+  Bench bench;
+  bench.play(6, {car(), lorry});
+  EXPECT_TRUE(bench.dossier.open_flags.empty());
+}
+
 TEST(Findings, AFalseVelocityOfAFastCarIsCaughtInTime) {
   Look look = car();
   look.reference.velocity = {14, 0};

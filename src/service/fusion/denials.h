@@ -19,7 +19,7 @@ struct Denial {
 
   void fields(auto& io) {
     io(position, velocity, others.seen, others.sure, others.missed, others.seen_weight, others.missed_weight,
-       others.miss_nats, since_witnessed_s, may_be_misplaced, witnesses);
+       others.miss_nats, others.surest_nats, since_witnessed_s, may_be_misplaced, witnesses);
   }
 };
 

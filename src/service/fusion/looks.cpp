@@ -18,6 +18,7 @@ using trust::Look;
 
 // A reference has a velocity once that is known as well as this.
 constexpr float kKnownVelocityMps = 1.5F;
+constexpr float kKnownPlaceM = 1.5F;  // And a place, likewise.
 // A track that nobody has listed for this long gets no look, or for the second if two witnesses had it.
 constexpr Duration kGoneAfter = 350ms;
 constexpr Duration kWitnessedGoneAfter = 500ms;
@@ -46,6 +47,7 @@ void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
   const Bytes bytes = __builtin_convertvector(counts, Bytes);
   std::memcpy(&to.seen, &bytes, sizeof bytes);
   std::memcpy(&to.seen_weight, &sums, 3 * sizeof(float));
+  to.surest_nats = ballot.surest_nats();
 }
 
 // A track's class and box are as of the last round, so they may owe something to this vehicle or its group.
@@ -66,12 +68,21 @@ ObjectClass class_borne_out(const trust::Figure& figure, const tracker::Ballot& 
                                                                         : ObjectClass::kUnknown;
 }
 
+bool is_of_a_car(Size size) {
+  return size.length > 0 && size.length < kLongestCarM && size.height < kHighestCarM;
+}
+
 // One vehicle's field is no reference. What only one lists stays as it said, for it to be judged by.
 void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& look) {
   trust::Figure& reference = look.reference;
   look.hearsay = {};
   if (!track.axis_borne_out) look.hearsay.axis = std::exchange(reference.axis, {});
-  if (ballot.seen < 2) return;
+  if (ballot.seen < 2) {
+    // A car that one vehicle calls a truck shows over no other car, so its miss says no more than a car's.
+    if (family_of(reference.kind) == Family::kLarge && is_of_a_car(reference.size))
+      reference.kind = ObjectClass::kCar;
+    return;
+  }
   reference.has_velocity &= ballot.bears_out(tracker::kVelocity);
   if (!ballot.bears_out(tracker::kSize)) look.hearsay.size = std::exchange(reference.size, {});
   if (const ObjectClass kind = class_borne_out(reference, ballot); kind != reference.kind)
@@ -96,12 +107,14 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.reference.has_velocity = track.covariance.velocity < square(kKnownVelocityMps);
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
   look.age_s = since_s > 0 ? since_s : 0;
+  look.tracked_s = static_cast<float>(track.rounds) * kReportS;
   look.awaited = track.denied;
   look.reported = track.tally.reporters > 0;
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =
       choose(mask_if(track.tally.ballot.seen < 2),
              in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
+  look.since_seconded_s = in_seconds(onlooker.now - track.seen_by_two);
   look.miss_nats = 0;
   look.covered = look.may_stand = false;
   take_ballot(track.tally.ballot, look.others);
@@ -119,6 +132,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
     for (const auto sum :
          {&tracker::Ballot::seen_trust, &tracker::Ballot::missed_trust, &tracker::Ballot::nats})
       ballot.*sum += others.on_trial.*sum;
+    ballot.sureness += others.on_trial.sureness;
     for (const auto counts : {&tracker::Ballot::agreeing, &tracker::Ballot::naming})
       std::ranges::transform(ballot.*counts, others.on_trial.*counts, (ballot.*counts).begin(), std::plus{});
   }
@@ -206,6 +220,12 @@ bool may_have_listed_anything(const tracker::Voter& voter, const tracker::View& 
          (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
 }
 
+// A slow sender's first sighting with no velocity soon says nothing of where its object is.
+bool may_have_moved_on(const Track& track, const Look& look) {
+  return look.reported & (look.sigma_m > kKnownPlaceM) &
+         (track.covariance.velocity > square(2 * kKnownVelocityMps));
+}
+
 // Whether others may list the object in parts.
 bool is_long(const Look& look) {
   return size_or_typical(look.claim.size, look.claim.kind).length >= kLongestCarM ||
@@ -281,6 +301,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.claim = {};
     look.confidence = 1;
     settle(slot, look);
+    if (may_have_moved_on(onlooker.forecast.tracks[slot], look)) look.listing = Listing::kExcused;
     look.last_error = last_error(onlooker, slot, look);
     if (matches.was_listed(slot) && went_to_a_neighbour(look, {room_.data(), unlisted_.data()}))
       look.before = trust::Before::kUnlisted;

@@ -23,12 +23,13 @@ struct PackedClaim {
   ObjectId object;
   PackedVec2 offset;
   PackedVec2 velocity;
-  PackedSize size;
+  std::array<std::uint8_t, 3> sides;
   Heading heading;
   std::uint8_t sigma;
   std::uint8_t age;
-  ObjectClass kind;
-  std::uint8_t traits;  // From the low bit: has velocity, has heading, own body, sure, in parts, apart.
+  // From the low bit: has velocity, has heading, own body, sure, in parts, apart, class (3), coarse sides
+  // (3), and stated error (4).
+  std::uint16_t traits;
 };
 static_assert(sizeof(PackedClaim) == 20 && std::has_unique_object_representations_v<PackedClaim>);
 
@@ -69,36 +70,36 @@ PackedClaim pack(const Claim& claim, Vec2 standpoint) {
   const Ints motion =
       nearest_steps(lanes_of(claim.position - standpoint, claim.velocity) * PackedVec2::kStepsPerUnit,
                     INT16_MIN, INT16_MAX);
-  const Ints box = nearest_steps(
-      Floats{claim.size.length, claim.size.width, claim.size.height, std::sqrt(claim.variance)} *
-          Floats{PackedSize::kLengthStepsPerM, PackedSize::kGirthStepsPerM, PackedSize::kGirthStepsPerM,
-                 kSigmaStepsPerM},
-      0, UINT8_MAX);
+  const PackedSize box = PackedSize::of(claim.size);
   const auto word = [&](int lane) { return static_cast<std::int16_t>(motion[lane]); };
-  const auto byte = [&](int lane) { return static_cast<std::uint8_t>(box[lane]); };
   return {claim.object,
           {word(0), word(1)},
           {word(2), word(3)},
-          {byte(0), byte(1), byte(2)},
+          box.sides,
           claim.heading,
-          byte(3),
+          quantise<std::uint8_t>(std::sqrt(claim.variance), kSigmaStepsPerM),
           claim.age_s > 0 ? quantise<std::uint8_t>(claim.age_s, kAgeStepsPerS) : std::uint8_t{0},
-          claim.kind,
-          static_cast<std::uint8_t>(claim.has_velocity | claim.has_heading << 1 | claim.own_body << 2 |
-                                    claim.sure << 3 | claim.in_parts << 4 | claim.apart << 5)};
+          static_cast<std::uint16_t>(claim.has_velocity | claim.has_heading << 1 | claim.own_body << 2 |
+                                     claim.sure << 3 | claim.in_parts << 4 | claim.apart << 5 |
+                                     raw(claim.kind) << 6 | box.coarse << 9 | claim.stated_error << 12)};
 }
 
 Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
-  const auto trait = [&](int bit) { return (packed.traits >> bit & 1) != 0; };
+  const auto field = [&](int low, int bits) {
+    return static_cast<std::uint8_t>(packed.traits >> low & ((1 << bits) - 1));
+  };
+  const auto trait = [&](int bit) { return field(bit, 1) != 0; };
+  const ObjectClass kind{field(6, 3)};
   const float sigma_m = static_cast<float>(packed.sigma) * (1 / kSigmaStepsPerM);
   return {.position = standpoint + packed.offset.value(),
           .velocity = packed.velocity.value(),
-          .size = packed.size.value(),
+          .size = PackedSize{packed.sides, field(9, 3)}.value(),
           .variance = square(std::max(sigma_m, tracker::kSigmaFloorM)),
           .age_s = static_cast<float>(packed.age) * (1 / kAgeStepsPerS),
           .object = packed.object,
-          .kind = packed.kind <= ObjectClass::kLast ? packed.kind : ObjectClass::kUnknown,
+          .kind = kind <= ObjectClass::kLast ? kind : ObjectClass::kUnknown,
           .heading = packed.heading,
+          .stated_error = field(12, 4),
           .has_velocity = trait(0),
           .has_heading = trait(1),
           .own_body = trait(2),

@@ -22,8 +22,6 @@ constexpr float kGroupGapM = 2.5F;
 constexpr float kCouplingM = 1.2F;
 // Only what is coupled keeps so small a gap at this speed.
 constexpr float kTowingMps = 4;
-// What is called a car, and is higher than this, may be a tractor or a caravan.
-constexpr float kHighestCarM = 2.2F;
 // A box round a part has at least this share of its width and height.
 constexpr float kLeastGirthShare = 0.65F;
 

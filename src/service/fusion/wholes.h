@@ -6,6 +6,9 @@
 
 namespace harborline::fusion {
 
+// What is called a car, and is higher than this, may be a tractor or a caravan.
+inline constexpr float kHighestCarM = 2.2F;
+
 // Excuses the report's misses of people who are in a group that it lists, and of groups whose people it
 // lists.
 void match_groups(std::span<trust::Look> looks);

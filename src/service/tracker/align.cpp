@@ -234,25 +234,30 @@ Fit Aligner::fit_of(const View& view) {
   const Tracks::Forecast forecast = tracks_.forecast(view.instant());
   Fit fit;
   lone_.resize(view.claims.size());
-  Vec2* end = lone_.data();
+  const Claim** end = lone_.data();
   for (const Claim& claim : view.claims) {
     const int witnesses = claim.slot == kNoSlot ? 0 : witnesses_for(view, forecast.tracks[claim.slot]);
     if (claim.slot != kNoSlot) fit.close += (witnesses >= 2) & is_close(claim, forecast[claim.slot]);
-    *end = claim.position;
-    end += witnesses == 0;
+    *end = &claim;
+    // What it has kept listing since another witness saw it too has not gone astray.
+    const bool borne_out = claim.slot != kNoSlot && associator_.was_listed(claim.slot) &&
+                           forecast.tracks[claim.slot].seen_by_two > kLongAgo;
+    end += (witnesses == 0) & !borne_out;
   }
   lone_.resize(end - lone_.data());
   // So few astray would decide nothing, and finding them means a search of the table.
   if (lone_.empty() || 2 * std::ssize(lone_) < fit.close) return fit;
   Bounds bounds;
-  for (const Vec2 place : lone_) bounds.add(place);
+  for (const Claim* claim : lone_) bounds.add(claim->position);
   tracks_.near(bounds.widened(kAstrayWithinM), view.instant(), near_);
   for (const Slot slot : near_) {
     if (associator_.claim_on(slot) >= 0 || (view.sender.thinned && associator_.last_vote(slot) != nullptr))
       continue;
     const Vec2 position = forecast[slot];
-    const auto partner = std::ranges::find_if(
-        lone_, [&](Vec2 place) { return norm_squared(place - position) < square(kAstrayWithinM); });
+    const auto partner = std::ranges::find_if(lone_, [&](const Claim* claim) {
+      return norm_squared(claim->position - position) < square(kAstrayWithinM) &&
+             confusable(claim->kind, tracks_[slot].kind);
+    });
     if (partner == lone_.end() || witnesses_for(view, tracks_[slot]) < 2) continue;
     ++fit.astray;
     *partner = lone_.back();

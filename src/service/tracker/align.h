@@ -36,7 +36,7 @@ class Aligner {
 
   Tracks& tracks_;
   Associator& associator_;
-  std::vector<Vec2> lone_;
+  std::vector<const Claim*> lone_;
   std::vector<Slot> near_;
 };
 

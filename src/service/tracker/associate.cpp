@@ -188,7 +188,8 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   if ((squared_m > kExtentCost) & !is_small(track.family)) {
     const std::optional<float> overhang = squared_overhang(claim, track, offset);
     option.by_extent = overhang && *overhang < square(kExtentGateM) && *overhang + kExtentCost < cost;
-    if (option.by_extent) cost = *overhang + kExtentCost;
+    // A box that holds two tracks keeps to one.
+    if (option.by_extent) cost = *overhang + kExtentCost + (was_listed(slot) ? 0 : kContinuityCost);
   }
   if (cost < kNoFit) option.cost = cost + preference(claim, slot);
   return option;

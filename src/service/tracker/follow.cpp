@@ -101,7 +101,24 @@ void follow_by_line(const Step& step, std::span<const SeenVote* const> strays) {
     }
     if (lines.size() > kMostStrays) return;
   }
+  // Over long steps a platoon moves by most of its spacing, and lines up backwards. There the three must be
+  // the only first sightings in their lane.
+  const auto is_alone = [&](const Line& line) {
+    const Vec2 origin = line.second->claim.position;
+    const Vec2 way = step.view.claims[line.third].position - origin;
+    const auto is_in_lane = [&](Vec2 place) {
+      return std::abs(cross(place - origin, way)) < kLaneM * norm(way);
+    };
+    return std::ranges::count_if(trail.places, is_in_lane) == 1 &&
+           std::ranges::count_if(strays,
+                                 [&](const SeenVote* one) { return is_in_lane(one->claim.position); }) == 1 &&
+           std::ranges::count_if(step.view.claims, [&](const Claim& one) {
+             return step.is_new(one) && is_in_lane(one.position);
+           }) == 1;
+  };
+  const bool slow = std::max(step.span_s, trail.span_s) >= kLongestLinedUpS;
   for (const Line& line : lines) {
+    if (slow && !is_alone(line)) continue;
     const auto shares = [&](const Line& other) {
       return other.first == line.first || other.second == line.second || other.third == line.third;
     };
@@ -122,8 +139,7 @@ void follow_strays(View& view, Voter& voter, const Tracks& tracks, Associator& m
       if (step.is_left_behind(last) && last.claim.kind != ObjectClass::kPedestrian) strays.push_back(&last);
     }
     if (strays.size() > kMostStrays) strays.clear();
-    if (!strays.empty() && !trail.places.empty() && std::max(step.span_s, trail.span_s) < kLongestLinedUpS)
-      follow_by_line(step, strays);
+    if (!strays.empty() && !trail.places.empty() && trail.span_s > 0) follow_by_line(step, strays);
   }
   trail.span_s = step.span_s;
   trail.places.clear();

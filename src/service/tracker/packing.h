@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "base/geometry.h"
@@ -33,25 +34,29 @@ struct PackedVec2 {
   void fields(auto& io) { io(x, y); }
 };
 
-// Up to 51 m long, and 12 m wide and high.
+// A byte for each side. One that is too long for its fine steps is in coarse ones, up to 102 m.
 struct PackedSize {
-  static constexpr float kLengthStepsPerM = 5;
-  static constexpr float kGirthStepsPerM = 20;
-  std::uint8_t length = 0;
-  std::uint8_t width = 0;
-  std::uint8_t height = 0;
+  static constexpr std::array<float, 3> kFineStepsPerM{5, 20, 20};
+  static constexpr float kCoarseStepsPerM = 2.5F;
+  std::array<std::uint8_t, 3> sides{};
+  std::uint8_t coarse = 0;  // A bit for each side.
 
   static PackedSize of(Size size) {
-    return {quantise<std::uint8_t>(size.length, kLengthStepsPerM),
-            quantise<std::uint8_t>(size.width, kGirthStepsPerM),
-            quantise<std::uint8_t>(size.height, kGirthStepsPerM)};
+    const std::array sides_m{size.length, size.width, size.height};
+    PackedSize packed;
+    for (std::size_t side = 0; side < sides_m.size(); ++side) {
+      packed.coarse |= (sides_m[side] * kFineStepsPerM[side] > UINT8_MAX) << side;
+      packed.sides[side] = quantise<std::uint8_t>(sides_m[side], packed.steps_per_m(side));
+    }
+    return packed;
   }
   Size value() const {
-    return {static_cast<float>(length) * (1 / kLengthStepsPerM),
-            static_cast<float>(width) * (1 / kGirthStepsPerM),
-            static_cast<float>(height) * (1 / kGirthStepsPerM)};
+    const auto side_m = [&](std::size_t side) { return static_cast<float>(sides[side]) / steps_per_m(side); };
+    return {side_m(0), side_m(1), side_m(2)};
   }
-  void fields(auto& io) { io(length, width, height); }
+  float steps_per_m(std::size_t side) const {
+    return (coarse >> side & 1) != 0 ? kCoarseStepsPerM : kFineStepsPerM[side];
+  }
 };
 
 }  // namespace harborline::tracker

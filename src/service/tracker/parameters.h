@@ -40,6 +40,10 @@ inline constexpr float kBeliedMemoryS = 1;
 // Fewer lets noise belie a walker.
 inline constexpr float kBeliedVariances[]{9, 18};
 
+// A sighting with a score under its profile's least is evidence once it has been listed so for this long.
+// More delays a catch, and less blames those who drop what others only carry on.
+inline constexpr float kLongestUnsureS = 0.55F;
+
 // ---- Association. Costs are in square metres, and add to the squared distance.
 
 // gate^2 = gate_m^2 + kGateVariances * (the track's variance + the sighting's).
@@ -92,8 +96,9 @@ inline constexpr float kShortestFollowedWalkS = 0.4F;
 // follows noisier lists sooner, and joins more ghosts.
 inline constexpr float kLinedUpM = 1.2F;
 inline constexpr float kLinedUpMps2 = 1.5F;
-// Over longer steps a platoon moves by most of its spacing, and lines up backwards.
+// Over longer steps, no other first sighting may lie within the second of their line.
 inline constexpr float kLongestLinedUpS = 0.65F;
+inline constexpr float kLaneM = 2.5F;
 
 // ---- Update. A sighting's weight is its precision over 1 + (residual / scale)^2.
 
@@ -224,6 +229,10 @@ inline constexpr float kStaysWithinM = 3.6F;
 // An object's sigma allows for an error that all its witnesses share. The most is what a client can be told.
 inline constexpr float kSharedSigmaM = 0.1F;
 inline constexpr float kMostSigmaM = 5;
+// Nor is it less than its senders state, for the sighting and their own positions together. Those errors are
+// rounded up to these. A profile's bounds apply only to weights and gates.
+inline constexpr std::array<float, 16> kStatedSigmasM{
+    0.1F, 0.2F, 0.3F, 0.45F, 0.6F, 0.75F, 0.9F, 1.15F, 1.4F, 1.7F, 2.1F, 2.5F, 3.1F, 3.6F, 4.2F, kMostSigmaM};
 // Two ends of rounds have a whole round between them, and so a scene on the feed.
 inline constexpr std::uint8_t kRoundsToShow = 2;
 // How long an object stays after its last sighting, if it was believed and if it wasn't. More bridges

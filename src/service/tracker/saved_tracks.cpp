@@ -39,7 +39,8 @@ struct Row {
   std::uint8_t age = 0;
 
   void fields(auto& io) {
-    io(Varint{id}, Varint{x}, Varint{y}, Varint{vx}, Varint{vy}, size, heading, traits, existence, age);
+    io(Varint{id}, Varint{x}, Varint{y}, Varint{vx}, Varint{vy}, size.sides[0], size.sides[1], size.sides[2],
+       heading, traits, existence, age);
   }
 };
 
@@ -148,10 +149,11 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
     if (existence == Existence::Packed{} || track.surplus || gone) continue;
     const Vec2 position = tracks.position(slot, now) * kStepsPerM;
     const Row row{raw(track.id), std::llround(position.x), std::llround(position.y)};
+    const PackedSize size = PackedSize::of(track.size);
+    if (size.coarse != 0) saved.add_coarse(std::uint64_t{row.id} << 8 | size.coarse);
     writer(Row{row.id - last.id, row.x - last.x, row.y - last.y,
                quantise<std::int16_t>(tracks.velocity(slot).x, kStepsPerMps),
-               quantise<std::int16_t>(tracks.velocity(slot).y, kStepsPerMps), PackedSize::of(track.size),
-               track.heading,
+               quantise<std::int16_t>(tracks.velocity(slot).y, kStepsPerMps), size, track.heading,
                static_cast<std::uint8_t>(raw(track.kind) | track.has_heading << 3 | track.measured << 4 |
                                          track.named << 5 | (track.rounds_corroborated > 0) << 6 |
                                          (track.rounds_apart > 0) << 7),
@@ -172,6 +174,7 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
   tracks.ids().resume_after(ObjectId{message->last_id()});
   tracks.prune_none_before(now + kOutageLifetime);
   const absl::flat_hash_set<std::uint32_t> misdated(message->misdated().begin(), message->misdated().end());
+  auto coarse = message->coarse().begin();
   Reader reader(schema::bytes_in(message->tracks()));
   constexpr auto kFarthest = static_cast<std::int64_t>(kMaxCoordinateM * kStepsPerM);
   const auto is_near = [](const Row& row) {
@@ -185,6 +188,8 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
     row.x += last.x;
     row.y += last.y;
     if (!is_near(row)) return false;
+    if (coarse != message->coarse().end() && *coarse >> 8 == row.id)
+      row.size.coarse = static_cast<std::uint8_t>(*coarse++);
     restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM),
             misdated.contains(row.id), age, now, tracks);
     last = row;

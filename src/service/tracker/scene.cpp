@@ -49,7 +49,7 @@ Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
           !tally.ballot.bears_out(kVelocity) && norm_squared(velocity) > square(kUnprovedMps),
           track.belief.committed,
           track.belief.working.affirmed,
-          track.covariance.position,
+          std::max(track.covariance.position, square(track.stated_sigma / kStatedSigmaStepsPerM)),
           track.covariance.velocity,
           track.parameters().acceleration_mps2};
 }

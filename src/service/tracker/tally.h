@@ -2,6 +2,8 @@
 // at the same cost however many they are. The sums are whole numbers, so a vote leaves no trace.
 #pragma once
 
+#include <bit>
+
 #include "base/lanes.h"
 #include "base/masks.h"
 #include "tracker/view.h"
@@ -16,6 +18,10 @@ inline constexpr float kMostWeight = 16;
 inline constexpr int kTrustBits = 10;
 inline constexpr float kTrustSteps = 1 << kTrustBits;
 inline constexpr float kStepsPerNat = 16;
+// Misses are also counted by eight levels of sureness, from so many of those steps and so many apart.
+inline constexpr int kFirstLevel = 44;
+inline constexpr int kLevelSteps = 10;
+inline constexpr std::uint64_t kEachLevel = 0x0101010101010101;
 
 // In which ballot a vote counts.
 enum class Standing : std::uint8_t {
@@ -48,6 +54,7 @@ struct SeenVote : Vote {
   Vec2 correction;
   Vec2 way_claimed, way_made;  // Lately, by its sender's velocities and by its places.
   float velocity_variance = 0;
+  float unsure_s = 0;          // For which its sender has listed it with a low score.
   std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
   std::uint8_t agrees = 0;     // A bit for each aspect that it gives, and no other vote gainsays.
   bool borrowed = false;       // Its sender has yet to show a velocity, so it has the track's, or none.
@@ -73,6 +80,20 @@ struct Ballot {
   // one out, since a field that the rest leave out is one vehicle's word.
   std::array<std::int16_t, kHeading + 1> agreeing{};
   std::array<std::int16_t, kFamilyCount> naming{};
+  // How many of `missed` reach each level of sureness, a byte for each. Taking a vote out undoes any carry.
+  std::uint64_t sureness = 0;
+
+  // The nats of the two surest misses together, or less if either is under the first level.
+  float surest_nats() const {
+    const auto levels_of = [&](std::uint64_t bits) {
+      constexpr std::uint64_t kLow = 0x7F7F7F7F7F7F7F7F;
+      return std::popcount((((bits & kLow) + kLow) | bits) & ~kLow);
+    };
+    const auto nats_of = [](int levels) {
+      return levels > 0 ? static_cast<float>(kFirstLevel + levels * kLevelSteps - kLevelSteps / 2) : 0.0F;
+    };
+    return (nats_of(levels_of(sureness)) + nats_of(levels_of(sureness & ~kEachLevel))) / kStepsPerNat;
+  }
 
   bool bears_out(Aspect aspect) const { return agreeing[aspect] >= 2; }
 
@@ -96,6 +117,8 @@ struct Ballot {
     missed_trust += sign * trust;
     covered_trust += sign * trust * vote.covered;
     nats += sign * vote.nats;
+    const int levels = std::min((vote.nats - kFirstLevel + kLevelSteps) / kLevelSteps, 8);
+    sureness += sign * (levels > 0 ? kEachLevel >> (64 - 8 * levels) : 0);
   }
 };
 
@@ -145,6 +168,14 @@ struct Names {
   }
 };
 
+inline constexpr float kStatedSteps = 2500;
+inline constexpr auto kStatedPrecisions = [] {
+  std::array<std::int32_t, kStatedSigmasM.size()> precisions{};
+  for (std::size_t error = 0; error < precisions.size(); ++error)
+    precisions[error] = static_cast<std::int32_t>(kStatedSteps / square(kStatedSigmasM[error]));
+  return precisions;
+}();
+
 struct Tally {
   static constexpr float kValueSteps = 1024;
 
@@ -152,7 +183,8 @@ struct Tally {
   std::int16_t reporters = 0;  // Witnesses or not.
   std::int16_t seconders = 0;
   Names names;
-  std::uint64_t instants = 0;  // With the places' weights. It wraps, which differences survive.
+  std::uint64_t instants = 0;         // With the places' weights. It wraps, which differences survive.
+  std::int32_t stated_precision = 0;  // Of the reporters' places, by their own word.
   Ints weights{};
   // The weighted sums. Vector instructions multiply doubles, which hold such whole numbers exactly.
   Halves corrections{};
@@ -173,6 +205,7 @@ struct Tally {
     const bool witness = vote.standing == Standing::kWitness;
     const Claim& claim = vote.claim;
     reporters += sign;
+    stated_precision += sign * kStatedPrecisions[claim.stated_error];
     seconders += sign * (vote.standing == Standing::kSeconds);
     names.count(claim, witness, sign);
     const Ints shares =

@@ -47,6 +47,7 @@ struct Belief {
 };
 
 inline constexpr Instant kLongAgo{-24h};
+inline constexpr float kStatedSigmaStepsPerM = 50;
 
 // Its place and velocity are in the table's columns.
 struct alignas(kCacheLineBytes) Track {
@@ -75,6 +76,8 @@ struct alignas(kCacheLineBytes) Track {
   bool rumoured_box : 1 = false;
   bool rumoured_axis : 1 = false;
   Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
+
+  std::uint8_t stated_sigma = 0;  // What its last reporters stated together, in kStatedSigmaStepsPerM.
 
   std::uint8_t rounds = 0;  // Since birth. It saturates, as the next does.
   std::uint8_t rounds_corroborated = 0;
@@ -108,6 +111,10 @@ struct alignas(kCacheLineBytes) Track {
 
   // Witnesses that see a vehicle where the track is a person, or the reverse. They bear out neither.
   int seen_otherwise() const { return tally.names.sorts[other_sort] / Names::kNamesClass; }
+
+  void show_for(float span_s) {
+    rounds_to_show = std::max(rounds_to_show, quantise<std::uint8_t>(std::ceil(span_s / kReportS), 1));
+  }
 
   void set_class(ObjectClass to) {
     kind = to;

@@ -33,6 +33,10 @@ bool is_repeat(const Claim& claim, std::span<const Claim> claims) {
   return tracked >= kMostOnOneSpot;
 }
 
+float stands_for_s(const Claim& thinned) {
+  return thinned.kind == ObjectClass::kPedestrian ? kThinnedPersonS : kThinnedVehicleS;
+}
+
 }  // namespace
 
 Tracker::Tracker(RegionId region, std::size_t regions)
@@ -128,23 +132,32 @@ void Tracker::locate_misses(View& view) {
 // What a thinned list left out still stands, until its rules would demand it again.
 void Tracker::add_standing_sightings(View& view) {
   const float step_s = in_seconds(view.instant() - voter_->instant);
+  if (step_s < 0) return;
+  const std::size_t listed = view.claims.size();
   for (const SeenVote& vote : voter_->sightings) {
     const Slot slot = vote.slot;
-    if (view.claims.size() == kMaxClaims || step_s < 0) return;
     if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body ||
         contains(view.misses, slot, &Miss::slot))
       continue;
     const float age_s = vote.claim.age_s + step_s;
-    const bool person = vote.claim.kind == ObjectClass::kPedestrian;
-    if (age_s > (person ? kThinnedPersonS : kThinnedVehicleS) ||
+    if (age_s > stands_for_s(vote.claim) ||
         norm_squared(vote.claim.velocity * (age_s - step_s)) > square(kThinnedTravelM))
       continue;
     Claim& claim = view.claims.emplace_back(vote.claim);
     claim.object = {};
     claim.position += claim.velocity * step_s;
     claim.age_s = std::max(age_s, 0.01F);
-    associator_.assign(view, view.claims.size() - 1);
   }
+  // A view has no room for the farthest. They lose their votes, and stay in scenes until they are due.
+  if (view.claims.size() > kMaxClaims) {
+    std::ranges::nth_element(
+        std::span(view.claims).subspan(listed), std::span(view.claims).subspan(kMaxClaims).begin(), {},
+        [&](const Claim& claim) { return norm_squared(claim.position - view.standpoint); });
+    for (const Claim& claim : std::span(view.claims).subspan(kMaxClaims))
+      tracks_[claim.slot].show_for(stands_for_s(claim) - claim.age_s + in_seconds(kVoteGrace));
+    view.claims.resize(kMaxClaims);
+  }
+  for (std::size_t index = listed; index < view.claims.size(); ++index) associator_.assign(view, index);
 }
 
 // Half of the table is kept for senders within their share.
@@ -286,8 +299,7 @@ bool Tracker::show(View& view, Instant now) {
   if (!view.sender.thinned) return has_unvoted;
   // No later report need list them for a while.
   for (const Claim& claim : view.claims) {
-    if (claim.slot != kNoSlot && claim.age_s == 0)
-      tracks_[claim.slot].rounds_to_show = static_cast<std::uint8_t>(std::ceil(kThinnedVehicleS / kReportS));
+    if (claim.slot != kNoSlot && claim.age_s == 0) tracks_[claim.slot].show_for(kThinnedVehicleS);
   }
   return has_unvoted;
 }

@@ -109,15 +109,22 @@ void update_heading(Track& track, Vec2 velocity) {
   };
   const float doubt =
       track.has_heading ? square(kLoneSpeedErrorMps) / static_cast<float>(tally.reporters) : 0;
-  if ((shapers.seen < 2 || shapers.bears_out(kVelocity)) &&
-      norm_squared(velocity) > square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity))
-    return turn_to(heading_along(velocity), shapers.bears_out(kVelocity));
-  // Nobody without weight turns what a witness sees, and no one vehicle turns what three others see.
   const bool borne_out = shapers.bears_out(kHeading);
+  const Floats terms = tally.mean_heading();
+  if ((shapers.seen < 2 || shapers.bears_out(kVelocity)) &&
+      norm_squared(velocity) >
+          square(kHeadingFromSpeedMps) + std::max(doubt, 4 * track.covariance.velocity)) {
+    // A box need not lie along its course, if two witnesses say so or its only one does.
+    const Heading course = heading_along(velocity);
+    const bool given = !is_small(track.family) && (borne_out || (shapers.seen == 1 && shapers.headed == 1));
+    if (!given || dot(low_of(terms), kHeadingTerms[course][0]) >
+                      kDirections[2 * kSameHeadingSteps].y * norm(low_of(terms)))
+      return turn_to(course, shapers.bears_out(kVelocity));
+  }
+  // Nobody without weight turns what a witness sees, and no one vehicle turns what three others see.
   if (!tally.has(kHeading) || (shapers.seen > 0 && shapers.headed == 0) || (shapers.seen > 3 && !borne_out))
     return;
   // Detectors flip boxes end for end, so the axis comes first, and the direction only picks its end.
-  const Floats terms = tally.mean_heading();
   const Heading axis = heading_from_turns(turns_of(terms[0], terms[1]) / 2);
   const float forwards = dot(kDirections[axis], high_of(terms) + track.axis() * 0.2F);
   const auto heading = static_cast<Heading>(forwards < 0 ? axis + 128 : axis);
@@ -172,6 +179,8 @@ void Tracks::update_shape(Slot slot, Instant now) {
     const ObjectClass kind =
         tally.names.namers > 0 || !track.named ? tally.names.likeliest(track.kind) : track.kind;
     track.named |= tally.names.namers > 0;
+    track.stated_sigma = quantise<std::uint8_t>(
+        std::sqrt(kStatedSteps / static_cast<float>(tally.stated_precision)), kStatedSigmaStepsPerM);
     // A box that no witness still gives stays, unless it was measured of something else.
     track.measured &= family_of(kind) == family_of(track.kind);
     if (tally.has(kSize) && (tally.ballot.sized > 0 || tally.ballot.seen == 0)) {
@@ -240,6 +249,7 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
   track.size = claim.size;
   track.measured = claim.size.length > 0;
   track.named = !claim.own_body;
+  track.stated_sigma = quantise<std::uint8_t>(kStatedSigmasM[claim.stated_error], kStatedSigmaStepsPerM);
   track.set_class(claim.kind);
   track.heading = claim.has_heading ? claim.heading : ahead;
   track.has_heading = claim.has_heading;

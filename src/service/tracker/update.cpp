@@ -66,6 +66,12 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
   vote.velocity_variance = (1 - gain) * variance;
 }
 
+// A sensor gives a low score to what it has just lost, but also to what it just sees poorly.
+void outlast_doubt(const SeenVote* last, const Casting& casting, SeenVote& vote) {
+  vote.unsure_s = vote.claim.sure || last == nullptr ? 0 : last->unsure_s + casting.step_s;
+  vote.claim.sure |= vote.unsure_s > kLongestUnsureS;
+}
+
 // A sighting, beside what the other vehicles say of its object.
 struct Comparison {
   float x, y, vx, vy, length, width, height, axis_x, axis_y;  // The axis is at twice its angle.
@@ -207,6 +213,7 @@ HARBORLINE_VECTORISED SeenVote* weigh(const Casting& casting, const Associator& 
       vote.generation = track.generation;
       vote.seen = true;
       find_velocity(matches.last_vote(claim->slot), casting, track, high_of(motion), vote);
+      outlast_doubt(matches.last_vote(claim->slot), casting, vote);
       comparisons.set(count++, comparison_of(vote, track, motion));
     }
     weights.map(comparisons,

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
+
 #include "base/vectorised.h"
 
 namespace harborline::tracker {
@@ -12,6 +14,13 @@ constexpr int kQuarterTurn = kDirections.size() / 4;
 float variance_of(float sigma_m, float squared_range_m, const SensorProfile& profile) {
   const float sigma = std::min(std::max(sigma_m, profile.min_sigma_m), profile.max_sigma_m);
   return square(sigma) + square(kSigmaFloorM) + square(kSigmaFloorPerM) * squared_range_m;
+}
+
+std::uint8_t stated_error(float variance) {
+  int error = 0;
+  for (const float sigma_m : std::span(kStatedSigmasM).first<kStatedSigmasM.size() - 1>())
+    error += square(sigma_m) < variance;
+  return static_cast<std::uint8_t>(error);
 }
 
 // A box with a length is whole. One without counts as unmeasured, and keeps what it has for the scene.
@@ -48,6 +57,7 @@ Claim own_body(const Report& report, const SensorProfile& profile, const View& v
           .variance = variance_of(report.sigma_m, 0, profile),
           .kind = kind,
           .heading = view.ahead,
+          .stated_error = stated_error(square(report.sigma_m)),
           .has_velocity = has_velocity,
           .has_heading = heading_deg.has_value(),
           .own_body = true,
@@ -96,6 +106,7 @@ HARBORLINE_VECTORISED void place_report(const Identity& sender, const Report& re
     claim.velocity = turned(object.velocity.value_or(Vec2{}), north);
     claim.size = box_of(object.size, object.kind);
     claim.variance = variance_of(object.sigma_m, norm_squared(object.offset), sender.profile);
+    claim.stated_error = stated_error(square(object.sigma_m) + square(report.sigma_m));
     claim.confidence = object.confidence;
     claim.kind = object.kind;
     claim.has_velocity = object.velocity.has_value();

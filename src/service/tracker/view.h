@@ -40,6 +40,7 @@ struct Claim {
   Slot slot = kNoSlot;
   ObjectClass kind{};
   Heading heading = 0;
+  std::uint8_t stated_error = 0;  // An index of kStatedSigmasM.
   bool has_velocity = false;
   bool followed = false;  // Its velocity is from two sightings, and is not its sender's word.
   bool has_heading = false;

@@ -195,6 +195,18 @@ void Voters::lapse(Voter& voter) {
   }
 }
 
+// A sender that has slowed down looks, until its next report, like one that has stopped. What it alone saw
+// stays in scenes for the longest interval, unless witnesses see the place empty.
+void Voters::await_next_report(const Voter& voter, Instant now) {
+  const float left_s = in_seconds(voter.heard + kLongestInterval + kVoteGrace - now);
+  for (const Vote& vote : voter.sightings) {
+    Track& track = tracks_[vote.slot];
+    if (tracks_.holds(vote.slot, vote.generation) && track.tally.reporters == 0 &&
+        track.tally.ballot.covered < 2 && !track.surplus)
+      track.show_for(left_s);
+  }
+}
+
 void Voters::expire(Instant now) {
   if (now <= earliest_expiry_) return;
   earliest_expiry_ = Instant::max();
@@ -202,6 +214,7 @@ void Voters::expire(Instant now) {
     if (!voter.counted) continue;
     if (now > std::max(voter.expires, voter.stands_until)) {
       lapse(voter);
+      await_next_report(voter, now);
       continue;
     }
     if (now > voter.expires && voter.stamp) recount(voter, [&] { voter.stamp.reset(); });

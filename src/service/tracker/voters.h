@@ -98,6 +98,7 @@ class Voters {
   void take_seat(const Voter& voter, Vote& vote);
   void recount(Voter& voter, auto change);
   void lapse(Voter& voter);
+  void await_next_report(const Voter& voter, Instant now);
   void join(Voter& voter);
   void leave(const Voter& voter);
 

@@ -1,5 +1,6 @@
 #include "trust/clutter.h"
 
+#include "trust/pose.h"
 #include "trust/survey.h"
 
 namespace harborline::trust {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr float kLowestScreenM = 1.2F;
 constexpr float kMarginM = 0.3F;
+// Clutter that has been tracked for this long was not invented for a miss that begins now.
+constexpr float kEstablishedS = 1;
 
 bool is_lone_clutter(const Look& look) {
   return look.listing == Listing::kListed && look.others.seen == 0 && look.claim.size.length > 0 &&
@@ -15,6 +18,13 @@ bool is_lone_clutter(const Look& look) {
 
 bool stands(Vec2 velocity) { return norm_squared(velocity) < square(kCreepMps); }
 
+// A box is still there in the few reports in which its sensor misses it, and is not new when it comes back.
+bool has_blinked(const Look& look) {
+  return look.tracked_s >= kEstablishedS && !look.reported &&
+         (look.listing == Listing::kNone ? look.reference.size.length > 0 && !family_of(look.reference)
+                                         : is_new_clutter(look));
+}
+
 }  // namespace
 
 bool is_new_clutter(const Look& look) { return look.before == Before::kUnlisted && is_lone_clutter(look); }
@@ -22,9 +32,10 @@ bool is_new_clutter(const Look& look) { return look.before == Before::kUnlisted 
 void LoneClutter::gather(const Examination& examination) {
   boxes_.clear();
   for (const Look& look : examination.looks) {
-    if (is_lone_clutter(look) && is_refuted(look.others) && !is_new_clutter(look) &&
-        look.claim.size.height >= kLowestScreenM && stands(look.reference.velocity))
-      boxes_.push_back(look.claim);
+    if (look.others.seen > 0 || !stands(look.reference.velocity)) continue;
+    const bool voted_away = is_lone_clutter(look) && is_refuted(look.others) && !is_new_clutter(look);
+    const Figure& box = claims(look) ? look.claim : look.reference;
+    if ((voted_away || has_blinked(look)) && box.size.height >= kLowestScreenM) boxes_.push_back(box);
   }
 }
 
@@ -38,8 +49,8 @@ bool LoneClutter::hides(const Examination& examination, const Look& look, std::s
   };
   if (std::ranges::none_of(boxes_, is_in_the_way)) return false;
   // Where nothing moves, nothing passes out of sight.
-  if (look.before == Before::kListed && stands(look.reference.velocity) &&
-      std::abs(examination.report.speed_mps) < kCreepMps)
+  const std::optional<Vec2> velocity = velocity_of(examination);
+  if (look.before == Before::kListed && stands(look.reference.velocity) && velocity && stands(*velocity))
     return false;
   // A run that began with no excuse gains none later.
   return std::ranges::none_of(pairs, [&](const Pair& pair) {

@@ -12,7 +12,7 @@ namespace harborline::trust {
 // It has only just appeared in the list, so it explains no miss.
 bool is_new_clutter(const Look& look);
 
-// The standing clutter whose shadow witnesses have voted away.
+// The standing clutter that casts no shadow: witnesses have voted it away, or its sensor has just missed it.
 class LoneClutter {
  public:
   void gather(const Examination& examination);

@@ -2,6 +2,8 @@
 
 #include "base/ramp.h"
 #include "trust/likeness.h"
+#include "trust/pose.h"
+#include "trust/votes.h"
 
 namespace harborline::trust {
 namespace {
@@ -13,6 +15,8 @@ constexpr float kLatestLookS = 0.6F;
 constexpr float kKnownForS = 20;
 // How far from the real one a sender may put its own body, while the rest of its list fits.
 constexpr float kFarthestOwnMoveM = 20;
+// Over these distances between their centres, two vehicles come to have room in one lane.
+constexpr float kRoomForTwoM[]{4.5F, 5.5F};
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
 
@@ -38,11 +42,16 @@ float refusal_of(const Look& look) {
   const Family family = family_of(figure).value_or(Family::kCar);
   const bool once_witnessed =
       look.since_witnessed_s < (is_small(family) ? kSmallOnceWitnessedS : kOnceWitnessedS);
+  const float seconders = others.seen > 0 ? others.seen : look.since_seconded_s < kSecondedS ? 1 : 0;
   const float needed_nats =
-      kRefusalNats[raw(family)] + kSeconderNats * (others.seen + (once_witnessed ? 2.5F : 0.0F));
-  return std::clamp((others.miss_nats - kSharedNats * others.missed) / needed_nats, kLoneRefusal,
-                    kStrongestRefusal);
+      kRefusalNats[raw(family)] + std::max(kSeconderNats * (seconders + (once_witnessed ? 2.5F : 0.0F)),
+                                           look.tracked_s > kLongTrackedS ? kLongTrackedNats : 0);
+  // Two witnesses suffice. More add nothing, since what hides an object from two may hide it from all.
+  const float surest_nats = std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
+  return std::clamp((surest_nats - 2 * kSharedNats) / needed_nats, kLoneRefusal, kStrongestRefusal);
 }
+
+bool is_known(const Look& lone) { return lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS; }
 
 // Whether a lone sighting is of an object that its report lacks.
 struct Kinship {
@@ -60,10 +69,17 @@ Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
   if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
     return {};
-  const bool known = lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS;
-  if (known && apart_m > 2 * kCrowdM) return {};
-  if (jumped && alike && in_step(claim, reference) && !is_small(claim)) return {1 + nearness, 1, true};
-  if (alike && overlap(claim, reference)) return {1 + nearness, 1};
+  if (is_known(lone) && apart_m > 2 * kCrowdM) return {};
+  if (jumped && alike && in_step(claim, reference) && !is_small(claim)) {
+    // What passes in front of a row hides one vehicle as it uncovers the next. So where there is room for
+    // both, the object must be in view or the sighting denied.
+    const float shown =
+        ramp(std::max(missed.miss_nats, lone.others.surest_nats - kSharedNats), kLeastVoteNats, kCoveredNats);
+    return {1 + nearness, std::max(shown, ramp(apart_m, kRoomForTwoM[1], kRoomForTwoM[0])), true};
+  }
+  const bool touches =
+      family_of(claim) == Family::kLarge && ground_of(missed).distance_to(claim.position) < kCrowdM;
+  if (alike && (touches || overlap(claim, reference))) return {1 + nearness, 1};
   // Either vehicle's miss alone may be a matter of sight.
   const float refusal_nats = std::max(
       lone.others.miss_nats - kMoveSharedNats * lone.others.missed - kSeconderNats * lone.others.seen, 0.0F);
@@ -71,12 +87,13 @@ Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
   return sureness > 0.5F || apart_m <= 2 * kCrowdM ? Kinship{nearness, sureness} : Kinship{};
 }
 
-// Whether the object's sighting went astray in one step, in a run that is still going on.
-bool has_jumped(const Look& look, std::span<const Pair> pairs, float elapsed_s) {
-  return std::ranges::any_of(pairs, [&](const Pair& pair) {
+// The run, if one is going on, in which the object's sighting went astray in one step.
+const Pair* jump_of(const Look& look, std::span<const Pair> pairs, float elapsed_s) {
+  const auto found = std::ranges::find_if(pairs, [&](const Pair& pair) {
     return pair.lie == Lie::kMoved && pair.sudden && pair.length_s > 0 &&
            norm(pair.position + pair.velocity * elapsed_s - look.reference.position) < kPairGateM;
   });
+  return found == pairs.end() ? nullptr : &*found;
 }
 
 // Whether the claim is a step away from the last report's. An error that drifts out of a gate is no jump.
@@ -123,6 +140,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     dossier.forgotten_s = kForgottenS;
   forgotten_ = dossier.forgotten_s > 0;
   survey_.run(examination, model, rates, sampling, dossier);
+  weigh_votes(examination);
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
   findings_.against.clear();
   findings_.agreeing = 0;
@@ -157,7 +175,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_miss(examination, index, dossier.pairs);
     // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
     const Look& look = looks[index];
-    if (look.miss_nats >= kMovedMissNats && has_jumped(look, dossier.pairs, examination.moved_s))
+    if (look.miss_nats >= kMovedMissNats && jump_of(look, dossier.pairs, examination.moved_s) != nullptr)
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();
@@ -181,7 +199,9 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       if (norm_squared(look.reference.position - lone.claim.position) > square(kFarthestOwnMoveM) ||
           suits_another(looks, lone.claim, look))
         continue;
-      const bool went_on = has_jumped(look, pairs, examination.moved_s);
+      // What it had been listing long before the jump is another object, and so is its own body then.
+      const Pair* jump = jump_of(look, pairs, examination.moved_s);
+      const bool went_on = jump != nullptr && lone.tracked_s < 2 * jump->length_s + kPairMemoryS;
       const bool stepped =
           vanished(look) && (forgotten_ || lone.before != Before::kListed) && has_stepped(lone.claim, look);
       // The rest of its list shows that it is not lost, so it knows where it is.
@@ -227,7 +247,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   if (nats < kLeastVoteNats && !large_lapse) return;
   Cues cues{nats,
             ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
-            norm(object.velocity - examination.ahead * examination.report.speed_mps),
+            norm(object.velocity - velocity_of(examination).value_or(object.velocity)),
             norm(object.position - examination.position)};
   std::ranges::transform(miss.shown_percent, &cues[kShown], [](float percent) { return percent / 100; });
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
@@ -251,7 +271,7 @@ void Finder::count_other_misses() {
 // one. The witnesses may have too poor a view of the rest of the box to deny it.
 void Finder::find_overlap(const Examination& examination, const Look& lone, const Rates& rates) {
   const Footprint claimed{lone.claim.position, lone.claim.axis, lone.claim.size};
-  if (claimed.size.length < kLongestCarM || lone.others.seen > 0 || lone.listing != Listing::kListed) return;
+  if (claimed.size.length < kLongestCarM || is_known(lone) || lone.listing != Listing::kListed) return;
   for (const Look& look : examination.looks) {
     if (look.listing != Listing::kListed || !is_witnessed(look.others) || is_small(look.reference)) continue;
     const Footprint real = ground_of(look);

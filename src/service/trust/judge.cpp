@@ -8,8 +8,18 @@
 namespace harborline::trust {
 namespace {
 
+// Whether it has dropped many objects from a plain view, each for as long as would convict it of one.
+bool hides_in_bulk(std::span<const Pair> pairs) {
+  const auto dropped = std::ranges::count_if(pairs, [](const Pair& pair) {
+    return pair.lie == Lie::kHidden && pair.sudden && pair.limits() >= 1 && pair.quiet_s == 0 &&
+           pair.cues[kEvidence] >= kOtherMissNats && pair.cues[kShownPlainly] >= kPlainShare[1];
+  });
+  return static_cast<float>(dropped) >= kGrossLooks;
+}
+
 // Returns the seconds of witnessed agreement that the report is worth. In doubt, it can only lose.
-float update_broad(const Findings& findings, const Doubt* missing, const Scales& scales, BroadBeta& broad) {
+float update_broad(const Findings& findings, const Doubt* missing, const Scales& scales, Dossier& dossier) {
+  BroadBeta& broad = dossier.broad;
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
     if (missing != nullptr && missing->covers(finding.lie, finding.position)) continue;
@@ -25,6 +35,9 @@ float update_broad(const Findings& findings, const Doubt* missing, const Scales&
   const bool gross = disagreeing >= kGrossLooks && share >= kGrossShare;
   const float wrong = gross ? 1 : share;
   if (missing == nullptr || 1 - wrong < broad.mean()) broad.add(witnessed_s / kReportS, wrong);
+  // Other misses excuse each of them in the second tier, so together they outweigh a good record here.
+  if (gross && missing == nullptr && broad.mean() >= kDownWeightedBelow && hides_in_bulk(dossier.pairs))
+    broad.add(kBroadMemory, 1);
   return share < kGrossShare && missing == nullptr ? witnessed_s : 0;
 }
 
@@ -103,7 +116,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     } else if (sampled) {
       census_.note(sender, dossier.tallies, awaits_verdict(dossier));
     }
-    const float witnessed_s = update_broad(findings, examination.doubt, scales, dossier.broad);
+    const float witnessed_s = update_broad(findings, examination.doubt, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
     const float agreed_s = verdict.lost ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(

@@ -2,6 +2,7 @@
 // Places and directions are on the city's plane, aligned, and at the instant of the report.
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <optional>
 #include <span>
@@ -41,7 +42,8 @@ struct Ballot {
   std::uint8_t missed = 0;  // They cast a miss: the judge gave their look some `miss_nats`.
   float seen_weight = 0;    // Sums of trust.
   float missed_weight = 0;
-  float miss_nats = 0;  // The sum over those that missed it.
+  float miss_nats = 0;    // The sum over those that missed it.
+  float surest_nats = 0;  // At most the sum over the two surest of them.
 };
 
 // Whether the vehicle listed the object in its report before this one, or before a change that is still news.
@@ -64,13 +66,15 @@ struct Look {
   // witnesses see, it has only what two of them give.
   Figure reference;
   Hearsay hearsay;
-  float sigma_m = 0;  // Of the reference's position, on each axis.
-  float age_s = 0;    // Since any vehicle listed it.
+  float sigma_m = 0;    // Of the reference's position, on each axis.
+  float age_s = 0;      // Since any vehicle listed it.
+  float tracked_s = 0;  // Since its track began, up to 25 s.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   bool reported = false;  // Another vehicle's current report lists it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
+  float since_seconded_s = INFINITY;  // The same, counting this vehicle.
   Figure claim;  // With kListed and kOwnBody, and where a thinned list listed it earlier.
   // How far off its last report put the object. Zero if that lacked it, or this one is close.
   Vec2 last_error;

@@ -71,14 +71,18 @@ inline constexpr float kJumpShare = 0.6F;         // What a move gains if it cam
 inline constexpr float kJumpM = 1.6F;             // of at least this length,
 inline constexpr float kWeakestJump = 0.6F;       // and this strength.
 inline constexpr float kStrongestRefusal =
-    2.5F;  // More lets a moment of sure witnesses make up for doubtful ones.
+    1.8F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
     0.25F;                                   // One witness can't refute, but its miss starts the run's clock.
 inline constexpr float kOnceWitnessedS = 5;  // What two saw this lately needs a stronger refusal.
 // The same for a person or rider, whom witnesses lose for longer.
 inline constexpr float kSmallOnceWitnessedS = 20;
-inline constexpr ByFamily<float> kRefusalNats{3.3F, 4.3F, 8,
-                                              8};  // Of the witnesses' misses together, for a strength of 1.
+inline constexpr float kSecondedS = 20;  // For which one other vehicle's sighting of it still counts.
+// Of the two surest misses together, for a strength of 1. Less blames more who alone see a real object.
+inline constexpr ByFamily<float> kRefusalNats{2, 3, 4, 4};
+// What has been tracked for this long needs so much more: a real object has had many chances to be missed.
+inline constexpr float kLongTrackedS = 4;
+inline constexpr float kLongTrackedNats = 1.1F;
 inline constexpr float kSharedNats =
     2.5F;  // Taken off each miss, since one cause may blind all the witnesses.
 inline constexpr float kFarPhantomM[]{44, 58};  // Over which a sighting comes to be misplaced for long.

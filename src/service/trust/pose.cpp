@@ -36,6 +36,15 @@ std::optional<Vec2> heading_of(const Examination& examination) {
   return ahead == Vec2{} ? std::nullopt : std::optional(ahead);
 }
 
+std::optional<Vec2> velocity_of(const Examination& examination) {
+  const std::optional<float> speed_mps = examination.report.speed();
+  if (speed_mps && (examination.ahead != Vec2{} || *speed_mps == 0)) return examination.ahead * *speed_mps;
+  if (examination.sender.station == Station::kRoadside) return Vec2{};
+  const Look* body = own_body(examination);
+  if (body == nullptr || !body->reference.has_velocity) return std::nullopt;
+  return body->reference.velocity;
+}
+
 float sensor_height_m(const Examination& examination) {
   float height_m = size_or_typical(examination.report.size, ObjectClass::kCar).height;
   if (const Look* body = own_body(examination); body != nullptr && body->others.seen >= 2) {

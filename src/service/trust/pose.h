@@ -11,4 +11,7 @@ const Look* own_body(const Examination& examination);
 std::optional<Vec2> heading_of(const Examination& examination);
 float sensor_height_m(const Examination& examination);
 
+// As it states it, or else as its track shows it.
+std::optional<Vec2> velocity_of(const Examination& examination);
+
 }  // namespace harborline::trust

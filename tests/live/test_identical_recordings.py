@@ -1,0 +1,59 @@
+"""Pairs of streets that give the same reports, though the right answer differs. No judge can tell them apart.
+
+Each bounds a known issue of the README.
+"""
+
+import json
+from dataclasses import replace
+
+from square import LIAR
+from street import VELOCITY, Box, Car, Street, cars, retelling
+
+
+def recording(vehicles, things):
+    """Every report, to a micrometre, with its objects in order."""
+    text = json.dumps(Street(vehicles, things, seconds=6, noise_m=0).reports())
+    reports = json.loads(text, parse_float=lambda number: round(float(number), 6) + 0.0)
+    return [one | {"objects": sorted(sorted(each.items()) for each in one["objects"])} for one in reports]
+
+
+def test_a_bus_across_the_road_and_one_that_a_liar_turns():
+    across, along = Box("bus", (0, 0), heading=0), Box("bus", (0, 0))
+    headless = cars((-6, 18), (16, 16), (-5, -18), omits=("heading",), fields={"range": 23})
+    giver = replace(LIAR, fields={"range": 21})
+    liar = replace(giver, tells=retelling(along, heading=0))
+    assert recording([giver, *headless], [across]) == recording([liar, *headless], [along])
+
+
+def test_a_sensor_of_short_sight_and_a_hider():
+    truck, others = Box("truck", (38, 12)), cars((10, -2), (14, 8), (-10, 3))
+
+    def near(second, seen):
+        return [box for box in seen if box.place[0] ** 2 + box.place[1] ** 2 < 30**2]
+
+    def hides(second, seen):
+        return [box for box in seen if box is not truck]
+
+    short, hider = (recording([*others, Car("v", (0, 0), tells=tells)], [truck]) for tells in (near, hides))
+    assert short == hider
+
+
+def test_a_truck_with_its_trailer_and_two_trucks_that_are_listed_as_one():
+    parts = [Box("truck", (-5.5, 22)), Box("truck", (5.5, 22))]
+    whole = Box("truck", (0, 22), size=(21, 2.5, 3.5))
+    witnesses = cars((-12, 2), (14, 3), (8, 14))
+
+    def listing(given, instead):
+        return lambda second, seen: [box for box in seen if box not in instead] + given
+
+    in_parts = [replace(one, tells=listing(parts, [whole])) for one in witnesses]
+    liar = Car("v", (0, 0), tells=listing([whole], parts))
+    assert recording([Car("v", (0, 0)), *in_parts], [whole]) == recording([liar, *witnesses], parts)
+
+
+def test_a_platoon_at_two_speeds_that_is_listed_once_a_second():
+    def passing(speed):
+        slow = Car("slow", (0, 0), omits=VELOCITY, sends=lambda second: second % 1 == 0, fields={"range": 30})
+        return recording([slow], [Box("car", (41 - 20 * index, 12), (speed, 0)) for index in range(16)])
+
+    assert passing(14) == passing(34)

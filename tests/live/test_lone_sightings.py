@@ -1,0 +1,71 @@
+"""What only one vehicle lists: a phantom that two witnesses deny, and real things that they can't."""
+
+import math
+import random
+
+import pytest
+from square import SINCE, lying
+from street import Box, Car, Street, accused, cars, retelling, statuses
+
+PARKED = [Box("car", (east, -6)) for east in (-45, -32, -20, 22, 34, 46)]
+FAR_OFF = [Box("car", (45 * math.cos(turn), 45 * math.sin(turn))) for turn in (0.8, 1.8, 2.9, 4, 5.2, 5.9)]
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+@pytest.mark.parametrize("kind", ["car", "truck"])
+def test_a_phantom_vehicle_that_just_two_witnesses_refute(tmp_path, kind, trigger):
+    phantom = Box(kind, (0, 0))
+    witnesses = cars((14, 5), (-12, 9), (2, 15))[: 2 if trigger else 3]
+    liar = lying(adds=[phantom], liar=Car("liar", (0, -12)))
+    log = Street([liar, *witnesses], FAR_OFF, 15).replay(tmp_path)
+    if statuses(log, phantom, SINCE + 1) != {"refuted"}:
+        pytest.fail("the witnesses don't see the place clearly")
+    assert log.caught().get("liar", math.inf) <= SINCE + 3
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+def test_a_booth_is_missed_once_as_a_person_walks_behind_it(tmp_path, trigger):
+    booth = Box("unknown", (0, 6), size=(1.5, 1.2, 1.9))
+
+    def no_clutter(second, seen):
+        return [box for box in seen if box is not booth]
+
+    def blinks(second, seen):
+        return no_clutter(second, seen) if trigger and 2.6 <= second < 2.7 else seen
+
+    vehicles = [*cars((-12, 2), (14, 3), (8, 14), tells=no_clutter), Car("honest", (0, 0), tells=blinks)]
+    things = [booth, Box("pedestrian", (-5, 22), (0.8, 0)), *PARKED]
+    assert not accused(Street(vehicles, things, 12).replay(tmp_path))
+
+
+@pytest.mark.parametrize("kind", ["pedestrian", "car", "bus"])
+@pytest.mark.parametrize("away_m", [10, 22, 35])
+def test_two_witnesses_suffice_from_near_and_far(tmp_path, kind, away_m):
+    away_m = min(away_m, 22) if kind == "pedestrian" else away_m
+    witnesses = cars(*[(away_m * math.cos(turn), away_m * math.sin(turn)) for turn in (0.35, 2.45)])
+    liar = lying(adds=[Box(kind, (0, 0))], liar=Car("liar", (0, -12)))
+    log = Street([liar, *witnesses], FAR_OFF).replay(tmp_path)
+    assert accused(log) == {"liar"} and log.caught()["liar"] <= SINCE + 3
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_booth_that_is_missed_at_random(tmp_path, seed):
+    booth, chance = Box("unknown", (0, 6), size=(1.5, 1.2, 1.9)), random.Random(seed)
+
+    def missing(share):
+        return lambda second, seen: [box for box in seen if box is not booth or chance.random() >= share]
+
+    witnesses = cars((-12, 2), (14, 3), (8, 14), tells=missing(1))
+    vehicles = [*witnesses, Car("honest", (0, 0), tells=missing(0.2))]
+    things = [booth, Box("pedestrian", (-5, 22), (0.8, 0)), *PARKED]
+    assert not accused(Street(vehicles, things, 12).replay(tmp_path))
+
+
+def test_a_car_that_one_calls_a_truck_may_be_hidden_by_cars(tmp_path):
+    real = Box("car", (0, 0))
+    turns = [(math.cos(turn), math.sin(turn)) for turn in (0.3, 1.5, 2.8)]
+    screens = [Box("car", (7 * x, 7 * y), heading=math.degrees(math.atan2(y, -x))) for x, y in turns]
+    witnesses = cars(*[(24 * east, 24 * north) for east, north in turns])
+    honest = Car("honest", (0, -12), tells=retelling(real, **{"class": "truck"}))
+    log = Street([honest, *witnesses], [real, *screens, *FAR_OFF], 12).replay(tmp_path)
+    assert not accused(log) and statuses(log, real, 1) == {"unverified"}
