@@ -8,3 +8,7 @@ Found by a tester of the clients and connectors.
 - **Control:** with the velocities, it finds no fault in any of these.
 - **Cause:** `append_as_seen_from` in src/tools/diagnosis/surroundings.cpp uses a neighbour's sighting with no velocity where it was, for up to `kFreshS` (0.11 s). At 15 m/s that is over `kLeastErrorM` in body.cpp. The phases between senders are steady, so the error is too.
 - **To repeat:** six cars 22 m apart, at 16.7 m/s for a minute, past parked cars. Each lists all within 80 m at 10 Hz, with no `v_east` or `v_north`.
+
+**Fix.** An object with no velocity is moved by its drift since its sender's report before. One whose drift is unknown is used only within 25 ms of its own time.
+
+**Test.** `Diagnosis.AnObjectWithNoVelocityIsNotTakenToStand`, which failed before the fix. It also checks that a real offset is still named.

@@ -270,6 +270,47 @@ TEST(Diagnosis, AFleetAtOneReportASecondIsCheckedToo) {
               ElementsAre(HasSubstr("km/h")));
 }
 
+// What is said of six exact cars in a line at 100 km/h that list no velocities. The first gives a point that
+// is `ahead_m` ahead of its centre.
+std::vector<std::string> faults_without_velocities(bool with_ids, float ahead_m) {
+  constexpr float kMps = 28;
+  const Plane plane{{53.54, 9.97}};
+  const auto place_of = [](int car, float time_s) {
+    return Vec2{22 * static_cast<float>(car) + kMps * time_s, car % 2 == 0 ? 0 : -3.5F};
+  };
+  Diagnosis diagnosis;
+  for (int step = 0; step < 300; ++step) {
+    for (int car = 0; car < 6; ++car) {
+      const float time_s = static_cast<float>(step) / 10 + static_cast<float>(car) / 250;
+      const WallTime time = WallTime{1799150000s} + from_seconds(time_s);
+      const Vec2 own = place_of(car, time_s) + Vec2{car == 0 ? ahead_m : 0, 0};
+      Report report{time, plane.to_lat_lon(own), 90, kMps};
+      for (int other = 0; other < 6; ++other) {
+        const Vec2 offset = place_of(other, time_s) - own;
+        if (other == car || norm(offset) > report.range_m) continue;
+        report.objects.push_back({other, ObjectClass::kCar, offset, std::nullopt, 90});
+        if (!with_ids) report.objects.back().id.reset();
+      }
+      diagnosis.add({"v" + std::to_string(car), "", time, report});
+    }
+  }
+  std::vector<std::string> found;
+  for (const auto& [vehicle, checks] : diagnosis.results()) {
+    for (const auto& [name, verdict] : checks) {
+      if (!verdict.fault.empty()) found.push_back(vehicle + ": " + verdict.fault);
+    }
+  }
+  return found;
+}
+
+TEST(Diagnosis, AnObjectWithNoVelocityIsNotTakenToStand) {
+  for (const bool with_ids : {true, false}) {
+    EXPECT_THAT(faults_without_velocities(with_ids, 0), IsEmpty());
+    EXPECT_THAT(faults_without_velocities(with_ids, -2.2F),
+                ElementsAre(testing::AllOf(StartsWith("v0"), HasSubstr("rear bumper"))));
+  }
+}
+
 TEST(Diagnosis, OneReportIsTooLittleToPassAnyCheck) {
   Diagnosis diagnosis;
   diagnosis.add({.vehicle = "v0"});

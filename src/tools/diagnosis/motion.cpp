@@ -70,6 +70,7 @@ bool MotionCheck::add(Sender& sender) {
     follow_objects(sender.recent[sender.recent.size() - 2].report, fix.report);
     follow_heading(sender);
   }
+  sender.recent.back().drifts = drifts_of(sender);
   const bool closes = !is_first && fix.report.measured - stretch_.start >= kStretch;
   if (closes) close_stretch(sender);
   if (is_first || closes) stretch_ = {fix.report.measured, fix.position};
@@ -107,6 +108,25 @@ const Detection* MotionCheck::same_object(const Detection& object, const Report&
   };
   const auto nearest = std::ranges::min_element(earlier.objects, {}, distance);
   return nearest != earlier.objects.end() && distance(*nearest) < kSameObjectM ? &*nearest : nullptr;
+}
+
+// An object with no id is looked for where it would be if it kept pace with the sender, and then if it stood.
+std::vector<std::optional<Vec2>> MotionCheck::drifts_of(const Sender& sender) const {
+  const Fix& now = sender.latest();
+  std::vector<std::optional<Vec2>> drifts(now.report.objects.size());
+  if (sender.recent.size() < 2) return drifts;
+  const Fix& before = sender.recent[sender.recent.size() - 2];
+  const auto span_s = static_cast<float>(seconds(now.report.measured - before.report.measured));
+  const Vec2 driven = turned_clockwise(now.position - before.position, -now.north_deg);
+  for (std::size_t index = 0; index < drifts.size(); ++index) {
+    Detection object = now.report.objects[index];
+    if (object.velocity) continue;
+    const Detection* in_step = same_object(object, before.report);
+    object.offset += driven;
+    if (const Detection* earlier = in_step != nullptr ? in_step : same_object(object, before.report))
+      drifts[index] = (object.offset - earlier->offset) * (1 / span_s);
+  }
+  return drifts;
 }
 
 // An object's velocity over the ground, less the change in its offset, is the vehicle's own velocity in

@@ -32,6 +32,7 @@ class MotionCheck {
   void test_ids(const Sender& sender);
   bool goes_by_id(const Detection& object) const;
   const Detection* same_object(const Detection& object, const Report& earlier) const;
+  std::vector<std::optional<Vec2>> drifts_of(const Sender& sender) const;
   void follow_objects(const Report& before, const Report& next);
   void follow_heading(const Sender& sender);
   void time_objects(const Sender& sender);

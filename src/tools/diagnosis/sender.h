@@ -15,6 +15,8 @@ struct Fix {
   Vec2 position;
   float north_deg = 0;  // True north on the plane.
   std::size_t plane = 0;
+  // For each object that is given no velocity: how it has moved over the ground since the report before.
+  std::vector<std::optional<Vec2>> drifts;
 };
 
 // What a vehicle or a roadside sensor has said lately.

@@ -7,8 +7,10 @@
 namespace harborline::diagnosis {
 namespace {
 
-// An object with no velocity can't be moved to another time, so it is used only while this fresh.
+// A drift is too noisy to move an object for longer than this.
 constexpr float kFreshS = 0.11F;
+// An object whose motion is unknown is used only this near its own time.
+constexpr float kAtOnceS = 0.025F;
 // Farther objects are too seldom seen by both to be worth matching.
 constexpr float kFarthestM = 75;
 
@@ -42,9 +44,12 @@ Vec2 place_of(const Sender& neighbour, const Fix& now) {
 void append_as_seen_from(const Fix& now, const Fix& then, std::vector<Detection>& out) {
   const float age_s = seconds_between(then, now);
   const Vec2 origin = offset_of(then, now);
-  for (Detection object : then.report.objects) {
-    object.offset += origin + object.velocity.value_or(Vec2{}) * age_s;
-    if ((object.velocity || std::abs(age_s) <= kFreshS) && is_within(kFarthestM, object.offset, {}))
+  for (std::size_t index = 0; index < then.report.objects.size(); ++index) {
+    Detection object = then.report.objects[index];
+    const std::optional<Vec2>& drift = then.drifts[index];
+    object.offset += origin + object.velocity.value_or(drift.value_or(Vec2{})) * age_s;
+    if ((object.velocity || std::abs(age_s) <= (drift ? kFreshS : kAtOnceS)) &&
+        is_within(kFarthestM, object.offset, {}))
       out.push_back(object);
   }
 }
