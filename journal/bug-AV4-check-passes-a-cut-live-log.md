@@ -8,3 +8,7 @@ Found by a tester of the clients and connectors.
 - **Control:** a replay's log that ends at the same point fails with `object_missing`.
 - **Cause:** `CoverCheck::finish` in src/lab/check/cover_check.cpp excuses all of a vehicle's unlisted reports if the log has any one delivery or listing of it. A report that is off the map is never counted.
 - **To repeat:** play three standing vehicles for 20 s, end `drive` after 5 s, and check its log against the whole recording.
+
+**Fix.** Deliveries account for a vehicle's reports only up to a second after the last of them. If over half of the timely reports were not examined, there is no verdict, and the status is 2.
+
+**Test.** `CheckFiles.ALiveLogThatEndsBeforeItsRecordingIsNotPassed` and `ARecordingThatWasMostlyNotExaminedIsNotPassed`. Both failed before the fix.

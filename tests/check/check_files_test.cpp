@@ -5,6 +5,7 @@
 #include <fstream>
 #include <random>
 
+#include "check/verdict.h"
 #include "records/log_writer.h"
 #include "records/report_writer.h"
 #include "records/truth_file.h"
@@ -46,6 +47,27 @@ class CheckFiles : public testing::Test {
   std::filesystem::path folder = testing::TempDir() + "check-" + std::to_string(getpid());
   Files files{folder / "log", folder / "truth", folder / "reports"};
 };
+
+TEST_F(CheckFiles, ALiveLogThatEndsBeforeItsRecordingIsNotPassed) {
+  write();
+  EXPECT_TRUE(verdict_json(check())["passed"]);
+  constexpr int kLast = CleanRun::kSteps * 2 / 3;
+  run.scenes.resize(kLast);
+  run.deliveries.resize(kLast * CleanRun::kNames.size());
+  write();
+  EXPECT_THAT(names_of_breaches(check()), ElementsAre("object_missing"));
+}
+
+TEST_F(CheckFiles, ARecordingThatWasMostlyNotExaminedIsNotPassed) {
+  for (RecordedReport& recorded : run.reports) recorded.report.position.lon += 1;
+  run.scenes.clear();
+  run.flags.clear();
+  write();
+  files.truth.clear();
+  EXPECT_THAT(names_of_breaches(check()), IsEmpty());
+  EXPECT_FALSE(verdict_json(check())["passed"]);
+  EXPECT_THAT(verdict_text(check()), HasSubstr("Verdict: none"));
+}
 
 TEST_F(CheckFiles, AShuffledLogIsScoredLikeAnOrderedOne) {
   write();

@@ -14,6 +14,8 @@ constexpr Duration kSceneEvery = 100ms;
 constexpr Duration kAppearsWithin = 100ms;
 // A live report may take until the deadline to arrive, and the log has only some of the scenes.
 constexpr Duration kShownWithin = kDeadline + kAppearsWithin + kSceneEvery;
+// A vehicle's last few reports have no delivery if its library refused them.
+constexpr Duration kMayLackDeliveries = 1s;
 constexpr std::size_t kMaxRecentScenes = 64;
 constexpr std::size_t kMaxRecentAnswers = 8;
 // Until this long after a report, a scene may list its vehicle for the report before, though this one was
@@ -128,11 +130,14 @@ void CoverCheck::add(Claims claims) {
   last.arrives = claims.arrives;
   last.position = claims.position;
   const Duration delay = claims.arrives - claims.measured;
-  if (spaced && delay <= kSurelyOnTime) awaited_.push_back(std::move(claims));
+  if (!spaced || delay > kSurelyOnTime) return;
+  ++summary_.accuracy.timely_reports;
+  awaited_.push_back(std::move(claims));
 }
 
 void CoverCheck::add(const DeliveryRecord& delivery) {
-  delivered_.insert(delivery.vehicle);
+  WallTime& last = last_delivered_[delivery.vehicle];
+  last = std::max(last, delivery.time);
   if (standpoints_.empty() || delivery.latency.value_or(Duration::max()) > kDeadline) return;
   auto& answers = answers_[delivery.vehicle];
   if (answers.size() == kMaxRecentAnswers) answers.pop_front();
@@ -206,8 +211,10 @@ void CoverCheck::advance_to(WallTime time) {
     const Claims& claims = awaited_.front();
     const auto listed = last_listed_.find(claims.vehicle);
     if (listed == last_listed_.end() || listed->second < claims.arrives) {
-      if (segments_.at(claims.position))
-        ++unlisted_.try_emplace(claims.vehicle, Unlisted{claims.measured}).first->second.reports;
+      if (!segments_.at(claims.position)) continue;
+      Unlisted& own = unlisted_.try_emplace(claims.vehicle, Unlisted{claims.measured}).first->second;
+      own.last = claims.measured;
+      ++own.reports;
       continue;
     }
     ++summary_.accuracy.reports_examined.hits;
@@ -222,7 +229,10 @@ void CoverCheck::advance_to(WallTime time) {
 // A replay refuses no timely report from the map. A live one may be lost, but has a delivery.
 void CoverCheck::finish() {
   for (const auto& [vehicle, own] : unlisted_) {
-    if (delivered_.contains(vehicle) || (summary_.options.live && last_listed_.contains(vehicle))) continue;
+    const auto delivered = last_delivered_.find(vehicle);
+    if (delivered != last_delivered_.end() ? own.last <= delivered->second + kMayLackDeliveries
+                                           : summary_.options.live && last_listed_.contains(vehicle))
+      continue;
     summary_.breaches.add(
         Breach::kObjectMissing,
         {own.first, vehicle, fmt::format("the log has no scenes for {} of its timely reports", own.reports)});

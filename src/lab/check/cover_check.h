@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
@@ -64,6 +63,7 @@ class CoverCheck {
   // A vehicle's timely reports that no scene listed it for.
   struct Unlisted {
     WallTime first;
+    WallTime last;
     std::uint64_t reports = 0;
   };
   struct Listed {
@@ -87,7 +87,7 @@ class CoverCheck {
   absl::flat_hash_map<VehicleId, Standpoint> standpoints_;
   absl::flat_hash_map<VehicleId, WallTime> last_listed_;
   absl::flat_hash_map<VehicleId, std::deque<DeliveryRecord>> answers_;  // The latest that came in time.
-  absl::flat_hash_set<VehicleId> delivered_;
+  absl::flat_hash_map<VehicleId, WallTime> last_delivered_;
   std::map<VehicleId, Unlisted> unlisted_;
   std::deque<Claims> awaited_;
 };

@@ -82,6 +82,7 @@ void Accuracy::merge(const Accuracy& other) {
   real_refuted.merge(other.real_refuted);
   reported_shown.merge(other.reported_shown);
   reports_examined.merge(other.reports_examined);
+  timely_reports += other.timely_reports;
   colluders_phantoms_verified += other.colluders_phantoms_verified;
 }
 

@@ -128,7 +128,7 @@ Json verdict_json(const Summary& summary) {
                         {"city", json_of(second.city)},
                         {"hot", json_of(second.hot)}});
   return {
-      {"passed", !breaches.any()},
+      {"passed", !breaches.any() && !summary.accuracy.examined_too_little()},
       {"breaches", json_of(breaches, summary)},
       {"vehicles", summary.vehicles.size()},
       {"scenes", summary.scenes},

@@ -99,6 +99,8 @@ std::string breach_text(const BreachKind& kind, const Breaches::Tally& tally, co
 // What the inputs were too few to check of a promise, if anything.
 std::string_view unchecked(int promise, const Summary& summary, const Score& score) {
   if (promise == 4) return summary.seconds.empty() ? "not checked: the log has no deliveries" : "";
+  if (promise == 3 && summary.accuracy.examined_too_little())
+    return "not checked: most reports could not be examined";
   if (summary.scenes == 0) return "not checked: the log has no scenes";
   if (promise == 3 && summary.accuracy.reported_shown.total == 0)
     return "kept, as far as shows without the reports";
@@ -156,7 +158,10 @@ std::string verdict_text(const Summary& summary) {
                      summary.flags) +
          lies_text(score) + honest_text(score) + (latency.empty() ? "" : "From report to scene\n" + latency) +
          scenes_text(summary) + promises_text(summary, score, breaches) +
-         (breaches.any() ? "Verdict: a promise was broken.\n" : "Verdict: passed.\n");
+         (breaches.any() ? "Verdict: a promise was broken.\n"
+          : summary.accuracy.examined_too_little()
+              ? "Verdict: none. Most reports are in no scene of this log, or not on this city's map.\n"
+              : "Verdict: passed.\n");
 }
 
 }  // namespace harborline::check

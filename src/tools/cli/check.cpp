@@ -30,7 +30,8 @@ int run(const Arguments& arguments) {
   for (const std::string& path : arguments.summaries) summary.merge(check::read_summary(path));
   fmt::print("{}",
              arguments.json ? check::verdict_json(summary).dump() + "\n" : check::verdict_text(summary));
-  return check::breaches_in(summary).any() ? 1 : 0;
+  if (check::breaches_in(summary).any()) return 1;
+  return summary.accuracy.examined_too_little() ? 2 : 0;
 }
 
 Action declare(CLI::App& app) {
