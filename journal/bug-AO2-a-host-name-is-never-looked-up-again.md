@@ -22,3 +22,8 @@ Apart from that, `status` prints nothing when `Survey::is_settled` is false only
 
 **To repeat.** Put five nodes in network namespaces, with their names in a private `/etc/hosts`, on six regions. Kill n3, give its namespace another address, change the file, and start it.
 After a minute, play a group of five with a hider in each region, enrolled beforehand, so that nothing is published.
+
+**Fix.** A link that is lost or can't be made has its node's name looked up again, at most every 4 s (`link::HostLookups`). Nodes and the operator's client, and so the console, share that code.
+`status` names a node that is up and has no seat yet.
+
+**Test.** `test_peers_find_a_node_whose_name_comes_to_mean_another_address` in `tests/live/test_names.py`, and `SurveyTest.NamesANodeThatIsUpAndHasNotBeenGivenItsSeat`. Both failed before the fix.

@@ -170,6 +170,13 @@ TEST_F(SurveyTest, ShowsEachClocksOffsetAndWarnsOfThoseThatAreWrong) {
   EXPECT_THAT(status_text(survey()), HasSubstr("Wrong clock on n1 (2.5 s fast), n2 (0.3 s slow)\n"));
 }
 
+TEST_F(SurveyTest, NamesANodeThatIsUpAndHasNotBeenGivenItsSeat) {
+  listing = cluster::sample_cluster(5);
+  for (const int node : {3, 4}) statuses[static_cast<NodeId>(node)] = {.cluster_version = 1};
+  ASSERT_FALSE(survey().is_settled());
+  EXPECT_THAT(troubles_text(survey()), HasSubstr("No seat yet for n3, n4"));
+}
+
 TEST_F(SurveyTest, PromisesASpareOnlyWhileOneAnswers) {
   listing = cluster::sample_cluster(4);
   statuses.erase(NodeId{2});

@@ -171,11 +171,11 @@ ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
   return open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
 }
 
-ClusterFile resolve_hosts(const ClusterFile& file) {
+ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only) {
   auto cluster = std::make_shared<Cluster>(*file.cluster);
   std::vector<std::future<void>> lookups;  // Each waits for its thread as it is destroyed.
   for (Node& node : cluster->nodes) {
-    if (node.is_revoked() || look_up(node.host, AI_NUMERICHOST)) continue;
+    if (node.is_revoked() || (only && !only(node.id)) || look_up(node.host, AI_NUMERICHOST)) continue;
     if (lookups.size() == kLookupsAtOnce) lookups.clear();
     lookups.push_back(std::async(std::launch::async, [&node] {
       node.endpoint.address = look_up(node.host, 0).value_or(node.endpoint.address);

@@ -1,6 +1,8 @@
 // A Cluster as its authority signed it. Nodes store these bytes and pass them on unchanged.
 #pragma once
 
+#include <functional>
+
 #include "cluster/cluster.h"
 
 namespace harborline::cluster {
@@ -45,6 +47,6 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
 ClusterFile join(const ClusterFile& own, const ClusterFile& other);
 
 // Looks up every host name, which may block for many seconds. One that doesn't resolve keeps its address.
-ClusterFile resolve_hosts(const ClusterFile& file);
+ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only = {});
 
 }  // namespace harborline::cluster

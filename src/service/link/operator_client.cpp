@@ -10,6 +10,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "link/dial.h"
+#include "link/host_lookups.h"
 #include "link/mesh.h"
 
 namespace harborline::link {
@@ -241,6 +242,7 @@ class OperatorClient::Worker final : public Mesh::Events {
 
   void on_link_lost(NodeId peer, const std::string& cause, bool) override {
     failures_[peer] = cause;
+    hosts_.suspect(peer);
     announcements_.erase(peer);
     for (const auto& [id, inquiry] : inquiries_) {
       if (!inquiry->awaited.contains(peer)) continue;
@@ -279,7 +281,11 @@ class OperatorClient::Worker final : public Mesh::Events {
     } catch (const Error& error) {
       fmt::print(stderr, "The nodes' newer cluster file is used, but not kept: {}\n", error.what());
     }
-    mesh_.set_cluster(cluster::resolve_hosts(joined));
+    use(cluster::resolve_hosts(joined));
+  }
+
+  void use(cluster::ClusterFile file) {
+    mesh_.set_cluster(std::move(file));
     newest_ = std::make_shared<const cluster::ClusterFile>(mesh_.cluster_file());
     subscribe_where_missing();
   }
@@ -289,6 +295,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   const std::vector<NodeId> only_;
   asio::io_context io_{1};
   Mesh mesh_;
+  HostLookups hosts_{io_, mesh_.cluster_file(), [this](cluster::ClusterFile file) { use(std::move(file)); }};
   std::atomic<std::shared_ptr<const cluster::ClusterFile>> newest_;
   std::atomic<bool> revoked_ = false;
   std::map<NodeId, Announcement> announcements_;

@@ -249,6 +249,7 @@ void Lane::on_link_lost(NodeId peer, const std::string& cause, bool news) {
     ++counters_.links_lost;
     spdlog::warn("no link to {}: {}", mesh_.cluster_file().cluster->name_of(peer), cause);
   }
+  shared_.on_unreachable(peer);
   for (const auto& lane : shared_.lanes)
     lane->with_host([peer](host::Host& host, Now now) { host.on_link_lost(peer, now); });
 }

@@ -28,6 +28,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     DiskThread& disk;
     Sessions& sessions;
     link::ClusterExchange::Handlers exchange;
+    std::function<void(NodeId)> on_unreachable;
     std::size_t crowd_limit = SIZE_MAX;
   };
 

@@ -9,6 +9,7 @@
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "cluster/succession.h"
+#include "link/host_lookups.h"
 #include "node/keeper.h"
 #include "node/lane.h"
 #include "node/monitor.h"
@@ -34,7 +35,6 @@ constexpr int kIdleLinkTurns = 60;
 constexpr Duration kResolveInterval = 5s;  // While a host name has no address.
 // A node with no link to a member could miss a revocation, so it calls another node this often.
 constexpr Duration kStayInTouchInterval = 1s;
-constexpr Duration kLookUpPoll = 20ms;
 // The longest that a stopping node waits for others to take its regions.
 constexpr Duration kHandoverTimeout = 2s;
 // It then relays for this long, so that every vehicle is answered and steered to the new leader.
@@ -119,10 +119,9 @@ class Node {
       ++turn;
     });
     every(kResolveInterval, [this] {
-      const auto lacks_address = [](const cluster::Node& node) {
-        return !node.is_revoked() && !node.is_resolved();
-      };
-      if (std::ranges::any_of(file_.cluster->nodes, lacks_address)) look_up_hosts();
+      for (const cluster::Node& node : file_.cluster->nodes) {
+        if (!node.is_revoked() && !node.is_resolved()) hosts_.suspect(node.id);
+      }
     });
     io_.run();
     return ending_;
@@ -139,6 +138,9 @@ class Node {
     const auto on_dismissal = [this](const wire::Signature& dismissal) {
       asio::post(io_, [this, dismissal] { consider(dismissal); });
     };
+    const auto on_unreachable = [this](NodeId peer) {
+      asio::post(io_, [this, peer] { hosts_.suspect(peer); });
+    };
     const Lane::Shared shared{self_.id,
                               key_,
                               {address, self_.endpoint.port},
@@ -146,6 +148,7 @@ class Node {
                               *disk_,
                               sessions_,
                               {on_cluster_file, on_dismissal},
+                              on_unreachable,
                               available_cores() == 1 ? kCrowdOnOneCore : SIZE_MAX};
     std::vector<std::vector<replica::StoredReplica>> replicas(lane_count);
     for (replica::StoredReplica& replica : disk_->take_replicas())
@@ -239,7 +242,7 @@ class Node {
       throw Error("for another number of regions, which would move every dossier's home");
     spdlog::info("now on version {} of the cluster file", file.cluster->version);
     use(std::move(file));
-    look_up_hosts();
+    hosts_.look_up_all();
   } catch (const Error& error) {
     spdlog::error("refused a cluster file that is {}", error.what());
   }
@@ -262,26 +265,6 @@ class Node {
     spdlog::warn("this node is revoked, and stops");
     ending_ = Ending::kRevoked;
     io_.stop();
-  }
-
-  // A look-up may block for many seconds and can't be cancelled, so it has a thread that nothing waits for.
-  void look_up_hosts() {
-    if (std::exchange(looking_up_, true)) return;
-    std::packaged_task look_up([file = file_] { return cluster::resolve_hosts(file); });
-    await_hosts(look_up.get_future());
-    std::thread(std::move(look_up)).detach();
-  }
-
-  void await_hosts(const std::shared_future<cluster::ClusterFile>& found) {
-    after(kLookUpPoll, [this, found] {
-      if (found.wait_for(0s) != std::future_status::ready) return await_hosts(found);
-      looking_up_ = false;
-      const cluster::Cluster& resolved = *found.get().cluster;
-      if (found.get().edition != file_.edition) return look_up_hosts();
-      if (!std::ranges::equal(resolved.nodes, file_.cluster->nodes, {}, &cluster::Node::endpoint,
-                              &cluster::Node::endpoint))
-        use(found.get());
-    });
   }
 
   void retire() {
@@ -345,7 +328,7 @@ class Node {
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::optional<Monitor> monitor_;
   std::map<wire::PublicKey, Instant> next_complaint_;
-  bool looking_up_ = false;
+  link::HostLookups hosts_{io_, file_, [this](cluster::ClusterFile file) { use(std::move(file)); }};
   bool retiring_ = false;
   Ending ending_ = Ending::kStopped;
 };

@@ -7,6 +7,7 @@
 #include "admin/advice.h"
 #include "admin/columns.h"
 #include "admin/founding.h"
+#include "base/contains.h"
 #include "cluster/makes.h"
 
 namespace harborline::admin {
@@ -117,6 +118,22 @@ std::string clocks_advice(const Survey& survey) {
       some_of(clocks));
 }
 
+std::string seats_advice(const Survey& survey) {
+  std::vector<std::string> waiting;
+  for (const NodeView& view : survey.nodes) {
+    const auto lacks_it = [&](const RegionView& region) {
+      return region.leader && contains(region.destined, view.node.id) &&
+             !contains(region.replicas, view.node.id);
+    };
+    if (std::ranges::any_of(survey.regions, lacks_it)) waiting.push_back(view.node.name);
+  }
+  if (waiting.empty()) return "";
+  return fmt::format(
+      "No seat yet for {}\n  Next: A region's leader seats a node soon after it can reach it.\n"
+      "  To do: If this lasts a minute, check that the other nodes can reach it at its listed address.\n",
+      some_of(waiting));
+}
+
 }  // namespace
 
 std::string some_of(const std::vector<std::string>& names) {
@@ -162,7 +179,7 @@ std::string troubles_text(const Survey& survey) {
       text += fmt::format("ALARM from {}: records were lost\n  {}\n", region_name(region),
                           fmt::join(alarms, "\n  "));
   }
-  text += nodes_advice(survey) + clocks_advice(survey);
+  text += nodes_advice(survey) + seats_advice(survey) + clocks_advice(survey);
 
   std::map<std::pair<bool, std::vector<std::string>>, std::vector<std::string>> alike;
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {
