@@ -18,3 +18,8 @@ Two more small things from the same session:
 - `status`, `status --json`, `trial` and `enrol --json` exit with 0 when their output can't be written, as on a full disk. `audit` and `flags list` exit with 2.
 - A node that is cut off from its peers keeps `regions_degraded` above 0 for as long as the cut lasts, though others have served those regions since its first second. So one node's
   fault meets the rule that pages, `HarborlineRegionDegraded`, where docs/monitoring.md promises a ticket.
+
+**Fix.** The ledger applies the setting to every open flag. Every command flushes its output before it exits, and fails if it can't. The rule that pages counts the regions that have a leader with a
+majority, and a node that is cut off alone raises a ticket.
+
+**Test.** `Ledger.TheSettingHoldsTheFlagOfAVehicleThatHasNotReportedSince`, `tests/live/test_full_output.py` and a case in `tests/live/alerts_test.yml`. Each failed before the fix.

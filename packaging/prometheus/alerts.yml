@@ -3,11 +3,22 @@ groups:
   - name: harborline-service
     rules:
       - alert: HarborlineRegionDegraded
-        expr: harborline_regions_degraded > 0
+        expr: >
+          harborline_regions_degraded > 0 unless on ()
+          sum(harborline_regions_led) - sum(harborline_regions_degraded) >= max(harborline_regions)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} leads regions without a majority, so their scenes carry no trust"
+
+      - alert: HarborlineNodeCutOff
+        expr: >
+          harborline_regions_degraded > 0 and on ()
+          sum(harborline_regions_led) - sum(harborline_regions_degraded) >= max(harborline_regions)
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} can't reach its peers, and others serve its regions"
 
       - alert: HarborlineRegionUnserved
         expr: sum(harborline_regions_led) < max(harborline_regions) or absent(harborline_regions_led)

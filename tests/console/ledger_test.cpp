@@ -35,6 +35,12 @@ TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {
   EXPECT_EQ(ledger.open_count(), 2);
 }
 
+TEST(Ledger, TheSettingHoldsTheFlagOfAVehicleThatHasNotReportedSince) {
+  const host::RegionFlags stored{.flags = {flag(kLiar, 1, 1s)}};
+  EXPECT_EQ(join({{RegionId{0}, stored}}, {}, true).count(FlagState::kHeld), 1);
+  EXPECT_EQ(join({{RegionId{0}, stored}}, {}, false).count(FlagState::kOpen), 1);
+}
+
 TEST(Ledger, TheSettingHoldsAFlagOnlyWhileItIsOn) {
   host::RegionFlags stored{.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s), flag(kLiar, 3, 3s)}};
   for (FlagRecord& each : stored.flags) each.hold = HoldCause::kSetting;

@@ -51,6 +51,22 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: "{}", value: 17}]
 
+  - name: a leader that is cut off raises a ticket, and pages only if nobody has taken over
+    interval: 15s
+    input_series:
+      - {series: 'harborline_regions{instance="cut"}', values: 2x80}
+      - {series: 'harborline_regions_led{instance="cut"}', values: 1x80}
+      - {series: 'harborline_regions_degraded{instance="cut"}', values: 1x80}
+      - {series: 'harborline_regions_led{instance="heir"}', values: 2x40 1x40}
+      - {series: 'harborline_regions_degraded{instance="heir"}', values: 0x80}
+    promql_expr_test:
+      - expr: count by (severity) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+      - expr: count by (severity) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{severity="page"}', value: 1}]
+
   - name: syncs of 50 ms raise the alert, and those of 30 ms don't
     interval: 15s
     input_series:

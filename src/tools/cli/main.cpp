@@ -68,7 +68,9 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return harborline::cli::run(argc, argv);
+    const int status = harborline::cli::run(argc, argv);
+    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "standard output");
+    return status;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "harborline: %s\n", error.what());
     return harborline::cli::kFailed;

@@ -98,7 +98,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   }
   for (auto& [id, flag] : flags) {
     // The setting holds a flag only while it is on.
-    if (flag.state == FlagState::kOpen && flag.hold == HoldCause::kSetting) {
+    if (flag.state == FlagState::kOpen) {
       flag.state = holds_all_flags ? FlagState::kHeld : FlagState::kOpen;
       flag.hold = holds_all_flags ? HoldCause::kSetting : HoldCause::kNone;
     }
