@@ -11,7 +11,20 @@ Found by the benchmark on 120 nodes: 0.15 to 1.36% of scenes were truncated afte
 **Fix.** A neighbour waits up to 100 ms for the last batch. It takes no attestation from the successor meanwhile, so its scenes are whole only as far as the old leader vouched. Only a region's own vehicles can be overdue,
 and one that drives in keeps the rate that its last holder gave.
 
-**Still open.** Three runs on a quiet machine then had 0.13 to 0.23% marked after the warm-up, where 0.4.0 has none. Those marks were not counted by cause. The earlier logs show two that remain.
-Some neighbours hear the successor only after the old leader's word has run out, perhaps since it must first make a link to them. And now and then a batch is over 100 ms late. Both reach more regions now that each listens to 16.
+**The rest.** That left 0.16 to 0.27% in six runs, where 0.4.0 has none. We suspected moves for load, the 16 neighbours and slow commits, and counted the marks by cause. It was none of those.
+Of the marks, 80 to 90% were a new leader's own, and nearly all lay in one burst of 5 to 12 handovers, 15 s after the nodes had started.
 
-**Tests.** tests/region/handover_test.cpp. `TheSuccessorMayHaveToMakeALinkFirst` shows the first of those two, and is expected to fail. Only the benchmark shows the rate.
+Since RC2 a node draws the ground of about a hundred regions at its start, which takes 90 ms. It did that while it already served, so a lane that won a region waited for the drawing, fell silent and was deposed.
+A region whose leader proves only to have been busy is handed back after 15 s, and by then it has traffic.
+
+**Fix.** A node finishes drawing before it listens. Its start takes that much longer.
+
+| 120 nodes | 0.4.0 | before | after |
+| --- | --- | --- | --- |
+| leaders deposed during `up`, on four busy cores | 2 and 3 | 56 to 64 | 0 and 1 |
+| scenes marked after the warm-up, six runs on 32 cores | 0 | 0.16 to 0.27% | 0, but for one run with 0.01% |
+
+The runs after also had [BC1's](bug-BC1-slow-disks-mark-scenes.md) fix.
+
+**Tests.** tests/live/test_start.py and tests/region/handover_test.cpp. Only the benchmark shows the rate. A test that was expected to fail asked for no mark though a successor went unheard for 120 ms.
+It may have answered reports for that long, so the mark is right, and the test now demands it, and its end.

@@ -58,6 +58,26 @@ TEST_F(CrowdedRegion, TwoSparesTakeAllTheDatagrams) {
   EXPECT_NEAR(second.datagrams[kFront], 5 * kCars, 2 * kCars);
 }
 
+TEST_F(CrowdedRegion, ReportsThatAFrontDropsInOverloadMarkTheLeadersScenes) {
+  gather();
+  const auto marked = [&] { return node(kLeader).host().counters().regions.truncated_answers; };
+  const auto shed = [&](std::size_t place) {
+    return node(place).host().counters().regions.refused[raw(Refusal::kOverloaded)];
+  };
+  const auto before = marked();
+  node(kFront).extra_wait = 140ms;
+  road_.world.run_for(100ms);
+  node(kFront).extra_wait = {};
+  road_.world.run_for(200ms);
+  ASSERT_GT(shed(kFront), 0);
+  ASSERT_EQ(shed(kLeader), 0);
+  EXPECT_GT(marked(), before);
+  road_.world.run_for(1s);
+  const auto after = marked();
+  road_.world.run_for(1s);
+  EXPECT_EQ(marked(), after);
+}
+
 TEST_F(CrowdedRegion, FewerVehiclesSendToTheLeader) {
   gather(39);
   EXPECT_EQ(next_second().datagrams[kLeader], 390);

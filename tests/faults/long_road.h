@@ -45,7 +45,7 @@ class LongRoad {
       give([this, car, datagram = std::move(datagram), came = road_.now().mono](host::Host& host, Now at) {
         ++datagrams_received;
         spend(road_.costs.datagram + (known_cars_.insert(car).second ? road_.costs.certificate : Duration{}));
-        host.on_datagram(endpoint_of(car), datagram, at.mono - came, at);
+        host.on_datagram(endpoint_of(car), datagram, at.mono - came + extra_wait, at);
       });
     }
 
@@ -56,6 +56,7 @@ class LongRoad {
     bool cut_off = false;       // From the other nodes.
     bool out_of_range = false;  // Of the cars.
     bool mute = false;          // To the cars.
+    Duration extra_wait{};      // Of each datagram, in its socket.
     int datagrams_received = 0;
     int datagrams_sent = 0;
     std::size_t message_bytes_sent = 0;

@@ -1,5 +1,4 @@
 // A planned handover marks no scene of the next region.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -34,8 +33,8 @@ TEST_F(Handover, TheLastBatchMayBeOvertaken) { EXPECT_FALSE(marks_the_west(15ms)
 
 TEST_F(Handover, ItMayNotBeLost) { EXPECT_TRUE(marks_the_west(std::nullopt)); }
 
-// Expected to fail: journal/bug-YC0-handovers-mark-calm-scenes.md.
-TEST_F(Handover, TheSuccessorMayHaveToMakeALinkFirst) {
+// It may have been answering reports for over 100 ms by then.
+TEST_F(Handover, ASuccessorThatIsSlowToMakeALinkMarksScenesBriefly) {
   sites[0].scenes.clear();
   sites[1].region->stop_leading(true, now);
   wait(5ms);
@@ -46,7 +45,8 @@ TEST_F(Handover, TheSuccessorMayHaveToMakeALinkFirst) {
   play(1s);
   const bool is_marked =
       std::ranges::any_of(sites[0].scenes, [](const SceneRecord& record) { return record.scene.truncated; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_marked), "is_marked");
+  EXPECT_TRUE(is_marked);
+  EXPECT_FALSE(sites[0].scenes[sites[0].scenes.size() / 2].scene.truncated);
 }
 
 TEST_F(Handover, AVehicleThatHasGoneOutOfViewIsNotTakenForSlow) {

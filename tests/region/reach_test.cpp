@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/contains.h"
 #include "tests/region/street.h"
 
 namespace harborline::region {
@@ -94,6 +95,24 @@ TEST(Reach, SoIsALongSensorInAYardBeyondTheNextRoad) {
 
 TEST(Reach, ARegionOutOfEverySensorsReachMarksNothing) {
   EXPECT_FALSE(is_marked_when_one_sets_out_beyond_a_cut(Roads(700, kRoadBetween), 300));
+}
+
+TEST(Reach, AnObjectThatIsTooFarFromEveryRoadToShowMarksItsVehiclesScene) {
+  for (const float north_m : {-20.0F, 5.0F, 9.5F, 10.5F, 12.0F, 16.0F, 60.0F}) {
+    Street street;
+    street.wait(500ms);
+    for (int round = 0; round < 10; ++round, street.wait(100ms)) {
+      Report report = street.report_at({-250, 990});
+      report.objects.push_back({.kind = ObjectClass::kPedestrian, .offset = {10, north_m}});
+      street.send(0, "far out", report);
+      street.send(1, "elsewhere", street.report_at({250, 0}));
+    }
+    const Scene& scene = street.sites[0].answers.back().second;
+    const bool is_shown = contains(scene.objects, ObjectClass::kPedestrian, &SceneObject::kind);
+    EXPECT_TRUE(is_shown || scene.truncated) << north_m;
+    EXPECT_FALSE(north_m < 10 && scene.truncated) << north_m;
+    EXPECT_FALSE(street.sites[1].answers.back().second.truncated);
+  }
 }
 
 TEST(Reach, ARegionListensAsFarAsItsVehiclesSee) {

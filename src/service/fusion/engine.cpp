@@ -176,6 +176,14 @@ float Engine::last_reach_m() const {
   return std::sqrt(farthest) + tracker::kMostShiftM;
 }
 
+bool Engine::last_lists_off_map() const {
+  const Vec2 on_a_road = city_.segment(city_.segments_of(region_).front()).line.front();
+  return std::ranges::any_of(last_view_.claims, [&](const tracker::Claim& claim) {
+    return norm_squared(claim.position - on_a_road) > square(kOffMapM) && !area_.contains(claim.position) &&
+           !city_.segment_at(claim.position);
+  });
+}
+
 bool Engine::write_last_view(const Area& area, Bytes& out) const { return write_view(last_view_, area, out); }
 
 bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,

@@ -44,6 +44,8 @@ class Engine {
 
   // How far from the vehicle the latest of those three calls says anything.
   float last_reach_m() const;
+  // Whether it lists an object that is too far from every road for any scene.
+  bool last_lists_off_map() const;
   Duration last_interval() const { return last_view_.interval; }
   // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
   bool write_last_view(const Area& area, Bytes& out) const;

@@ -171,10 +171,13 @@ void Host::release_to_known_leader(RegionId region, Instant now) {
 void Host::refuse(RegionId region, Refusal cause) {
   if (Leadership* leadership = leadership_of(region)) return leadership->region().count_refusal(cause);
   ++context_.counters.regions.refused[raw(cause)];
+  if (cause == Refusal::kOverloaded) relay_.note_shed(region);
 }
 
 void Host::refuse_unopened(ByteView datagram, Refusal cause) {
-  refuse(region_to_charge(region_hint(datagram)), cause);
+  const RegionId named = region_hint(datagram);
+  if (cause == Refusal::kOverloaded && !leaderships_.contains(named)) relay_.note_shed(named);
+  refuse(region_to_charge(named), cause);
 }
 
 // Anyone can name any region, so a refusal goes in the load record of some region that is led here.
@@ -246,6 +249,9 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
     case peer::Message::kUnanswered:
       alarmed_until_ = now.mono + region::kRound;
       return registers_.suspect_leader(region, now.mono, replica::kProbesInAnAlarm);
+    case peer::Message::kShed:
+      if (leadership != nullptr) leadership->region().note_shed();
+      return;
     case peer::Message::kDeclined:
       if (balancer_.note_declined(from, region, now.mono)) follow_placement(now.mono);
       return;

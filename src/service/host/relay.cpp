@@ -64,10 +64,27 @@ void Relay::pass_on_as_front(PendingReport report, Instant now) {
 Instant Relay::work(Instant now) {
   Instant next = Instant::max();
   for (auto& [region, front] : fronts_) {
+    next = std::min(next, tell_of_shed(region, front, now));
     if (fronts_for(region, now))
       next = std::min({next, forward(region, front, now), watch_leader(region, front, now)});
   }
   return next;
+}
+
+void Relay::note_shed(RegionId region) {
+  if (const auto front = fronts_.find(region); front != fronts_.end()) front->second.has_shed = true;
+}
+
+Instant Relay::tell_of_shed(RegionId region, Front& front, Instant now) {
+  if (!front.has_shed) return Instant::max();
+  if (now < front.told_of_shed + kOverdue) return front.told_of_shed + kOverdue;
+  front.has_shed = false;
+  front.told_of_shed = now;
+  peer::Message message;
+  message.mutable_shed();
+  // Its own stall may be why it has not heard from the leader lately.
+  if (now - front.heard < replica::kAloneFor) router_.send(region, message, Delivery::kOrdered, now);
+  return Instant::max();
 }
 
 // Each exchange wakes the leader's machine, which costs as much as fusing several reports. So a batch follows
@@ -123,7 +140,7 @@ void Relay::on_answers(const peer::Answers& answers, Instant now) {
 
 void Relay::keep(Kept kept) {
   last_used_ = std::max(last_used_, kept.report.caller.arrived);
-  if (kept_.size() == kMostKept) kept_.pop_front();
+  if (kept_.size() == kMostKept) drop_oldest();
   kept_.push_back(std::move(kept));
 }
 
@@ -141,7 +158,13 @@ std::vector<PendingReport> Relay::take_unsent(RegionId region, NodeId leader, In
 }
 
 void Relay::drop_old(Instant now) {
-  while (!kept_.empty() && now - kept_.front().report.caller.arrived > kDeadline) kept_.pop_front();
+  while (!kept_.empty() && now - kept_.front().report.caller.arrived > kDeadline) drop_oldest();
+}
+
+void Relay::drop_oldest() {
+  if (const Kept& oldest = kept_.front(); !oldest.sent && !oldest.report.request.resent)
+    note_shed(oldest.report.region);
+  kept_.pop_front();
 }
 
 bool Relay::copies_pile_up(RegionId region) const {

@@ -24,6 +24,8 @@ class Relay {
   // Removes and returns the region's reports that `leader` has not been sent.
   std::vector<PendingReport> take_unsent(RegionId region, NodeId leader, Instant now);
   void drop_old(Instant now);
+  // A report was dropped in overload. If this node fronts for its region, the leader must mark its scenes.
+  void note_shed(RegionId region);
 
   void on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now);
   bool fronts_for(RegionId region, Instant now) const;
@@ -44,15 +46,19 @@ class Relay {
     Instant next_greeting;
     Instant alarmed;
     Instant forwarded;
+    bool has_shed = false;  // And the leader has yet to be told.
+    Instant told_of_shed{-1h};
     std::ptrdiff_t answers_awaited = 0;  // Until half of that batch is answered.
   };
 
   void pass_on_as_member(PendingReport report, const Route& seat, Instant now);
   void pass_on_as_front(PendingReport report, Instant now);
   Instant forward(RegionId region, Front& front, Instant now);
+  Instant tell_of_shed(RegionId region, Front& front, Instant now);
   Instant watch_leader(RegionId region, Front& front, Instant now);
   bool is_member(RegionId region) const;
   void keep(Kept kept);
+  void drop_oldest();
   // Whether so many copies have gone unanswered that the leader must be behind, or gone. It has their
   // originals, and more would only slow it.
   bool copies_pile_up(RegionId region) const;

@@ -9,11 +9,17 @@ Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& count
   for (const SegmentId segment : segments) streams_.push_back({.segment = segment});
 }
 
-void Framer::await(SegmentId segment, Waiter waiter) {
-  const auto stream = std::find_if(streams_.begin(), streams_.end(),
-                                   [&](const Stream& one) { return one.segment == segment; });
-  invariant(stream != streams_.end(), "a report waits for one of its region's segments");
-  stream->waiters.push_back(waiter);
+Framer::Stream& Framer::stream_of(SegmentId segment) {
+  const auto stream = std::ranges::find(streams_, segment, &Stream::segment);
+  invariant(stream != streams_.end(), "a report is for one of its region's segments");
+  return *stream;
+}
+
+void Framer::await(SegmentId segment, Waiter waiter) { stream_of(segment).waiters.push_back(waiter); }
+
+void Framer::note_lack(SegmentId segment, Instant until) {
+  Instant& lacks_until = stream_of(segment).lacks_until;
+  lacks_until = std::max(lacks_until, until);
 }
 
 void Framer::use_block(std::uint32_t block) {
@@ -65,7 +71,8 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   thread_local Record record{SceneRecord{}};  // Shared by a thread's regions, so that it stays cached.
   auto& frame = std::get<SceneRecord>(record);
   Scene& scene = frame.scene;
-  scene.truncated = !engine.cut(stream.segment, now.mono, marks.degraded, scene.objects) || marks.truncated;
+  scene.truncated = !engine.cut(stream.segment, now.mono, marks.degraded, scene.objects) || marks.truncated ||
+                    now.mono < stream.lacks_until;
   scene.segment = stream.segment;
   scene.frame = frame_number(epoch_, ++stream.counter);
   stream.recent_cuts.at(stream.counter % stream.recent_cuts.size()) = {stream.counter, now.mono};

@@ -23,6 +23,8 @@ class Framer {
   Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters);
 
   void await(SegmentId segment, Waiter waiter);
+  // One of the segment's vehicles lists an object that no scene has a place for.
+  void note_lack(SegmentId segment, Instant until);
   // Cuts the frames that are due, and returns when the next will be.
   Instant cut_due(fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
 
@@ -46,12 +48,14 @@ class Framer {
     WallTime last_time;
     Instant next_cut;
     Instant next_publication;
+    Instant lacks_until = Instant::min();
     bool still_empty = false;  // Its last frame was empty, and nothing has been fused since.
     std::array<std::pair<std::uint32_t, Instant>, 128> recent_cuts{};  // Each at its counter's remainder.
 
     Instant due(bool watched) const;
   };
 
+  Stream& stream_of(SegmentId segment);
   void cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
   void count_answers(const Stream& stream, SceneRecord& frame, Instant now);
 

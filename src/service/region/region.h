@@ -50,6 +50,8 @@ class Region {
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
   // A report for this region that was refused before it got here.
   void count_refusal(Refusal cause);
+  // A front has dropped one in overload.
+  void note_shed() { has_shed_ = true; }
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
   // Just after the takeover, one has yet to answer. It may have stood in before, and can't have begun to

@@ -58,6 +58,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     } else {
       absentees_.forget_stranger(sender.vehicle);
     }
+    if (engine_.last_lists_off_map())
+      framer_.note_lack(is_here ? *serving : *left, now.mono + incomplete_for(engine_.last_interval()));
     if (is_here) visitor.presence = {position, report.measured, now.mono};
     if (held == nullptr) {
       send_stray(arrival, likely_holder, now);
