@@ -53,6 +53,7 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   Report& report = out.report;
   report.measured = t.time();
   out.arrives = arrives ? arrives.time() : report.measured;
+  if (out.arrives < WallTime{}) (arrives ? arrives : t).refuse("0 or more, in Unix seconds");
   out.vehicle = vehicle.name();
   if (out.vehicle.empty()) vehicle.refuse("a name");
   out.group = group ? group.name() : "";
