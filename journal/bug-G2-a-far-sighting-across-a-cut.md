@@ -15,11 +15,18 @@ set out beyond the cut. That test's unmarked case is now `ARegionOutOfEverySenso
 
 [RC2](bug-RC2-a-yard-beyond-the-next-road.md) extended this to sensors off the road.
 
-**Still open.** A sensor of over 300 m, enrolled without its range, that sets out while the link is already cut. Nothing crosses the cut, so the far region's scenes are the same whether it has set out or not.
+**Beyond 300 m.** A longer sensor, enrolled without its range, may set out while the link is already cut. Nothing crosses the cut, so the far region's scenes are the same whether it has set out or not.
 Either they are always marked, or its reports are refused.
 
-- Listening for the 850 m that a report can reach was tried. A region of a 500 m grid then has 32 neighbours, and one crash marks a quarter of the pilot. With no fault, 500 vehicles on six nodes of a busy machine had 0.4 to 1.2% of scenes
-  marked, where the target is 0.1%. Runs at 300 m beside them had 0 to 0.07%.
-- Refusing such a report until every region in its reach had answered was not built. The far scene would lack the object all the same. The vehicle would lose its own scenes, and its near sightings, for as long as any such region was down.
+Listening for the 850 m that a report can reach was tried. A region of a 500 m grid then has 32 neighbours, and one crash marks a quarter of the pilot. With no fault, 500 vehicles on six nodes of a busy machine had 0.4 to 1.2% of scenes
+marked, where the target is 0.1%. Runs at 300 m beside them had 0 to 0.07%.
 
-**Tests.** `tests/region/reach_test.cpp`.
+So they are refused, as narrowly as can be. A report is refused as `unserved` if it lists an object beyond the expected range, in ground that another region tracks, unless that region has said within its lease that it knows of the sensor.
+Its word has to be fresh, since its next leader would not know. The report is fused and judged all the same, so its objects show wherever they can.
+
+The far scenes still lack the object, as they lack any report that was not accepted. What changes is that no answer says otherwise.
+
+**Cost.** Such a vehicle gets no scenes while that region is out of touch, or over a link of 90 ms or more, and may lose its first one. On five real nodes it had 0 scenes in a cut, 30 of 30 after it, and 39 of 40 from its start with no cut.
+Enrolling its range avoids all of that.
+
+**Tests.** `tests/region/reach_test.cpp`. The test that was expected to fail asked for a mark that no node could know to give. Its successor demands that each report is refused, or shown or marked at the far road.

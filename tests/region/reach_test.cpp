@@ -1,5 +1,4 @@
 // A region marks its scenes while it is cut off from any region whose sensors may see into them.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
@@ -40,7 +39,27 @@ class Roads {
     return sites_[0].answers.back().second.truncated;
   }
 
+  // Each report of the far vehicle's must be refused, or its object shown or marked at the near road in time.
+  int far_answers_in(Duration span, float far_range_m) {
+    const auto before = std::ssize(sites_[1].answers);
+    for (Duration played{}; played < span; played += 20ms) {
+      is_marked_after(20ms, 80, far_range_m);
+      answered_.push_back(far_sighting && far_accepted);
+      if (answered_.size() <= 6) continue;
+      const Scene& scene = sites_[0].answers.back().second;
+      EXPECT_TRUE(!answered_[answered_.size() - 7] || scene.truncated ||
+                  contains(scene.objects, ObjectClass::kTruck, &SceneObject::kind))
+          << played / 1ms;
+    }
+    return static_cast<int>(std::ssize(sites_[1].answers) - before);
+  }
+  void enrol_range(float range_m) {
+    for (Street::Site& site : sites_) site.region->expect_range(range_m);
+  }
+
   bool cut = false;
+  bool far_accepted = false;
+  std::optional<Vec2> far_sighting;  // From the far vehicle.
 
  private:
   RegionId id_of(std::size_t site) const { return city_.segment(static_cast<SegmentId>(site)).region; }
@@ -48,9 +67,12 @@ class Roads {
   void step(std::size_t index, float range_m) {
     Region& region = *sites_.at(index).region;
     const Vec2 place{250, city_.segment(static_cast<SegmentId>(index)).line[0].y};
-    const Report report{
-        .measured = now_.wall, .position = city_.plane().to_lat_lon(place), .range_m = range_m};
-    region.accept({static_cast<VehicleId>(index)}, report, Waiter{{}, now_.mono}, now_);
+    Report report{.measured = now_.wall, .position = city_.plane().to_lat_lon(place), .range_m = range_m};
+    if (index == 1 && far_sighting)
+      report.objects.push_back({.kind = ObjectClass::kTruck, .offset = *far_sighting});
+    const Reception reception =
+        region.accept({static_cast<VehicleId>(index)}, report, Waiter{{}, now_.mono}, now_);
+    if (index == 1) far_accepted = std::holds_alternative<Accepted>(reception);
     region.prepare_commit(now_);
     region.committed(now_);
     region.work(now_);
@@ -66,6 +88,7 @@ class Roads {
   trust::SensorModel model_;
   Now now_{Instant{1h}, from_unix_seconds(1799150000)};
   std::deque<Street::Site> sites_;
+  std::vector<bool> answered_;
 };
 
 bool is_marked_when_one_sets_out_beyond_a_cut(Roads roads, float range_m) {
@@ -78,10 +101,38 @@ TEST(Reach, ALongSensorThatSetsOutBeyondACutIsAllowedFor) {
   EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(413, kRoadBetween), 300));
 }
 
-// Expected to fail: journal/bug-G2-a-far-sighting-across-a-cut.md.
-TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAllowedFor) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(is_marked_when_one_sets_out_beyond_a_cut(Roads(700, kRoadBetween), 550)), "is_marked");
+// The near region can't know of it, so no answer may say that the near scenes have its truck.
+TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAnsweredOnceItHeals) {
+  Roads roads(700, kRoadBetween);
+  roads.far_answers_in(1s, 80);
+  roads.cut = true;
+  roads.far_sighting = {0, -540};
+  EXPECT_EQ(roads.far_answers_in(2s, 550), 0);
+  roads.cut = false;
+  roads.far_answers_in(200ms, 550);
+  EXPECT_EQ(roads.far_answers_in(20s, 550), 1000);
+}
+
+TEST(Reach, NorIsItAnsweredWhenTheRegionThatKnewOfItChangesLeaderBeyondTheCut) {
+  Roads roads(700, kRoadBetween);
+  roads.far_sighting = {0, -540};
+  roads.far_answers_in(2s, 550);
+  roads.cut = true;
+  roads.far_answers_in(1s, 550);
+  roads.take_over(0);
+  EXPECT_EQ(roads.far_answers_in(5s, 550), 0);
+}
+
+TEST(Reach, ItIsAnsweredInACutIfItsRangeIsEnrolledOrItListsNothingBeyondTheCut) {
+  for (const bool enrolled : {true, false}) {
+    Roads roads(700, kRoadBetween);
+    if (enrolled) roads.enrol_range(550);
+    roads.is_marked_after(1s, 80, 80);
+    roads.cut = true;
+    roads.far_sighting = {0, enrolled ? -540.0F : 540.0F};
+    EXPECT_EQ(roads.is_marked_after(500ms, 80, 550), enrolled);
+    EXPECT_TRUE(roads.far_accepted);
+  }
 }
 
 TEST(Reach, AVehicleThatSetsOutFarFromAnyRoadBeyondACutIsAllowedFor) {

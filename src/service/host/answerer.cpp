@@ -1,5 +1,6 @@
 #include "host/answerer.h"
 
+#include "base/contains.h"
 #include "region/frame_number.h"
 #include "schema/message.h"
 
@@ -21,8 +22,10 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
       request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, observed.now);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
-  // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock.
-  if (accepted != nullptr || std::get<Refusal>(reception) == Refusal::kLate)
+  // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock. An unserved
+  // one has been fused.
+  if (accepted != nullptr ||
+      contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception)))
     services_.feed.tap(id_, request.sender, request.report, arrival);
   const Pending pending{request.sender.vehicle,
                         caller,

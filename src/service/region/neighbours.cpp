@@ -89,6 +89,24 @@ void Neighbours::note_range(float range_m, Vec2 standpoint, Instant now) {
   }
 }
 
+bool Neighbours::would_be_lost_unseen(const fusion::Arrival& arrival, Instant now) const {
+  std::vector<RegionId> near;
+  const auto is_unheeded = [&](const Detection& object) {
+    if (norm_squared(object.offset) <= listened_to_m_ * listened_to_m_) return false;
+    const float north_deg = city_.plane().north_heading_deg(arrival.position);
+    const Vec2 place =
+        arrival.position + direction_of(north_deg + heading_of(object.offset)) * norm(object.offset);
+    near.clear();
+    city_.regions_near(place, 0, near);
+    return std::ranges::any_of(near, [&](RegionId region) {
+      if (region == self_ || !city_.tracked_area(region).contains(place)) return false;
+      const auto found = neighbours_.find(region);
+      return found == neighbours_.end() || now >= found->second.heeds_until;
+    });
+  };
+  return std::ranges::any_of(arrival.report.objects, is_unheeded);
+}
+
 void Neighbours::expect_views(Neighbour& neighbour, Instant until) {
   const bool was_awaited = awaits(neighbour);
   neighbour.matters_until = std::max(neighbour.matters_until, until);
@@ -142,7 +160,8 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
   if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
-  neighbour.sees_further = batch.in_reach();
+  if (std::exchange(neighbour.sees_further, batch.in_reach()) != batch.in_reach()) owe_reply(neighbour);
+  neighbour.heeds_until = batch.heeds_reach() ? weight_until(batch, departure) : Instant::min();
   if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
   std::optional<Instant> attested;
@@ -320,6 +339,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
     view.set_age_us(view.age_us() + now.mono.time_since_epoch().count());
   if (batch.views_size() > 0) batch.set_batches(batch.batches() + 1);
   batch.set_in_reach(now.mono < neighbour.in_reach_until);
+  batch.set_heeds_reach(neighbour.sees_further);
   batch.set_listens(awaits(neighbour));
   batch.set_lease_age_us((now.mono - own.lease_from).count());
   if (own.through) batch.set_complete_to_age_us((now.mono - *own.through).count());

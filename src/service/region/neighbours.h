@@ -60,6 +60,9 @@ class Neighbours {
   void listen_as_far_as(float range_m);
   // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
   void note_range(float range_m, Vec2 standpoint, Instant now);
+  // Whether the report lists an object beyond the range that regions expect, for a region that would not
+  // miss it if the link were cut.
+  bool would_be_lost_unseen(const fusion::Arrival& arrival, Instant now) const;
   bool complete(Instant now) const;
   // Those whose vehicles may be looking, and whose votes don't count here now. `own` is where this region's
   // are. Valid until the next call.
@@ -90,6 +93,7 @@ class Neighbours {
     Instant matters_until = Instant::min();
 
     bool sees_further = false;  // Than regions expect, by its last batch.
+    Instant heeds_until{-1h};   // It knows that a sensor here does. Its next leader would not.
 
     pb::Envelope outgoing;            // Until it leaves, each view's age is counted from the clock's zero.
     absl::btree_set<VehicleId> slow;  // Those whose last view for it had a stamp, and outlasts its lease.
