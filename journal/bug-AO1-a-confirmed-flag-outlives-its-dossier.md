@@ -23,3 +23,14 @@ then have 0.9 with no `--restore` at all, and no alarm names them.
 
 **To repeat.** Found ten nodes on ten regions. Play groups of five parked vehicles in r0, of which one hides a truck, and confirm the flags. Play the same vehicles
 in the region that shares fewest nodes with r0, and kill the first three of its `replicas` after 0.45 s. Vouch, play them for 8 s, restore them, and play them again.
+
+**Fix.** A region's archive can't say whether a flag is still open, since it may have been cleared anywhere. An operator's command joins them all, so that puts the flags back, at each step that could give weight again.
+A hold may now carry what the archives say of its flag. The holder takes it on unless the dossier knows of that serial, so a repeat or a late copy revives nothing. It is then held, stays confirmed if it was, and the audit has the hold.
+
+- `vouch` does so for the vehicles whose home it restarts, both before it accepts a loss and after. A home that has forgotten such a vehicle makes its dossier.
+- `dossier --restore` and `flags clear` do so first, and refuse a dossier that is behind while any region is silent. `flags hold` and `flags confirm` do so for a flag that the dossier lacks.
+
+**Cost and limits.** A `vouch` takes up to a few seconds more, and names the vehicles and regions that did not answer it. A flag whose clearing was stored only in the lost region is open again, as the list shows it.
+A home that is vouched from an old disk with no alarm serves its old dossiers for the moment until the command has mended them.
+
+**Tests.** `tests/live/test_lost_dossiers.py`, and `EachIsPutBackOnceInAnyOrderAndNeverAfterItsClear` in `tests/region/decisions_test.cpp`.

@@ -21,3 +21,10 @@ Stop n0, start the four, and run `status` a few times. Start n0, and list the fl
 **It needs no second fault.** After the vouch, add three nodes, drain the four lost ones, and in time replace n0. Confirm six flags, and revoke maria. Then switch the four on, while every other node is up.
 They have no member left to tell them of the newer roster, so they lead at once. Within 5 s every region has undone the vouch, and all six flags are gone. That showed in 3 runs of 3, and the control kept the flags.
 Even in the control, the four led from their old state, and every region then raised the alarm and took its vehicles' weight, though nothing had been lost.
+
+**Fix.** The act that revokes an operator records each region's epoch, as the command found it, and a roster names the epoch that its vouch began. A vouch is undone only if the region was found below that.
+So one that was in force at the revocation stands, whatever the members that it left behind commit later. No time of day is compared.
+
+**What no design can tell.** If the command reaches only members that the vouch left behind, they look just like a region that a thief's vouch has cut off. That vouch is undone once they commit, with the alarm, and its copy is kept.
+
+**Test.** `test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_left` in `tests/live/test_after_operators.py`.

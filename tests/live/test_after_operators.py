@@ -91,3 +91,22 @@ def test_a_restart_before_the_heir_runs_stops_no_region(tmp_path, city, replaced
         cluster.stop(restarted)
         cluster.start(restarted)
         eventually(lambda: is_all_served(cluster), timeout=10)
+
+
+def test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_left(tmp_path, city):
+    with Machines(tmp_path, city, nodes=5) as cluster:
+        cluster.run("operators add", "maria", "--out", tmp_path / "maria")
+        lost = cluster.names[1:]
+        cluster.stop(*lost)
+        harborline("vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "flooded")
+        time.sleep(8)  # Scenes are marked until the lost nodes' leases have run out.
+        catch(cluster, ["bus"])
+        cluster.run("flags confirm", "bus-1", "--reason", "on camera")
+        cluster.run("revoke", "--operator", "maria")
+        cluster.stop("n0")
+        cluster.start(*lost)
+        eventually(lambda: is_all_served(cluster))
+        time.sleep(2)  # They commit under the newest cluster file.
+        cluster.start("n0")
+        cluster.run("status", "--wait", 15, check=False)
+        assert states(cluster) == {"bus-1": "confirmed"}

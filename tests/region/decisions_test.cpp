@@ -138,5 +138,20 @@ TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
                           Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone)))));
 }
 
+TEST(LostFlags, EachIsPutBackOnceInAnyOrderAndNeverAfterItsClear) {
+  trust::Dossier dossier;
+  const auto put_back = [&](std::uint32_t serial) {
+    const trust::Seen seen{.lost = trust::LostFlag{FlagKind::kPhantom, serial == 3}};
+    return trust::carry_out({.serial = serial, .kind = FlagEventKind::kHeld}, seen, dossier).carried_out;
+  };
+  EXPECT_TRUE(put_back(3) && put_back(1));
+  EXPECT_FALSE(put_back(3));
+  ASSERT_EQ(dossier.stamp().flags, 2);
+  EXPECT_TRUE(dossier.stamp().down_weighted() && dossier.stamp().held);
+  EXPECT_EQ(trust::firmness_of(dossier.open_flags.back()), trust::Firmness::kConfirmed);
+  dossier.clear_flags();
+  EXPECT_FALSE(put_back(3) || put_back(1));
+}
+
 }  // namespace
 }  // namespace harborline::region

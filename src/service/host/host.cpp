@@ -61,10 +61,13 @@ bool Host::is_revoked(NodeId node) {
   return known != nullptr && known->is_revoked();
 }
 
-bool Host::was_withdrawn(const replica::Word& word, std::uint64_t by) {
+// A vouch that the revoking command found in force stands, whatever members that it left behind commit later.
+bool Host::was_withdrawn(RegionId region, const replica::Word& word, std::uint64_t by) {
   return std::ranges::any_of(context_.cluster->history, [&](const cluster::Act& act) {
-    return act.version > word.file_version && act.version <= by && act.kind == cluster::kOperatorRevoked &&
-           act.subject == word.by;
+    const Epoch found = raw(region) < act.epochs.size() ? act.epochs[raw(region)] : Epoch{};
+    const bool came_later = word.epoch == Epoch{} || (found != Epoch{} && found < word.epoch);
+    return came_later && act.version > word.file_version && act.version <= by &&
+           act.kind == cluster::kOperatorRevoked && act.subject == word.by;
   });
 }
 

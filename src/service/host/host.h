@@ -56,7 +56,7 @@ class Host : private replica::Environment {
   std::vector<NodeId> preferred_nodes(RegionId region) override;
   bool is_revoked(NodeId node) override;
   std::uint64_t file_version() override { return context_.cluster->version; }
-  bool was_withdrawn(const replica::Word& word, std::uint64_t by) override;
+  bool was_withdrawn(RegionId region, const replica::Word& word, std::uint64_t by) override;
   std::string node_name(NodeId node) override;
   void note(RegionId region, std::string_view event) override;
   void follow_registers(Now now);

@@ -29,6 +29,7 @@ Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<Fl
   inquiry.set_return_address(schema::field_of(return_address));
   if (order) *inquiry.mutable_order() = schema::to_message(*order);
   inquiry.set_seen(schema::field_of(encode(seen)));
+  inquiry.set_brings_flag(seen.lost.has_value());
   return schema::serialize(envelope);
 }
 
@@ -63,7 +64,8 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
                         envelope, now);
     }
     // A home that lacks commits may have an old copy, or have forgotten the vehicle.
-    if (const auto woken = custody_.wake(vehicle, message.has_stray() && !lacks_commits_)) {
+    const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag();
+    if (const auto woken = custody_.wake(vehicle, creates)) {
       held = take_in(*woken, false, now.mono);
       if (held == nullptr) return;
       held->doubted = lacks_commits_;

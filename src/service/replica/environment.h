@@ -25,8 +25,10 @@ class Environment {
   virtual bool is_revoked(NodeId /*node*/) { return false; }
   virtual std::uint64_t file_version() { return 0; }
   // Whether a version of the cluster file that is later than the word's, and at most `by`, revoked its
-  // operator.
-  virtual bool was_withdrawn(const Word& /*word*/, std::uint64_t /*by*/) { return false; }
+  // operator while the region had yet to reach the word's epoch.
+  virtual bool was_withdrawn(RegionId /*region*/, const Word& /*word*/, std::uint64_t /*by*/) {
+    return false;
+  }
   // Something that an operator would want in the node's log.
   virtual void note(RegionId region, std::string_view event) = 0;
   // What notes and statuses call a node.

@@ -30,6 +30,7 @@ struct Vote {
 struct Word {
   std::string by;                  // Empty if there was none.
   std::uint64_t file_version = 0;  // Of the cluster file at the node that took it.
+  Epoch epoch{};                   // That it began. Zero until it is carried out.
 
   bool operator==(const Word&) const = default;
 };

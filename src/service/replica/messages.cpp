@@ -28,7 +28,7 @@ Version read(const pb::Version& message) {
   return {Epoch{message.epoch()}, message.sequence(), message.round()};
 }
 
-Word read(const pb::Word& message) { return {message.by(), message.file_version()}; }
+Word read(const pb::Word& message) { return {message.by(), message.file_version(), Epoch{message.epoch()}}; }
 
 Roster read(const pb::Roster& message) {
   return {message.generation(), nodes_in(message.nodes()), read(message.word())};
@@ -68,6 +68,7 @@ void write(Version version, pb::Version& out) {
 void write(const Word& word, pb::Word& out) {
   out.set_by(word.by);
   out.set_file_version(word.file_version);
+  out.set_epoch(raw(word.epoch));
 }
 
 void write(const Roster& roster, pb::Roster& out) {

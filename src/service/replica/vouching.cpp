@@ -18,7 +18,7 @@ using Endorsement = std::pair<const NodeId, Following::Endorsement>;
 
 std::optional<Version> version_at(const Endorsement& entry) { return version_in(entry.second.doubt); }
 
-Word word_of(const VouchRecord& record) { return {record.by, record.file_version}; }
+Word word_of(const VouchRecord& record, Epoch epoch) { return {record.by, record.file_version, epoch}; }
 
 bool has_sound_disk(const Endorsement& entry) { return entry.second.sender.vote().is_stored; }
 
@@ -80,7 +80,7 @@ void Replica::on_rescue(const pb::Patch& patch) {
 void Replica::decide_vouch(VouchRecord record) {
   auto* following = std::get_if<Following>(&role_);
   if (!following || !following->given_up) return note("the vouch is dropped: the region has a leader");
-  if (context_.environment.was_withdrawn(word_of(record), context_.environment.file_version()))
+  if (context_.environment.was_withdrawn(region_, word_of(record, {}), context_.environment.file_version()))
     return note(fmt::format("the vouch is dropped: {} is revoked", record.by));
   auto& heard = following->endorsements;
   for (const Endorsement& entry : heard) {
@@ -106,9 +106,9 @@ void Replica::decide_vouch(VouchRecord record) {
   }
   const std::optional<Sender> second =
       partner != heard.end() ? std::optional(partner->second.sender) : std::nullopt;
-  roster_ = {roster_.generation + kVouchLeap, {context_.self}, word_of(record)};
-  if (second) roster_.nodes.push_back(second->node);
   promise_ = Epoch{raw(highest) + kVouchLeap};
+  roster_ = {roster_.generation + kVouchLeap, {context_.self}, word_of(record, promise_)};
+  if (second) roster_.nodes.push_back(second->node);
   note(fmt::format("restarts from this disk, on {}'s word", record.by));
   std::ranges::move(vouch_for_own_copy(std::move(record), promise_), std::back_inserter(opening));
   Leading& leading = lead_on_word(std::move(opening));
@@ -138,8 +138,8 @@ std::string Replica::found_afresh(VouchRecord record) {
   }
   note(fmt::format("begins again with no records, on {}'s word: {}", record.by, record.reason));
   record.given_up = other_members();
-  roster_ = {roster_.generation + kVouchLeap, {context_.self}, word_of(record)};
   promise_ = Epoch{raw(promise_) + kVouchLeap};
+  roster_ = {roster_.generation + kVouchLeap, {context_.self}, word_of(record, promise_)};
   has_copy_ = true;
   Changes opening = vouch_for_own_copy(std::move(record), promise_);
   opening.push_back({{Table::kLoss}, Bytes{}});
@@ -165,7 +165,7 @@ Changes Replica::vouch_for_own_copy(VouchRecord record, Epoch epoch) const {
 // better, if they went on committing after they had heard of that.
 bool Replica::is_void(const Roster& roster) const {
   return roster.is_newer_than(roster_) && roster.word != roster_.word &&
-         (roster.word == undone_ || context_.environment.was_withdrawn(roster.word, served_under_));
+         (roster.word == undone_ || context_.environment.was_withdrawn(region_, roster.word, served_under_));
 }
 
 void Replica::object_to(NodeId to, const Word& word) {

@@ -44,7 +44,20 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
   return {.carried_out = true};
 }
 
+Ruling put_back(std::uint32_t serial, const LostFlag& lost, Dossier& dossier) {
+  if (serial == 0 || dossier.knows_of(serial)) return {};
+  Dossier only_it{.flags_raised = serial,
+                  .open_flags = {{.serial = serial,
+                                  .kind = lost.kind,
+                                  .hold = HoldCause::kOperator,
+                                  .confirmed = lost.confirmed ? Confirmed::kYes : Confirmed::kNo}}};
+  if (serial > 1) only_it.skipped = {{0, serial - 1}};
+  dossier.merge_flags(only_it);
+  return {.carried_out = true};
+}
+
 Ruling hold(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& dossier) {
+  if (seen.lost) return put_back(order.serial, *seen.lost, dossier);
   const auto flag = std::ranges::find(dossier.open_flags, order.serial, &OpenFlag::serial);
   if (flag == dossier.open_flags.end()) return {.refusal = "the vehicle has no such open flag"};
   if (is_known) return {};

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
+
+#include "model/records.h"
 
 namespace harborline::trust {
 
@@ -16,11 +19,20 @@ struct SeenFlag {
   void fields(auto& io) { io(serial, firmness); }
 };
 
-struct Seen {
-  std::uint32_t decisions = 0;  // The dossier's count of them.
-  std::vector<SeenFlag> flags;  // Those that a clear may take, unless they have grown firmer.
+// What the regions' archives say of an open flag that its dossier has lost.
+struct LostFlag {
+  FlagKind kind{};
+  bool confirmed = false;
 
-  void fields(auto& io) { io(decisions, flags); }
+  void fields(auto& io) { io(kind, confirmed); }
+};
+
+struct Seen {
+  std::uint32_t decisions = 0;   // The dossier's count of them.
+  std::vector<SeenFlag> flags;   // Those that a clear may take, unless they have grown firmer.
+  std::optional<LostFlag> lost;  // A hold puts it back, and does nothing if the dossier knows of it.
+
+  void fields(auto& io) { io(decisions, flags, lost); }
 };
 
 }  // namespace harborline::trust

@@ -59,7 +59,7 @@ std::string offer(link::OperatorClient& client, const Survey& survey, const host
 }  // namespace
 
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
-                           const std::string& reason) {
+                           const std::string& reason, const PutBackFlags& put_back_flags) {
   Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_served);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
@@ -67,6 +67,12 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
       if (!survey.regions[index].leader || lacks_commits(survey, region)) regions.push_back(region);
     }
   }
+  // Accepting a loss gives weight again, so the flags must be back first.
+  std::vector<RegionId> homes = regions;
+  std::erase_if(homes, [&](RegionId region) {
+    return !survey.regions[raw(region)].leader || !lacks_commits(survey, region);
+  });
+  if (!homes.empty()) put_back_flags(homes);
   std::vector<Vouched> outcomes;
   outcomes.reserve(regions.size());
   for (const RegionId region : regions)
@@ -76,6 +82,11 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
     return std::ranges::all_of(outcomes,
                                [](const Vouched& each) { return each.served || !each.refusal.empty(); });
   });
+  homes.clear();
+  for (const Vouched& outcome : outcomes) {
+    if (outcome.served && outcome.refusal.empty()) homes.push_back(outcome.region);
+  }
+  if (!homes.empty()) put_back_flags(homes);
   return outcomes;
 }
 

@@ -10,10 +10,13 @@ struct Vouched {
   std::string refusal;  // Why no replica took the vouch, if none did.
 };
 
+// Gives their open flags back to the vehicles whose homes these are.
+using PutBackFlags = std::function<void(const std::vector<RegionId>& homes)>;
+
 // Has each region restart from the newest copy within reach, and waits to see it served. With `regions`
 // empty, that is every region that stays unserved.
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
-                           const std::string& reason);
+                           const std::string& reason, const PutBackFlags& put_back_flags);
 
 // From "r7" or "7". Throws Error if the city has no such region.
 RegionId region_named(const City& city, std::string_view name);

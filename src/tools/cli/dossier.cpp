@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "console/lost_flags.h"
 #include "trust/decisions.h"
 
 namespace harborline::cli {
@@ -10,9 +11,11 @@ struct Arguments : OperatorOptions {
   std::string reason;
 };
 
-console::HeldDossier restored(console::Desk& desk, const console::HeldDossier& held,
-                              const std::string& reason) {
+console::HeldDossier restored(console::Desk& desk, console::HeldDossier held, const std::string& reason) {
   if (!held.dossier.behind) throw Error("it needs no restoring: no later record of it is known to be lost");
+  const console::Ledger ledger = desk.ledger();
+  held.dossier = console::with_lost_flags(desk, ledger, held.vehicle, std::move(held.dossier));
+  console::require_all_lost_flags(ledger, held.dossier);
   if (held.dossier.stamp().flags > 0) throw Error("it has open flags. Clearing them restores it too");
   return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason,
                                                    trust::seen_in(held.dossier)});

@@ -1,9 +1,13 @@
 #include "admin/vouching.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
+#include "console/decision.h"
 
 namespace harborline::cli {
 namespace {
+
+// A home takes about 3 s to find that a dossier is lost.
+constexpr Duration kPatience = 6s;
 
 struct Options {
   std::filesystem::path directory;
@@ -13,12 +17,16 @@ struct Options {
 };
 
 int run(Options& options) {
-  link::OperatorClient client{cluster::Directory(options.directory)};
+  console::Desk desk(cluster::Directory(options.directory), kPatience);
+  link::OperatorClient& client = desk.client();
   std::vector<RegionId> regions;
   regions.reserve(options.regions.size());
   for (const std::string& name : options.regions)
     regions.push_back(admin::region_named(*client.cluster()->city, name));
-  const std::vector<admin::Vouched> outcomes = admin::vouch(client, regions, options.reason);
+  std::vector<std::string> doubts;
+  const std::vector<admin::Vouched> outcomes =
+      admin::vouch(client, regions, options.reason,
+                   [&](const auto& homes) { doubts = console::put_back_lost_flags(desk, homes); });
 
   options.outcome["regions"] = nlohmann::json::array();
   if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");
@@ -29,6 +37,11 @@ int run(Options& options) {
     const char* result =
         served ? "served again" : "vouched for, and still not served: see `harborline status`";
     options.outcome.say(fmt::format("{}: {}", name, refusal.empty() ? result : refusal));
+  }
+  if (!doubts.empty()) {
+    options.outcome.say(fmt::format(
+        "Dossiers may still lack flags that `flags list --open` shows. `flags hold` puts those back. {}",
+        fmt::join(doubts, "; ")));
   }
   const auto is_mended = [](const admin::Vouched& each) { return each.served && each.refusal.empty(); };
   return options.outcome.print(std::ranges::all_of(outcomes, is_mended) ? 0 : 1);

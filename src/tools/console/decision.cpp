@@ -1,12 +1,16 @@
 #include "console/decision.h"
 
 #include <atomic>
+#include <set>
 #include <thread>
 
+#include "admin/columns.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/utc.h"
 #include "console/clearance.h"
+#include "console/lost_flags.h"
+#include "custody/custody.h"
 #include "trust/decisions.h"
 
 namespace harborline::console {
@@ -21,6 +25,7 @@ struct Order {
   std::map<std::uint32_t, trust::Firmness> chosen;
   std::vector<std::pair<std::uint32_t, Outcome*>> covers;  // It decides these, by serial.
   trust::Dossier dossier;                                  // As it was before.
+  bool has_dossier = false;
   std::string failure;
 
   std::uint32_t serial() const { return chosen.rbegin()->first; }
@@ -52,7 +57,23 @@ void step_each(std::vector<Order>& orders, const std::function<void(Order&)>& st
   }
 }
 
+void read_dossiers(Desk& desk, std::vector<Order>& orders) {
+  step_each(orders, [&](Order& order) {
+    auto held = desk.find_dossier(order.vehicle);
+    order.has_dossier = held.has_value();
+    if (held) order.dossier = std::move(held->dossier);
+  });
+}
+
+void put_back_lost(Desk& desk, const Ledger& ledger, std::vector<Order>& orders) {
+  step_each(orders, [&](Order& order) {
+    order.dossier = with_lost_flags(desk, ledger, order.vehicle, std::move(order.dossier));
+    if (!order.has_dossier && order.dossier.open_flags.empty()) throw Error("there is no such flag");
+  });
+}
+
 void clear(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) {
+  require_all_lost_flags(ledger, order.dossier);
   const Clearance clearance{order.vehicle, desk.registry().name_of(order.vehicle), order.chosen,
                             decision.clears_earlier};
   desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.serial(), decision.reason,
@@ -117,6 +138,30 @@ std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<
 
 }  // namespace
 
+std::vector<std::string> put_back_lost_flags(Desk& desk, const std::vector<RegionId>& homes) {
+  const Ledger ledger = desk.ledger();
+  const std::size_t region_count = desk.city().region_count();
+  std::set<VehicleId> vehicles;
+  for (const LedgerFlag& flag : ledger.flags) {
+    if (!flag.is_closed() && contains(homes, custody::home_of(flag.record.vehicle, region_count)))
+      vehicles.insert(flag.record.vehicle);
+  }
+  std::vector<Order> orders;
+  orders.reserve(vehicles.size());
+  for (const VehicleId vehicle : vehicles) orders.push_back({vehicle});
+  read_dossiers(desk, orders);
+  put_back_lost(desk, ledger, orders);
+
+  std::vector<std::string> doubts;
+  for (const Order& order : orders) {
+    if (!order.failure.empty())
+      doubts.push_back(
+          fmt::format("{}: {}", admin::printable(desk.registry().name_of(order.vehicle)), order.failure));
+  }
+  for (const RegionId region : ledger.silent) doubts.push_back(region_name(region) + " did not answer");
+  return doubts;
+}
+
 trust::Firmness firmness_named(std::string_view state) {
   if (state == "confirmed") return trust::Firmness::kConfirmed;
   return state == "held" ? trust::Firmness::kHeld : trust::Firmness::kOpen;
@@ -127,11 +172,17 @@ std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
   std::vector<Outcome> outcomes;
   for (const Choice& choice : decision.flags) outcomes.push_back({choice.flag});
   std::vector<Order> orders = orders_for(desk, decision, outcomes);
-  step_each(orders, [&](Order& order) { order.dossier = desk.flagged(order.vehicle).dossier; });
+  read_dossiers(desk, orders);
   if (decision.kind == FlagEventKind::kCleared) {
     const Ledger ledger = desk.ledger(Desk::Wait::kOneRound);
+    put_back_lost(desk, ledger, orders);
     step_each(orders, [&](Order& order) { clear(desk, decision, ledger, order); });
   } else {
+    const auto is_unknown = [](const Order& order) {
+      return order.failure.empty() && !order.dossier.knows_of(order.serial());
+    };
+    if (std::ranges::any_of(orders, is_unknown))
+      put_back_lost(desk, desk.ledger(Desk::Wait::kOneRound), orders);
     step_each(orders, [&](Order& order) { hold(desk, decision, order); });
   }
 

@@ -167,15 +167,18 @@ std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question
   return HeldDossier{vehicle, held->holder, std::move(*dossier)};
 }
 
+std::optional<HeldDossier> Desk::find_dossier(VehicleId vehicle) {
+  return inquire(vehicle, host::AskDossier{vehicle}, "");
+}
+
 HeldDossier Desk::dossier(std::string_view name) {
-  const VehicleId vehicle = vehicle_named(name);
-  auto held = inquire(vehicle, host::AskDossier{vehicle}, "");
+  auto held = find_dossier(vehicle_named(name));
   if (!held) throw Error("no vehicle named '{}' has reported", name);
   return std::move(*held);
 }
 
 HeldDossier Desk::flagged(VehicleId vehicle) {
-  auto held = inquire(vehicle, host::AskDossier{vehicle}, "");
+  auto held = find_dossier(vehicle);
   if (!held) throw Error("there is no such flag");
   return std::move(*held);
 }

@@ -50,6 +50,7 @@ class Desk {
   Ledger ledger(Wait wait = Wait::kForEveryRegion);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
   HeldDossier dossier(std::string_view name);
+  std::optional<HeldDossier> find_dossier(VehicleId vehicle);
   HeldDossier flagged(VehicleId vehicle);  // The dossier of one that is said to have a flag.
   // A ClearFlags or a HoldFlag. It returns once that is committed.
   HeldDossier order(VehicleId vehicle, const link::Question& order);

@@ -1,0 +1,61 @@
+"""A flag that another region has on record outlives the loss of its dossier."""
+
+import shutil
+import time
+
+import convoy
+import pytest
+from liars import states
+from recordings import write
+from rig import Cluster, eventually
+from test_after_operators import dossier
+from trial import end
+
+
+def lose_every_disk_of(cluster, region):
+    members = next(one["replicas"] for one in cluster.status()["regions"] if one["region"] == region)
+    end(cluster, *members)
+    for node in members:
+        shutil.rmtree(cluster.folder(node) / "data")
+    cluster.run("up", "--timeout", 3, check=False)
+    for reason in ("the disks are lost", "the loss is accepted"):
+        cluster.run("vouch", "--all-stuck", "--reason", reason)
+
+
+def stand(cluster, east, seconds):
+    """The hider's trusts and counts of flags, while it reports from there."""
+    lat, lon = convoy.lat_lon(east, 0)
+    report = {"vehicle": "hider", "lat": lat, "lon": lon, "heading": 90, "speed": 0}
+    path = cluster.dir.parent / "stand.jsonl"
+    write(path, [report | {"t": 100 + tick / 10} for tick in range(10 * seconds)])
+    scenes = cluster.drive(path, path.with_suffix(".log")).finish()["scene"]
+    return {(one["trust"], one["flags"]) for scene in scenes for one in scene["vehicles"] if one["trust"]}
+
+
+@pytest.mark.parametrize("lost", ["home", "holder"])
+def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, city, lost):
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        cluster.run("flags confirm", "hider-1", "--reason", "on camera")
+        raised_in = cluster.segment("road-0")["region"]
+        time.sleep(14)  # It is parked.
+        region = home = dossier(cluster, "hider")["holder"]
+        east = 200
+        if lost == "holder":
+            replicas = {one["region"]: set(one["replicas"]) for one in cluster.status()["regions"]}
+            roads = {cluster.segment(f"road-{road}")["region"]: road for road in range(6)}
+            kept = [replicas[home], replicas[raised_in]]
+            region = next(one for one in roads if all(nodes - replicas[one] for nodes in kept))
+            east = 500 * roads[region] + 250
+            stand(cluster, east, seconds=2)
+            assert dossier(cluster, "hider")["holder"] == region
+        lose_every_disk_of(cluster, region)
+
+        eventually(lambda: cluster.run("dossier", "hider", check=False).returncode == 0, timeout=15)
+        assert cluster.run("dossier", "hider", "--restore", "checked", check=False).returncode == 2
+        assert (dossier(cluster, "hider")["flags"], states(cluster)["hider-1"]) == (1, "confirmed")
+        assert all(trust < 0.5 and flags == 1 for trust, flags in stand(cluster, east, seconds=2))
+        cluster.run("flags clear", "hider-1", "--reason", "its sensor was replaced")
+        assert states(cluster)["hider-1"] == "cleared"
+        assert max(stand(cluster, east, seconds=2)) == (0.9, 0)
