@@ -8,4 +8,4 @@ Found by a tester of 0.4.0.
 - **Control:** with a length of 1 m, which is its class's, the scene has 4 m and 2.5 m.
 - **Cause:** `box_of` in src/service/tracker/view.cpp gives an empty size unless there is a length. By reading, live nodes and the sender's own size go the same way.
 - **Fix:** such a box keeps its sides, and its class gives the length. It has a fiftieth of a whole box's weight and bears out no size, so nobody is judged by that length.
-- **Test:** `test_a_box_keeps_the_width_and_height_that_every_witness_gives` in tests/live/test_open_clients_files.py.
+- **Test:** `test_a_box_keeps_the_width_and_height_that_every_witness_gives` in tests/live/test_rules_scenes.py.

@@ -8,4 +8,4 @@ Found by a tester of 0.4.0.
 - **Control:** one district is read, and so is the whole city's log without `--truth`.
 - **Cause:** a line of the truth holds every real object of the city, and src/common/records/truth_file.cpp reads it with the `LineReader` and `parse_json` that have a report's limit, `kMaxLineBytes`.
 - **Fix:** A line of the truth may have 512 MiB.
-- **Test:** `test_check_reads_the_truth_that_simulate_wrote` in tests/live/test_open_clients_files.py.
+- **Test:** `test_check_reads_the_truth_that_simulate_wrote` in tests/live/test_check_verdicts.py.

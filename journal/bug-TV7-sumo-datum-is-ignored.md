@@ -8,4 +8,4 @@ Found by a tester of 0.4.0.
 - **Control:** the same road in WGS84 UTM lands in its place.
 - **Cause:** `Location` in src/tools/importer/sumo.cpp reads only `+proj`, `+zone` and `+south` of `projParameter`. The test also passes if such a network is refused.
 - **Fix:** A projection on another datum, or in other units, is refused with the cause.
-- **Test:** `test_a_sumo_network_lands_in_its_place_or_is_refused` in tests/live/test_open_clients_files.py.
+- **Test:** `test_a_sumo_network_lands_in_its_place_or_is_refused` in tests/live/test_sumo_import.py.

@@ -14,6 +14,9 @@ BYSTANDERS = [
     for n in range(20)
     for metres, angle in [(29 + 7 * (n % 2), math.radians(9 + 18 * n))]
 ]
+# A quieter square, for honest vehicles.
+RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
+PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
 
 
 def lying(lacks=(), adds=(), liar=LIAR):

@@ -80,6 +80,16 @@ class Car(Vehicle):
         return [entry(box) for box in self.tells(second, self.in_sight(second, things))]
 
 
+@dataclass
+class Shaped(Car):
+    """A sender that others see as this box. It tells its own size truly."""
+
+    box: Box = None
+
+    def body(self):
+        return replace(self.box, place=self.place)
+
+
 def cars(*places, prefix="v", **common):
     """Cars v0, v1, ... at these places."""
     return [Car(f"{prefix}{index}", place, **common) for index, place in enumerate(places)]

@@ -2,6 +2,7 @@
 
 import pytest
 from recordings import Desk, read, write
+from rig import ROOT, harborline
 from sketch import START, Sketch, Thing, Vehicle, lying, ring
 
 
@@ -100,3 +101,17 @@ def test_check_fails_a_log_that_lacks_a_vehicle_whatever_else_was_refused(tmp_pa
     reports = [one | {"t": one["t"] - 5 * (one["vehicle"] == "slow")} for one in reports]
     desk.replay([one for one in reports if one["vehicle"] != "lone"])
     assert desk.check(reports).returncode == 1
+
+
+@pytest.mark.parametrize("districts", [1, 4])
+def test_check_reads_the_truth_that_simulate_wrote(tmp_path, districts):
+    city, reports, truth, log = (tmp_path / name for name in ("city", "reports", "truth", "log"))
+    scenario = ["--scenario", ROOT / "scenarios" / "metropolis.toml", "--duration", 0.2]
+    # As many objects as in the scenario's districts, and few that report, to keep the files small.
+    for setting in (f"city.districts={districts}", "liars=[]", "traffic.connected=20",
+                    "traffic.unconnected=5600", "hot_spot.connected=5"):
+        scenario += ["--set", setting]
+    harborline("simulate", *scenario, "--city", city, "--reports", reports, "--truth", truth)
+    harborline("replay", "--city", city, "--reports", reports, "--out", log)
+    checked = harborline("check", "--city", city, "--log", log, "--truth", truth, check=False)
+    assert checked.returncode != 2, checked.stderr

@@ -41,10 +41,28 @@ def steady_liar(seconds):
     return Sketch([liar, *behind, *NEXT_DOOR], cars, seconds=seconds)
 
 
-def test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, cut=True):
-    log = play(tmp_path, steady_liar(seconds=20), cut_from=5.4, cut=cut)
+def assert_liar_gains_nothing(log, until):
     trusts = [(second, trust) for second, trust in log.trusts("liar") if second > 5]
-    assert trusts[-1][1] <= min(trust for _, trust in trusts)
+    last_second, last = trusts[-1]
+    assert last_second > until and last <= min(trust for _, trust in trusts) < 0.9
+
+
+def assert_never(status, log, thing, since):
+    """Nor is the thing just missing from the scenes."""
+    shown = statuses(log, thing, since) - {None}
+    assert shown and status not in shown
+
+
+def assert_shown_or_marked(log, thing, first, last, cut):
+    """The control shows that the thing is in these scenes when nothing is cut."""
+    scenes = log.between(first, last)
+    unmarked = [scene for scene in scenes if not scene.get("truncated")]
+    assert scenes if cut else unmarked
+    assert not [scene["second"] for scene in unmarked if not log.find(scene, thing, 3.6)]
+
+
+def test_a_cut_link_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, cut=True):
+    assert_liar_gains_nothing(play(tmp_path, steady_liar(seconds=20), cut_from=5.4, cut=cut), until=18)
 
 
 def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
@@ -53,18 +71,18 @@ def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
               for index, place in enumerate([(240, 20), (243, -6)])]
     sketch = Sketch([Vehicle("honest", (234, 6), fields=NEAR), *hiders, *NEXT_DOOR], [WALKER], seconds=32)
     log = play(tmp_path, sketch, cut_from=4, cut=cut)
-    assert "honest" not in log.caught()
+    assert "honest" not in log.caught() and log.trusts("honest")[-1][0] > 30
 
 
-def test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off(tmp_path, cut=True):
+@pytest.mark.parametrize("cut", [False, True])
+def test_a_scene_is_marked_when_a_yard_that_sees_into_it_is_cut_off(tmp_path, cut):
     """Two roads lie 300 m apart. The seer is in a yard of `next`, and the walker is nearer to `main`."""
     walker = Thing("pedestrian", (0, 125))
     vehicles = [Vehicle("watcher", (200, 0)), Vehicle("idler", (200, 300)),
                 Vehicle("seer", (0, 190), sends=lambda second: second > 6)]
     roads = {"main": [(-250, 0), (250, 0)], "next": [(-250, 300), (250, 300)]}
     log = play(tmp_path, Sketch(vehicles, [walker], seconds=14, roads=roads), cut_from=3, cut=cut)
-    unmarked = [scene for scene in log.between(9, 13) if not scene.get("truncated")]
-    assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]
+    assert_shown_or_marked(log, walker, 9, 13, cut)
 
 
 def test_a_cut_link_does_not_get_a_phantom_verified(tmp_path, cut=True):
@@ -72,7 +90,7 @@ def test_a_cut_link_does_not_get_a_phantom_verified(tmp_path, cut=True):
     liars = [lying(Vehicle(f"liar{index}", place, fields=NEAR), adds=WALKER, when=lambda at: at >= 5)
              for index, place in enumerate([(240, 20), (243, -6), (234, 6)])]
     sketch = Sketch([*liars, *NEXT_DOOR, Vehicle("east4", (282, 9), fields=NEAR)], seconds=10)
-    assert "verified" not in statuses(play(tmp_path, sketch, cut_from=3, cut=cut), WALKER, 7)
+    assert_never("verified", play(tmp_path, sketch, cut_from=3, cut=cut), WALKER, 7)
 
 
 def test_a_cut_link_does_not_get_a_person_refuted_whom_far_sensors_see(tmp_path, cut=True):
@@ -83,10 +101,11 @@ def test_a_cut_link_does_not_get_a_person_refuted_whom_far_sensors_see(tmp_path,
     far = [replace(one, fields={"range": 150}, sends=lambda at: at > 5) for one in NEXT_DOOR]
     vehicles = [Vehicle("honest", (129, 6), fields=NEAR), *hiders, *far, Vehicle("idler", (500, 0))]
     log = play(tmp_path, Sketch(vehicles, [walker], seconds=15), cut_from=3, cut=cut)
-    assert "refuted" not in statuses(log, walker, 8)
+    assert_never("refuted", log, walker, 8)
 
 
-def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path, cut=True):
+@pytest.mark.parametrize("cut", [False, True])
+def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path, cut):
     """The seer is in a yard of `far`. It sees 250 m, over `between`, to a walker 36 m from `main`."""
     walker = Thing("pedestrian", (0, 36))
     seer = Vehicle("seer", (0, 283), fields={"range": 250}, sends=lambda second: second > 6)
@@ -94,6 +113,4 @@ def test_a_scene_is_marked_when_a_yard_beyond_the_next_road_is_cut_off(tmp_path,
              for name, north in {"main": 0, "between": 80, "far": 480}.items()}
     sketch = Sketch([Vehicle("watcher", (200, 0)), seer], [walker], seconds=16, roads=roads)
     log = play(tmp_path, sketch, cut_from=2, cut=cut, other="far", late_s=3)
-    log = Log([scene for scene in log.scenes if scene["segment"] == "main"], sketch.ground)
-    unmarked = [scene for scene in log.between(8, 15) if not scene.get("truncated")]
-    assert not [scene["second"] for scene in unmarked if not log.find(scene, walker, 3.6)]
+    assert_shown_or_marked(log, walker, 8, 15, cut)

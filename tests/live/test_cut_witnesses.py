@@ -8,8 +8,7 @@ import pytest
 from network import WiredCluster
 from rig import Cluster
 from sketch import Log, Sketch, Vehicle, lying
-from street import statuses
-from test_cut_neighbours import NEAR, NEXT_DOOR, WALKER, steady_liar
+from test_cut_neighbours import NEAR, NEXT_DOOR, WALKER, assert_liar_gains_nothing, assert_never, steady_liar
 from test_slow_senders import once_a_second
 from trial import end
 
@@ -41,9 +40,7 @@ def play(folder, sketch, cut_from, cut):
 
 
 def test_a_cut_off_follower_does_not_raise_the_trust_of_a_liar_that_goes_on_lying(tmp_path, trigger=True):
-    log = play(tmp_path, steady_liar(seconds=16), 5.4, trigger)
-    trusts = [trust for second, trust in log.trusts("liar") if second > 5]
-    assert trusts[-1] <= min(trusts)
+    assert_liar_gains_nothing(play(tmp_path, steady_liar(seconds=16), 5.4, trigger), until=12)
 
 
 def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, trigger=True):
@@ -56,7 +53,8 @@ def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, tri
               for index, place in enumerate([(240, 20), (243, -6)])]
     honest = [replace(one, tells=tells) for one in [Vehicle("honest", (234, 6), fields=NEAR), *NEXT_DOOR]]
     log = play(tmp_path, Sketch([*honest, *hiders], [WALKER], seconds=14), 3, trigger)
-    assert "honest" not in log.caught() and "refuted" not in statuses(log, WALKER, 6)
+    assert "honest" not in log.caught() and log.trusts("honest")[-1][0] > 10
+    assert_never("refuted", log, WALKER, 6)
 
 
 def colluders(witnesses, seconds):
@@ -70,7 +68,7 @@ FIVE = [*NEXT_DOOR, Vehicle("east4", (282, 9), fields=NEAR)]
 
 
 def test_a_cut_off_follower_does_not_get_a_phantom_verified(tmp_path, trigger=True):
-    assert "verified" not in statuses(play(tmp_path, colluders(FIVE, 12), 3, trigger), WALKER, 6)
+    assert_never("verified", play(tmp_path, colluders(FIVE, 12), 3, trigger), WALKER, 6)
 
 
 def test_a_handover_does_not_get_a_phantom_verified_whose_deniers_are_slow(tmp_path, trigger=True):
@@ -83,4 +81,4 @@ def test_a_handover_does_not_get_a_phantom_verified_whose_deniers_are_slow(tmp_p
             drive.wait_until(7.1)
             end(cluster, leader, how=signal.SIGTERM)
         log = Log(drive.finish()["scene"], sketch.ground)
-    assert "verified" not in statuses(log, WALKER, 7)
+    assert_never("verified", log, WALKER, 7)

@@ -38,3 +38,5 @@ def test_racing_dates_do_not_shake_a_run_off_in_a_restart(tmp_path, pace):
     seconds = [second for second, _ in log.trusts(liar.name) if LIE_FROM_S <= second <= caught]
     judged_s = sum(gap for gap in map(float.__sub__, seconds[1:], seconds) if gap < 0.3)
     assert judged_s <= 3
+    # Dates that run backwards are refused as late, which leaves the liar no weight.
+    assert liar.name in log.caught() if pace > 0 else not seconds

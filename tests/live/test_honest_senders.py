@@ -1,23 +1,11 @@
 """Unusual honest vehicles keep their weight. Each control leaves out what is unusual about them."""
 
 import random
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import pytest
-from street import Box, Car, Street, accused, cars
-
-RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
-PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
-
-
-@dataclass
-class Shaped(Car):
-    """A sender that others see as this box. It tells its own size truly."""
-
-    box: Box = None
-
-    def body(self):
-        return replace(self.box, place=self.place)
+from square import PARKED, RING
+from street import Box, Car, Shaped, Street, accused, cars
 
 
 def editing(name, change):

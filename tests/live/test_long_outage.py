@@ -26,7 +26,7 @@ def test_an_outage_in_the_middle_of_a_lie_adds_at_most_half_a_second(tmp_path, o
         cluster.run("up")
         records = drive.finish()
     log = Log(records["scene"] + records["flag"], sketch.ground)
-    caught = log.caught().get(liar.name, sketch.seconds)
+    caught = log.caught()[liar.name]
     trusts = [(second, trust) for second, trust in log.trusts(liar.name) if LIE_FROM_S <= second <= caught]
     gaps = [later[0] - earlier[0] for earlier, later in zip(trusts, trusts[1:])]
     assert sum(gap for gap in gaps if gap < 0.3) <= 3.5

@@ -110,7 +110,7 @@ def test_the_log_has_every_second_that_a_leader_with_a_fast_clock_served(tmp_pat
     log = read_log(drive.log)
     served = {int(one["t"]) for one in log["delivery"] if one.get("segment") == "road-0" and not one["stale"]}
     logged = {int(one["t"]) for one in log["scene"] if one["segment"] == "road-0"}
-    assert drive.process.returncode == 0 and served <= logged
+    assert drive.process.returncode == 0 and served and served <= logged
 
 
 @contextmanager

@@ -1,26 +1,13 @@
 """Matching sightings to objects: no liar writes its own excuse, and honest detectors may differ."""
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import pytest
 from open_bug import open_bug
 from sketch import Sketch, Thing, ring
 from sketch import lying as lying_in_a_sketch
-from square import BYSTANDERS, PERSON, SECONDS, SINCE, TRUCK, WITNESSES, assert_caught, lying
-from street import SIZE, Box, Car, Street, accused, cars, statuses
-
-RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
-PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
-
-
-@dataclass
-class Shaped(Car):
-    """A sender that others see as this box."""
-
-    box: Box = None
-
-    def body(self):
-        return replace(self.box, place=self.place)
+from square import BYSTANDERS, PARKED, PERSON, RING, SECONDS, SINCE, TRUCK, WITNESSES, assert_caught, lying
+from street import SIZE, Box, Car, Shaped, Street, accused, cars, statuses
 
 
 @pytest.mark.parametrize("north", [12, 6.8, 4.5, 0])
@@ -205,7 +192,16 @@ def test_a_bridge_excuses_no_lie_about_what_is_under_it(tmp_path, kind, told, om
     street.city = lambda: city
     log = street.replay(tmp_path)
     assert accused(log) == {"liar"}
-    assert log.caught()["liar"] <= max(SINCE + 3, with_no_bridge)
+    # A person who is called a car is late with no bridge too, as the next test shows.
+    assert log.caught()["liar"] <= (max(SINCE + 3, with_no_bridge) if kind == "pedestrian" else SINCE + 3)
+
+
+@open_bug("BK3: it takes 3.2 s")
+def test_a_person_who_is_called_a_car_is_caught_in_time(tmp_path):
+    person = Box("pedestrian", (1, 2))
+    liar = lying([person], [Box("car", person.place)], liar=Car("liar", (20, 5)))
+    street = Street([*cars((-14, -2), (18, -3), (-24, 6)), liar], [person, *PARKED], SECONDS)
+    assert street.replay(tmp_path).caught()["liar"] - SINCE <= 3
 
 
 @pytest.mark.parametrize(

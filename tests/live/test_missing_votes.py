@@ -45,7 +45,8 @@ def before_slow_witnesses(folder, places, across_a_boundary):
 @pytest.mark.parametrize("trigger", [False, True])
 def test_a_phantom_is_not_verified_whose_slow_deniers_are_across_a_boundary(tmp_path, trigger):
     log = before_slow_witnesses(tmp_path, [(240, 20), (243, -6), (234, 6)], trigger)
-    assert "verified" not in statuses(log, PHANTOM, 5, 9)
+    shown = statuses(log, PHANTOM, 5, 9) - {None}
+    assert shown and "verified" not in shown
 
 
 @pytest.mark.parametrize("trigger", [False, True])

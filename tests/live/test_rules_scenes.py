@@ -171,3 +171,12 @@ def test_a_segment_with_an_object_and_no_vehicle_has_a_rising_frame_every_100_ms
 
 def test_an_empty_recording_gives_an_empty_log(tmp_path):
     assert Sketch([]).replay(tmp_path).records == []
+
+
+@pytest.mark.parametrize("length", [1, None])
+def test_a_box_keeps_the_width_and_height_that_every_witness_gives(tmp_path, length):
+    load = Thing("unknown", (0, 0), fields={"length": length, "width": 4, "height": 2.5, "heading": 90})
+    log = Sketch(ring(3), [load]).replay(tmp_path)
+    [shown] = log.find(log.between(1.5)[0], load)
+    assert shown["status"] == "verified"
+    assert (shown["width"], shown["height"]) == pytest.approx((4, 2.5), abs=0.1)

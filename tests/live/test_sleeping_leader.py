@@ -37,5 +37,6 @@ def test_a_waking_leader_marks_its_scenes_while_a_follower_answers_alone(tmp_pat
             assert any(see() for _ in range(60))
             time.sleep(0.1)
             scenes = [(ask(watcher, 150), see())[0] for _ in range(8)]
+            assert any(scenes), "the leader never woke"
             whole = [one for one in scenes if one and not (one.degraded or one.truncated)]
             assert all(kit.Kind.PEDESTRIAN in [thing.kind for thing in one.objects] for one in whole)

@@ -82,13 +82,14 @@ def worst_misdating_next_door(folder, city, monkeypatch, cars, uplink_ms, period
             closer.callback(car.kill)
         time.sleep(8)
         client = closer.enter_context(kit.Client(quick))
-        early_s = [0]
+        early_s = []
         for _ in range(10):
             sent = time.time()
             client.submit(kit.Report(sent, *convoy.lat_lon(900, 0), heading=90, speed=0))
             if (scene := client.read(timeout=0.2)) and not scene.stale:
                 early_s.append(sent - scene.time - (time.time() - sent))
             time.sleep(0.5)
+    assert early_s, "no scene was fresh"
     return max(early_s)
 
 

@@ -82,3 +82,22 @@ def test_a_compressed_network_is_refused_with_the_cause(tmp_path):
     packed.write_bytes(gzip.compress(f"<net>{location()}{edge('a', '0,0 100,0')}</net>".encode()))
     refused = harborline("city", "import", packed, "--out", tmp_path / "city.geojson", check=False)
     assert refused.returncode == 2 and "it is compressed" in refused.stderr
+
+
+# One junction, at 53.54 N and 9.97 E in WGS84, in UTM zone 32 of two datums.
+WGS84 = ("+ellps=WGS84 +datum=WGS84", 564281, 5932781)
+ED50 = ("+ellps=intl +towgs84=-87,-98,-121,0,0,0,0", 564365, 5932986)
+
+
+@pytest.mark.parametrize("datum", [WGS84, ED50])
+def test_a_sumo_network_lands_in_its_place_or_is_refused(tmp_path, datum):
+    words, easting, northing = datum
+    network = tmp_path / "district.net.xml"
+    network.write_text(f"""<net>
+      <location netOffset="{-easting},{-northing}" projParameter="+proj=utm +zone=32 {words} +units=m"/>
+      <edge id="quay" from="a" to="b" shape="0,0 200,0"><lane id="quay_0"/></edge></net>""")
+    imported = harborline("city", "import", network, check=False)
+    if imported.returncode != 0 and datum != WGS84:
+        return
+    lon, lat = json.loads(imported.stdout)["features"][0]["geometry"]["coordinates"][0]
+    assert math.hypot(*Ground(53.54, 9.97).place({"lat": lat, "lon": lon})) < 10

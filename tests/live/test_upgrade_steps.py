@@ -33,6 +33,8 @@ def test_the_copies_undo_an_upgrade(tmp_path, city):
         shutil.copytree(copies, cluster.dir)
         cluster.program = released("0.3.0")
         cluster.run("up")
+        # Its `drive` has the old library, which the steps put back.
+        assert any(one["latency_ms"] for one in convoy.drive_honestly(cluster).finish()["delivery"])
 
 
 @pytest.mark.parametrize("trigger", [False, True])
