@@ -150,11 +150,24 @@ TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
   EXPECT_EQ(after.fresh + after.degraded, 0);
 }
 
-// It fell silent with a loan, so it gets the next only once it is steady. That must not wait for a bulletin.
+// The leader moves above its loan meanwhile, so vehicles would drop its frames unless it is lent another.
+TEST_P(Scripted, AFollowerThatHasJustStalledCanStandIn) {
+  settle();
+  const std::vector<Machine*> before = members();
+  before[1]->pause(400ms);
+  world_.run_for(700ms + GetParam() * 125ms);
+  for (const int other : {0, 2, 3, 4}) before[other]->crash(Machine::Crash::kKill, std::nullopt);
+  world_.run_for(1s);
+  EXPECT_GT(liars_outcomes_of(2s).degraded, 17);
+}
+
+// It keeps falling silent, so it gets a loan only once it is steady. That must not wait for a bulletin.
 TEST_P(Scripted, AFollowerThatWasSlowToRestartCanStandInOnceItIsSteady) {
   settle();
   world_.run_for(GetParam() * 125ms);
   const std::vector<Machine*> before = members();
+  before[1]->pause(400ms);
+  world_.run_for(1s);
   before[1]->crash(Machine::Crash::kKill, 500ms);
   world_.run_for(500ms + replica::kSteady + 300ms);
   for (const int other : {0, 2, 3, 4}) before[other]->crash(Machine::Crash::kKill, std::nullopt);

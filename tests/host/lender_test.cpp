@@ -38,6 +38,17 @@ TEST(Lender, AFollowerThatKeepsFallingSilentCostsOneMove) {
   EXPECT_EQ(lender.lend(steady_follower(1), 100, kNow), 3);
 }
 
+TEST(Lender, OneThatKeepsComingBackIsForgivenOnce) {
+  Lender lender;
+  const replica::Peer back{.node = NodeId{1}, .version = replica::Version{}, .last_well = kNow};
+  int loans = 0;
+  for (std::uint64_t nonce = 0; nonce < 100; ++nonce) {
+    loans += lender.lend(back, nonce, kNow) ? 1 : 0;
+    lender.overtake_the_silent({}, false, kNow);
+  }
+  EXPECT_EQ(loans, 2);
+}
+
 TEST(Lender, AsksForANewEpochBeforeItsBlocksRunOut) {
   Lender lender;
   for (std::uint64_t nonce = 0; !lender.nearly_exhausted(); ++nonce)

@@ -15,19 +15,26 @@ static_assert(region::kTrustLease + region::kRound < replica::kStranded,
 // The epoch is renewed with this many blocks left, which covers what can happen before the next commit.
 constexpr std::uint32_t kSpareBlocks = 8;
 
+bool is_in_touch(const replica::Peer& follower, Instant now) {
+  return now - follower.last_well < region::kTrustLease;
+}
+
 }  // namespace
 
 std::optional<std::uint8_t> Lender::lend(const replica::Peer& follower, std::uint64_t nonce, Instant now) {
+  bool on_sufferance = false;
   if (const auto earlier = lent_.find(follower.node); earlier != lent_.end()) {
     const Lent& last = earlier->second;
     if (last.nonce == nonce) return last.block;
     // It would not ask again unless it had used that loan, or lost it and so can't say.
     if (last.block > own_) take_next_block();
-    // A follower that keeps falling silent would otherwise use up the epoch.
-    if (last.fell_silent && !follower.is_steady(now)) return std::nullopt;
+    on_sufferance = (last.fell_silent || last.on_sufferance) && !follower.is_steady(now);
+    // One silence is forgiven. A follower that keeps falling silent would use up the epoch.
+    if (on_sufferance && last.fell_silent && (last.on_sufferance || !is_in_touch(follower, now)))
+      return std::nullopt;
   }
   if (nearly_exhausted()) return std::nullopt;
-  lent_[follower.node] = {nonce, next_};
+  lent_[follower.node] = {.nonce = nonce, .block = next_, .on_sufferance = on_sufferance};
   return next_++;
 }
 
@@ -35,8 +42,8 @@ void Lender::overtake_the_silent(std::span<const replica::Peer> followers, bool 
   bool overtakes = false;
   for (auto& [node, loan] : lent_) {
     const auto follower = std::ranges::find(followers, node, &replica::Peer::node);
-    const bool in_touch =
-        !lease_lapsed && follower != followers.end() && now - follower->last_well < region::kTrustLease;
+    const bool in_touch = !lease_lapsed && follower != followers.end() && is_in_touch(*follower, now);
+    if (in_touch && follower->is_steady(now)) loan.on_sufferance = false;
     if (loan.block > own_ && !in_touch) overtakes = loan.fell_silent = true;
   }
   if (overtakes) take_next_block();

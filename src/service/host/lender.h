@@ -26,6 +26,7 @@ class Lender {
     std::uint64_t nonce = 0;
     std::uint8_t block = 0;
     bool fell_silent = false;
+    bool on_sufferance = false;  // It has not been steady since it fell silent with an earlier loan.
   };
 
   std::uint8_t own_ = 0;
