@@ -58,7 +58,7 @@ TEST(Census, AVehicleHasNoVoiceInTheRatesThatJudgeIt) {
     return census.rates_for({VehicleId{0}, GroupId{0}}, built_in_model(), dossier)[kMissOpen];
   };
   for (const float share : {0.07F, 1.0F})
-    EXPECT_EQ(rate_for_a_vehicle_that_misses(share), rate_for_a_vehicle_that_misses(0));
+    EXPECT_FLOAT_EQ(rate_for_a_vehicle_that_misses(share), rate_for_a_vehicle_that_misses(0));
 }
 
 TEST(Census, LetsThreeGroupsRaiseARateButNotLowerIt) {

@@ -1,0 +1,45 @@
+# The tests that were changed after 0.4.0
+
+A reviewer who wrote none of the changes read every line that was removed from a test of 0.4.0, and compared each newer live test with its first version. Of newer unit tests, only the removed assertions were read.
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| A trial accepts `drive`'s "The log lacks" after a cut of over 3 s, and holes under 2 s at a change of leader on a wired cluster | As strict, and right. 0.4.0's `drive` lost the same scenes and exited with 0. The loss is now bounded, and any other fails the test |
+| The test of fronts waits 0.5 s for a leader to strike | Right. It used to crash if it looked during a handover. The time of the strike is still what it measures from |
+| The sleeping leader's test waits longer for the follower | Stricter, since it used to skip. It could pass with no answer from the leader, and now asks for one |
+| G5's rates are equal within 1e-6 | Looser than it need be. They are now equal within four units of rounding |
+| XO4's copying over the folders, and XO10's new library against 0.3.0, are dropped | Narrower, and right: the documented steps no longer lead there, and both failed aloud. What the steps say in their place had no test, and the way back now ends with a served vehicle |
+| Three assertions on the fleet's clock | As strict. Only arguments changed, to an exact leader and no echo, which is what they meant before |
+| `isinf(time_s(2))` became `isinf(time_s(3))` | Stricter, since better odds must also fail to convict |
+| YC2's change in tests/region | It only adds a test |
+| **A lie under a bridge may take as long as it does with no bridge** | **Looser.** It hid [BK3](bug-BK3-a-person-called-a-car.md). Trucks are held to 3 s again, and the person has a test that is expected to fail |
+| A lone follower serves for 4.5 s, where it was 10 and 17 s, and a stopped member must have said farewell | Right for the lease, which ended wrong scenes at that cost. The tests also ask for silence afterwards |
+| Restarted clients meet an old disk and not lone followers, and a shared frame file is checked by each run's first frame | As strict. The first still proves that a lower frame was offered, and within a run frames rise anyway |
+| A second clear is refused only from another operator; blank disks may be vouched for; an old database beside a later log is converted | Right. Each behaviour changed on purpose, and has a test of its own |
+| The store's working files, the archive's bound, the reach of long sensors, the mesh's refusals | Right. Each follows a mechanism that was replaced, and asks as much of the new one. The region that is out of reach now lies at 700 m, not 560 m |
+| `drive`, `record`, `replay`, `flags`, and 95% of hidden trucks | Stricter |
+
+## Tests that could pass on nothing
+
+These asserted only that something bad was absent, and their controls no longer ran. Each now has a premise.
+
+- In test_cut_neighbours.py, test_cut_witnesses.py and test_missing_votes.py, the object must be in the scenes, the honest vehicle must have weight to the end, and the liar's trust must have fallen. The two yards run their controls again.
+- The slow clocks' tests need a fresh scene, the lost feed's a served second, and the long outage's a catch.
+- One case did pass on nothing. A liar whose dates run backwards through a restart is never caught, because its reports are refused as late. The test now says that it has no weight.
+
+Five files skip a test if a busy machine makes its fault late. That hides nothing on a quiet one.
+
+## Tests that failed now and then
+
+They were repeated on two or three cores that other clusters shared, at a load of 15 to 60 on 32 cores.
+
+| test | failed | cause |
+| --- | --- | --- |
+| `lent_every_block` | 2 of 12, and 0 of 8 after the fix | [BK1](bug-BK1-a-refused-loan-waits-for-a-bulletin.md) |
+| `follower_left_alone` | 0 of 60, and 2 of 7 with a planted stall | [BK4](bug-BK4-a-stall-leaves-a-follower-no-loan.md) |
+| `killed_stopped_and_paused` | 0 of 61, and 0 of 7 with a planted stall | not found |
+| a crowd's fronts, `blanked` | 2 of 17 | Starvation: six one-core nodes shared two cores with three other clusters. Every promise held, and the share of fresh scenes fell short. In the run that was traced, each stale scene was truly late, and as many came after the fault had ended |
+| a crowd's random faults | 0 of 28, over ten seeds | The lost belief did not come again. It may have been [G8](bug-G8-fresh-seeds-fail.md), whose fix came during these runs |
+| `half_the_processor` | 1 of 19 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is open |
