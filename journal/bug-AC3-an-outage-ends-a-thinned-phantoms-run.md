@@ -18,3 +18,16 @@ from before the crash that is over `kLongestPauseS`, and the run ends. So the ou
 
 **To repeat it.** A `Sketch` of `ring(5, radius=18)` with `fields={"thinned": True}`, which list a standing car in every tenth report and a person in every fifth. The liar lists the phantom at 6.3 s, 6.8 s, 7.3 s and so on.
 Kill every node at 7.8 s, run `up` at 8.8 s, and read `log.trusts("liar")`.
+
+**Fix.** The engine works out how much of the time since a vehicle's last judged report is beyond its usual gap (`Examination::unheard_s`). That time may still lengthen a run, but counts for nothing in the vehicle's favour (`Scales::heard_s`):
+not as a pause, as agreement on a pair, in the slow sum's drain, the broad score, the rise of trust, the working off of a flag or the recovery from a lost position. A pause that an outage cuts starts afresh, since the listing that was due
+may have been lost, and the part before it counts once the phantom is back. A run now also waits for slow witnesses after a pause of the same leader, where it did so only after a takeover.
+
+Not counting the outage is not enough by itself: a phantom car is listed once a second, so the pauses on its two sides add up to 1.8 s.
+
+**Elsewhere.** A matrix of 9 lies, 3 kinds of sender for the liar and 3 for the witnesses, 10 phases, and takeovers, pauses and unjudged spells of 0.3 to 3.3 s had trust rise in 64 of its 729 cells, and catches up to 4.6 s late. Now it rises in none.
+It also showed [BO1](bug-BO1-a-thinned-list-gets-away-with-a-false-size.md).
+
+**Left.** A lie that is told only once or twice a second is told again only a period after the fault, and thinned or slow witnesses take as long to come back. So those catches are still up to 1 s later than with no fault, or 1.7 s where both hold.
+
+**Tests.** tests/fusion/outage_test.cpp.

@@ -17,3 +17,7 @@ adds the report's 0.5 s to `quiet_s`, which is over `kLongestBlipS`, and ends th
 
 **To repeat it.** A `Sketch` of five `ring(5, radius=18)`, 170 m apart, with `stagger_s=0.02` and a different seat for the liar in each. It lies from 6 s. Kill every node at 7.8 s, run `up` a second later, and read
 `log.trusts` of each liar.
+
+**Fix.** The outage is no longer a pause, as AC3 describes. While witnesses are coming back, a run is carried until two of them give the field that it is about (`can_show` in trust/pairs.cpp), and not just the object.
+
+**Tests.** `Outage.GivesALiarNoTrustAndLittleTime` in tests/fusion/outage_test.cpp, for sizes, velocities and classes.

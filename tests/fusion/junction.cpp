@@ -54,6 +54,10 @@ void Junction::pass(Duration span) {
 
 void Junction::run(Duration span) {
   for (const Instant end = now + span; now < end; ++round_) {
+    if (!hearing) {
+      pass(100ms);
+      continue;
+    }
     for (auto& [name, driver] : drivers) send(name, driver);
     pass(100ms);
     engine->end_round(now);

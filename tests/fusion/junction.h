@@ -58,6 +58,7 @@ class Junction {
   std::vector<FlagEvidence> flags;
   float noise_m = 0;  // Of each detection, on each axis.
   bool judging = true;
+  bool hearing = true;  // If not, the engine is down: it takes no reports and ends no rounds.
   City city;
   trust::SensorModel model;
   std::unique_ptr<Engine> engine;

@@ -13,6 +13,9 @@ using tracker::in_seconds;
 // After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
 
+// With no round for this long, the node itself was not running.
+constexpr Duration kStall = 300ms;
+
 // A lane turns from region to region, so room that each had of its own would always be out of the cache.
 thread_local Looks looks;
 thread_local tracker::View foreign_view;
@@ -67,10 +70,12 @@ void recall_omissions(std::span<const trust::Pair> pairs, float moved_s, std::sp
   }
 }
 
-bool is_resuming(const tracker::Voter& voter, Instant measured) {
+// A thinned list may take a while more to give an object that the witnesses are then back for.
+bool is_resuming(const tracker::Voter& voter, Instant measured, Instant returned) {
+  const Duration relisting = from_seconds(voter.sender.thinned ? tracker::kThinnedVehicleS : 0);
   return measured - voter.measured > 2 * tracker::kLongestInterval ||
-         measured - std::max(voter.first_measured, voter.unjudged) <
-             tracker::kLongestInterval + tracker::kVoteGrace;
+         measured - std::max({voter.first_measured, voter.unjudged, returned}) <
+             tracker::kLongestInterval + tracker::kVoteGrace + relisting;
 }
 
 }  // namespace
@@ -100,6 +105,19 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   mark_stacked(city_, last_view_);
 }
 
+// The sender's usual gap is no absence, nor is one lost report among others that are judged here.
+float Engine::unheard_s(const tracker::View& view, float elapsed_s, Instant now) const {
+  const tracker::Voter& voter = tracker_.voter();
+  const bool stalled = now - round_ended_ > kStall || now - woke_ < from_seconds(elapsed_s);
+  const bool known = view.measured - voter.measured <= 2 * tracker::kLongestInterval;
+  const Duration usual = !known    ? tracker::kShortestInterval
+                         : stalled ? view.interval
+                                   : std::max(view.interval, voter.cadence.longest_that_recurs());
+  const bool steady = known && voter.unjudged != voter.measured;
+  const float beyond_s = elapsed_s - in_seconds(usual);
+  return beyond_s > (steady ? in_seconds(tracker::kVoteGrace) : kReportS / 2) ? beyond_s : 0;
+}
+
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
@@ -121,6 +139,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const float moved_s = clock_.travel(vehicle, view.instant());
   const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
   if (view.sender.thinned) recall_omissions(dossier.pairs, moved_s, seen);
+  const float absent_s = unheard_s(view, elapsed_s, now);
+  if (absent_s > in_seconds(tracker::kVoteGrace)) held.returned = view.measured;
   trust::Examination examination{arrival.sender,
                                  arrival.report,
                                  view.standpoint,
@@ -132,7 +152,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  &held.walls,
                                  moved_s,
                                  in_doubt ? &doubt_ : nullptr,
-                                 is_resuming(tracker_.voter(), view.measured)};
+                                 is_resuming(tracker_.voter(), view.measured, held.returned),
+                                 absent_s};
   examination.witness_levels = [this](const trust::Look& look) {
     return witness_levels(city_, tracker_, look);
   };
@@ -286,6 +307,7 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 
 Load Engine::end_round(Instant now) {
   tracker_.end_round(now);
+  if (now - std::exchange(round_ended_, now) > kStall) woke_ = now;
   slowest_listing_ = tracker_.voters().slowest_listing(now);
   judge_.end_round();
   clock_.forget_absent(now);

@@ -111,6 +111,7 @@ class Engine {
   // What is kept beside a held dossier. Losing it loses no evidence.
   struct Held {
     Instant measured;
+    Instant returned = tracker::kLongAgo;  // From the last outage or silence.
     Load load;
     Clips clips;
     Denials denials;
@@ -119,6 +120,7 @@ class Engine {
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
+  float unheard_s(const tracker::View& view, float elapsed_s, Instant now) const;
   void write_denials(const tracker::View& view, RegionId holder, Instant now);
 
   const City& city_;
@@ -131,6 +133,8 @@ class Engine {
   Duration slowest_listing_{};
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
+  Instant round_ended_ = tracker::kLongAgo;
+  Instant woke_ = tracker::kLongAgo;  // When a round last ended after a stall.
   std::uint32_t finds_proposed_ = 0;
   std::uint32_t finds_committed_ = 0;
   tracker::View last_view_;

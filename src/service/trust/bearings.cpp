@@ -74,11 +74,11 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   }
   // A report may have too little astray to lose a position by, and too little that fits to find one.
   const bool fits = astray <= static_cast<float>(fit.close);
-  if (fits) bearings.recovery_s = std::max(bearings.recovery_s - step_s, 0.0F);
+  if (fits) bearings.recovery_s = std::max(bearings.recovery_s - scales.heard_s, 0.0F);
   if (bearings.lost()) {
     count_lost(counted * step_s, dossier);
   } else if (fits && fit.close >= kLeastAstray) {
-    bearings.lost_s = std::max(bearings.lost_s - counted * kLostDrain * step_s, 0.0F);
+    bearings.lost_s = std::max(bearings.lost_s - counted * kLostDrain * scales.heard_s, 0.0F);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/ramp.h"
 #include "trust/likeness.h"
+#include "trust/occluders.h"
 #include "trust/pose.h"
 #include "trust/votes.h"
 
@@ -162,8 +163,8 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     } else if (look.listing == Listing::kNone && look.others.seen > 0) {
       // It is no evidence yet, but how a run begins must not depend on who was looking.
       if (vanished(look)) find_miss(examination, index, dossier.pairs);
-    } else if (look.listing == Listing::kNone && look.before == Before::kListed &&
-               (look.age_s < kLatestLookS || look.awaited)) {
+    } else if ((look.listing == Listing::kNone || (lists(look) && look.others.seen == 0)) &&
+               look.before == Before::kListed && (look.age_s < kLatestLookS || look.awaited)) {
       find_phantom(examination, look);
     }
   }

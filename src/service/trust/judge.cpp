@@ -30,7 +30,7 @@ float update_broad(const Findings& findings, const Doubt* missing, const Scales&
   }
   const float looks = findings.agreeing + disagreeing;
   if (looks <= 0) return 0;
-  const float witnessed_s = std::min(looks / kFullReportLooks, 1.0F) * scales.step_s;
+  const float witnessed_s = std::min(looks / kFullReportLooks, 1.0F) * scales.heard_s;
   const float share = disagreeing / looks;
   const bool gross = disagreeing >= kGrossLooks && share >= kGrossShare;
   const float wrong = gross ? 1 : share;
@@ -81,12 +81,14 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   const Identity& sender = examination.sender;
   const MakeModel& model = model_.of(sender.make);
   const Rates rates = census_.rates_for(sender, model, dossier);
-  const Scales scales{std::min(examination.elapsed_s, sender.thinned ? kThinnedStepS : kLongestStepS),
+  const float step_s = std::min(examination.elapsed_s, sender.thinned ? kThinnedStepS : kLongestStepS);
+  const Scales scales{step_s,
                       model,
                       rates,
                       model_.method,
                       dossier.make_rates,
-                      is_flawless(dossier.make_rates, dossier.tallies)};
+                      is_flawless(dossier.make_rates, dossier.tallies),
+                      std::min(step_s, examination.elapsed_s - examination.unheard_s)};
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);

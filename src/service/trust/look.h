@@ -128,6 +128,7 @@ struct Examination {
   float moved_s = elapsed_s;
   const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
+  float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
 };

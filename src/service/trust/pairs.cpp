@@ -23,12 +23,24 @@ constexpr float kManoeuvreMps2 = 3;
 constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
+bool is_alteration(Lie lie) { return lie != Lie::kHidden && lie != Lie::kPhantom; }
+
 bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
 
 // How many more votes it would take to level those on the object, the vehicle's own among them.
 int majority_of(const Look& look) {
   return std::max(std::abs(look.others.seen - look.others.missed + (look.listing == Listing::kNone ? -1 : 1)),
                   1);
+}
+
+// Whether two witnesses give what a false account of the object would be compared with.
+bool can_show(const Look& look, Lie lie) {
+  const Figure& reference = look.reference;
+  const bool sized = look.others.sized >= 2 && reference.size.length > 0;
+  return is_witnessed(look.others) && (lie != Lie::kResized || sized) &&
+         (lie != Lie::kTurned || (sized && reference.axis != Vec2{})) &&
+         (lie != Lie::kVelocity || reference.has_velocity) &&
+         (lie != Lie::kReclassified || reference.kind != ObjectClass::kUnknown);
 }
 
 // Takes a run that is under way to have gone on while nobody could judge it.
@@ -58,7 +70,9 @@ class Update {
         elapsed_s_(examination.elapsed_s),
         moved_s_(examination.moved_s),
         doubt_(examination.doubt),
-        resuming_(examination.resuming) {}
+        resuming_(examination.resuming),
+        returned_(examination.unheard_s > 0),
+        thinned_(examination.sender.thinned) {}
 
   std::vector<Charge> run(const Findings& findings) {
     for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
@@ -70,7 +84,7 @@ class Update {
       if (!tracks_[index]) follow(pairs_[index]);
     }
     const float agreeing = doubt_ == nullptr ? findings.agreeing : 0;
-    dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.step_s, 0.0F);
+    dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.heard_s, 0.0F);
     for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
       dossier_.tallies[rate].add(long_s_[rate], agreeing > 0 ? scales_.step_s : 0, kRateTraits[rate].memory);
     if (doubt_ == nullptr)
@@ -101,7 +115,9 @@ class Update {
 
   // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
   bool awaits_witnesses(const Pair& pair) const {
-    return resuming_ && pair.length_s >= kUpheldS && pair.strength > kLoneRefusal;
+    const float stood_s = thinned_ ? pair.doubted_s : 0;
+    return resuming_ && pair.length_s > 0 && pair.length_s + stood_s >= kUpheldS &&
+           pair.strength > kLoneRefusal;
   }
 
   bool convicts(const Pair& pair) const {
@@ -167,7 +183,8 @@ class Update {
         std::tie(nearest, least) = std::pair(static_cast<int>(index), rank);
     }
     // A sighting that was charged in its own report is not charged again.
-    if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s == 0 ? -1 : nearest;
+    const float standing_s = thinned_ ? std::max(finding.ago_s - kReportS / 2, 0.0F) : 0;
+    if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s <= standing_s ? -1 : nearest;
     if (const int adrift = adrift_pair_for(finding); adrift >= 0) return adrift;
     if (finding.lie == Lie::kHidden && finding.cues[kEvidence] < opening_nats(finding.family, finding.sudden))
       return -1;
@@ -237,7 +254,7 @@ class Update {
         span_s += std::min(std::exchange(pair.doubted_s, 0), kMostDoubted * pair.limit_s);
       lengthen(pair, finding.cues, std::max(span_s, kOpenedS));
     }
-    pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.step_s;
+    pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.heard_s;
     if (pair.serial != 0 && witnessed_[index] && pair.strength >= 1) dossier_.lied_s += scales_.step_s;
   }
 
@@ -285,6 +302,11 @@ class Update {
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
+    // The lie may have been told again in a report that nobody judged, so its pause starts afresh.
+    if (returned_ && pair.length_s > 0 && pair.lie != Lie::kHidden) {
+      if (phantom && (thinned_ || pair.length_s >= kUpheldS)) pair.doubted_s += pair.quiet_s;
+      pair.quiet_s = 0;
+    }
     // In doubt, a pair keeps to its object and waits. Its finding may have lain a little way off.
     if (doubt_ != nullptr && doubt_->covers(pair.lie, pair.position, kFarthestMoveM,
                                             nearest != nullptr ? majority_of(*nearest) : 1)) {
@@ -294,15 +316,23 @@ class Update {
     }
     if (nearest != nullptr && awaits_witnesses(pair) &&
         (phantom ? is_lone(*nearest)
-                 : pair.lie != Lie::kHidden && (nearest->may_stand || !is_witnessed(nearest->others)))) {
+                 : pair.lie != Lie::kHidden && (nearest->may_stand || !can_show(*nearest, pair.lie)))) {
       carry(pair, step_s);
       pair.quiet_s = 0;
+      return;
+    }
+    if (nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie)) return;
+    // A false account stands until a thinned list gives the object again, and that time counts if it is false
+    // again.
+    if (thinned_ && is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
+        nearest->listing == Listing::kExcused) {
+      pair.doubted_s += scales_.heard_s;
       return;
     }
     // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
-    pair.quiet_s += step_s;
+    pair.quiet_s += scales_.heard_s;
     pair.flooded |= is_flood();
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
     if (!listed && pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && elapsed_s_ > kThinnedStepS)
@@ -310,7 +340,7 @@ class Update {
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       if (nearest->before == Before::kUnlisted) return;
-      lengthen(pair, {}, step_s);
+      lengthen(pair, {}, scales_.heard_s);
       pair.quiet_s = 0;
       if (pair.strength <= kDrift) end_run(pair);
       return;
@@ -328,7 +358,7 @@ class Update {
       end_run(pair);
     }
     if (pair.length_s > 0) return;
-    pair.agreed_s += step_s * (listed || phantom ? 1 : kUnseenAgreement);
+    pair.agreed_s += scales_.heard_s * (listed || phantom ? 1 : kUnseenAgreement);
     if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;
   }
 
@@ -366,6 +396,8 @@ class Update {
   float moved_s_;
   const Doubt* doubt_;
   bool resuming_;
+  bool returned_;  // This is its first judged report after an outage or a silence.
+  bool thinned_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};

@@ -22,6 +22,7 @@ struct Scales {
   Method method{};
   Rates learnt{};  // Those of `rates` that a region has counted. The rest are zero.
   bool flawless = false;
+  float heard_s = step_s;  // Of that time, what may count in its vehicle's favour. An outage never does.
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
   // vehicle's is shorter.
