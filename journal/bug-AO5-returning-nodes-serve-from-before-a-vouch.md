@@ -18,3 +18,13 @@ Then the four are repaired and switched on, while every other node is up.
 without a quorum (`Replica::probe`), so they elect first, and learn of the newer roster only when they invite a preferred node.
 
 **To repeat.** Follow the steps above on five nodes with directories of their own, with the liars enrolled before the loss. Start three Python clients 0.2 s after the four nodes.
+
+**Fix.** A quorum of restarted disks that lacks a member asks the other preferred nodes before it elects, and gives a silent one 100 ms. A replica also asks each node that a newer cluster file brings, at once, even if it leads.
+And a copy notes since when its record has been unchanged, so takeovers and changes of membership that a vouch passed over raise no alarm. A wait of 400 ms was tried, and broke the limits of two tests of a restart.
+
+**What is open.** If the old members' cluster file lists no running node that knows of the vouch, or its answer is slower than that wait, they serve until one reaches them. In the first case their disks and input are those of four nodes after a power cut,
+with the fifth dead, and those must serve. If they changed any record meanwhile, the alarm is raised, rightly. Replacing the lost nodes, as the runbook says, or wiping their `data`, prevents it.
+
+**Cost.** A restart that lacks both a member and a spare takes 100 ms more.
+
+**Tests.** The two tests of nodes that return after a vouch in `tests/live/test_after_operators.py`, of which the second is expected to fail. `AQuorumThatAVouchLeftBehind...` and `SuchAQuorum...` in `tests/replica/old_copies_test.cpp`.

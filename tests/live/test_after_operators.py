@@ -9,6 +9,7 @@ import pytest
 from liars import catch, states
 from machines import Machines
 from network import VEHICLES, WiredCluster
+from open_bug import with_control
 from rig import Cluster, eventually, harborline
 from test_sole_members import is_all_served
 from trial import end
@@ -110,3 +111,50 @@ def test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_
         cluster.start("n0")
         cluster.run("status", "--wait", 15, check=False)
         assert states(cluster) == {"bus-1": "confirmed"}
+
+
+def vouch_and_move_on(cluster, heirs):
+    """All but n0 are lost, and other nodes take their regions. Gives the lost ones."""
+    lost = cluster.names[1:]
+    time.sleep(4)  # The standbys catch up.
+    cluster.stop(*lost)
+    cluster.run("vouch", "--all-stuck", "--reason", "flooded")
+    for node in heirs:
+        cluster.run("nodes add", node)
+        cluster.deploy(node)
+        cluster.start(node)
+    for node in lost:
+        cluster.run("nodes drain", node)
+    cluster.settle()
+    return lost
+
+
+def takeovers(cluster, nodes):
+    return sum((cluster.machine(node) / "log").read_text().count("leads, in epoch") for node in nodes)
+
+
+def is_alarmed(cluster):
+    regions = json.loads(cluster.run("status", "--json", check=False).stdout)["regions"]
+    return any(region["alarms"] for region in regions)
+
+
+def test_nodes_that_return_after_a_vouch_lead_nothing_if_any_node_can_tell_them(tmp_path, city):
+    with Machines(tmp_path, city, nodes=5) as cluster:
+        lost = vouch_and_move_on(cluster, ["x", "y", "z"])
+        cluster.replace("n0")
+        before = takeovers(cluster, lost)
+        cluster.start(*lost)
+        time.sleep(5)
+        assert (takeovers(cluster, lost), is_alarmed(cluster)) == (before, False)
+
+
+@with_control("AO5: their cluster file lists no running node that knows of the vouch")
+def test_nodes_that_return_after_a_vouch_lead_nothing_though_the_vouched_one_is_off(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=5) as cluster:
+        lost = vouch_and_move_on(cluster, ["x", "y", "z"])
+        if trigger:
+            cluster.stop("n0")
+        before = takeovers(cluster, lost)
+        cluster.start(*lost)
+        time.sleep(3)
+        assert takeovers(cluster, lost) == before

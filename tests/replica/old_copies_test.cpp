@@ -487,6 +487,51 @@ TEST(OldCopies, AVouchByAnOperatorWhomTheRegionKnewToBeRevokedIsUndone) {
   }
 }
 
+// The first of five is vouched for, and hands the region on to three others. Then it is gone too.
+void vouch_and_move_on(Rig& rig) {
+  rig.expects_loss = rig.idle = true;
+  rig.prefer({0, 1, 2, 3, 4});
+  rig.run(7s);
+  for (const int node : {1, 2, 3, 4}) rig.kill(node);
+  rig.run(2s);
+  vouch(rig, 0);
+  rig.prefer({5, 6, 7});
+  rig.run(20s);
+  ASSERT_EQ(rig.members(), (std::set{5, 6, 7}));
+  rig.kill(0);
+}
+
+TEST(OldCopies, AQuorumThatAVouchLeftBehindAsksThePreferredNodesBeforeItElects) {
+  Rig rig(8);
+  vouch_and_move_on(rig);
+  for (const int node : {1, 2, 3, 4}) rig.start(node);
+  const auto leads = [&](int node) { return rig.at(node).leading(kRegion).has_value(); };
+  EXPECT_EQ(rig.run_until([&] { return std::ranges::any_of(std::array{1, 2, 3, 4}, leads); }, 3s), 3s);
+  EXPECT_FALSE(has_alarm(rig));
+}
+
+TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileRaisesTheAlarmOnlyIfItChangedSomething) {
+  for (const bool changes : {false, true}) {
+    Rig rig(8);
+    vouch_and_move_on(rig);
+    rig.asleep = true;
+    for (const int node : {1, 2, 3, 4}) {
+      rig.old_files[node] = {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};
+      rig.start(node);
+    }
+    rig.run(2s);
+    ASSERT_EQ(leader_of(rig), 1);
+    if (changes) rig.at(1).propose(kRegion, {{kFlag, Bytes{1}}}, rig.now());
+    rig.run(2s);
+    rig.old_files.clear();
+    rig.prefer({5, 6, 7});
+    rig.run(50ms);
+    EXPECT_FALSE(rig.at(1).leading(kRegion));
+    rig.run(8s);
+    EXPECT_EQ(has_alarm(rig), changes);
+  }
+}
+
 TEST(OldCopies, AVouchStandsThoughItsOperatorIsRevokedLater) {
   Rig rig(3);
   rig.expects_loss = true;

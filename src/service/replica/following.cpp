@@ -213,9 +213,18 @@ void Replica::consider_standing(Following& following) {
   if (!own.may_stand() || !roster_.is_quorum(votes) || !awaited_outsiders().empty())
     return following.agreed_at.reset();
 
+  // While these disks were away, an operator may have vouched for an absent one. The region has then gone on
+  // without them, at nodes that it would have invited.
+  const bool may_be_left_behind =
+      !roster_.has_recovered_majority(votes) && votes.size() < roster_.nodes.size();
+  const std::vector<NodeId> to_consult = may_be_left_behind ? unheard_outsiders() : std::vector<NodeId>{};
+  if (!following.agreed_at) {
+    for (const NodeId outsider : to_consult) send_doubt(outsider, following);
+  }
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
-  const Instant stand_at = std::max(following.stand_after, agreed_at + deference(following, own));
+  const Instant stand_at = std::max(
+      following.stand_after, agreed_at + deference(following, own) + (to_consult.empty() ? 0s : kPatience));
   if (context_.now < stand_at) {
     following.wake_at = std::min(following.wake_at, stand_at);
   } else if (leader_) {

@@ -61,7 +61,8 @@ void Replica::tick(Out& out) {
 
 void Replica::on_farewell(const Sender& sender, const pb::Header& left) {
   if (!serving_epoch() || contains(membership_.voters(), sender.node)) return;
-  const Loss loss = loss_in(lineage_, {left.lineage(), left.committed(), version_in(left)});
+  const Loss loss =
+      loss_in(lineage_, {left.lineage(), left.committed(), version_in(left), unchanged_since(left)});
   if (loss == Loss::kAlarming && !state().contains({Table::kLoss})) return own_to_loss(sender.node);
   pb::Message reply;
   reply.mutable_release()->set_life(sender.life);

@@ -24,9 +24,10 @@ std::uint32_t complete_from(const pb::Lineage& lineage) {
 
 bool loses(const Takeover& takeover, const Knowledge& known) {
   // No quorum was asked, so whatever the vouched copy lacks may have been committed.
-  if (takeover.ground() == pb::Lineage::VOUCHED && known.held && takeover.epoch() > raw(known.held->epoch) &&
-      read(takeover.adopted()) < known.held->record())
-    return true;
+  if (takeover.ground() == pb::Lineage::VOUCHED && known.held && takeover.epoch() > raw(known.held->epoch)) {
+    if (read(takeover.adopted()) < known.unchanged_since) return true;
+    if (version_in(known.committed) <= known.held->record()) return false;
+  }
   if (!known.committed.has_version()) return false;
   const Version version = read(known.committed.version());
   if (takeover.epoch() > raw(version.epoch)) return read(takeover.adopted()) < version;
@@ -37,6 +38,10 @@ bool loses(const Takeover& takeover, const Knowledge& known) {
 }
 
 }  // namespace
+
+Version unchanged_since(const pb::Header& header) {
+  return read(header.has_unchanged_since() ? header.unchanged_since() : header.version()).record();
+}
 
 void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage::Ground ground,
                   pb::Lineage& lineage) {

@@ -17,7 +17,10 @@ struct Knowledge {
   const pb::Lineage& lineage;
   const pb::Committed& committed;
   std::optional<Version> held;
+  Version unchanged_since;  // It has the same record as `held`.
 };
+
+Version unchanged_since(const pb::Header& header);
 
 void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage::Ground ground,
                   pb::Lineage& lineage);

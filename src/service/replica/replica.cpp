@@ -36,6 +36,7 @@ Replica::Replica(Context& context, StoredReplica stored)
     if (has_copy_)
       copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
     leader_epoch_ = version.epoch;
+    unchanged_since_ = unchanged_since(*header);
     if (has_copy_ && version_in(committed_) < version.record()) unmarked_ = version.record();
   } else if (!stored.header.empty()) {
     note("its stored header is unreadable, so it counts as blank");
@@ -166,8 +167,14 @@ void Replica::expect() {
 }
 
 void Replica::placement_changed() {
-  preferred_ = context_.environment.preferred_nodes(region_);
+  const std::vector<NodeId> before = std::exchange(preferred_, context_.environment.preferred_nodes(region_));
   auto* leading = std::get_if<Leading>(&role_);
+  // The last file may have been an old one, and these may know a newer roster.
+  if (leading || (has_copy_ && recovery_ != Recovery::kRecovered && roster_.has(context_.self))) {
+    for (const NodeId outsider : unheard_outsiders()) {
+      if (!contains(before, outsider)) send_doubt(outsider, {});
+    }
+  }
   if (!leading) return;
   rank_peers(*leading);
   // Until a revoked member has left, a restart may stop the region.
@@ -234,6 +241,12 @@ std::vector<NodeId> Replica::outsiders() const {
   return nodes;
 }
 
+std::vector<NodeId> Replica::unheard_outsiders() const {
+  std::vector<NodeId> nodes = outsiders();
+  std::erase_if(nodes, [this](NodeId node) { return consulted_.contains(node); });
+  return nodes;
+}
+
 // In any larger roster another member shows an old disk the newer one. A sole member must ask the nodes that
 // it would have invited, and so must a pair of which one is blank.
 std::vector<NodeId> Replica::awaited_outsiders() const {
@@ -294,12 +307,14 @@ pb::Header Replica::header() const {
   write(has_copy_ ? membership_ : Membership{roster_}, *header.mutable_membership());
   *header.mutable_lineage() = lineage_;
   *header.mutable_committed() = committed_;
+  if (has_copy_) write(unchanged_since_, *header.mutable_unchanged_since());
   header.set_served_under(served_under_);
   if (is_leaving()) write(roster_, *header.mutable_left_for());
   return header;
 }
 
 void Replica::store(Write kind, Changes changes) {
+  if (touches_record(changes)) unchanged_since_ = copy_.version().record();
   DiskWrite write{.region = region_,
                   .wipe = kind == Write::kWipeAndSync,
                   .header = schema::serialize(header()),

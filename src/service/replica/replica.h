@@ -114,7 +114,7 @@ class Replica {
 
   // leaving.cpp
   Loss loss_under(const pb::Lineage& lineage) const {
-    return loss_in(lineage, {lineage_, committed_, version()});
+    return loss_in(lineage, {lineage_, committed_, version(), unchanged_since_});
   }
   void give_up_copy(Loss loss);
   void disown_lone_history();
@@ -138,6 +138,7 @@ class Replica {
   pb::Doubt own_doubt(const Following& following) const;
   void send_doubt(NodeId to, const Following& following);
   void consider_standing(Following& following);
+  std::vector<NodeId> unheard_outsiders() const;
   Duration deference(const Following& following, const pb::Doubt& own) const;
 
   // election.cpp
@@ -223,6 +224,7 @@ class Replica {
   pb::Committed committed_;
   std::uint64_t served_under_ = 0;
   Copy copy_;
+  Version unchanged_since_;  // Takeovers and changes of membership since have left the record as it was.
   WriteId last_write_{};
   std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
   std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
