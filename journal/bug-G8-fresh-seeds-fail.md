@@ -34,13 +34,16 @@ first echo.
 
 They need not be told apart. Two reports' dates say how far apart they are, whatever the node's clock says, and the fault was that each report had a guess of its own while the tracks stayed where they were.
 Now a region remembers the time line of its last report, or of the clock that aged its inherited tracks. When a report is aged by a time line that is 60 to 560 ms away, every track and vote is moved onto it first.
-That happens only while a clock is unconfirmed or the scenes are already marked for their time, so the truck may still jump 5 m in stale scenes, but it keeps its track.
+That happens only while a clock is unconfirmed or the scenes are marked for their time, so the truck may still jump 5 m in stale scenes, but it keeps its track.
 
 | script, 2,000 seeds each | beliefs lost before | after |
 | --- | --- | --- |
 | an outage of 400 ms, an uplink delay of 400 to 450 ms, and a second restart | 19 | 0 |
 | the same with outages of 20 to 600 ms and delays of 200 to 480 ms | 6 | 0 |
 | clocks 100 to 480 ms fast, with the delay or without | 0 | 0 |
+
+The first form broke another rule in 1 of 30,000 seeds, 50018853. A node with a fast clock misaged a confirmed neighbour's view, and moved its tracks to match. Its clock was then confirmed with nothing marked, so
+the tracks stayed 5.8 m out in fresh scenes. Each move now counts as a report on that time line, so scenes are marked and the tracks come back if it proves wrong.
 
 Dating the saved tracks by their own time line was built too. It changed no result, since the next leader dates such tracks by the traffic, and was removed.
 A postdated report under an unconfirmed clock moves nothing, since the clock may be slow or the vehicle's fast. The cost on a report's path is a subtraction, two comparisons and a look at whether the clock is confirmed.

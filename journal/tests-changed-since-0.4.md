@@ -19,6 +19,9 @@ A reviewer who wrote none of the changes read every line that was removed from a
 | Restarted clients meet an old disk and not lone followers, and a shared frame file is checked by each run's first frame | As strict. The first still proves that a lower frame was offered, and within a run frames rise anyway |
 | A second clear is refused only from another operator; blank disks may be vouched for; an old database beside a later log is converted | Right. Each behaviour changed on purpose, and has a test of its own |
 | The store's working files, the archive's bound, the reach of long sensors, the mesh's refusals | Right. Each follows a mechanism that was replaced, and asks as much of the new one. The region that is out of reach now lies at 700 m, not 560 m |
+| The simulator asks for a quorum's word within 250 ms and a commit within 750 ms, where it asked for a commit within 250 ms | Looser on the commit, and right: no promise names that time, and the rules on old weights and on using only what is committed are unchanged. It takes the quorum's time from the leader, and checks it only against the successor's start |
+| YC0's expected failure now demands the mark | Right. A source that is over 100 ms behind must mark scenes, so it had asked for a wrong answer. Only the benchmark shows the rate |
+| G2's expected failure now accepts a refusal | Right, and as strict as can be met. The far scenes still lack the object with no mark, and the vehicle gets no scenes meanwhile |
 | `drive`, `record`, `replay`, `flags`, and 95% of hidden trucks | Stricter |
 
 ## Tests that could pass on nothing

@@ -55,5 +55,27 @@ TEST_F(GuessedAges, AStragglerThatPassesForPromptBeginsNoSecondTrack) {
   }
 }
 
+// Its first mail has no round trip, so it is aged by the time of day, though its sender's clock is confirmed.
+TEST_F(GuessedAges, TracksThatAMisagedViewHasMovedComeBackOnceTheClockIsConfirmed) {
+  site.time_is_sure = sites[1].time_is_sure = true;
+  watch(60);
+  site.time_is_sure = false;
+  site.clock_error = 450ms;
+  fail_over(0);
+  watch(1);
+  site.clock_error = 450ms;
+  sites[1].mail_delay = {};
+  fail_over(1);
+  send(1, "next door", report_at({20, 0}));
+  wait(30ms);
+  site.clock_error = {};
+  site.time_is_sure = true;
+  for (int report = 0; report < 9; ++report) {
+    watch(1);
+    for (const SceneObject& truck : trucks())
+      EXPECT_LT(norm(truck.position - truck_at(now.mono - 35ms)), 1) << report;
+  }
+}
+
 }  // namespace
 }  // namespace harborline::region

@@ -255,9 +255,15 @@ void Region::follow_time_line(WallTime date, Instant measured, bool age_is_guess
     if (!confirmed) time_line_.lose_tracks();
     return;
   }
-  const Duration later = time_line_.follow(date, measured);
-  // Two confirmed clocks may differ for good, and their reports' ages are right.
-  if (later != 0s && (age_is_guessed || !confirmed || !time_line_.agrees_with(now))) engine_.retime(later);
+  if (confirmed && !age_is_guessed) {
+    // Its age is right, though two confirmed clocks may differ for good.
+    const Duration later = time_line_.follow(now.wall, now.mono);
+    if (later != 0s && !time_line_.agrees_with(now)) engine_.retime(later);
+  } else if (const Duration later = time_line_.follow(date, measured); later != 0s) {
+    // If this time line proves wrong, scenes must be marked and the tracks brought back.
+    time_line_.note(date, measured, false, now.mono);
+    engine_.retime(later);
+  }
 }
 
 void Region::note_input(Instant measured, Instant now) {
