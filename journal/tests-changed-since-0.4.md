@@ -14,7 +14,7 @@ A reviewer who wrote none of the changes read every line that was removed from a
 | Three assertions on the fleet's clock | As strict. Only arguments changed, to an exact leader and no echo, which is what they meant before |
 | `isinf(time_s(2))` became `isinf(time_s(3))` | Stricter, since better odds must also fail to convict |
 | YC2's change in tests/region | It only adds a test |
-| **A lie under a bridge may take as long as it does with no bridge** | **Looser.** It hid [BK3](bug-BK3-a-person-called-a-car.md). Trucks are held to 3 s again, and the person has a test that is expected to fail |
+| **A lie under a bridge may take as long as it does with no bridge** | **Looser.** It hid [BK3](bug-BK3-a-person-called-a-car.md). All are held to 3 s again |
 | A lone follower serves for 4.5 s, where it was 10 and 17 s, and a stopped member must have said farewell | Right for the lease, which ended wrong scenes at that cost. The tests also ask for silence afterwards |
 | Restarted clients meet an old disk and not lone followers, and a shared frame file is checked by each run's first frame | As strict. The first still proves that a lower frame was offered, and within a run frames rise anyway |
 | A second clear is refused only from another operator; blank disks may be vouched for; an old database beside a later log is converted | Right. Each behaviour changed on purpose, and has a test of its own |

@@ -186,17 +186,15 @@ def test_a_bridge_excuses_no_lie_about_what_is_under_it(tmp_path, kind, told, om
     roads = {"main": [(-200, 0), (200, 0)], "over": [(0, -200), (0, 200)]}
     parked = [Box("car", (east, -6)) for east in (-45, -32, -20, 22, 34, 46)]
     street = Street([*witnesses, liar], [real, *parked], SECONDS, roads)
-    with_no_bridge = street.replay(tmp_path).caught()["liar"]
     city = street.city()
     city["features"][1]["properties"] |= {"bridge": "yes", "layer": "1"}
     street.city = lambda: city
     log = street.replay(tmp_path)
     assert accused(log) == {"liar"}
     # A person who is called a car is late with no bridge too, as the next test shows.
-    assert log.caught()["liar"] <= (max(SINCE + 3, with_no_bridge) if kind == "pedestrian" else SINCE + 3)
+    assert log.caught()["liar"] <= SINCE + 3
 
 
-@open_bug("BK3: it takes 3.2 s")
 def test_a_person_who_is_called_a_car_is_caught_in_time(tmp_path):
     person = Box("pedestrian", (1, 2))
     liar = lying([person], [Box("car", person.place)], liar=Car("liar", (20, 5)))

@@ -59,6 +59,22 @@ TEST(Findings, AVehiclesOwnBodyDoesNotStandForACarThatAGhostBrieflyStoodFor) {
   EXPECT_TRUE(bench.dossier.open_flags.empty());
 }
 
+TEST(Findings, APersonWhoIsCalledACarIsCaughtInTime) {
+  Look person = agreed(ObjectClass::kPedestrian, {0, 15}, 100);
+  person.claim.kind = ObjectClass::kCar;
+  EXPECT_LE(Bench{}.seconds_to_catch([&](int) { return std::vector{person}; }), 2.9);
+}
+
+TEST(Findings, APassingGhostDoesNotTurnAMissIntoAMove) {
+  Look ghost = denied(car(), {3.5F, 45});
+  ghost.before = Before::kUnlisted;
+  Bench bench;
+  bench.play(0.1, {hidden(car({0, 45})), ghost});
+  ASSERT_TRUE(has_pair(bench, Lie::kMoved));
+  bench.play(2.5, {never_listed(car({0, 45}))});
+  EXPECT_TRUE(bench.dossier.open_flags.empty());
+}
+
 TEST(Findings, ALongBoxThatWitnessesLatelySawIsNoAccountOfTheCarThatOverlapsIt) {
   Look lorry = denied(truck(), {0.5F, 20});
   lorry.others = {};

@@ -90,7 +90,7 @@ struct Ballot {
       return std::popcount((((bits & kLow) + kLow) | bits) & ~kLow);
     };
     const auto nats_of = [](int levels) {
-      return levels > 0 ? static_cast<float>(kFirstLevel + levels * kLevelSteps - kLevelSteps / 2) : 0.0F;
+      return levels > 0 ? kFirstLevel + (static_cast<float>(levels) - 0.5F) * kLevelSteps : 0.0F;
     };
     return (nats_of(levels_of(sureness)) + nats_of(levels_of(sureness & ~kEachLevel))) / kStepsPerNat;
   }

@@ -18,6 +18,8 @@ constexpr float kKnownForS = 20;
 constexpr float kFarthestOwnMoveM = 20;
 // Over these distances between their centres, two vehicles come to have room in one lane.
 constexpr float kRoomForTwoM[]{4.5F, 5.5F};
+// A jump no longer than this may have been a ghost that came just as the object was lost.
+constexpr float kPassingGhostS = 0.75F;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
 
@@ -78,8 +80,8 @@ Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
         ramp(std::max(missed.miss_nats, lone.others.surest_nats - kSharedNats), kLeastVoteNats, kCoveredNats);
     return {1 + nearness, std::max(shown, ramp(apart_m, kRoomForTwoM[1], kRoomForTwoM[0])), true};
   }
-  const bool touches =
-      family_of(claim) == Family::kLarge && ground_of(missed).distance_to(claim.position) < kCrowdM;
+  const bool touches = family_of(claim) == Family::kLarge && !is_known(lone) &&
+                       ground_of(missed).distance_to(claim.position) < kCrowdM;
   if (alike && (touches || overlap(claim, reference))) return {1 + nearness, 1};
   // Either vehicle's miss alone may be a matter of sight.
   const float refusal_nats = std::max(
@@ -95,6 +97,13 @@ const Pair* jump_of(const Look& look, std::span<const Pair> pairs, float elapsed
            norm(pair.position + pair.velocity * elapsed_s - look.reference.position) < kPairGateM;
   });
   return found == pairs.end() ? nullptr : &*found;
+}
+
+bool lists_its_like_near(const Look& missed, std::span<const Look> looks) {
+  return std::ranges::any_of(looks, [&](const Look& look) {
+    return look.listing == Listing::kListed && confusable(look.claim, missed.reference) &&
+           norm_squared(look.claim.position - missed.reference.position) < square(kFarthestMoveM);
+  });
 }
 
 // Whether the claim is a step away from the last report's. An error that drifts out of a gate is no jump.
@@ -176,7 +185,9 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_miss(examination, index, dossier.pairs);
     // A moved sighting that comes to lie on a neighbour leaves only the miss to show.
     const Look& look = looks[index];
-    if (look.miss_nats >= kMovedMissNats && jump_of(look, dossier.pairs, examination.moved_s) != nullptr)
+    const Pair* jump =
+        look.miss_nats >= kMovedMissNats ? jump_of(look, dossier.pairs, examination.moved_s) : nullptr;
+    if (jump != nullptr && (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();

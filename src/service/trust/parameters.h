@@ -11,13 +11,13 @@ namespace harborline::trust {
 // view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
 inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 4.3F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
-    {2.7F, 2.7F, 2.7F, 2.3F},   // Hidden.
-    {2.55F, 2.8F, 2.8F, 2.8F},  // Phantom.
-    {4, 4, 2.25F, 2.6F},        // Moved.
-    {6, 6, 2.6F, 2.6F},         // Resized.
-    {3.2F, 3.2F, 2.6F, 2.6F},   // Reclassified.
-    {2.8F, 2.8F, 2.6F, 2.6F},   // Velocity.
-    {8, 8, 8, 8},               // Turned.
+    {2.7F, 2.7F, 2.7F, 2.3F},    // Hidden.
+    {2.55F, 2.8F, 2.8F, 2.8F},   // Phantom.
+    {4, 4, 2.25F, 2.6F},         // Moved.
+    {6, 6, 2.6F, 2.6F},          // Resized.
+    {2.75F, 2.75F, 2.6F, 2.6F},  // Reclassified.
+    {2.8F, 2.8F, 2.6F, 2.6F},    // Velocity.
+    {8, 8, 8, 8},                // Turned.
 }};
 
 // Time.
