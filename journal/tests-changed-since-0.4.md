@@ -45,4 +45,4 @@ They were repeated on two or three cores that other clusters shared, at a load o
 | `killed_stopped_and_paused` | 0 of 61, and 0 of 7 with a planted stall | not found |
 | a crowd's fronts, `blanked` | 2 of 17 | Starvation: six one-core nodes shared two cores with three other clusters. Every promise held, and the share of fresh scenes fell short. In the run that was traced, each stale scene was truly late, and as many came after the fault had ended |
 | a crowd's random faults | 0 of 28, over ten seeds | The lost belief did not come again. It may have been [G8](bug-G8-fresh-seeds-fail.md), whose fix came during these runs |
-| `half_the_processor` | 1 of 19 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is open |
+| `half_the_processor` | 2 of 20 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is open |
