@@ -76,6 +76,7 @@ bool is_of_a_car(Size size) {
 void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& look) {
   trust::Figure& reference = look.reference;
   look.hearsay = {};
+  reference.has_height = ballot.with_height >= std::min<int>(ballot.seen, 2);
   if (!track.axis_borne_out) look.hearsay.axis = std::exchange(reference.axis, {});
   if (ballot.seen < 2) {
     // A car that one vehicle calls a truck shows over no other car, so its miss says no more than a car's.
@@ -127,7 +128,8 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
   tracker::Ballot ballot = others.ballot;
   if (voter.sender.on_trial) {
-    for (const auto count : {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::missed})
+    for (const auto count : {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::missed,
+                             &tracker::Ballot::with_height})
       ballot.*count += others.on_trial.*count;
     for (const auto sum :
          {&tracker::Ballot::seen_trust, &tracker::Ballot::missed_trust, &tracker::Ballot::nats})
@@ -162,6 +164,7 @@ Vec2 last_error(const Onlooker& onlooker, Slot slot, const Look& look) {
   look.claim.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
   look.claim.size = claim.size;
   look.claim.kind = claim.kind;
+  look.claim.has_height = claim.has_height;
   look.claim.has_velocity = claim.has_velocity && !claim.followed;
   const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
   look.last_error = close ? Vec2{} : last_error(onlooker, claim.slot, look);

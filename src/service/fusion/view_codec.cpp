@@ -70,7 +70,8 @@ PackedClaim pack(const Claim& claim, Vec2 standpoint) {
   const Ints motion =
       nearest_steps(lanes_of(claim.position - standpoint, claim.velocity) * PackedVec2::kStepsPerUnit,
                     INT16_MIN, INT16_MAX);
-  const PackedSize box = PackedSize::of(claim.size);
+  const PackedSize box =
+      PackedSize::of({claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0});
   const auto word = [&](int lane) { return static_cast<std::int16_t>(motion[lane]); };
   return {claim.object,
           {word(0), word(1)},
@@ -89,19 +90,22 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
     return static_cast<std::uint8_t>(packed.traits >> low & ((1 << bits) - 1));
   };
   const auto trait = [&](int bit) { return field(bit, 1) != 0; };
-  const ObjectClass kind{field(6, 3)};
+  const ObjectClass kind =
+      field(6, 3) <= raw(ObjectClass::kLast) ? ObjectClass{field(6, 3)} : ObjectClass::kUnknown;
   const float sigma_m = static_cast<float>(packed.sigma) * (1 / kSigmaStepsPerM);
+  const Size given = PackedSize{packed.sides, field(9, 3)}.value();
   return {.position = standpoint + packed.offset.value(),
           .velocity = packed.velocity.value(),
-          .size = PackedSize{packed.sides, field(9, 3)}.value(),
+          .size = tracker::box_of(given, kind),
           .variance = square(std::max(sigma_m, tracker::kSigmaFloorM)),
           .age_s = static_cast<float>(packed.age) * (1 / kAgeStepsPerS),
           .object = packed.object,
-          .kind = kind <= ObjectClass::kLast ? kind : ObjectClass::kUnknown,
+          .kind = kind,
           .heading = packed.heading,
           .stated_error = field(12, 4),
           .has_velocity = trait(0),
           .has_heading = trait(1),
+          .has_height = given.height > 0,
           .own_body = trait(2),
           .sure = trait(3),
           .in_parts = trait(4),

@@ -76,6 +76,7 @@ struct Ballot {
   std::int32_t precision = 0;
   std::int16_t headed = 0;
   std::int16_t with_length = 0;  // Those of `sized` whose box has one.
+  std::int16_t with_height = 0;
   // Those of `seen` that agree on each aspect, and that name a class of each family. It takes two to bear
   // one out, since a field that the rest leave out is one vehicle's word.
   std::array<std::int16_t, kHeading + 1> agreeing{};
@@ -103,6 +104,7 @@ struct Ballot {
     sure += sign * vote.claim.sure;
     sized += sign * (vote.weights[kSize] > 0);
     with_length += sign * (vote.claim.size.length > 0);
+    with_height += sign * vote.claim.has_height;
     in_parts += sign * vote.claim.in_parts;
     seen_trust += sign * trust;
     precision += sign * vote.precision;

@@ -23,9 +23,6 @@ std::uint8_t stated_error(float variance) {
   return static_cast<std::uint8_t>(error);
 }
 
-// A box with a length is whole. One without counts as unmeasured, and keeps what it has for the scene.
-Size box_of(Size given, ObjectClass kind) { return given.length > 0 ? size_or_typical(given, kind) : given; }
-
 // A box is the ground that it covers, however its sides are named.
 void put_length_first(Claim& claim) {
   const float widest_m = std::max(kSidewaysWidths * typical_size(claim.kind).width, kShortestGroupM);
@@ -60,6 +57,7 @@ Claim own_body(const Report& report, const SensorProfile& profile, const View& v
           .stated_error = stated_error(square(report.sigma_m)),
           .has_velocity = has_velocity,
           .has_heading = heading_deg.has_value(),
+          .has_height = report.size.height > 0,
           .own_body = true,
           .sure = true};
 }
@@ -111,6 +109,7 @@ HARBORLINE_VECTORISED void place_report(const Identity& sender, const Report& re
     claim.kind = object.kind;
     claim.has_velocity = object.velocity.has_value();
     claim.has_heading = object.heading_deg.has_value();
+    claim.has_height = object.size.height > 0;
     claim.heading = heading_from_degrees(object.heading_deg.value_or(0) + north_deg);
     claim.sure = object.confidence >= sender.profile.min_confidence;
     claim.senders_id = object.id;

@@ -27,6 +27,11 @@ struct Alignment {
   void fields(auto& io) { io(shift, turn_rad, lead_s); }
 };
 
+// A box with a length is whole. One without counts as unmeasured, and keeps what it has for the scene.
+inline Size box_of(Size given, ObjectClass kind) {
+  return given.length > 0 ? size_or_typical(given, kind) : given;
+}
+
 // What a vehicle says of one object. Its own position is a claim like any other.
 struct Claim {
   Vec2 position;
@@ -44,6 +49,7 @@ struct Claim {
   bool has_velocity = false;
   bool followed = false;  // Its velocity is from two sightings, and is not its sender's word.
   bool has_heading = false;
+  bool has_height = true;  // If not, a box with a length has its class's.
   bool own_body = false;
   bool sure = false;       // Its confidence is at least its profile's least.
   bool by_extent = false;  // Its box fits its track's, though their centres are apart.

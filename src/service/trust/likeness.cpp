@@ -58,7 +58,8 @@ float size_error(const Figure& claim, const Figure& reference) {
       claim.kind == ObjectClass::kUnknown ? std::max(given.length, given.width) : given.width;
   const float narrower = face_m > 0 && real.width > 0 ? -stretch(face_m, real.width) : 0;
   // A trailer may be low, but no end of a truck is a car.
-  const bool as_car = claim.kind == ObjectClass::kCar && given.height > 0 && real.height > 0;
+  const bool as_car =
+      claim.kind == ObjectClass::kCar && given.height > 0 && real.height > 0 && reference.has_height;
   return std::max({narrower, as_car ? -stretch(given.height, real.height) : 0, girth}) / 2;
 }
 

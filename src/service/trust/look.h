@@ -24,6 +24,7 @@ struct Figure {
   Size size;  // Zero where nobody measured it.
   ObjectClass kind{};
   bool has_velocity = false;
+  bool has_height = true;  // If not, any height in `size` is only its class's.
 };
 
 // What is said of an object's shape that no two witnesses bear out. Zero where nothing is. It may cast a

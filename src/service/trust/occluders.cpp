@@ -18,6 +18,9 @@ constexpr ByFamily<Size> kLargest{{{8, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, 
 // What an object may be that nobody is known to have measured. More refutes and catches less behind it.
 constexpr ByFamily<Size> kLargestUnmeasured{
     {{0.6F, 0.6F, 1.7F}, {2.1F, 0.8F, 1.7F}, {5.3F, 2, 1.5F}, {19, 2.6F, 4}}};
+// How high one may be whose height no two witnesses give. A car may be a van, which stands above a car's
+// sensor. At 2.25 m, one hider of a truck in seven would no longer be caught in time.
+constexpr ByFamily<float> kUnmeasuredHeightM{0, 0, 1.9F, 4};
 // A box that may lie any way hides no more than the angle with this sine on each side.
 constexpr float kWidestSine = 0.97F;
 // How far an unmeasured object may reach beyond its class's usual box.
@@ -227,13 +230,15 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
   const Ballot& others = look.others;
   const Figure& reference = look.reference;
   const bool sized = others.sized >= 2 && !is_too_low(reference.size, reference.kind);
-  if ((sized && reference.axis != Vec2{}) || others.seen + lists(look) < 2 || others.missed > others.seen ||
-      look.listing == Listing::kOwnBody || is_refuted(others))
+  const bool has_height = reference.has_height || (lists(look) && look.claim.has_height);
+  if ((sized && reference.axis != Vec2{} && has_height) || others.seen + lists(look) < 2 ||
+      others.missed > others.seen || look.listing == Listing::kOwnBody || is_refuted(others))
     return std::nullopt;
   const Figure own = lists(look) ? look.claim : Figure{};
   const Figure likeliest = look.likeliest();
   const Family family = largest_family(look, likeliest, own);
-  const Size size = largest_size(look, likeliest, own, family);
+  Size size = largest_size(look, likeliest, own, family);
+  if (!has_height) size.height = std::max(size.height, kUnmeasuredHeightM[raw(family)]);
   if (size.length < kShortestCarM) return std::nullopt;
   const Matter matter = is_small(family) ? Matter::kPerson : Matter::kVehicle;
   const Vec2 centre = likeliest.position - examination.position;
