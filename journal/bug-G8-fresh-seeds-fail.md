@@ -46,6 +46,7 @@ The first form broke another rule in 1 of 30,000 seeds, 50018853. A node with a 
 the tracks stayed 5.8 m out in fresh scenes. Each move now counts as a report on that time line, so scenes are marked and the tracks come back if it proves wrong.
 
 Dating the saved tracks by their own time line was built too. It changed no result, since the next leader dates such tracks by the traffic, and was removed.
+After that, 20,000 seeds from 50000000 had one failure, which is BK5. Seed 50018853 passes on the commit where it failed.
 A postdated report under an unconfirmed clock moves nothing, since the clock may be slow or the vehicle's fast. The cost on a report's path is a subtraction, two comparisons and a look at whether the clock is confirmed.
 
 **Tests.** `TwoRestarts` in tests/faults/time_test.cpp, `FleetClockTest.NorIsItTakenForFreshByAClockThatASaveShowsToBeSlow` and `Silence.AnOverdueSightingDoesNotHoldATrackFromAFreshOne`.
