@@ -16,6 +16,6 @@ and none of the three may line up in another way. At 1 Hz that still verified a 
 At 1 Hz it is used only if the three are the only first sightings in their lane.
 
 **A witness was accused** when a platoon was in view as four senders at 2 Hz began. The others' first sightings were half a second old and had no velocity, so they stood 7 m behind their cars, and it was blamed for
-missing them there. A track with no velocity whose place has grown unsure by 1.5 m now gets no votes and is no evidence (`may_have_moved_on`). The tests are in `tests/live/test_motion.py`.
+missing them there. A track with no velocity whose place has grown unsure by 1.5 m is now no evidence against those that no longer list it there (`may_have_moved_on`). The tests are in `tests/live/test_motion.py`.
 
 **What no tracker can fix.** Cars 20 m apart that are listed once a second give the same reports at 14 and at 34 m/s (`tests/live/test_identical_recordings.py`). Such a platoon is still shown standing.

@@ -2,10 +2,11 @@
 
 import math
 import random
+from dataclasses import replace
 
 import pytest
-from square import SINCE, lying
-from street import Box, Car, Street, accused, cars, statuses
+from square import SINCE, WITNESSES, lying
+from street import VELOCITY, Box, Car, Street, accused, cars, statuses
 
 PARKED = [Box("car", (east, -6)) for east in (-45, -32, -20, 22, 34, 46)]
 FAR_OFF = [Box("car", (45 * math.cos(turn), 45 * math.sin(turn))) for turn in (0.8, 1.8, 2.9, 4, 5.2, 5.9)]
@@ -59,3 +60,12 @@ def test_a_booth_that_is_missed_at_random(tmp_path, seed):
     vehicles = [*witnesses, Car("honest", (0, 0), tells=missing(0.2))]
     things = [booth, Box("pedestrian", (-5, 22), (0.8, 0)), *PARKED]
     assert not accused(Street(vehicles, things, 12).replay(tmp_path))
+
+
+@pytest.mark.parametrize("speed, within_s", [(0, 3.1), (6, 3.7), (12, 3.7)])
+def test_a_phantom_car_that_is_listed_twice_a_second_with_no_velocity(tmp_path, speed, within_s):
+    """A moving one is first seen to be one object at its third sighting."""
+    common = {"omits": VELOCITY, "sends": lambda second: int(second * 10 + 1e-3) % 5 == 0}
+    liar = lying(adds=[Box("car", (-5.5 * speed, 1), (speed, 0))], liar=Car("liar", (-20, -8), **common))
+    log = Street([liar, *[replace(one, **common) for one in WITNESSES]], FAR_OFF).replay(tmp_path)
+    assert accused(log) == {"liar"} and log.caught()["liar"] <= SINCE + within_s

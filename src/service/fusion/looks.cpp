@@ -223,9 +223,10 @@ bool may_have_listed_anything(const tracker::Voter& voter, const tracker::View& 
          (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
 }
 
-// A slow sender's first sighting with no velocity soon says nothing of where its object is.
+// A slow sender's first sighting with no velocity soon says nothing of where its object is. Others still vote
+// on a lone one, since that counts if its sender lists it there again.
 bool may_have_moved_on(const Track& track, const Look& look) {
-  return look.reported & (look.sigma_m > kKnownPlaceM) &
+  return ((look.others.seen >= 2) | (look.before == trust::Before::kListed)) & (look.sigma_m > kKnownPlaceM) &
          (track.covariance.velocity > square(2 * kKnownVelocityMps));
 }
 

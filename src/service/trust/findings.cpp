@@ -313,12 +313,15 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const float reach = *family == Family::kLarge ? 2 : 1;
   const float piece = is_small(*family) ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
   const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max(far, piece);
+  // With no velocity of its own, it moves as its sender's sightings have.
+  const Vec2 velocity =
+      claim.has_velocity || !look.reference.has_velocity ? claim.velocity : look.reference.velocity;
   findings_.against.push_back({.lie = Lie::kPhantom,
                                .object = claim.kind,
                                .family = *family,
                                .track = look.object,
-                               .position = claim.position - claim.velocity * ago_s,
-                               .velocity = claim.velocity,
+                               .position = claim.position - velocity * ago_s,
+                               .velocity = velocity,
                                .cues = {strength},
                                .ago_s = ago_s,
                                .pace = std::lerp(1.0F, kDoubtfulPace, doubt),
