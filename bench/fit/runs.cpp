@@ -12,10 +12,13 @@ namespace {
 
 constexpr float kHiderShare = 0.15F;
 constexpr float kPromisedS = 3;
+// Honest runs that nearly reach a limit show where other sensors, which lapse for longer, would pass it.
+constexpr float kShortestRunS = 1.45F;
 constexpr float kLongestRunS = 14;
 constexpr float kSameObjectM = 4;
-// The trees spend the budget of false flags where the weight of lies is. A truck's has 1, while it is timely.
-constexpr float kSmallerObjectsWeight = 0.2F;
+// The trees spend the budget of false flags where the weight of lies is. A vanishing has 1, while it is
+// timely.
+constexpr float kUnlistedWeight = 0.6F;
 constexpr float kLateWeight = 0.12F;
 constexpr float kFullWeightS = 4;  // A longer run has many reports, and convicts only once.
 
@@ -36,7 +39,7 @@ class Sampler : public trust::Observer {
   void judged(const trust::Examination& examination, const trust::Scales& scales,
               const trust::Dossier& dossier) override {
     for (const trust::Pair& pair : dossier.pairs) {
-      if (pair.lie != trust::Lie::kHidden || pair.quiet_s > 0 || pair.limits() < 1 ||
+      if (pair.lie != trust::Lie::kHidden || pair.quiet_s > 0 || pair.length_s < kShortestRunS ||
           pair.length_s > kLongestRunS || pair.cues[trust::kEvidence] < trust::kLeastRunNats)
         continue;
       const auto hider = hiders_.find(examination.sender.vehicle);
@@ -44,10 +47,7 @@ class Sampler : public trust::Observer {
       const float weight = (lie ? weight_of(hider->second, pair) : 1) * scales.step_s *
                            square(std::min(kFullWeightS / pair.length_s, 1.0F));
       if (weight > 0)
-        samples_.push_back(
-            {pair.features(scales.rates),
-             trust::kNatsPerStrength * std::log(std::min(pair.limits() / trust::kHorizon, 1.0F)), weight,
-             lie});
+        samples_.push_back({pair.features(scales.rates), weight, lie, pair.family == Family::kLarge});
     }
   }
 
@@ -55,8 +55,7 @@ class Sampler : public trust::Observer {
   // A lie counts as far as the hider could really see its object.
   static float weight_of(const std::optional<Hider>& hider, const trust::Pair& pair) {
     if (!hider || norm(hider->lie.place - pair.position) > kSameObjectM) return 0;
-    return (pair.family == Family::kLarge ? 1 : kSmallerObjectsWeight) *
-           (hider->witnessed_s <= kPromisedS ? 1 : kLateWeight) *
+    return (pair.sudden ? 1 : kUnlistedWeight) * (hider->witnessed_s <= kPromisedS ? 1 : kLateWeight) *
            square(std::min(hider->witnessed_s / std::min(pair.length_s, kPromisedS), 1.0F));
   }
 
@@ -67,7 +66,7 @@ class Sampler : public trust::Observer {
 std::vector<std::string> hiding_scripts(Source source) {
   std::vector<std::string> scripts;
   for (const std::string& script : scripts_of(source)) {
-    if (std::regex_match(script, std::regex("hidden.truck"))) scripts.insert(scripts.end(), 3, script);
+    if (std::regex_match(script, std::regex("hidden.truck"))) scripts.insert(scripts.end(), 4, script);
     if (std::regex_match(script, std::regex("hidden.(near.)?(car|pedestrian)|.*never.reported.*")))
       scripts.push_back(script);
   }

@@ -7,12 +7,12 @@
 
 namespace harborline::evaluate {
 
-// A run at one report, once it is as long as its limit.
+// A run at one report, once it nears its limit.
 struct RunSample {
   trust::RunFeatures features{};
-  float known_nats = 0;  // What the judge adds to the trees' odds for its length.
   float weight = 0;
   bool lie = false;
+  bool large = false;
 };
 
 // Plays the recording with some of its vehicles made hiders, and nobody blamed.

@@ -139,9 +139,11 @@ void copy_box(const Block& from, std::size_t lane, Block& to, std::size_t place)
        &Block::centre, &Block::wide, &Block::wider, &Block::round);
 }
 
-// Adds the rays that the block's first `count` boxes hide. It has no branches, so it takes them all at once.
-void shade(const Block& block, int count, const Target target, float sensor_height_m, Hidden& total) {
+// Adds the rays that the block's first `count` boxes hide, and returns the height of the tallest vehicle that
+// may hide any. It has no branches, so it takes them all at once.
+float shade(const Block& block, int count, const Target target, float sensor_height_m, Hidden& total) {
   Hidden hidden{};
+  std::uint32_t tallest = 0;  // The bits of floats that are not negative sort as those do.
   const float tall_m = std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
   const auto only_if = [](bool holds) { return -static_cast<Rays>(holds); };
 #pragma GCC unroll 1
@@ -203,10 +205,13 @@ void shade(const Block& block, int count, const Target target, float sensor_heig
     hidden[kTallPeople] |= person & (tall | only_if(rise_m > 0));
     hidden[kDoubtful] |= widened(0) & is(Matter::kDoubtful);
     hidden[kWallsWider] |= wider & is(Matter::kWall);
+    tallest = std::max(tallest, std::bit_cast<std::uint32_t>(block.height_m[lane]) & only_if(wider != 0) &
+                                    ~is(Matter::kWall));
   }
   hidden[kPeople] = hidden[kFlat] | hidden[kPeopleAlone];
 #pragma GCC unroll 32
   for (std::size_t rule = 0; rule < hidden.size(); ++rule) total[rule] |= hidden[rule];
+  return std::bit_cast<float>(tallest);
 }
 
 HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, std::size_t twin,
@@ -231,14 +236,17 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
   }
   for (const std::size_t same : {box, twin}) found[same / 64] &= ~(std::uint64_t{1} << same % 64);
   int count = 0;
+  float tallest_m = 0;
   for (std::size_t word = 0; word < words; ++word) {
     for (std::uint64_t bits = found[word]; bits != 0; bits &= bits - 1) {
-      if (count == kLanes) shade(in_the_way, std::exchange(count, 0), target, sensor_height_m, hidden);
+      if (count == kLanes)
+        tallest_m =
+            std::max(tallest_m, shade(in_the_way, std::exchange(count, 0), target, sensor_height_m, hidden));
       const std::size_t other = 64 * word + std::countr_zero(bits);
       copy_box(blocks[other / kLanes], other % kLanes, in_the_way, count++);
     }
   }
-  if (count > 0) shade(in_the_way, count, target, sensor_height_m, hidden);
+  if (count > 0) tallest_m = std::max(tallest_m, shade(in_the_way, count, target, sensor_height_m, hidden));
   if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
 
   for (std::size_t rule = 0; rule < kRuleCount; ++rule)
@@ -263,6 +271,7 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
   exposure.expected_wider = expected(~Rays{0}, hidden[kTallWider], hidden[kFlatWider]);
   exposure.expected_centre = expected(central, hidden[kTallWide], hidden[kFlatWide]);
   exposure.people_centre = share_of(central, hidden[kPeopleAlone]);
+  exposure.tallest_m = tallest_m;
   exposure.span_deg = static_cast<float>(target.span) / kBearingsPerDegree;
   return true;
 }

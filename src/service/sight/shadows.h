@@ -61,6 +61,7 @@ struct Exposure {
   float expected_centre = 0;
   float people_centre = 0;  // By kPeople.
   float span_deg = 0;
+  float tallest_m = 0;  // Of the vehicles that hide any of it, with wide margins.
 };
 
 // An angular depth buffer: each box is the chord between its outermost corners, over a range of bearings.

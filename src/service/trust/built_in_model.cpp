@@ -24,7 +24,6 @@ const MakeModel& built_in_model() {
 
 MakeModel built_in_model_of_0_4_0() {
   MakeModel model = built_in_model();
-  model.bar_nats = {1.4F, 2.5F, 1.3F, 3.7F};
   model.limits_s = {{{2.7F, 4, 2.7F, 2.3F},
                      {2.55F, 2.8F, 2.8F, 3.5F},
                      {4, 4, 2.25F, 2.6F},
@@ -35,11 +34,14 @@ MakeModel built_in_model_of_0_4_0() {
   return model;
 }
 
-const sight::Forest& run_forest() {
-  static const sight::Forest kForest = parse_forest(
-#include "run_forest.inc"
+const sight::Forest& run_forest(Family family) {
+  static const sight::Forest kLarge = parse_forest(
+#include "large_run_forest.inc"
       , kRunFeatures);
-  return kForest;
+  static const sight::Forest kSmaller = parse_forest(
+#include "small_run_forest.inc"
+      , kRunFeatures);
+  return family == Family::kLarge ? kLarge : kSmaller;
 }
 
 }  // namespace harborline::trust

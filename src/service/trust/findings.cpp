@@ -261,7 +261,14 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
             ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
             norm(object.velocity - velocity_of(examination).value_or(object.velocity)),
             norm(object.position - examination.position)};
-  std::ranges::transform(miss.shown_percent, &cues[kShown], [](float percent) { return percent / 100; });
+  for (std::size_t share = 0; share < kShownCues.size(); ++share)
+    cues[kShownCues[share]] = static_cast<float>(miss.shown_percent[share]) / 100;
+  cues[kTallestM] = miss.tallest_m;
+  cues[kOverhangM] =
+      std::clamp(miss.tallest_m - survey_.sensor_m() + kOverhangRangeM, 0.0F, 2 * kOverhangRangeM);
+  cues[kOwnHeightM] = survey_.body_m();
+  cues[kHeightM] = size_or_typical(object.size, object.kind).height;
+  cues[kPlaceSigmaM] = look.sigma_m;
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
   finding.sudden = vanished(look);
   const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.

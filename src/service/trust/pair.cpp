@@ -10,16 +10,32 @@ void Pair::lengthen(const Cues& look, float span_s) {
   const auto fade = [&](float& mean, float value, float memory_s) {
     mean = std::lerp(mean, value, std::min(span_s / std::min(length_s, memory_s), 1.0F));
   };
-  for (std::size_t cue = 0; cue < kLateEvidence; ++cue) fade(cues[cue], look[cue], limit_s);
-  if (lie != Lie::kHidden) return;
-  fade(cues[kLateEvidence], look[kEvidence], kLateS);
-  cues[kLeastEvidence] = begins ? look[kEvidence] : std::min(cues[kLeastEvidence], look[kEvidence]);
+  for (std::size_t cue = 0; cue < (lie == Lie::kHidden ? cues.size() : 1); ++cue) {
+    const CueTraits& traits = kCueTraits[cue];
+    const float value = look[traits.of.value_or(static_cast<Cue>(cue))];
+    switch (traits.keeping) {
+      case Keeping::kMean:
+        fade(cues[cue], value, limit_s);
+        break;
+      case Keeping::kLate:
+        fade(cues[cue], value, kLateS);
+        break;
+      case Keeping::kLeast:
+        cues[cue] = begins ? value : std::min(cues[cue], value);
+        break;
+      case Keeping::kFirst:
+        cues[cue] = begins ? value : cues[cue];
+        break;
+      case Keeping::kApart:
+        break;
+    }
+  }
 }
 
 RunFeatures Pair::features(const Rates& rates) const {
   RunFeatures features;
   std::ranges::copy(cues, features.begin());
-  features[kLimits] = std::max(limits(), 1.0F);
+  if (!sudden) features[kUncountedS] = kMostUncountedS;
   features[kVanished] = sudden ? 1 : 0;
   features[kBulk] = family == Family::kLarge ? 2 : family == Family::kCar ? 1 : 0;
   std::ranges::transform(kRunRates, &features[kFirstRate], [&](Rate rate) { return rates[rate]; });

@@ -241,6 +241,8 @@ class Update {
     pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
     span_s *= finding.pace;
+    if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !finding.sudden)
+      pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
     const bool doubted =
         doubt_ != nullptr && doubt_->covers(finding.lie, finding.position, 0, majority_on(finding));
     if (doubted && (pair.length_s < kUpheldS || pair.strength < 1)) {

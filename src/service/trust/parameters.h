@@ -8,8 +8,9 @@
 namespace harborline::trust {
 
 // The built-in model, for pedestrians, two-wheelers, cars, and trucks and buses. Its trees are in
-// view_forest.json and run_forest.json. The budget of false flags goes first to the lies that do most harm.
-inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 4.3F};
+// view_forest.json and the two run forests. The budget of false flags goes first to the lies that do most
+// harm.
+inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 3.7F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 2.7F, 2.7F, 2.3F},    // Hidden.
     {2.55F, 2.8F, 2.8F, 2.8F},   // Phantom.
@@ -61,15 +62,20 @@ inline constexpr float kClearNats = 6;        // At which a miss is a clear disa
 inline constexpr float kOtherMissNats = 4;    // From which it counts among a vehicle's other misses,
 inline constexpr float kMostOtherMisses = 3;  // of which more than this excuse nothing more.
 inline constexpr float kLateS = 0.6F;         // The memory of a run's late evidence.
+inline constexpr float kMostUncountedS = 10;  // After which a vanishing says nothing of the view.
+// Most honest runs that reach a truck's limit end soon after. So the trees need this much more at that limit,
+// and nothing more once the truck has been gone for so many limits, counting up to so long in poor views.
+inline constexpr float kEarlyNats = 2;
+inline constexpr float kTimelyLimits = 1.17F;
+inline constexpr float kMostPoorViewS = 0.8F;
+inline constexpr float kLateNats = 2;  // Off a run's odds as its length grows e times, past its horizon.
 inline constexpr float kLeastRunNats = 2.5F;  // A run of poorer views has no strength.
 inline constexpr float kNatsPerStrength =
     2;  // Of the odds above the bar, which multiply a run's strength by e.
-inline constexpr float kSeeingOverRate = 0.025F;  // A make that loses fewer trucks behind cars
-inline constexpr float kSeeingOverNats = 1.2F;    // has a bar for them that is lower by this.
-inline constexpr float kStrongestError = 1.5F;    // More lets a moment's large error make up for small ones.
-inline constexpr float kJumpShare = 0.6F;         // What a move gains if it came in one step,
-inline constexpr float kJumpM = 1.6F;             // of at least this length,
-inline constexpr float kWeakestJump = 0.6F;       // and this strength.
+inline constexpr float kStrongestError = 1.5F;  // More lets a moment's large error make up for small ones.
+inline constexpr float kJumpShare = 0.6F;       // What a move gains if it came in one step,
+inline constexpr float kJumpM = 1.6F;           // of at least this length,
+inline constexpr float kWeakestJump = 0.6F;     // and this strength.
 inline constexpr float kStrongestRefusal =
     1.8F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
@@ -151,6 +157,9 @@ inline constexpr float kSteadyNats[]{5.5F, 8};   // The odds of seeing from whic
 inline constexpr float kOpenNats[]{4.2F, 5.2F};  // The same where nothing could be in the way,
 inline constexpr float kOpenShare = 0.65F;       // for this share.
 inline constexpr float kSteadyMissRates[]{0.06F, 0.025F};  // The same for the make's misses in the open.
+// A make that loses so many vehicles beside long ones flickers wherever another vehicle is close to the line
+// of sight. Its vanishings count only as far as the object shows past all those.
+inline constexpr float kCrampedRates[]{0.004F, 0.008F};
 inline constexpr float kUnknownOnset = 0.4F;    // What a vanishing counts for until those are known.
 inline constexpr float kUnlistedShare = 0.3F;   // And if it didn't begin with a vanishing.
 inline constexpr float kOtherMissDoubt = 0.3F;  // For each other miss in the same reports.

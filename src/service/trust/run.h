@@ -1,13 +1,17 @@
 // What a run of disagreement keeps of its looks, and the features from which trees judge a run of misses.
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "sight/forest.h"
 #include "trust/kinds.h"
 #include "trust/rates.h"
 
 namespace harborline::trust {
 
-// What one look shows. Only a miss has more than the first. These numbers are stored.
+// What a run keeps of its looks. Only a run of misses has more than the first. These numbers are stored, so
+// add to the end.
 enum Cue : std::uint8_t {
   kEvidence,     // For a miss, the odds of seeing in nats. For any other lie, a strength.
   kFirmness,     // From 0 to 1, as the witnesses agree that the object is there.
@@ -22,58 +26,103 @@ enum Cue : std::uint8_t {
   kShownInMiddle,
   kShownPastDiscs,
   kShownPlainly,  // Past everything that might hide it, and short of the end of the list.
-  // A run also keeps its evidence over its last few looks, and the least.
   kLateEvidence,
   kLeastEvidence,
+  kShownOver,  // At half its height, with no margins.
+  kShownPastTall,
+  kShownIfTaller,
+  // Sensors differ most on whether they see over a vehicle that is about as tall as they are.
+  kTallestM,     // Of the vehicles that may be in the way.
+  kOverhangM,    // How far that one reaches above a level that is kOverhangRangeM below the sensor.
+  kOwnHeightM,   // As witnesses see the vehicle.
+  kHeightM,      // The object's.
+  kPlaceSigmaM,  // Few and distant witnesses place an object badly, and may not know what stands before it.
+  kLateShown,    //
+  kFirstShown,   // An honest sensor loses an object as the view closes.
+  kLeastPassingMps,
+  kUncountedS,  // Since the vanishing, spent in poor views or without witnesses.
   kCueCount
 };
 
-inline constexpr std::size_t kShownCues = kLateEvidence - kShown;
+inline constexpr float kOverhangRangeM = 1;
 
 using Cues = std::array<float, kCueCount>;
 
-// A lone miss in the open, at these odds of seeing, in slow traffic.
-constexpr Cues open_view(float nats) { return {nats, 1, 3, 20, 0, 1, 1, 1, 1, 1, 1, 1, nats, nats}; }
+// How a run's cue follows its looks.
+enum class Keeping : std::uint8_t { kMean, kLate, kLeast, kFirst, kApart };
+
+struct CueTraits {
+  sight::FeatureTraits feature;
+  float in_the_open;  // For a lone miss with nothing in the way, in slow traffic.
+  Keeping keeping = Keeping::kMean;
+  std::optional<Cue> of{};  // The looks' cue, if it is another.
+};
+
+inline constexpr std::array<CueTraits, kCueCount> kCueTraits{{
+    {{"evidence", 1}, 0},
+    {{"firmness", 1}, 1},
+    {{"passing_mps", 1}, 3},
+    {{"distance_m", -1}, 20},
+    {{"other_misses", -1}, 0},
+    {{"shown", 1}, 1},
+    {{"shown_wider", 1}, 1},
+    {{"shown_at_centre", 1}, 1},
+    {{"shown_past_people", 1}, 1},
+    {{"shown_in_middle", 1}, 1},
+    {{"shown_past_discs", 1}, 1},
+    {{"shown_plainly", 1}, 1},
+    {{"late_evidence", 1}, 0, Keeping::kLate, kEvidence},
+    {{"least_evidence", 1}, 0, Keeping::kLeast, kEvidence},
+    {{"shown_over", 1}, 1},
+    {{"shown_past_tall", 1}, 1},
+    {{"shown_if_taller", 1}, 1},
+    {{"tallest_m", -1}, 0},
+    {{"overhang_m", -1}, 0},
+    {{"own_height_m", 1}, 1.5F},
+    {{"height_m", 1}, 3},
+    {{"place_sigma_m", -1}, 0.2F},
+    {{"late_shown", 1}, 1, Keeping::kLate, kShown},
+    {{"first_shown", 1}, 1, Keeping::kFirst, kShown},
+    {{"least_passing_mps", 1}, 3, Keeping::kLeast, kPassingMps},
+    {{"uncounted_s", -1}, 0, Keeping::kApart},
+}};
+
+// A miss in the open, at these odds of seeing.
+constexpr Cues open_view(float nats) {
+  Cues cues{};
+  std::ranges::transform(kCueTraits, cues.begin(), &CueTraits::in_the_open);
+  cues[kEvidence] = cues[kLateEvidence] = cues[kLeastEvidence] = nats;
+  return cues;
+}
 
 // The first kCueCount are the run's cues, and the last are its make's live rates.
 enum RunFeature : std::uint8_t {
-  kLimits = kCueCount,  // Its length, as a multiple of its limit.
-  kVanished,            // The vehicle listed the object just before.
-  kBulk,                // 0 for a pedestrian or rider, 1 for a car, and 2 for a truck or bus.
+  kVanished = kCueCount,  // The vehicle listed the object just before.
+  kBulk,                  // 0 for a pedestrian or rider, 1 for a car, and 2 for a truck or bus.
   kFirstRate
 };
 
-inline constexpr std::array kRunRates{kMissOpen,        kMissOpenSmall, kMissFarSmall,   kMissOverLower,
-                                      kMissBehindLower, kMissInPart,    kMissBesideLong, kMissBehindPeople};
+inline constexpr std::array kRunRates{kMissOpen,   kMissOpenSmall,  kMissFarSmall,    kMissBehindLower,
+                                      kMissInPart, kMissBesideLong, kMissBehindPeople};
 
 using RunFeatures = std::array<float, kFirstRate + kRunRates.size()>;
 
 // The trees' sum is the log odds that the run is a lie. None of these can work against its slope, so a better
-// view or a longer run never excuses.
+// view never excuses.
 inline constexpr auto kRunFeatures = [] {
-  std::array<sight::FeatureTraits, std::tuple_size_v<RunFeatures>> features{{{"evidence", 1},
-                                                                             {"firmness", 1},
-                                                                             {"passing_mps", 1},
-                                                                             {"distance_m", -1},
-                                                                             {"other_misses", -1},
-                                                                             {"shown", 1},
-                                                                             {"shown_wider", 1},
-                                                                             {"shown_at_centre", 1},
-                                                                             {"shown_past_people", 1},
-                                                                             {"shown_in_middle", 1},
-                                                                             {"shown_past_discs", 1},
-                                                                             {"shown_plainly", 1},
-                                                                             {"late_evidence", 1},
-                                                                             {"least_evidence", 1},
-                                                                             {"limits", 1},
-                                                                             {"vanished", 1},
-                                                                             {"bulk", 1}}};
+  std::array<sight::FeatureTraits, std::tuple_size_v<RunFeatures>> features{};
+  std::ranges::transform(kCueTraits, features.begin(), &CueTraits::feature);
+  features[kVanished] = {"vanished", 1};
+  features[kBulk] = {"bulk", 1};
   for (std::size_t index = 0; index < kRunRates.size(); ++index)
     features[kFirstRate + index] = {kRateNames[kRunRates[index]], -1};
   return features;
 }();
 
-// Fitted on very many makes, and the same for all.
-const sight::Forest& run_forest();
+static_assert(kRunFeatures.size() <= sight::kMaxFeatures);
+
+// Fitted on very many makes, and the same for all. Trucks and buses, which show over much that hides anything
+// smaller, have trees of their own.
+const sight::Forest& run_forest(Family family);
 
 }  // namespace harborline::trust

@@ -73,13 +73,12 @@ float Scales::strength_of(const Pair& pair) const {
 float Scales::fitted_strength(const Pair& pair) const {
   if (pair.cues[kEvidence] < kLeastRunNats) return 0;
   // A long honest blind spell gives the trees many chances to err.
-  const float odds_nats = sight::odds_nats(run_forest(), pair.features(rates)) -
-                          std::log(std::max(pair.limits() / kHorizon, 1.0F));
-  // The bar is set for the makes whose views the trees misjudge most.
-  const bool sees_over = pair.family == Family::kLarge && learnt[kMissOverLower] > 0 &&
-                         learnt[kMissOverLower] + learnt[kMissBehindLower] < kSeeingOverRate;
-  const float bar_nats = model.bar_nats[raw(pair.family)] - (sees_over ? kSeeingOverNats : 0);
-  return std::exp((odds_nats - bar_nats) / kNatsPerStrength);
+  const float late_nats = kLateNats * std::log(std::max(pair.limits() / kHorizon, 1.0F));
+  const float gone_s = pair.length_s + (pair.sudden ? std::min(pair.cues[kUncountedS], kMostPoorViewS) : 0);
+  const float early_nats =
+      pair.family == Family::kLarge ? kEarlyNats * ramp(gone_s / pair.limit_s, kTimelyLimits, 1) : 0;
+  const float odds_nats = sight::odds_nats(run_forest(pair.family), pair.features(rates));
+  return std::exp((odds_nats - late_nats - early_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
 }
 
 float Scales::plain_strength(const Pair& pair) const {
@@ -99,11 +98,15 @@ float Scales::piece_of(const Pair& pair) const {
   const float view = std::max(ramp(cues[kEvidence], kSteadyNats[0], kSteadyNats[1]) * cues[kShown], open) *
                      ramp(cues[kFirmness], kFirm[0], kFirm[1]) * (pair.sudden ? 1 : kUnlistedShare) /
                      (1 + kOtherMissDoubt * cues[kOtherMisses]);
+  const float roomy =
+      ramp(std::min(cues[kShownWider], cues[kShownPastDiscs]), kPlainShare[0], kPlainShare[1]);
+  const float room =
+      std::lerp(1.0F, roomy, ramp(learnt[kMissBesideLong], kCrampedRates[0], kCrampedRates[1]));
   const float onset = learnt[kMissOpen] == 0 ? kUnknownOnset : 1;
   const float length = std::min(kLapseGrowth * pair.limits() * std::sqrt(pair.limits()), kLongestLapse);
   const float steadiness =
       ramp(rates[kMissOpen], kSteadyMissRates[0], kSteadyMissRates[1]) * rarity(pair.lie, pair.family);
-  return std::max(kept, kVanishing[raw(pair.family)] * view * steadiness *
+  return std::max(kept, kVanishing[raw(pair.family)] * view * room * steadiness *
                             std::max(onset + length, flawless ? kFlawlessOnset : 0));
 }
 

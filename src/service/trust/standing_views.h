@@ -9,10 +9,15 @@
 
 namespace harborline::trust {
 
+inline constexpr std::array kShownCues{kShown,         kShownWider,     kShownAtCentre, kShownPastPeople,
+                                       kShownInMiddle, kShownPastDiscs, kShownPlainly,  kShownOver,
+                                       kShownPastTall, kShownIfTaller};
+
 // A vehicle's view of an object that it didn't list.
 struct Miss {
   float nats = 0;  // The odds that an honest sensor would have seen it. Zero if they are poor.
-  std::array<std::uint8_t, kShownCues> shown_percent{};
+  std::array<std::uint8_t, kShownCues.size()> shown_percent{};
+  float tallest_m = 0;  // Of the vehicles that may be in the way.
 };
 
 struct StandingView {

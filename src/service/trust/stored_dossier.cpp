@@ -48,9 +48,12 @@ constexpr int kHasBeta = 1 << 12;
 // Two more numbers follow, which only a fault leaves above zero.
 constexpr int kInDoubt = 1 << 13;
 
+// Release 0.4.0 has no such bit, and its runs of misses keep only the cues up to kLeastEvidence.
+constexpr int kHasHeights = 1 << 14;
+
 // A run that has ended has none.
-std::size_t cues_of(const Pair& pair) {
-  return pair.length_s == 0 ? 0 : pair.lie == Lie::kHidden ? std::size_t{kCueCount} : 1;
+std::size_t cues_of(const Pair& pair, std::size_t of_a_miss = kCueCount) {
+  return pair.length_s == 0 ? 0 : pair.lie == Lie::kHidden ? of_a_miss : 1;
 }
 
 using Column = google::protobuf::RepeatedField<std::int32_t>;
@@ -62,7 +65,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
   };
   const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
-          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta |
+          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta | kHasHeights |
           (in_doubt ? kInDoubt : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
@@ -121,7 +124,10 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
   if ((kinds & kHasBeta) == 0) pair.agreed_s = pair.piece = 0;
   for (const auto& [number, rounding] : kPairNumbers) numbers.require(pair.*number >= 0);
   pair.limit_s = std::max(pair.limit_s, kReportS);
-  for (float& cue : std::span(pair.cues).first(cues_of(pair))) cue = numbers.from_zero(get(kCueSteps));
+  // What was not kept is taken to be as in the open, so that no evidence is lost.
+  if (cues_of(pair) > 1) pair.cues = open_view(0);
+  const std::size_t cues = cues_of(pair, (kinds & kHasHeights) != 0 ? kCueCount : kLeastEvidence + 1);
+  for (float& cue : std::span(pair.cues).first(cues)) cue = numbers.from_zero(get(kCueSteps));
   return pair;
 }
 

@@ -49,17 +49,18 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
   return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.75F};
 }
 
-Miss miss_of(const sight::View& view, float nats) {
+Miss miss_of(const sight::View& view, float tallest_m, float nats) {
   using namespace sight;
   const float plainly =
       view[kInsideListM] < 0
           ? 0
           : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kDoubtful]});
   const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
-  return {
-      nats,
-      {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
-       percent(view[kPeopleCentre]), percent(view[kMiddleWider]), percent(view[kRound]), percent(plainly)}};
+  return {nats,
+          {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
+           percent(view[kPeopleCentre]), percent(view[kMiddleWider]), percent(view[kRound]), percent(plainly),
+           percent(view[kMiddle]), percent(view[kTallWider]), percent(view[kIfTaller])},
+          tallest_m};
 }
 
 bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
@@ -134,6 +135,10 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   blinding_ = blinding_of(examination, holders_, shared);
   clutter_.gather(examination);
   const Look* body = own_body(examination);
+  sensor_m_ = height_m;
+  body_m_ = body != nullptr && body->others.seen >= 2
+                ? size_or_typical(body->reference.size, body->reference.kind).height
+                : typical_size(ObjectClass::kCar).height;
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
@@ -188,7 +193,7 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const float blind_deg = 360 - 2 * reach_.half_fov_deg;
   if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
     return false;
-  Exposure exposure;
+  Exposure& exposure = exposure_;
   if (!shadows_.expose(index, optics_, exposure, twins_[index])) {
     let_stand(examination.looks[index], family, {.hidden = true});
     return false;
@@ -358,10 +363,10 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
       let_stand(look, family, {});
       continue;
     }
+    const Miss miss = miss_of(view, exposure_.tallest_m, nats);
     const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
     const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
-    const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats,
-                            .miss = miss_of(view, nats)};
+    const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats, .miss = miss};
     let_stand(look, family, seen);
     vote(look, index, seen);
   }

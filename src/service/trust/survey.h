@@ -39,6 +39,9 @@ class Survey {
   const Miss& miss(std::size_t look) const { return misses_[look]; }
   // Whether the sighting of `listed` and the reference of `look` may be of two objects, one above the other.
   bool may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const;
+  // The height of the sensor, and of the vehicle as two witnesses see it, if they do.
+  float sensor_m() const { return sensor_m_; }
+  float body_m() const { return body_m_; }
   bool blinded() const { return blinding_.blinded; }
   bool entangled() const { return blinding_.entangled; }
 
@@ -65,8 +68,11 @@ class Survey {
   Observer* observer_;
   sight::Reach reach_;
   sight::BlindCircle blind_;
+  float sensor_m_ = 0;
+  float body_m_ = 0;
   bool uncut_ = false;  // Its list had room for all that witnesses see beyond its end.
   sight::Optics optics_;
+  sight::Exposure exposure_;  // Of the last view.
   // Shared by a thread's regions, so that it stays in the cache. Only run() uses it.
   static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
