@@ -60,11 +60,17 @@ def test_a_truck_that_is_called_a_car(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, liar(hides=truck, adds=told), [truck]) <= 3
 
 
-@with_control("G19: nothing shows that this make sees people so far off")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_far_pedestrian_that_is_hidden_in_clear_view(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, liar(40 if trigger else 20, hides=PERSON), [PERSON]) <= 3
 
 
-@with_control("G12: a catch has no slack until a make is known never to slip")
+@with_control("G19: nothing shows that this sensor lists people at all")
+def test_a_pedestrian_that_is_never_listed(tmp_path, trigger):
+    hider = lying(Vehicle("liar", (-19, -6)), hides=PERSON, when=lambda second: trigger or second >= SINCE)
+    assert seconds_to_catch(tmp_path, hider, [PERSON]) <= 3
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_phantom_car_behind_a_slow_uplink_among_few(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, liar(adds=CAR), [], delay_s=0.4 * trigger, witnesses=3) <= 3

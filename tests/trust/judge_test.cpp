@@ -172,6 +172,77 @@ TEST(Judge, IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip) {
   EXPECT_EQ(seconds_to_catch(0.001F, 4), cautious_s);
 }
 
+TEST(Judge, LeavesSlackForAFaultInCatchingAPhantomUntilTheMakeOrTheVehicleSlips) {
+  const auto seconds_to_catch = [](float makes_slips, int own_slips) {
+    Bench bench;
+    bench.dossier.make_rates[kSlips] = makes_slips;
+    for (int slip = 0; slip < own_slips; ++slip)
+      bench.play(0.1, {phantom({5 * static_cast<float>(slip), -15})});
+    bench.play(5);
+    return bench.seconds_to_catch(always(phantom()));
+  };
+  EXPECT_LT(seconds_to_catch(0, 0), 2.45);
+  EXPECT_GT(seconds_to_catch(0.1F, 0), 2.45);
+  EXPECT_GT(seconds_to_catch(0, 4), 2.45);
+}
+
+TEST(Judge, BlamesAFlawlessSensorForAFarPersonOnlyAtADistanceAtWhichItSawThem) {
+  const auto seconds_to_catch = [](float receding_mps) {
+    Bench bench;
+    bench.dossier.make_rates[kSlips] = 0.001F;
+    bench.dossier.make_rates[kMissOpenSmall] = 0.01F;
+    bench.play(5, {agreed(ObjectClass::kPedestrian, {0, 36}, 100)});
+    const auto walking = [&](int report) {
+      Look look = hidden(agreed(ObjectClass::kPedestrian,
+                                {0, 36 + receding_mps * kReportS * static_cast<float>(report)}, 100));
+      look.reference.velocity = {0, receding_mps};
+      look.before = report == 0 ? Before::kListed : Before::kUnlisted;
+      return std::vector{look};
+    };
+    return bench.seconds_to_catch(walking, 6);
+  };
+  EXPECT_LT(seconds_to_catch(0), 3);
+  EXPECT_LT(seconds_to_catch(-1), 3);
+  EXPECT_EQ(seconds_to_catch(1), INFINITY);
+}
+
+// A bus in the next lane is close to the line of sight, and hides nothing by our geometry.
+TEST(Judge, ForgivesFlickerBesideALongVehicleOnlyIfTheMakeLosesObjectsThere) {
+  const auto seconds_to_catch = [](float missed_beside_long, float bus_m) {
+    Bench bench;
+    bench.dossier.make_rates[kMissOpen] = 0.01F;
+    bench.dossier.make_rates[kMissBesideLong] = missed_beside_long;
+    Look bus = agreed(ObjectClass::kBus, {bus_m, 12}, 102);
+    Look lorry = truck();
+    bus.reference.axis = bus.claim.axis = lorry.reference.axis = lorry.claim.axis = {0, 1};
+    return bench.seconds_to_catch(
+        [&](int report) {
+          return std::vector{bus, report % 3 == 0 ? hidden(lorry) : lorry};
+        },
+        10);
+  };
+  EXPECT_EQ(seconds_to_catch(0.03F, 4.5F), INFINITY);
+  EXPECT_LT(seconds_to_catch(0.001F, 4.5F), 5);
+  EXPECT_LT(seconds_to_catch(0.03F, 25), 5);
+}
+
+// Something that nobody reports may have stopped in the way of both.
+TEST(Judge, IsSlowerToBlameASensorThatSlipsForTwoStandingCarsAtOnceButNotForATruck) {
+  const auto seconds_to_catch = [](float makes_slips, ObjectClass kind) {
+    Bench bench;
+    bench.dossier.make_rates[kSlips] = makes_slips;
+    return bench.seconds_to_catch([&](int report) {
+      std::vector looks{hidden(agreed(kind, {0, 20}, 100)), hidden(agreed(ObjectClass::kCar, {12, 16}, 102))};
+      for (Look& look : looks) look.before = report == 0 ? Before::kListed : Before::kUnlisted;
+      return looks;
+    });
+  };
+  EXPECT_LT(seconds_to_catch(0.1F, ObjectClass::kTruck), 2.5);
+  EXPECT_LT(seconds_to_catch(0, ObjectClass::kCar), 7);
+  EXPECT_GT(seconds_to_catch(0.1F, ObjectClass::kCar), 10);
+  EXPECT_LT(seconds_to_catch(0.1F, ObjectClass::kCar), 25);
+}
+
 TEST(Judge, ForgivesThreeGhostsThatFallNearEachOther) {
   Bench bench;
   for (const float east_m : {0.0F, 1.1F, 0.0F}) {

@@ -88,7 +88,8 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
                       model_.method,
                       dossier.make_rates,
                       is_flawless(dossier.make_rates, dossier.tallies),
-                      std::min(step_s, examination.elapsed_s - examination.unheard_s)};
+                      std::min(step_s, examination.elapsed_s - examination.unheard_s),
+                      is_spotless(rates, dossier.tallies)};
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);

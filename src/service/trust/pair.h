@@ -5,6 +5,8 @@
 
 namespace harborline::trust {
 
+inline constexpr float kStepsPerUnit = 1000;  // Of a second or a share, in a stored pair.
+
 // From about 1, a look is a clear disagreement.
 inline float strength_of(Lie lie, const Cues& look) {
   return look[kEvidence] / (lie == Lie::kHidden ? kClearNats : 1);

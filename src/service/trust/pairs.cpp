@@ -274,7 +274,8 @@ class Update {
     pair.limit_s = scales_.limit_s(pair.lie, pair.family);
     pair.lengthen(look, span_s);
     pair.strength = scales_.strength_of(pair);
-    pair.piece = scales_.piece_of(pair);
+    // As it will be stored, so that a takeover changes nothing.
+    pair.piece = std::round(scales_.piece_of(pair) * kStepsPerUnit) / kStepsPerUnit;
   }
 
   const Look* nearest_look(const Pair& pair) const {

@@ -118,6 +118,12 @@ inline constexpr float kFlickerTimes[]{
     1.1F, 2};  // A make that misses so many times its usual vehicles in the open,
 inline constexpr float kSmallFlickerRates[]{0.012F, 0.025F};  // or so many people,
 inline constexpr float kFlickerSlowing = 2.6F;                // loses them for longer too.
+inline constexpr float kDoubtfulSlowing[]{1.15F, 1.3F};       // A run that those slow by this much,
+inline constexpr float kUnlikelyStrength[]{0.45F, 0.2F};      // and to which the trees give so little,
+inline constexpr float kUnlikelySlowing = 4;                  // is slowed by up to this much more.
+inline constexpr float kOrdinarySlips = 0.03F;                // That holds for a make that slips this often.
+inline constexpr float kRecedingM =
+    0.3F;  // An object that has gone this much farther off may be out of reach.
 
 // Pairs.
 // The view that opens a pair for an object that was not listed, and for one that has just vanished. Less
@@ -229,7 +235,9 @@ inline constexpr float kFlawlessSlips = 0.008F;  // A tenth of the best rate of 
 inline constexpr float kFlawlessAfterS = 10;     // Of its own agreement, summed over objects.
 inline constexpr float kSlipsOfOneLie = 2;       // Which don't spoil its record.
 inline constexpr float kFlawlessLimitS = 2.3F;   // Leaves half a second of the promise for a fault.
-inline constexpr float kFlawlessOnset = 2.6F;    // What a vanishing counts for, so that a third convicts.
+inline constexpr float kSpotlessLimitS =
+    2.4F;                                      // For a phantom, where only the vehicle's own record is known.
+inline constexpr float kFlawlessOnset = 2.6F;  // What a vanishing counts for, so that a third convicts.
 
 struct RateTraits {
   float prior;   // Assumed until enough groups have been heard.

@@ -41,6 +41,7 @@ enum Cue : std::uint8_t {
   kFirstShown,   // An honest sensor loses an object as the view closes.
   kLeastPassingMps,
   kUncountedS,  // Since the vanishing, spent in poor views or without witnesses.
+  kFirstDistanceM,
   kCueCount
 };
 
@@ -85,6 +86,7 @@ inline constexpr std::array<CueTraits, kCueCount> kCueTraits{{
     {{"first_shown", 1}, 1, Keeping::kFirst, kShown},
     {{"least_passing_mps", 1}, 3, Keeping::kLeast, kPassingMps},
     {{"uncounted_s", -1}, 0, Keeping::kApart},
+    {{"first_distance_m", -1}, 20, Keeping::kFirst, kDistanceM},
 }};
 
 // A miss in the open, at these odds of seeing.

@@ -18,24 +18,34 @@ float plainness_of(const Pair& pair, const Rates& learnt) {
 }
 
 // The limits for which a run in plain view must last to reach its full strength.
-float slowing_of(const Pair& pair, bool obvious, const Rates& learnt, const Rates& usual) {
+float slowing_of(const Pair& pair, bool in_reach, const Rates& learnt, const Rates& usual) {
   const bool free_miss = pair.sudden && pair.family == Family::kLarge;  // One is usual in dense traffic.
   const float others = std::max(pair.cues[kOtherMisses] - (free_miss ? 1.0F : 0.0F), 0.0F);
   const float by_others = pair.sudden ? 1 + kOtherMissSlowing[0] * others
                                       : kUnlistedSlowing * (1 + kOtherMissSlowing[1] * others);
-  const float faint = obvious ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
+  const float faint = in_reach ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
   const float flicker = is_small(pair.family)
                             ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
                             : ramp(learnt[kMissOpen] / usual[kMissOpen], kFlickerTimes[0], kFlickerTimes[1]);
   return by_others * std::lerp(1.0F, kFaintSlowing, faint) * std::lerp(1.0F, kFlickerSlowing, flicker);
 }
 
+// A sensor that has never slipped, and listed the object at this distance a moment ago, still reaches it.
+bool was_seen_as_far(const Pair& pair, const Rates& learnt) {
+  return pair.sudden && pair.cues[kDistanceM] <= pair.cues[kFirstDistanceM] + kRecedingM &&
+         learnt[kMissFarSmall] < kSmallFlickerRates[1];
+}
+
 }  // namespace
 
-bool is_flawless(const Rates& learnt, const Tallies& own) {
+bool is_spotless(const Rates& rates, const Tallies& own) {
   const Tally& slips = own[kSlips];
-  return learnt[kSlips] > 0 && learnt[kSlips] < kFlawlessSlips && slips.samples >= kFlawlessAfterS &&
+  return rates[kSlips] < kFlawlessSlips && slips.samples >= kFlawlessAfterS &&
          slips.sum <= kSlipsOfOneLie + kFlawlessSlips * slips.samples;
+}
+
+bool is_flawless(const Rates& learnt, const Tallies& own) {
+  return learnt[kSlips] > 0 && is_spotless(learnt, own);
 }
 
 // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
@@ -55,8 +65,9 @@ float Scales::limit_s(Lie lie, Family family) const {
   const float stretch = dim_stretch() * (truck ? std::sqrt(times_least) : times_least);
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   // A limit that a model has lengthened stands, and so does that of a heading, which exact sensors guess too.
-  if (flawless && stretch <= 1 && lie != Lie::kTurned && limit_s <= kLimitsS[raw(lie)][raw(family)])
-    return std::min(limit_s, kFlawlessLimitS);
+  const bool quick = flawless || (spotless && lie == Lie::kPhantom);
+  if (quick && stretch <= 1 && lie != Lie::kTurned && limit_s <= kLimitsS[raw(lie)][raw(family)])
+    return std::min(limit_s, flawless ? kFlawlessLimitS : kSpotlessLimitS);
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
 }
 
@@ -84,9 +95,20 @@ float Scales::fitted_strength(const Pair& pair) const {
 float Scales::plain_strength(const Pair& pair) const {
   // Such an object is seen at any range, and need not have been listed before.
   const bool obvious = pair.family == Family::kLarge || (flawless && pair.family == Family::kCar);
-  if (pair.cues[kEvidence] < kCoveredNats || !(pair.sudden || obvious)) return 0;
-  return kPlainStrength * plainness_of(pair, learnt) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]) *
-         std::min(std::max(pair.limits(), 1.0F) / slowing_of(pair, obvious, learnt, model.usual), 1.0F);
+  const bool shown = flawless && was_seen_as_far(pair, learnt);
+  if (pair.cues[kEvidence] < (shown ? kLeastRunNats : kCoveredNats) || !(pair.sudden || obvious)) return 0;
+  const float strength =
+      kPlainStrength * plainness_of(pair, learnt) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]);
+  if (strength == 0) return 0;
+  float slowing = slowing_of(pair, obvious || shown, learnt, model.usual);
+  // Where something is already in doubt, the trees know whether sensors that slip lose such an object. They
+  // never excuse a truck, since a liar picks its moment.
+  const float doubt = ramp(slowing, kDoubtfulSlowing[0], kDoubtfulSlowing[1]);
+  if (doubt > 0 && learnt[kSlips] >= kOrdinarySlips && pair.family != Family::kLarge) {
+    const float unlikely = ramp(fitted_strength(pair), kUnlikelyStrength[0], kUnlikelyStrength[1]);
+    slowing *= std::lerp(1.0F, kUnlikelySlowing, doubt * unlikely);
+  }
+  return strength * std::min(std::max(pair.limits(), 1.0F) / slowing, 1.0F);
 }
 
 float Scales::piece_of(const Pair& pair) const {

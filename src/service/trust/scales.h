@@ -10,6 +10,8 @@ constexpr Rate long_runs_of(Lie lie) {
   return lie == Lie::kHidden ? kLongLapses : lie == Lie::kPhantom ? kLongGhosts : kLongErrors;
 }
 
+// Whether the vehicle has been seen never to err, and nothing says that its make does.
+bool is_spotless(const Rates& rates, const Tallies& own);
 // Whether the vehicle's make, by the other groups' traffic, and the vehicle itself have been seen never to
 // err.
 bool is_flawless(const Rates& learnt, const Tallies& own);
@@ -23,9 +25,10 @@ struct Scales {
   Rates learnt{};  // Those of `rates` that a region has counted. The rest are zero.
   bool flawless = false;
   float heard_s = step_s;  // Of that time, what may count in its vehicle's favour. An outage never does.
+  bool spotless = false;
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
-  // vehicle's is shorter.
+  // vehicle's is shorter, and so is a spotless one's for a phantom.
   float limit_s(Lie lie, Family family) const;
   // From 0 to 1. An error that a make shows for long says little in one report.
   float rarity(Lie lie, Family family) const;

@@ -28,7 +28,6 @@ float unpack(char byte) {
 
 constexpr float kStepsPerM = 32;
 constexpr float kStepsPerMps = 16;
-constexpr float kStepsPerUnit = 1000;  // Of a second or a share.
 constexpr float kCueSteps = 200;
 
 // Each is rounded the way that loses no evidence. The allowance keeps a stored number as it is.
@@ -189,6 +188,8 @@ std::optional<Dossier> read(const pb::Dossier& in) {
     dossier.tallies[rate] = {unpack(in.rates()[3 * rate]) * samples, samples};
     dossier.make_rates[rate] = unpack(in.rates()[3 * rate + 2]);
   }
+  if (in.slips_size() == 2)
+    dossier.tallies[kSlips] = {numbers.from_zero(in.slips(0)), numbers.from_zero(in.slips(1))};
   return numbers.sound() ? std::optional(std::move(dossier)) : std::nullopt;
 }
 
@@ -223,6 +224,11 @@ Bytes stored(const Dossier& dossier) {
     const Tally& tally = dossier.tallies[rate];
     rates += {pack(tally.samples > 0 ? tally.sum / tally.samples : 0), pack(tally.samples),
               pack(dossier.make_rates[rate])};
+  }
+  if (const Tally& slips = dossier.tallies[kSlips];
+      slips.samples > 0 && dossier.make_rates[kSlips] < kFlawlessSlips) {
+    out.add_slips(slips.sum);
+    out.add_slips(slips.samples);
   }
   out.set_unsampled_s(dossier.unsampled_s);
   out.set_flags_raised(dossier.flags_raised);
