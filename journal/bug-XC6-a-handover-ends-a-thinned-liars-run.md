@@ -17,6 +17,9 @@ the leader for a second, does as much as one handover. It showed in every run, p
 **Fix.** A run that is under way shows that no sighting of its object stands, so `recall_omissions` (fusion/engine.cpp) takes that excuse away. The time in which any miss
 may be new now starts once the list's omissions are due.
 
-**Left.** A thinned liar whose leader changes more often than every 1.15 s, from before its lie, begins no run while that lasts. Nothing stored says what it listed. This is from reading the code.
+**Left.** A thinned liar whose leader changes more often than every 1.15 s, from before its lie, begins no run while that lasts. Nothing stored says what it listed.
+`Resuming.AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond` shows it, and is expected to fail. It is caught within 3 s of the last change.
+Where each change loses a report, no judge can do better: an honest sender whose listings fall in those reports is heard to say just the same. Where none is lost, storing each standing sighting's age with the dossier
+would do. That has not been tried.
 
 **Tests.** `test_a_thinned_liars_run_goes_on_through_a_handover` in tests/live/test_lost_runs.py.

@@ -24,6 +24,8 @@ a renewal that finds no vote keeps the doubt going.
 
 **Cost.** A batch carries an id and a stamp for each slow vehicle in reach. Beside slow witnesses, the doubt after a fault lasts up to 2.4 s longer.
 
-**Left,** from reading the code. A slow witness that is handed off, or is new to a region, may have no weight there for one of its intervals, and that puts nothing in doubt.
+**Newcomers and handoffs.** A witness at 1 Hz that was new to a region, or was handed off to it, still had no weight there for 0.7 s. The first's stamp was not yet committed when its view came, and the second's
+last holder had stopped renewing it. Now a renewal gives weight to a view that lacked only the commit, and a new holder renews the votes that it takes over, for itself and for its neighbours.
+Letting a renewal restore any lapsed vote was tried first. On a slow link it made witnesses count for moments in which they should be missing, and a phantom was verified.
 
 **Tests.** tests/region/slow_witnesses_test.cpp, and the two tests of slow witnesses in tests/live/test_missing_votes.py.

@@ -28,4 +28,7 @@ The time in doubt is also lost if the lie ends first.
 
 **Limit.** Where as many vehicles stop within reach as the witnesses outnumber the liar by, the catch still waits for the lease. The leader can't tell them from seconders that are cut off.
 
+Both send nothing, and only the end of the lease or their return tells them apart. To convict sooner is to bring back XC4, where two liars get an honest vehicle flagged.
+`DoubtTest.ALiarIsCaughtThoughManyParkBesideItJustAfterAFault` shows it, and is expected to fail.
+
 **Tests.** `DoubtTest.NorDoesOneThatKeepsTooFewAwayToMatter`, and `test_a_liar_is_caught_though_a_far_vehicle_parks_while_a_follower_is_down` in tests/live/test_missing_votes.py.

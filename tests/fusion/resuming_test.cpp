@@ -1,4 +1,5 @@
 // The judge takes up again what an outage, or reports that it could not judge, kept from it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fusion/junction.h"
@@ -48,6 +49,20 @@ TEST_F(Resuming, APhantomAmongSlowWitnessesIsCaughtThoughTheLeaderKeepsChanging)
     run(1s);
   }
   EXPECT_TRUE(liar().dossier.stamp().down_weighted());
+}
+
+// Expected to fail: journal/bug-XC6-a-handover-ends-a-thinned-liars-run.md.
+TEST_F(Resuming, AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond) {
+  liar().identity.thinned = true;
+  run(3s);
+  liar().tamper = [this](Report& report, int) { hide(report, kTruck); };
+  for (int second = 0; second < 6; ++second) {
+    fail_over();
+    run(1s);
+  }
+  const bool caught = liar().dossier.stamp().down_weighted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_TRUE(time_to_catch(3s));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@ import random
 from dataclasses import replace
 
 import pytest
+from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, lying
 from street import VELOCITY, Box, Car, Street, accused, cars
 
@@ -82,7 +83,10 @@ def test_a_phantom_that_is_told_only_in_overtaken_reports_costs_its_teller_its_w
     assert any(second > 3 for second, _ in log.trusts("v0")) != lies
 
 
-@pytest.mark.parametrize("withheld, within_s", [((), 3), ((55,), 3), ((50,), 4), (range(50, 200, 10), 5)])
+@pytest.mark.parametrize("withheld, within_s", [
+    ((), 3), ((55,), 3), ((50,), 4), (range(50, 200, 10), 5),
+    pytest.param(range(50, 200, 10), 3, marks=open_bug("J51: withheld reports pass for lost ones")),
+])
 def test_a_thinned_hider_gains_two_periods_at_most_by_withholding_reports(tmp_path, withheld, within_s):
     """The truck is due in every tenth report, and is first left out at 5 s."""
     truck = Box("truck", (0, 0))

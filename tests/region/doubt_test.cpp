@@ -292,6 +292,19 @@ TEST_F(DoubtTest, NorDoesOneThatKeepsTooFewAwayToMatter) {
   EXPECT_EQ(object_at(sites[0].scenes.back(), {-250, 1}).value().status, Status::kRefuted);
 }
 
+// Expected to fail: journal/bug-YC2-a-parking-car-stops-the-judge.md.
+TEST_F(DoubtTest, ALiarIsCaughtThoughManyParkBesideItJustAfterAFault) {
+  cars = {{"liar", {-265, -6}}, {"a", {-235, -6}}, {"b", {-265, 8}}, {"c", {-235, 8}}, {"d", {-250, 22}}};
+  for (const float east : {-265.0F, -255.0F, -245.0F, -235.0F})
+    cars.push_back({std::to_string(east), {east, -25}});
+  play(2s);
+  cars.resize(5);
+  cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-250, 1}}); };
+  for (int turn = 0; turn < 35; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
+  const bool caught = dossier_of("liar").stamp().down_weighted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
+
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   start_a_steady_lie();
   play(1700ms);

@@ -1052,6 +1052,7 @@ TEST(Handoff, ASlowSendersWeightLapsesWhereItsDossierHasLeft) {
   street.wait(100ms);
   ASSERT_TRUE(street.sites[0].stamp_of("slow"));
   while (street.sites[0].region->holdings().all().contains(vehicle_id("slow"))) street.wait(5ms);
+  street.sites[1].cut_off = true;  // Only the new holder may renew it.
   street.wait(kForeignLease + kFeedGap);
   EXPECT_FALSE(street.sites[0].stamp_of("slow"));
 }

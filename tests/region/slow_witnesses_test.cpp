@@ -43,6 +43,31 @@ TEST_P(SlowWitnesses, HaveWeightAllTheTime) {
   }
 }
 
+TEST_P(SlowWitnesses, HaveItFromSoonAfterTheirFirstViewComes) {
+  cars.push_back({"newcomer", {140, 0}, 45, GetParam()});
+  play(4s);
+  cars.back().range_m = 160;
+  cars.back().tamper = [](std::vector<Thing>& seen) {
+    std::erase_if(seen, [](const Thing& one) { return one.place.x < -12; });
+  };
+  play(300ms);
+  for (int step = 0; step < 20; ++step) {
+    play(100ms);
+    EXPECT_TRUE(has_weight_in_the_west("newcomer")) << step;
+  }
+}
+
+TEST_P(SlowWitnesses, KeepItThroughAHandoff) {
+  cars.push_back({"mover", {30, -3}, 45, GetParam()});
+  play(3s);
+  for (int step = 0; step < 60; ++step) {
+    cars.back().place.x -= 1;
+    play(100ms);
+    EXPECT_TRUE(has_weight_in_the_west("mover")) << step;
+  }
+  EXPECT_TRUE(sites[0].region->holdings().all().contains(vehicle_id("mover")));
+}
+
 TEST_P(SlowWitnesses, AreNotOutvotedAfterEitherRegionChangesLeader) {
   let_three_invent();
   for (const std::size_t site : {0, 1}) {

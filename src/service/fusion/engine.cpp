@@ -256,9 +256,15 @@ void Engine::expire_by(VehicleId vehicle, Instant latest) {
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().expire_by(*voter, latest);
 }
 
+void Engine::await_stamp(VehicleId vehicle) {
+  if (tracker::Voter* voter = tracker_.voters().find(vehicle)) voter->awaits_stamp = true;
+}
+
 bool Engine::renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now) {
   tracker::Voter* voter = tracker_.voters().find(vehicle);
-  if (voter == nullptr || !voter->counted || !voter->stamp || now > voter->expires) return false;
+  if (voter == nullptr || !voter->counted || now > voter->expires) return false;
+  if (voter->awaits_stamp) tracker_.voters().weigh(*voter, committed, std::min(latest, voter->overdue));
+  if (!voter->stamp) return false;
   tracker_.voters().restamp(*voter, committed);
   voter->expires = std::max(voter->expires, std::min(latest, voter->overdue));
   return true;
@@ -278,6 +284,17 @@ void Engine::lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, 
     }
   }
   doubt_.set_late(std::move(late));
+}
+
+std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration slower_than, Instant now) {
+  const tracker::Voter* voter = tracker_.voters().find(vehicle);
+  if (voter == nullptr || voter->judged_here || now > voter->overdue ||
+      voter->overdue - voter->heard <= slower_than + tracker::kVoteGrace)
+    return std::nullopt;
+  Outlook outlook{voter->standpoint, trust::kLookRangeM};
+  for (const tracker::SeenVote& vote : voter->sightings)
+    outlook.reach_m = std::max(outlook.reach_m, norm(vote.claim.position - voter->standpoint));
+  return outlook;
 }
 
 void Engine::close(VehicleId vehicle) {

@@ -65,8 +65,16 @@ class Engine {
   // The vehicle's current report loses its weight at this instant, if it hasn't before. Its objects still
   // show.
   void expire_by(VehicleId vehicle, Instant latest);
+  // The view just fused has a stamp that is not yet committed here. It gains weight when it is renewed.
+  void await_stamp(VehicleId vehicle);
   // Puts that instant off, as far as the report's own interval allows. False if it has no weight to keep.
   bool renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now);
+  // Whence and how far a slow vehicle sees, if its current report came as a neighbour's view.
+  struct Outlook {
+    Vec2 standpoint;
+    float reach_m = 0;
+  };
+  std::optional<Outlook> foreign_vote(VehicleId vehicle, Duration slower_than, Instant now);
   // The dossier is leaving, or starting afresh. Drops what is kept beside it.
   void close(VehicleId vehicle);
 

@@ -142,6 +142,14 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
   }
 }
 
+void Neighbours::renew_for(VehicleId vehicle, const fusion::Engine::Outlook& outlook) {
+  near_.clear();
+  city_.regions_near(outlook.standpoint, outlook.reach_m, near_);
+  for (const RegionId region : near_) {
+    if (region != self_) neighbours_[region].slow.insert(vehicle);
+  }
+}
+
 void Neighbours::answer(const fusion::Engine& engine, RegionId holder, VehicleId vehicle) {
   for (const Bytes& packed : engine.last_denials()) {
     Neighbour& neighbour = neighbours_[holder];

@@ -45,6 +45,8 @@ class Neighbours {
   // Queues the report that the engine fused last.
   void share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
              const std::optional<Stamp>& stamp, bool only_shown);
+  // Renews the votes that a slow vehicle's last holder shared, for as long as they stand here.
+  void renew_for(VehicleId vehicle, const fusion::Engine::Outlook& outlook);
   // Queues the denials of the view that it fused last, for the holder that sent it.
   void answer(const fusion::Engine& engine, RegionId holder, VehicleId vehicle);
   // With `dropped`, the batch's views were not fused.

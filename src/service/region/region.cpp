@@ -344,6 +344,7 @@ void Region::committed(Now now) {
     for (const auto& [vehicle, stamp] : stamps_.committed()) engine_.restamp(vehicle, stamp);
   }
   if (proposal_.syncs) use_record(now);
+  take_over_votes(now.mono);
   asleep_ = may_sleep(now.mono);
 }
 

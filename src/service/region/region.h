@@ -133,6 +133,8 @@ class Region {
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
   std::optional<Stamp> standing_stamp(VehicleId vehicle, Instant now);
+  std::optional<Stamp> own_stamp(VehicleId vehicle, Instant now);
+  void take_over_votes(Instant now);
   void renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now);
   std::optional<Stamp> take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now);
   void follow_time_line(WallTime date, Instant measured, bool age_is_guessed, Now now);

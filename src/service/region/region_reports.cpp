@@ -205,23 +205,40 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   // The neighbour accepted the report, so its objects must show.
   if (view.only_shown() || verdict != Verdict{Novelty::kNew})
     return engine_.show_view(vehicle, GroupId{view.group()}, sightings, measured, now.mono);
-  if (!trusted(now.mono) || now.mono >= weight_until) weight.reset();
-  engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono,
-                    view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);
+  const bool may_weigh = view.has_stamp() && trusted(now.mono) && now.mono < weight_until;
+  if (!may_weigh) weight.reset();
+  const bool fused =
+      engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono,
+                        view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);
   neighbours_.answer(engine_, from, vehicle);
   if (weight) engine_.expire_by(vehicle, weight_until);
+  if (fused && may_weigh && !weight) engine_.await_stamp(vehicle);
   ++counters_.views;
 }
 
 // It is what a report would carry now, so a flag or a handoff ends the renewals as it ends the stamps on
 // views.
 std::optional<Stamp> Region::standing_stamp(VehicleId vehicle, Instant now) {
+  return engine_.has_vote(vehicle, now) ? own_stamp(vehicle, now) : std::nullopt;
+}
+
+std::optional<Stamp> Region::own_stamp(VehicleId vehicle, Instant now) {
   const Held* held = holdings_.find(vehicle);
   std::optional<Stamp> stamp = stamps_.usable(vehicle);
   if (held == nullptr || !held->is_believed() || !held->synced || !stamp || !trusted(now) ||
-      !engine_.has_vote(vehicle, now) || discredits(held->dossier.stamp(), *stamp))
+      discredits(held->dossier.stamp(), *stamp))
     return std::nullopt;
   return held->synced->version > stamp->version ? held->synced : stamp;
+}
+
+// A slow vehicle's last holder has stopped renewing its votes, and its next report may be a second away.
+void Region::take_over_votes(Instant now) {
+  for (const auto& [vehicle, held] : holdings_.all()) {
+    const auto outlook = engine_.foreign_vote(vehicle, kSlowInterval, now);
+    const auto stamp = outlook ? own_stamp(vehicle, now) : std::nullopt;
+    if (stamp && engine_.renew(vehicle, *stamp, Instant::max(), now))
+      neighbours_.renew_for(vehicle, *outlook);
+  }
 }
 
 void Region::renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now) {

@@ -272,6 +272,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
   voter.stamp = stamp;
+  voter.awaits_stamp = false;
   voter.standpoint = view.standpoint;
   voter.alignment = view.alignment;
   voter.displaced = view.displaced;

@@ -166,6 +166,12 @@ void Voters::clear() {
   seats_.clear();
 }
 
+void Voters::weigh(Voter& voter, const Stamp& stamp, Instant until) {
+  voter.awaits_stamp = false;
+  voter.expires = until;
+  recount(voter, [&] { voter.stamp = stamp; });
+}
+
 void Voters::expire_by(Voter& voter, Instant latest) {
   voter.expires = std::min(voter.expires, latest);
   earliest_expiry_ = std::min(earliest_expiry_, latest);

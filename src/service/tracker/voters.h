@@ -38,10 +38,11 @@ struct Voter {
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
   bool displaced = false;
-  bool judged_here = false;  // Its last report came here, and not as a neighbour's view.
-  bool denied = false;       // Witnesses denied one of its sightings when its votes expired.
-  bool counted = false;      // Its votes are in the tallies.
-  bool grouped = false;      // Another voter here is of its group.
+  bool judged_here = false;   // Its last report came here, and not as a neighbour's view.
+  bool awaits_stamp = false;  // That view came in time, with a stamp that was not yet committed here.
+  bool denied = false;        // Witnesses denied one of its sightings when its votes expired.
+  bool counted = false;       // Its votes are in the tallies.
+  bool grouped = false;       // Another voter here is of its group.
   std::vector<SeenVote> sightings;
   std::vector<Vote> misses;
   std::vector<Subject> subjects;  // Of both, side by side, for those who need no more.
@@ -71,6 +72,8 @@ class Voters {
 
   // The voter's current votes have no weight from this instant, if not before. Its sightings still show.
   void expire_by(Voter& voter, Instant latest);
+  // Gives weight to votes that have none.
+  void weigh(Voter& voter, const Stamp& stamp, Instant until);
   // How long the slowest voter takes to list all that it sees.
   Duration slowest_listing(Instant now) const;
   // Takes out the votes that are too old.
