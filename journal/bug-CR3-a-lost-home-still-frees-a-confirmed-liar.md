@@ -10,7 +10,7 @@ Found by a tester of the fixes to records. It is what the fix of [AO1](bug-AO1-a
 | --- | --- |
 | Four nodes are gone, and the fifth has a backup from before the flag. Three of r0's nodes are off during `vouch --region r4`. | The vouch exits with 0, and says that r0 did not answer. r0 returns, and later vouches mend nothing. The vehicle has 0.9. |
 | All five disks are restored from before the flag. | The region serves by itself, and `vouch` says that there is nothing to vouch for. The vehicle has 0.9, as it did before the fix. |
-| Four nodes are gone, and the fifth has a backup from between the flag and its confirmation. | The vouch exits with 0. The dossier has the flag, but it is not held. |
+| Four nodes are gone, and the fifth has a backup from between the flag and its confirmation. | The vouch exits with 0. The dossier has the flag, but it is not held. Ten minutes later it is worked off, and the vehicle has 0.9. |
 
 **Controls.** With r0 up during the vouch, or with the third case's backup from before the flag, the vehicle has 0.2 and a held flag.
 
