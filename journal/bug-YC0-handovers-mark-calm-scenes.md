@@ -17,7 +17,8 @@ Of the marks, 80 to 90% were a new leader's own, and nearly all lay in one burst
 Since RC2 a node draws the ground of about a hundred regions at its start, which takes 90 ms. It did that while it already served, so a lane that won a region waited for the drawing, fell silent and was deposed.
 A region whose leader proves only to have been busy is handed back after 15 s, and by then it has traffic.
 
-**Fix.** A node finishes drawing before it listens. Its start takes that much longer.
+**Fix.** At first a node finished drawing before it listened. A reviewer found that this takes a second where four nodes hold 167 regions, so that nodes which crashed in quick succession lost their quorums.
+Now a node follows and votes at once, and stands for no election until it has drawn. The table is of the first form.
 
 | 120 nodes | 0.4.0 | before | after |
 | --- | --- | --- | --- |

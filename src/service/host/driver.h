@@ -44,6 +44,8 @@ class Driver {
   virtual bool has_link(NodeId /*node*/) const { return true; }
   // Whether a peer has a newer cluster file, which is on its way.
   virtual bool awaits_cluster_file() const { return false; }
+  // False while a region would have to wait for its areas to be drawn.
+  virtual bool is_ready_to_lead() const { return true; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.
   virtual std::size_t crowd_limit() const { return SIZE_MAX; }
 };

@@ -55,6 +55,7 @@ class Host : private replica::Environment {
   std::uint64_t random() override;
   std::vector<NodeId> preferred_nodes(RegionId region) override;
   bool is_revoked(NodeId node) override;
+  bool is_ready_to_lead() override { return context_.driver.is_ready_to_lead(); }
   std::uint64_t file_version() override { return context_.cluster->version; }
   bool was_withdrawn(RegionId region, const replica::Word& word, std::uint64_t by) override;
   std::string node_name(NodeId node) override;

@@ -29,6 +29,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     Sessions& sessions;
     link::ClusterExchange::Handlers exchange;
     std::function<void(NodeId)> on_unreachable;
+    const std::atomic<bool>& has_drawn;
     std::size_t crowd_limit = SIZE_MAX;
   };
 
@@ -82,6 +83,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   std::uint64_t random() override;
   void log(std::string_view event) override;
   bool has_link(NodeId node) const override { return node == shared_.self || mesh_.has_link(node); }
+  bool is_ready_to_lead() const override { return shared_.has_drawn; }
   bool awaits_cluster_file() const override { return mesh_.is_behind(); }
   std::size_t crowd_limit() const override { return shared_.crowd_limit; }
 

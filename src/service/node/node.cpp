@@ -63,8 +63,9 @@ asio::ip::address listening_address(const cluster::Node& self) {
 
 // A city draws each area when it is first asked for. At a millisecond or more each, that would hold up a
 // region's first frames and every takeover.
-std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId self) {
-  return std::jthread([cluster = std::move(cluster), self](const std::stop_token& stop) {
+std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId self,
+                        std::atomic<bool>& drawn) {
+  return std::jthread([cluster = std::move(cluster), self, &drawn](const std::stop_token& stop) {
     const City& city = *cluster->city;
     for (const RegionId region : cluster->regions_of(self)) {
       if (stop.stop_requested()) return;
@@ -76,6 +77,7 @@ std::jthread draw_areas(std::shared_ptr<const cluster::Cluster> cluster, NodeId 
       if (const float range_m = cluster->longest_range_m(); range_m > region::kExpectedRangeM)
         city.regions_that_see_into(region, range_m);
     }
+    drawn = true;
   });
 }
 
@@ -90,8 +92,6 @@ class Node {
         self_(listing_of(*file_.cluster, key_)),
         disk_(std::in_place, folder_.data_path(), self_.key),
         sessions_(io_, file_, session_handlers()) {
-    // A lane that had to draw them would fall silent and be deposed, and its regions handed back in traffic.
-    drawing_.join();
     listen(options.threads > 0 ? options.threads
                                : default_lanes(*file_.cluster, self_.id, available_cores()));
     disk_->start(disk_handlers());
@@ -149,6 +149,7 @@ class Node {
                               sessions_,
                               {on_cluster_file, on_dismissal},
                               on_unreachable,
+                              has_drawn_,
                               available_cores() == 1 ? kCrowdOnOneCore : SIZE_MAX};
     std::vector<std::vector<replica::StoredReplica>> replicas(lane_count);
     for (replica::StoredReplica& replica : disk_->take_replicas())
@@ -256,7 +257,7 @@ class Node {
     file_ = std::move(file);
     keeper_.keep(file_);
     monitored_cluster_ = file_.cluster;
-    drawing_ = draw_areas(file_.cluster, self_.id);
+    drawing_ = draw_areas(file_.cluster, self_.id, has_drawn_);
     for (const auto& lane : lanes_) lane->set_cluster(file_);
     sessions_.cluster_changed();
   }
@@ -320,7 +321,8 @@ class Node {
   const cluster::Node self_;
   const std::size_t region_count_ = file_.cluster->city->region_count();
   std::atomic<std::shared_ptr<const cluster::Cluster>> monitored_cluster_{file_.cluster};
-  std::jthread drawing_ = draw_areas(file_.cluster, self_.id);
+  std::atomic<bool> has_drawn_ = false;  // The areas of any cluster file, since it started.
+  std::jthread drawing_ = draw_areas(file_.cluster, self_.id, has_drawn_);
   std::atomic<std::uint64_t> links_refused_ = 0;
   std::optional<DiskThread> disk_;
   Sessions sessions_;

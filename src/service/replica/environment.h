@@ -23,6 +23,8 @@ class Environment {
   virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
   // Such a node is gone for good, and so is its disk.
   virtual bool is_revoked(NodeId /*node*/) { return false; }
+  // Until it is, a leader here would fall silent and be deposed. So it takes over only when it is asked to.
+  virtual bool is_ready_to_lead() { return true; }
   virtual std::uint64_t file_version() { return 0; }
   // Whether a version of the cluster file that is later than the word's, and at most `by`, revoked its
   // operator while the region had yet to reach the word's epoch.

@@ -227,6 +227,8 @@ void Replica::consider_standing(Following& following) {
       following.stand_after, agreed_at + deference(following, own) + (to_consult.empty() ? 0s : kPatience));
   if (context_.now < stand_at) {
     following.wake_at = std::min(following.wake_at, stand_at);
+  } else if (!context_.environment.is_ready_to_lead()) {
+    following.wake_at = std::min(following.wake_at, context_.now + kProbeInterval);
   } else if (leader_) {
     stand(highest, name(*leader_) + (following.tested_disk ? " has stopped committing" : " is silent"));
   } else {
