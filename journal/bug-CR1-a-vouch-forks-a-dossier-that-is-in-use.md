@@ -18,3 +18,7 @@ Ten minutes later that one worked the flag off: both vehicles had 0.9 and no fla
 
 **To repeat.** Found ten nodes on ten regions. Play a hider whose home shares one node with r0, and keep it reporting in r0. Kill the home's five nodes, wipe their `data`, start them, and run `vouch --all-stuck` twice.
 Clear the flag, and read the scenes.
+
+**Fix.** A holder names its flagged dossiers to their homes every 2 s, as homes do to holders. A home that has forgotten one, or has an older copy, points to the holder again. `vouch` waits 3 s for that before it asks for any dossier.
+
+**Test.** `LearnsAgainOfAFlaggedDossierThatStaysWhereItIs` in `tests/custody/custody_test.cpp`.

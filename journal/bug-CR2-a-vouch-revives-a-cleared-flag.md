@@ -14,3 +14,7 @@ By the code, `dossier --restore` and `flags clear` do the same just before they 
 
 **To repeat.** Found twelve nodes on twelve regions. Have a vehicle flagged in one region, play it in a second, clear the flag, and let it park. Wipe its home's five disks, and vouch once. Kill three of the second region's nodes,
 vouch for the home again, start them, and compare `dossier` with `flags list`.
+
+**Fix.** No flag is put back from a ledger that lacks a region. `vouch` says so, and the other commands refuse.
+
+**Test.** `NoneIsPutBackWhileARegionThatMayHaveItsClearingIsSilent` in `tests/console/lost_flags_test.cpp`.

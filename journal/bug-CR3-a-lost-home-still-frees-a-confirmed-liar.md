@@ -19,3 +19,12 @@ Found by a tester of the fixes to records. It is what the fix of [AO1](bug-AO1-a
 
 **To repeat.** Found twelve nodes on twelve regions. Take a vehicle whose home shares no node with r0, and copy the home's `data` folders while its nodes are paused. Have it flagged in r0, confirm that, and wait 13 s for it to park.
 Restore as in the table, vouch, and play it in a region that is not r0's neighbour.
+
+**Fix, in part.** A lost hold or confirmation is put back too, which mends the third case. `vouch --all-stuck` with nothing to vouch for now puts back the flags of every home, so it mends the first two when it is run.
+A vouch that could not finish says to run it again.
+
+**What is open.** Until an operator does, the vehicle has weight and no alarm says so. It takes a vouch for an old disk while the flag's region is silent, or several old disks at once, and the promises assume neither.
+A design exists, and there was no time to build and try it: after a takeover on disks in doubt, a home asks every region for the highest serial of each of its vehicles, and takes a dossier that lacks one to be behind.
+
+**Tests.** `ADossierThatHasTheFlagGetsOnlyADecisionThatItLacks` in `tests/console/lost_flags_test.cpp`, and `ALostConfirmationIsPutBackOnce` in `tests/region/decisions_test.cpp`.
+`test_a_home_whose_disks_all_go_back_frees_no_liar` in `tests/live/test_lost_dossiers.py` is expected to fail, and passes with the vouch.

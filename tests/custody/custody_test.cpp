@@ -298,5 +298,27 @@ TEST_F(CustodyTest, AnUnreadableRecordIsAnErrorAndNeverANewcomer) {
   EXPECT_THROW(city.take_over(kHome), Error);
 }
 
+TEST(RolledBackHome, LearnsAgainOfAFlaggedDossierThatStaysWhereItIs) {
+  for (const bool has_old_copy : {false, true}) {
+    const VehicleId at_home_in_0{3};
+    Regions regions(3);
+    regions.wake(0, at_home_in_0);
+    regions[0].held[at_home_in_0] = {1};
+    regions.park(0, at_home_in_0);
+    regions.run_rounds(3);
+    const State old = has_old_copy ? regions[0].state : State{};
+    regions.wake(0, at_home_in_0);
+    regions.release(0, at_home_in_0, 1);
+    regions.run_rounds(5);
+    regions.custody(1).note_flagged(at_home_in_0, 7);
+    regions.run_rounds(5);
+    regions[0].state = old;
+    regions.take_over(0);
+    regions.tick(kRemindEvery);
+    regions.run_rounds(5);
+    EXPECT_EQ(regions.custody(0).towards_holder(at_home_in_0), RegionId{1});
+  }
+}
+
 }  // namespace
 }  // namespace harborline::custody

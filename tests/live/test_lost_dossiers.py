@@ -6,14 +6,19 @@ import time
 import convoy
 import pytest
 from liars import states
+from open_bug import with_control
 from recordings import write
 from rig import Cluster, eventually
 from test_after_operators import dossier
-from trial import end
+from trial import copy_disk, end, swap_disk
+
+
+def members_of(cluster, region):
+    return next(one["replicas"] for one in cluster.status()["regions"] if one["region"] == region)
 
 
 def lose_every_disk_of(cluster, region):
-    members = next(one["replicas"] for one in cluster.status()["regions"] if one["region"] == region)
+    members = members_of(cluster, region)
     end(cluster, *members)
     for node in members:
         shutil.rmtree(cluster.folder(node) / "data")
@@ -59,3 +64,28 @@ def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, cit
         cluster.run("flags clear", "hider-1", "--reason", "its sensor was replaced")
         assert states(cluster)["hider-1"] == "cleared"
         assert max(stand(cluster, east, seconds=2)) == (0.9, 0)
+
+
+@with_control("CR3: nothing asks the other regions' archives about a home that came back by itself")
+def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        stand(cluster, 200, seconds=1)
+        time.sleep(14)  # It is parked.
+        members = members_of(cluster, dossier(cluster, "hider")["holder"])
+        time.sleep(14)
+        end(cluster, *members)
+        backups = {node: copy_disk(cluster, node) for node in members}
+        cluster.run("up")
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        time.sleep(14)
+        end(cluster, *members)
+        for node, backup in backups.items():
+            swap_disk(cluster, node, backup)
+        cluster.run("up")
+        time.sleep(3)
+        for _ in range(0 if trigger else 2):
+            cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
+        held = dossier(cluster, "hider")
+        assert held["flags"] == 1 or held["behind"]

@@ -138,6 +138,16 @@ TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
                           Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone)))));
 }
 
+TEST(LostFlags, ALostConfirmationIsPutBackOnce) {
+  trust::Dossier dossier{.flags_raised = 1, .open_flags = {{.serial = 1}}};
+  const FlagEvent order{.serial = 1, .kind = FlagEventKind::kHeld};
+  const trust::Seen seen{.lost = trust::LostFlag{.confirmed = true}};
+  EXPECT_TRUE(trust::carry_out(order, seen, dossier).carried_out);
+  EXPECT_FALSE(trust::carry_out(order, seen, dossier).carried_out);
+  EXPECT_TRUE(dossier.stamp().held);
+  EXPECT_EQ(trust::firmness_of(dossier.open_flags.front()), trust::Firmness::kConfirmed);
+}
+
 TEST(LostFlags, EachIsPutBackOnceInAnyOrderAndNeverAfterItsClear) {
   trust::Dossier dossier;
   const auto put_back = [&](std::uint32_t serial) {

@@ -101,6 +101,9 @@ std::optional<Received> Custody::receive(RegionId from, const pb::Letter& letter
   for (const pb::Claim& claim : letter.notice().claims()) {
     if (claim.hop() < kMaxCount) on_notice(from, claim);
   }
+  for (const pb::Claim& claim : letter.still_held().claims()) {
+    if (claim.hop() < kMaxCount) on_still_held(from, claim);
+  }
   for (const pb::Claim& claim : letter.noted().claims()) on_homes_word(from, claim, false);
   for (const pb::Claim& claim : letter.reminder().claims()) on_homes_word(from, claim, true);
   for (const pb::Search::Sought& sought : letter.search().sought()) on_search(from, sought, now);
@@ -117,6 +120,7 @@ void Custody::tick(Instant now) {
   if (now < next_reminders_) return;
   next_reminders_ = now + kRemindEvery;
   send_reminders();
+  remind_homes();
 }
 
 bool Custody::awaits_sync() const {
@@ -239,6 +243,16 @@ void Custody::send_due_notices(Instant now) {
     waiting.send_at = now + kRenoticeAfter;
   }
   send_claims(due, &pb::Letter::mutable_notice);
+}
+
+// A home that has forgotten one would make a second dossier, and operators' decisions would go to that.
+void Custody::remind_homes() {
+  ClaimBook due;
+  for (const auto& [vehicle, holding] : held_) {
+    if (holding.flagged_version() > 0 && holding.noted() && home(vehicle) != self_)
+      due[{home(vehicle), vehicle}] = claim_of(vehicle, holding.hop(), holding.flagged_version());
+  }
+  send_claims(due, &pb::Letter::mutable_still_held);
 }
 
 void Custody::send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)()) {

@@ -124,6 +124,7 @@ class Custody {
   std::optional<Received> on_transfer(RegionId from, const pb::Transfer& transfer);
   void on_homes_word(RegionId from, const pb::Claim& claim, bool is_reminder);
   void send_due_notices(Instant now);
+  void remind_homes();
   void send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)());
   static pb::Claim claim_of(VehicleId vehicle, Hop hop, std::uint64_t flagged_version);
 
@@ -133,6 +134,7 @@ class Custody {
   void keep_parked(VehicleId vehicle, Hop hop, ByteView dossier);
   void store_home(VehicleId vehicle);
   void on_notice(RegionId from, const pb::Claim& claim);
+  void on_still_held(RegionId from, const pb::Claim& claim);
   void send_reminders();
 
   // search.cpp

@@ -65,6 +65,11 @@ void Custody::on_notice(RegionId from, const pb::Claim& claim) {
   open_.noted[{from, vehicle}] = claim_of(vehicle, record.hop(), record.flagged_version());
 }
 
+void Custody::on_still_held(RegionId from, const pb::Claim& claim) {
+  const auto record = homes_.find(VehicleId{claim.vehicle()});
+  if (record == homes_.end() || claim.hop() > record->second.hop()) on_notice(from, claim);
+}
+
 void Custody::send_reminders() {
   ClaimBook due;
   for (const auto& [vehicle, record] : homes_) {

@@ -22,7 +22,8 @@ inline constexpr std::size_t kMaxRemembered = 4096;
 // A home answers a notice with its next sync, so a repeat any sooner would be needless. Longer leaves a
 // pointer stale for longer after a lost notice.
 inline constexpr Duration kRenoticeAfter = 1s;
-// Between a home's reminders to the holders of flagged dossiers. Shorter finds a rolled-back holder sooner.
+// Between a home's reminders to the holders of flagged dossiers, and theirs to it. Shorter finds a rollback
+// sooner.
 inline constexpr Duration kRemindEvery = 2s;
 // A home looks for a dossier that a message has missed for this long, and asks again as often. Shorter finds
 // a lost one sooner, and asks about more that were only on their way.

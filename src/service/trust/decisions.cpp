@@ -45,6 +45,14 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
 }
 
 Ruling put_back(std::uint32_t serial, const LostFlag& lost, Dossier& dossier) {
+  const auto own = std::ranges::find(dossier.open_flags, serial, &OpenFlag::serial);
+  if (own != dossier.open_flags.end()) {
+    if (!is_less_firm(*own, lost)) return {};
+    if (!own->held_until_cleared()) own->hold = HoldCause::kOperator;
+    if (lost.confirmed) own->confirmed = Confirmed::kYes;
+    ++dossier.version;
+    return {.carried_out = true};
+  }
   if (serial == 0 || dossier.knows_of(serial)) return {};
   Dossier only_it{.flags_raised = serial,
                   .open_flags = {{.serial = serial,
@@ -76,6 +84,10 @@ Firmness firmness_of(const OpenFlag& flag) {
   if (flag.confirmed == Confirmed::kYes) return Firmness::kConfirmed;
   if (flag.confirmed == Confirmed::kPerhaps) return Firmness::kPerhapsConfirmed;
   return flag.held() ? Firmness::kHeld : Firmness::kOpen;
+}
+
+bool is_less_firm(const OpenFlag& flag, const LostFlag& lost) {
+  return !flag.held_until_cleared() || (lost.confirmed && flag.confirmed == Confirmed::kNo);
 }
 
 Seen seen_in(const Dossier& dossier) {

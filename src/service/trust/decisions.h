@@ -15,6 +15,8 @@ namespace harborline::trust {
 inline constexpr std::size_t kDecisionsRemembered = 16;
 
 Firmness firmness_of(const OpenFlag& flag);
+// Than it would be if it were put back.
+bool is_less_firm(const OpenFlag& flag, const LostFlag& lost);
 // Of an operator who has just read the dossier, and accepts all that is in it.
 Seen seen_in(const Dossier& dossier);
 // Whether the dossier has a digest of each decision that followed those that were seen.

@@ -30,7 +30,7 @@ struct LostFlag {
 struct Seen {
   std::uint32_t decisions = 0;   // The dossier's count of them.
   std::vector<SeenFlag> flags;   // Those that a clear may take, unless they have grown firmer.
-  std::optional<LostFlag> lost;  // A hold puts it back, and does nothing if the dossier knows of it.
+  std::optional<LostFlag> lost;  // A hold puts it back, unless the dossier knows it to be closed.
 
   void fields(auto& io) { io(decisions, flags, lost); }
 };

@@ -86,6 +86,9 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   for (const Vouched& outcome : outcomes) {
     if (outcome.served && outcome.refusal.empty()) homes.push_back(outcome.region);
   }
+  // With nothing to vouch for, it finishes what an earlier vouch could not.
+  for (std::size_t index = 0; regions.empty() && index < survey.regions.size(); ++index)
+    homes.push_back(static_cast<RegionId>(index));
   if (!homes.empty()) put_back_flags(homes);
   return outcomes;
 }

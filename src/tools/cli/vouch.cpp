@@ -39,9 +39,10 @@ int run(Options& options) {
     options.outcome.say(fmt::format("{}: {}", name, refusal.empty() ? result : refusal));
   }
   if (!doubts.empty()) {
-    options.outcome.say(fmt::format(
-        "Dossiers may still lack flags that `flags list --open` shows. `flags hold` puts those back. {}",
-        fmt::join(doubts, "; ")));
+    options.outcome.say(
+        fmt::format("Dossiers may still lack their flags. Run `harborline vouch --all-stuck` again once "
+                    "every region is served: {}",
+                    fmt::join(doubts, "; ")));
   }
   const auto is_mended = [](const admin::Vouched& each) { return each.served && each.refusal.empty(); };
   return options.outcome.print(std::ranges::all_of(outcomes, is_mended) ? 0 : 1);

@@ -11,6 +11,7 @@
 #include "console/clearance.h"
 #include "console/lost_flags.h"
 #include "custody/custody.h"
+#include "custody/limits.h"
 #include "trust/decisions.h"
 
 namespace harborline::console {
@@ -146,6 +147,9 @@ std::vector<std::string> put_back_lost_flags(Desk& desk, const std::vector<Regio
     if (!flag.is_closed() && contains(homes, custody::home_of(flag.record.vehicle, region_count)))
       vehicles.insert(flag.record.vehicle);
   }
+  if (!ledger.silent.empty()) return {region_name(ledger.silent.front()) + " did not answer"};
+  // Holders first remind the homes of the dossiers that are in use.
+  if (!vehicles.empty()) std::this_thread::sleep_for(custody::kRemindEvery + 1s);
   std::vector<Order> orders;
   orders.reserve(vehicles.size());
   for (const VehicleId vehicle : vehicles) orders.push_back({vehicle});
@@ -158,7 +162,6 @@ std::vector<std::string> put_back_lost_flags(Desk& desk, const std::vector<Regio
       doubts.push_back(
           fmt::format("{}: {}", admin::printable(desk.registry().name_of(order.vehicle)), order.failure));
   }
-  for (const RegionId region : ledger.silent) doubts.push_back(region_name(region) + " did not answer");
   return doubts;
 }
 

@@ -6,8 +6,12 @@
 
 namespace harborline::console {
 
-// Gives the vehicle's dossier each flag that the ledger has open and that it knows nothing of, as a held one.
-// `dossier` is as last read, and the result is as it is now.
+// One for each flag that the ledger has open, if the dossier has lost it or a decision about it. Throws Error
+// if there is any, and a region is silent.
+std::vector<host::HoldFlag> orders_to_put_back(const Ledger& ledger, VehicleId vehicle,
+                                               const trust::Dossier& dossier);
+
+// Gives those orders. `dossier` is as last read, and the result is as it is now.
 trust::Dossier with_lost_flags(Desk& desk, const Ledger& ledger, VehicleId vehicle, trust::Dossier dossier);
 
 // Throws Error if the dossier is behind, and the ledger may lack flags that it has lost.
