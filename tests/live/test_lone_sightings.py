@@ -69,3 +69,12 @@ def test_a_phantom_car_that_is_listed_twice_a_second_with_no_velocity(tmp_path, 
     liar = lying(adds=[Box("car", (-5.5 * speed, 1), (speed, 0))], liar=Car("liar", (-20, -8), **common))
     log = Street([liar, *[replace(one, **common) for one in WITNESSES]], FAR_OFF).replay(tmp_path)
     assert accused(log) == {"liar"} and log.caught()["liar"] <= SINCE + within_s
+
+
+@pytest.mark.parametrize("place", [(-10, -5), (-20, -8), (-32, -8)])
+@pytest.mark.parametrize("moved_to", [(3, 0), (0, 3), (0, -3)])
+def test_two_witnesses_suffice_for_a_car_that_is_moved_by_three_metres(tmp_path, place, moved_to):
+    car = Box("car", (0, 0), fields={"sigma": 0.5})
+    liar = lying([car], [replace(car, place=moved_to)], liar=Car("liar", place))
+    log = Street([liar, *WITNESSES[:2]], [car]).replay(tmp_path)
+    assert accused(log) == {"liar"} and log.caught()["liar"] <= SINCE + 3

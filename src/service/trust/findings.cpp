@@ -370,9 +370,10 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   // match.
   const float sliver =
       look.listing == Listing::kNone ? ramp(look.miss_nats, kCoveredNats, kLeastVoteNats) : 0;
+  // The reference's lasting error can't make a sighting jump away from it, so half of its variance is left.
   const float variance_m2 =
       rates[kPlaceVariance] * std::lerp(1.0F, kSliverVariance, sliver) * growth * growth +
-      look.sigma_m * look.sigma_m / 2;
+      look.sigma_m * look.sigma_m / (jumped ? 4 : 2);
   if (error_m2 > kMovedSigmas[0] * kMovedSigmas[0] * variance_m2)
     find(Lie::kMoved, rising(std::sqrt(error_m2 / variance_m2), kMovedSigmas));
   if (look.listing != Listing::kOwnBody) tally(kPlaceVariance, error_m2 / (2 * growth * growth));

@@ -75,7 +75,7 @@ inline constexpr float kNatsPerStrength =
 inline constexpr float kStrongestError = 1.5F;  // More lets a moment's large error make up for small ones.
 inline constexpr float kJumpShare = 0.6F;       // What a move gains if it came in one step,
 inline constexpr float kJumpM = 1.6F;           // of at least this length,
-inline constexpr float kWeakestJump = 0.6F;     // and this strength.
+inline constexpr float kWeakestJump = 0.3F;     // and this strength.
 inline constexpr float kStrongestRefusal =
     1.8F;  // More lets a moment of sure witnesses make up for doubtful ones.
 inline constexpr float kLoneRefusal =
