@@ -1,0 +1,22 @@
+# CJ2: an outage, or two lost reports, joins an honest vehicle's two short ghosts into a flag
+
+Found by a tester of the changes to the judge, on a real node and with `replay`. d552675 does not have it.
+
+**The promise.** If the sensors fit their model, no fault gets an honest vehicle flagged or down-weighted (D3).
+
+**How it shows.** A sensor has two ghosts of a person at one spot, of 0.7 s and 1.1 s, 2.5 s apart. Its node is paused with SIGSTOP for 1 s between them. The vehicle is flagged for a phantom, in 3 runs of 3,
+although its judged reports lack the ghost on both sides of the outage. In `replay`, losing two of its reports (0.2 s) between two ghosts of 0.7 s, 2.2 s apart, is enough, and so is a silence of 10 s.
+
+**Control.** The same reports with no pause raise no flag (2 runs), and nor does the pause on d552675 (2 runs).
+
+**Cause,** from reading. Since dd5bb73, `Update::follow` (trust/pairs.cpp) sets `quiet_s` to 0 after any unheard time, however short, and adds the pause that was seen to `doubted_s`. So the run outlives up to 2.5 s of
+judged, true reports, and `disagree` then counts the time before and after the outage as part of the lie.
+
+**To repeat it,** with tests/live/sketch.py:
+
+```python
+ghost = Thing("pedestrian", (0, 0))
+honest = lying(Vehicle("h", (3, -22)), adds=ghost, when=lambda s: 3 < s < 3.7 or 5.9 < s < 6.6,
+               sends=lambda s: not 4.7 < s < 4.9)
+assert not Sketch(ring(4) + [honest], [Thing("pedestrian", (8, 4))], 20).replay(folder).flagged
+```
