@@ -199,8 +199,13 @@ void Rig::carry(int from, int to, const Bytes& message) {
   traffic.bytes += message.size();
   if (on_send) on_send(from, to, message);
   if (to >= std::ssize(nodes_) || blocked_.contains({from, to}) || draw(100) < loss_percent) return;
+  Instant sent = now_;
+  if (const auto rate = bytes_per_second_to.find(to); rate != bytes_per_second_to.end()) {
+    sent = link_busy_until_[to] = std::max(link_busy_until_[to], now_) +
+                                  Duration{1s} * std::ssize(message) / static_cast<int>(rate->second);
+  }
   for (int copies = jitter > 0ms && draw(20) == 0 ? 2 : 1; copies > 0; --copies) {
-    at_time(now_ + kStep + Duration{draw(jitter.count() + 1)}, [=, this] {
+    at_time(sent + kStep + Duration{draw(jitter.count() + 1)}, [=, this] {
       give(to, [=, this](Registers& registers) { registers.receive(id_of(from), kRegion, message, now_); });
     });
   }

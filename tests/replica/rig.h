@@ -70,7 +70,8 @@ class Rig {
   bool expects_loss = false;
   bool clients_complain = false;  // Every node is told every 5 ms that the leader doesn't answer.
   std::uint64_t loss_percent = 0;
-  Duration jitter{};  // Reorders messages, and repeats a few.
+  Duration jitter{};                               // Reorders messages, and repeats a few.
+  std::map<int, std::size_t> bytes_per_second_to;  // Messages to such a node wait in line.
   Traffic traffic;
   std::set<int> revoked;
   std::set<int> know_of_revocation;  // They have the second cluster file, which revokes every operator.
@@ -99,6 +100,7 @@ class Rig {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<NodeId> preferred_;
   std::set<std::pair<int, int>> blocked_;
+  std::map<int, Instant> link_busy_until_;
   Changes extra_;
 
   // Each proposal stores its own number, and has the one that it overwrote as its parent.

@@ -1,5 +1,6 @@
 #include "replica/copy.h"
 
+#include "base/contains.h"
 #include "replica/disk.h"
 
 namespace harborline::replica {
@@ -8,14 +9,32 @@ namespace {
 // Twice what a standby lags by. A longer trail spares more whole transfers, at 24 bytes a changed key.
 constexpr std::size_t kTrailSteps = 64;
 
+void sort_once_each(std::vector<Key>& keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+}
+
 }  // namespace
 
 void Copy::advance(Version to, const Changes& changes) {
   for (const Change& change : changes) apply_change(change, state_);
-  if (trail_.size() == kTrailSteps) trail_.pop_front();
+  if (trail_.size() == kTrailSteps) shorten_trail();
   Step& step = trail_.emplace_back(Step{version_, to, std::vector<Key>(changes.size())});
   std::ranges::transform(changes, step.keys.begin(), &Change::key);
   version_ = to;
+}
+
+// The oldest step that begins at no kept version is dropped, or joins the one before it.
+void Copy::shorten_trail() {
+  const auto step =
+      std::ranges::find_if(trail_, [this](const Step& one) { return !contains(kept_, one.from); });
+  if (step == trail_.begin() || step == trail_.end() || trail_.front().keys.size() > state_.size())
+    return trail_.pop_front();
+  Step& joined = *std::prev(step);
+  joined.to = step->to;
+  joined.keys.insert(joined.keys.end(), step->keys.begin(), step->keys.end());
+  sort_once_each(joined.keys);
+  trail_.erase(step);
 }
 
 Changes Copy::replace(Version to, Changes whole) {
@@ -42,8 +61,7 @@ std::optional<std::vector<Key>> Copy::keys_since(Version base) const {
     const bool within =
         base > step->from && base < step->to && base.epoch == step->to.epoch && base.round > 0;
     if (base == step->from || within) {
-      std::ranges::sort(keys);
-      keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+      sort_once_each(keys);
       return keys;
     }
   }

@@ -28,6 +28,8 @@ class Copy {
   const State& state() const { return state_; }
 
   void advance(Version to, const Changes& changes);
+  // The trail goes on leading back to these versions, unless more keys change than the state has.
+  void keep_trail_to(std::vector<Version> bases) { kept_ = std::move(bases); }
   // Becomes `whole`, and returns the changes that did it, so that a disk writes no more than those.
   Changes replace(Version to, Changes whole);
 
@@ -43,9 +45,12 @@ class Copy {
     std::vector<Key> keys;
   };
 
+  void shorten_trail();
+
   Version version_;
   State state_;
   std::deque<Step> trail_;  // Oldest first.
+  std::vector<Version> kept_;
 };
 
 }  // namespace harborline::replica

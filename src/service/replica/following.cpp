@@ -135,7 +135,9 @@ void Replica::link_lost(NodeId peer) {
   } else if (auto* leading = std::get_if<Leading>(&role_)) {
     // Asking it afresh shows whether it is there. Meanwhile a standby takes its place.
     const auto lost = std::ranges::find(leading->peers, peer, &Peer::node);
-    if (lost == leading->peers.end() || lost->asked_at) return;
+    if (lost == leading->peers.end()) return;
+    lost->slowest_transfer = {};
+    if (lost->asked_at) return;
     lost->late_until = context_.now + kLateMemory;
     ask(*leading, *lost, false);
   }

@@ -22,6 +22,15 @@ bool is_behind(const Peer& peer, const Leading& leading) {
   return peer.beat != leading.beat || may_admit(peer, leading);
 }
 
+// A copy may take longer to arrive than the trail lasts, and only what changed meanwhile must follow it.
+std::vector<Version> versions_offered(const Leading& leading) {
+  std::vector<Version> versions;
+  for (const Peer& peer : leading.peers) {
+    if (peer.offered) versions.push_back(*peer.offered);
+  }
+  return versions;
+}
+
 }  // namespace
 
 // The adopted state may never have been committed, so it is written under the new epoch before it is used.
@@ -179,8 +188,12 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   if (!peer.asked_at) {
     peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();
     peer.asked_at = context_.now;
-    peer.late_at = context_.now + kLate + static_cast<int>(append.ByteSizeLong() / 1000) * kLatePerKilobyte;
+    const auto kilobytes = static_cast<int>(append.ByteSizeLong() / 1000);
+    peer.late_at = context_.now + kLate + kilobytes * kLatePerKilobyte;
+    peer.slowest_transfer = kilobytes * kSlowestPerKilobyte;
     peer.serial = ++leading.serial;
+    peer.offered = with_changes ? version() : std::nullopt;
+    copy_.keep_trail_to(versions_offered(leading));
   }
   peer.remind_at = context_.now + kRetry;
   append.set_serial(peer.serial);

@@ -53,7 +53,9 @@ bool Peer::is_steady(Instant now) const {
 }
 
 bool Peer::is_lost(Instant now) const {
-  return is_revoked || fitness == Fitness::kFailedDisk || now - last_well >= kAbsence;
+  // It can answer nothing while a large copy is on its way.
+  const bool may_be_receiving = asked_at && now - *asked_at < slowest_transfer;
+  return is_revoked || fitness == Fitness::kFailedDisk || (now - last_well >= kAbsence && !may_be_receiving);
 }
 
 }  // namespace harborline::replica

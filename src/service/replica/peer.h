@@ -25,6 +25,8 @@ struct Peer {
   std::uint64_t beat = 0;           // The latest that it has stored.
   std::uint64_t serial = 0;         // Of the latest Append to it.
   std::optional<Instant> asked_at;  // While that is unanswered.
+  std::optional<Version> offered;   // By that Append, if it had changes.
+  Duration slowest_transfer{};      // How long it may take over a narrow link. Zero once the link has broken.
   std::uint64_t answered_serial = 0;
   Instant polled_at{-1h};
   Instant reached_at{-1h};    // When the latest Append or poll that it has answered was sent.

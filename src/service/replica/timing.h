@@ -81,6 +81,9 @@ inline constexpr Duration kSteady = 2s;
 // A member that is absent for this long is replaced. Shorter restores its copy sooner, and moves whole
 // regions for a reboot.
 inline constexpr Duration kAbsence = 30s;
+// One whose link holds stays for as long as its request would take at this pace, which is 100 kbit/s. Longer
+// allows for narrower links, and is later to replace a member that hangs.
+inline constexpr Duration kSlowestPerKilobyte = 80ms;
 // How often a leader compares its members with the preferred nodes, and invites one more.
 inline constexpr Duration kPlanInterval = 300ms;
 // A region counts as served for this long after a commit.
