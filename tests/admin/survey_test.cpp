@@ -161,6 +161,20 @@ TEST_F(SurveyTest, ALostRecordRaisesAnAlarmThatNamesItsVehicleThoughAllIsServed)
               testing::AllOf(HasSubstr("ALARM from r1: records were lost"), HasSubstr("bus-7")));
 }
 
+TEST_F(SurveyTest, ThatAlarmNamesEveryVehicleThatMustBeRestored) {
+  host::Rollback& rollback = statuses[NodeId{0}].rollbacks.emplace_back(RegionId{1});
+  std::vector<std::string> names;
+  for (int bus = 100; bus < 140; ++bus) {
+    const std::string& name = names.emplace_back("bus-" + std::to_string(bus));
+    listing.vehicles[vehicle_id(name)] = {.name = name};
+    rollback.behind.push_back(vehicle_id(name));
+  }
+  for (const std::string& name : names) {
+    EXPECT_THAT(status_text(survey()), HasSubstr(name));
+    EXPECT_THAT(status_json(survey()), HasSubstr(name));
+  }
+}
+
 TEST_F(SurveyTest, ShowsEachClocksOffsetAndWarnsOfThoseThatAreWrong) {
   statuses[NodeId{0}].clock_offset = 40ms;
   EXPECT_THAT(status_text(survey()), testing::AllOf(HasSubstr("clock offset"), HasSubstr(" 40 ms")));

@@ -78,7 +78,7 @@ std::string advice_on_behind(const cluster::Cluster& cluster, const std::vector<
   return fmt::format(
       "These vehicles have no weight, because a later record of each was lost: {}. Once you have checked "
       "one, use `harborline dossier VEHICLE --restore REASON`.",
-      some_of(names));
+      fmt::join(names, ", "));
 }
 
 }  // namespace
