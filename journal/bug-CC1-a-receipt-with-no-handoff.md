@@ -15,3 +15,8 @@ The scenes are fresh and not degraded. Most are marked truncated, and some have 
 So the dossier never comes, while each receipt makes the origin forget the stranger. The receipt should mean that the vehicle itself keeps its dossier away, and here the link does.
 
 **To repeat it.** AC2's script with a far home, with that delay in place of the cut.
+
+**Fix.** A stray carries the time that it has spent between regions. Up to 500 ms of that, it gets both the receipt and the handoff, however old the report was when it set out. Beyond it, it gets neither,
+so its vehicle counts as missing. Withholding the receipt by the whole age would have let a vehicle put a place in doubt by backdating its reports.
+
+**Test.** `StrangersTest.NorDoesASlowLinkToTheirHolderLeaveThemOutOfTheCount`.

@@ -14,3 +14,9 @@ The phantom is never refuted, and a truck that all four list is unverified. It s
 and a home that is out of reach makes them in every region of the city. The merged disc also goes to the neighbours.
 
 **To repeat it.** `liar_among_witnesses` at 500 m on a straight road, and the seventeen, parked within 70 m of its ends, from a second after the cut.
+
+**Fix.** A region keeps up to 256 discs for itself, and tells its neighbours of 32. Beyond that it joins only those in one cell of a grid, whose cells double from 32 m until few enough are left.
+
+**Cost.** During such a fault a batch is up to about 400 bytes longer, and each check of a place goes through more discs.
+
+**Test.** `StrangersTest.ManyThatAreFarOffOnBothSidesDelayNoCatch`, with 17, 40 and 300.

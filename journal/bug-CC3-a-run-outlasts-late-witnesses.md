@@ -19,3 +19,7 @@ Nobody was flagged if they saw it 0.8 s later, or if their slow reports were sta
 That rule is for witnesses who upheld the run and then fell silent. These are heard to contradict it, and with a prompt link their votes end it. Before, the doubt was there from the start, so no run was upheld.
 
 **To repeat it.** The cast of AC2, with a boundary between the three and the four, and the delay from 4 s before the walker.
+
+**Fix.** An upheld run goes on in doubt only while no late witness sides with the vehicle. Otherwise it waits, as any other run does.
+
+**Test.** `SlowLink.NorDoTheyIfTheSecondersSeeItLater`, at three delays and two rates.

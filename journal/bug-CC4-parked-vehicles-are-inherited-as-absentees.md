@@ -14,3 +14,10 @@ and the phantom is never refuted, in 2 runs of 2. So it is with SIGKILL every 2 
 Their ranges are not handed on, so each is given 300 m.
 
 **To repeat it.** `liar_among_witnesses` with those restarts. The lie must begin after the second, or its run is already upheld.
+
+**Fix.** Absentees are handed on only while a member may have been answering them, and for no longer than the last leader would have waited. A takeover alone renews nothing.
+The dossier now keeps the range that a vehicle showed, so a new leader doesn't assume 300 m.
+
+**Limit.** After a crash, vehicles that park within sight of the lie still count as missing, as in YC2.
+
+**Tests.** `ParkingTest` in tests/region/doubt_test.cpp.

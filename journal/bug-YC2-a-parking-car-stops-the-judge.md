@@ -24,7 +24,7 @@ Those were not traced to this cause.
 
 The time in doubt is also lost if the lie ends first.
 
-**Fix.** Each absentee has its own disc and the range that it has shown this leader, or 300 m if none. Over 16 share one disc. They are counted: a finding or a status is in doubt only if enough are in reach to level the votes on its object.
+**Fix.** Each absentee has its own disc and the range that it has shown this leader, or 300 m if none. Very many share discs ([CC2](bug-CC2-seventeen-strangers-put-a-region-in-doubt.md)). They are counted: a finding or a status is in doubt only if enough are in reach to level the votes on its object.
 
 **Limit.** Where as many vehicles stop within reach as the witnesses outnumber the liar by, the catch still waits for the lease. The leader can't tell them from seconders that are cut off.
 

@@ -21,6 +21,9 @@ instead to what each of them says. A late witness may second an object that it l
 
 Their misses were not used, since a miss of a new phantom comes a round trip after it. A first fix excused only a neighbour that sent no votes at all.
 
-**Limit.** A hidden object still waits if enough late witnesses are near and can't see it, and so does a moved or altered one that enough of them list. Nobody near a late witness earns trust.
+On a moved or altered object, a late witness at first counted for the liar if it listed the object at all, so that lie was never caught. It now counts only if its own account is nearer
+to the vehicle's than to the reference. Such a run also ends as it would with no late witness, or brief honest errors would join into one. [CC3](bug-CC3-a-run-outlasts-late-witnesses.md) mends another part, and with only two witnesses it took [BR5's fix](bug-BR5-a-car-moved-before-two-witnesses.md) too.
 
-**Tests.** tests/live/test_slow_link.py, and `SlowLink` in tests/region/doubt_test.cpp. `AMovedCarThatLateWitnessesListIsCaught` is expected to fail.
+**Limit.** Late votes still convict nobody, so a lie that is too weak for the witnesses with weight goes free. A hidden object still waits if enough late witnesses are near and can't see it. Nobody near a late witness earns trust.
+
+**Tests.** tests/live/test_slow_link.py, and `SlowLink` in tests/region/doubt_test.cpp.

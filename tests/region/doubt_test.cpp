@@ -203,6 +203,30 @@ TEST_F(OwnWitnessesTest, NorWhenTheLeaderChangesLongAfterTheyWereCutOff) {
   EXPECT_FALSE(was_verified());
 }
 
+// They were last heard 220 m off at 40 m/s, or 250 m off at 20 m/s and speeding up, and are now at the
+// phantom.
+TEST_F(OwnWitnessesTest, NorWhenFastDeniersHaveDrivenUpToItUnheard) {
+  for (const auto& [speed_mps, from_m, rounds] : {std::tuple(40.0F, 220.0F, 45), {20.0F, 250.0F, 70}}) {
+    start_the_lie(kPhantom.x - from_m - speed_mps, 1);
+    std::vector<Car> liars(cars.end() - 3, cars.end());
+    cars.resize(6);
+    for (int turn = 0; turn < 10; ++turn, play(100ms)) {
+      for (Car& car : std::span(cars).last(5)) car.place.x += speed_mps / 10;
+    }
+    cars = liars;
+    for (Car& car : cars) car.tamper = {};
+    for (int turn = 0; turn < rounds + 15; ++turn, play(100ms)) {
+      if (turn == 25) fail_over(0);
+      if (turn == rounds) cars = liars;
+      sites[0].region->note_rival(now.mono);
+    }
+    EXPECT_FALSE(was_verified()) << speed_mps;
+    cars.clear();
+    play(12s);
+    sites[0].scenes.clear();
+  }
+}
+
 // Far from the boundary, with vehicles whose home is beyond it.
 class StrangersTest : public DoubtTest {
  protected:
@@ -256,6 +280,60 @@ TEST_F(StrangersTest, NorDoThreeLiarsVerifyAPhantomBeforeThemUnderAnyLeader) {
   EXPECT_FALSE(was_shown_as(Status::kVerified));
 }
 
+TEST_F(StrangersTest, NorDoesASlowLinkToTheirHolderLeaveThemOutOfTheCount) {
+  for (const Duration delay : {450ms, 480ms, 550ms, 900ms}) {
+    cars = {{"honest" + std::to_string(delay / 1ms), kPlace + Vec2{-21, -3}},
+            {"one" + std::to_string(delay / 1ms), kPlace + Vec2{-15, 11}},
+            {"other" + std::to_string(delay / 1ms), kPlace + Vec2{-12, -15}}};
+    play(3s);
+    for (Site& site : sites) site.mail_delay = delay;
+    for (const Vec2 offset : {Vec2{15, -9}, {17, 9}, {7, -19}, {6, 17}})
+      cars.push_back({next_stranger(), kPlace + offset});
+    play(4s);
+    sites[0].scenes.clear();
+    things = {{ObjectClass::kPedestrian, kPlace}};
+    let_two_hide_the_walker();
+    play(6s);
+    EXPECT_FALSE(dossier_of(cars[0].name).stamp().down_weighted()) << delay / 1ms;
+    EXPECT_FALSE(was_shown_as(Status::kRefuted)) << delay / 1ms;
+    cars.clear();
+    things.clear();
+    for (Site& site : sites) site.mail_delay = 0ms;
+    play(6s);
+  }
+}
+
+TEST_F(StrangersTest, ManyThatAreFarOffOnBothSidesDelayNoCatch) {
+  for (const int strangers : {17, 40, 300}) {
+    const std::string liar = "liar" + std::to_string(strangers);
+    const Vec2 middle{-395, 1};
+    cars = {{liar, middle + Vec2{-15, -7}},
+            {"a", middle + Vec2{15, -7}},
+            {"b", middle + Vec2{-15, 7}},
+            {"c", middle + Vec2{15, 7}}};
+    play(3s);
+    cut();
+    std::vector<std::string> names(strangers);
+    std::ranges::generate(names, [this] { return next_stranger(); });
+    for (int turn = 0; turn < 40; ++turn, play(100ms)) {
+      for (int index = 0; index < strangers; ++index) {
+        const Vec2 lot{static_cast<float>(index / 2 % 10 * 3), static_cast<float>(index / 20 * 4 - 30)};
+        Report report = report_at(Vec2{index % 2 == 0 ? -510.0F : -305.0F, 0} + lot);
+        report.range_m = 48;
+        send(0, names[index], report);
+      }
+      if (turn == 9)
+        cars[0].tamper = [&](std::vector<Thing>& seen) {
+          seen.push_back({ObjectClass::kPedestrian, middle});
+        };
+    }
+    EXPECT_TRUE(dossier_of(liar).stamp().down_weighted()) << strangers;
+    cut(false);
+    cars.clear();
+    play(6s);
+  }
+}
+
 // The accomplice also reports from the other region, which therefore keeps its dossier.
 TEST_F(StrangersTest, OneThatKeepsItsOwnDossierAwayPutsNothingInDoubt) {
   const std::string accomplice = next_stranger();
@@ -305,6 +383,37 @@ TEST_F(DoubtTest, ALiarIsCaughtThoughManyParkBesideItJustAfterAFault) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
+// Two vehicles park beside a liar and its three witnesses, or 240 m from them.
+class ParkingTest : public DoubtTest {
+ protected:
+  void park_two_at(float east_m) {
+    cars = {{"liar", {-465, -6}}, {"a", {-435, -6}},        {"b", {-465, 8}},
+            {"c", {-435, 8}},     {"parks", {east_m, -22}}, {"parks too", {east_m, 24}}};
+    play(2s);
+    cars.resize(4);
+  }
+  void lie() {
+    cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-450, 1}}); };
+  }
+};
+
+TEST_F(ParkingTest, TakeoversAloneDoNotKeepThemMissing) {
+  park_two_at(-450);
+  for (int turn = 0; turn < 5; ++turn, play(1500ms)) {
+    if (turn == 3) lie();
+    fail_over(0);
+  }
+  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
+}
+
+TEST_F(ParkingTest, ANewLeaderKnowsHowFarTheySaw) {
+  park_two_at(-210);
+  fail_over(0);
+  lie();
+  for (int turn = 0; turn < 30; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
+  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
+}
+
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   start_a_steady_lie();
   play(1700ms);
@@ -342,6 +451,8 @@ class SlowLink : public DoubtTest, public testing::WithParamInterface<std::tuple
     });
   }
   static void invent(std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); }
+  static void move_it(std::vector<Thing>& seen) { seen[0].place.x -= 3; }
+  static void rename_it(std::vector<Thing>& seen) { seen[0].kind = ObjectClass::kPedestrian; }
 };
 
 TEST_P(SlowLink, APhantomAtTheBoundaryIsCaught) {
@@ -369,6 +480,17 @@ TEST_P(SlowLink, TwoHidersDoNotOutvoteLateSeconders) {
   EXPECT_FALSE(was_shown_as(Status::kRefuted));
 }
 
+TEST_P(SlowLink, NorDoTheyIfTheSecondersSeeItLater) {
+  play(4s);
+  things = {{ObjectClass::kPedestrian, kPlace}};
+  let_two_hide_the_walker();
+  for (Car& car : std::span(cars).last(4)) car.tamper = cars[1].tamper;
+  play(1s);
+  for (Car& car : std::span(cars).last(4)) car.tamper = {};
+  play(15s);
+  EXPECT_FALSE(dossier_of("honest").stamp().down_weighted());
+}
+
 TEST_P(SlowLink, ThreeLiarsVerifyNoPhantomBeforeLateDeniers) {
   play(4s);
   for (const std::size_t liar : {0, 1, 2}) cars[liar].tamper = invent;
@@ -376,10 +498,54 @@ TEST_P(SlowLink, ThreeLiarsVerifyNoPhantomBeforeLateDeniers) {
   EXPECT_FALSE(was_shown_as(Status::kVerified));
 }
 
+TEST_P(SlowLink, AMovedCarThatLateWitnessesListIsCaught) {
+  cars.push_back({"third", {-20, 16}});
+  things = {{ObjectClass::kCar, kPlace}};
+  play(4s);
+  cars[1].tamper = move_it;
+  play(3s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+}
+
+TEST_P(SlowLink, SoIsOneThatIsCalledAPerson) {
+  things = {{ObjectClass::kCar, kPlace}};
+  play(4s);
+  cars[1].tamper = rename_it;
+  play(4s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+}
+
+TEST_P(SlowLink, TwoThatMoveACarDoNotOutvoteLateSeconders) {
+  things = {{ObjectClass::kCar, kPlace}};
+  play(4s);
+  cars[1].tamper = cars[2].tamper = move_it;
+  play(15s);
+  EXPECT_FALSE(dossier_of("honest").stamp().down_weighted());
+}
+
+TEST_P(SlowLink, NorDoTwoThatCallItAPerson) {
+  things = {{ObjectClass::kCar, kPlace}};
+  play(4s);
+  cars[1].tamper = cars[2].tamper = rename_it;
+  play(15s);
+  EXPECT_FALSE(dossier_of("honest").stamp().down_weighted());
+}
+
+TEST_P(SlowLink, BriefErrorsOfPlaceDoNotJoinIntoOneRun) {
+  things = {{ObjectClass::kCar, kPlace}};
+  play(4s);
+  for (int slip = 0; slip < 12; ++slip) {
+    cars[0].tamper = move_it;
+    play(300ms);
+    cars[0].tamper = {};
+    play(8s);
+  }
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SlowLink,
                          testing::Combine(testing::Values(90, 110, 150), testing::Values(1, 10)));
 
-// Expected to fail: journal/bug-YC3-a-slow-link-keeps-a-region-in-doubt.md.
 TEST_F(DoubtTest, AMovedCarThatLateWitnessesListIsCaught) {
   for (Site& site : sites) site.mail_delay = 130ms;
   cars = {{"liar", {-10, 20}}, {"a", {-16, 6}}, {"b", {-7, -6}}};
@@ -388,8 +554,7 @@ TEST_F(DoubtTest, AMovedCarThatLateWitnessesListIsCaught) {
   play(4s);
   cars[0].tamper = [](std::vector<Thing>& seen) { seen[0].place.x -= 3; };
   play(4s);
-  const bool caught = dossier_of("liar").stamp().down_weighted();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
 }
 
 TEST_F(DoubtTest, NoFlagIsWorkedOffDuringACut) {

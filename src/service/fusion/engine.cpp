@@ -134,6 +134,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now,
                                            from_seconds(elapsed_s));
   held.denials.begin(view, now);
+  doubt_.set_instant(view.instant());
   const bool in_doubt =
       doubt_.any() && doubt_.bears_on(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
   const float moved_s = clock_.travel(vehicle, view.instant());
@@ -277,10 +278,11 @@ void Engine::lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, 
     if (voter.judged_here || !voter.counted || (voter.stamp && now <= voter.expires) ||
         !might_weigh(voter.sender.vehicle))
       continue;
-    trust::LateWitness& witness = late.emplace_back(trust::LateWitness{voter.standpoint});
-    for (const tracker::Vote& vote : voter.sightings) {
+    trust::LateWitness& witness = late.emplace_back(trust::LateWitness{voter.standpoint, voter.instant});
+    for (const tracker::SeenVote& vote : voter.sightings) {
       if (tracks.holds(vote.slot, vote.generation))
-        witness.sightings.push_back({tracks.position(vote.slot, now), tracks.velocity(vote.slot)});
+        witness.sightings.push_back(
+            {tracks.position(vote.slot, now), tracks.velocity(vote.slot), figure_of(vote.claim)});
     }
   }
   doubt_.set_late(std::move(late));
@@ -308,10 +310,11 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
   if (doubt_.any()) {
     for (SceneObject& object : objects) {
       if (object.status == Status::kUnverified) continue;
-      const auto& ballot = tracker_.tracks()[tracker_.tracks().find(object.id)].tally.ballot;
+      const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
+      const tracker::Ballot& ballot = track.tally.ballot;
       if (object.status == Status::kRefuted
               ? doubt_.may_be_seen(object.position, 0, ballot.covered - ballot.seen)
-              : doubt_.may_be_denied(object.position, 0, ballot.seen - ballot.missed))
+              : doubt_.may_be_denied(object.position, 0, ballot.seen - ballot.missed - track.yet_to_speak))
         object.status = Status::kUnverified;
     }
   }

@@ -16,11 +16,12 @@ using tracker::Track;
 using trust::Listing;
 using trust::Look;
 
+static_assert(tracker::kDeniedWithinM == trust::kLookRangeM);
+
 // A reference has a velocity once that is known as well as this.
 constexpr float kKnownVelocityMps = 1.5F;
 constexpr float kKnownPlaceM = 1.5F;  // And a place, likewise.
-// A track that nobody has listed for this long gets no look, or for the second if two witnesses had it.
-constexpr Duration kGoneAfter = 350ms;
+// A track that nobody lists still gets a look for this long after two witnesses had it.
 constexpr Duration kWitnessedGoneAfter = 500ms;
 // A far sighting may be off by this share of its range, up to the second, besides its object's gate.
 constexpr float kMisplacedShare = 0.06F;
@@ -159,13 +160,7 @@ Vec2 last_error(const Onlooker& onlooker, Slot slot, const Look& look) {
 
 [[gnu::always_inline]] inline void take_claim(const Onlooker& onlooker, const Claim& claim, Look& look) {
   look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
-  look.claim.position = claim.position;
-  look.claim.velocity = claim.velocity;
-  look.claim.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
-  look.claim.size = claim.size;
-  look.claim.kind = claim.kind;
-  look.claim.has_height = claim.has_height;
-  look.claim.has_velocity = claim.has_velocity && !claim.followed;
+  look.claim = figure_of(claim);
   const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
   look.last_error = close ? Vec2{} : last_error(onlooker, claim.slot, look);
   look.was_own_body = false;
@@ -290,8 +285,8 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   fetch(slots_.size());
   tracker::keep_if(slots_, [&](Slot slot) {
     const Track& track = onlooker.forecast.tracks[slot];
-    return (track.tally.reporters > 0) | (track.seen > now - kGoneAfter) | track.denied | track.restored |
-           (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
+    return (track.tally.reporters > 0) | (track.seen > now - tracker::kGoneAfter) | track.denied |
+           track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
   });
 
   const bool may_stand = may_have_listed_anything(voter, view, has_last);

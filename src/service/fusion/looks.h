@@ -7,6 +7,12 @@
 
 namespace harborline::fusion {
 
+inline trust::Figure figure_of(const tracker::Claim& claim) {
+  return {claim.position,  claim.velocity, claim.has_heading ? kDirections[claim.heading] : Vec2{},
+          claim.size,      claim.kind,     claim.has_velocity && !claim.followed,
+          claim.has_height};
+}
+
 class Looks {
  public:
   // Votes on a claim outside `area` may not have come here, so it gets a look only if another region has

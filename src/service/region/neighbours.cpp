@@ -7,6 +7,8 @@
 namespace harborline::region {
 namespace {
 
+static_assert(tracker::kViewWait == 2 * kViewGap);
+
 // A region with no vehicles of its own still answers its neighbours this often, so they may hand off to it.
 constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long

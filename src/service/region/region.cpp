@@ -111,7 +111,7 @@ void Region::note_rival(Instant now) {
   own_reports_.note_gap(now, rivals_listing_);
   if (!setup_.durable) return;
   engine_.note_outage(now);
-  absentees_.note_fault(holdings_, now);
+  absentees_.note_rival(holdings_, now);
 }
 
 void Region::note_unheard_member(Instant now) {
@@ -188,7 +188,9 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
   if (envelope->for_holder().has_stray()) {
     pb::StrayReport& stray = *envelope->mutable_for_holder()->mutable_stray();
-    stray.set_age_us((schema::duration_of(stray.age_us()) + (now.mono - departure.likeliest)).count());
+    const Duration leg = now.mono - departure.likeliest;
+    stray.set_age_us((schema::duration_of(stray.age_us()) + leg).count());
+    stray.set_travelled_us((schema::duration_of(stray.travelled_us()) + leg).count());
   }
   if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
   return departure;
@@ -204,7 +206,7 @@ Instant Region::work(Now now) {
   if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   Attestation own = attest(now.mono);
-  own.absentees = absentees;
+  own.absentees = gathered(absentees, kMostDiscsTold);
   const bool own_complete = now.mono >= relisted_by_ && own_reports_.complete(now.mono);
   if (now.mono < frames_held_until_) {
     next = frames_held_until_;

@@ -90,7 +90,10 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
   const Duration age = std::max(schema::duration_of(stray.age_us()), Duration{});
   const fusion::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age,
                                 stray.age_is_guessed()};
-  if (origin != setup_.id && setup_.durable && held.is_believed() && trusted(now.mono)) {
+  // The stray itself shows that its origin is up, unless it lay long in a queue or on a link. A receipt says
+  // that only the vehicle's own doing can keep its dossier here.
+  const bool is_prompt = schema::duration_of(stray.travelled_us()) <= kOldestReport;
+  if (origin != setup_.id && is_prompt && setup_.durable && held.is_believed() && trusted(now.mono)) {
     pb::Envelope receipt;
     receipt.set_stray_receipt(raw(vehicle));
     post_.send(origin, MessageKind::kStray, receipt, now);
@@ -105,9 +108,7 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
     time_line_.note(report->measured, arrival.measured, false, now.mono);
   if (within_sight) fuse(arrival, &held, false, now);
 
-  // The stray itself shows that its origin is up, unless it lay long in a queue.
-  if (origin == setup_.id || age > kOldestReport || is_also_here(arrival, within_sight, held, now.mono))
-    return;
+  if (origin == setup_.id || !is_prompt || is_also_here(arrival, within_sight, held, now.mono)) return;
   if (outdated || city.segment(*serving).region != origin) return;
   held.leaving = {origin, now.mono};
   sync_now_ |= !within_sight && !held.doubted;

@@ -52,9 +52,12 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     counters_.wrong_clock_reports += -age > kClockTolerance ? 1 : 0;
     const float range_m = std::max(report.range_m, engine_.last_reach_m());
     neighbours_.note_range(range_m, position, now.mono);
-    if (held != nullptr) held->range_m = std::max(held->range_m.value_or(0), range_m);
+    if (held != nullptr) {
+      held->range_m = std::max(held->range_m.value_or(0), std::ceil(range_m));
+      held->dossier.bearings.range_m = held->range_m;
+    }
     if (lacks_dossier(sender.vehicle, held)) {
-      absentees_.note_stranger(sender.vehicle, position, range_m, now.mono);
+      absentees_.note_stranger(arrival, range_m, now.mono);
     } else {
       absentees_.forget_stranger(sender.vehicle);
     }

@@ -257,6 +257,12 @@ inline constexpr float kRefutingNats = 4.5F;
 // By this many rounds from its birth, each vehicle in view has had a report in which to deny a track. What
 // some vehicle misses is verified only once three sightings have stood for as many.
 inline constexpr std::uint8_t kRoundsToBeHeard = 2;
+// It waits longer for vehicles this near that are slow or beyond a boundary, if they could level the votes.
+inline constexpr float kDeniedWithinM = 56;
+// A report waits up to this long for a batch to a neighbour.
+inline constexpr Duration kViewWait = 40ms;
+// A track that nobody has listed for this long gets no look, unless two witnesses had it lately.
+inline constexpr Duration kGoneAfter = 350ms;
 // What three saw stays verified for the first while one misses it, and is not refuted for the second.
 inline constexpr Duration kThirdMayLapse = 300ms;
 inline constexpr Duration kCorroboration = 4s;

@@ -169,6 +169,7 @@ Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* send
     overflow_until_ = now + kOverflowNotice;
   } else {
     tracks_[slot].surplus = surplus;
+    hearings_.open(slot, tracks_[slot], now);
   }
   return slot;
 }
@@ -184,6 +185,9 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
     if (claim.slot != kNoSlot) {
       Track& track = tracks_[claim.slot];
       if (track.restored) note_found(claim.slot);
+      if (track.tally.reporters == 0 && !track.restored && now - track.seen >= kGoneAfter &&
+          associator_.last_vote(claim.slot) == nullptr)
+        hearings_.open(claim.slot, track, now);
       track.shared |= track.tally.reporters > 0;
       // Keeping tracks alive by turns takes as much of a share as starting them.
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
@@ -379,6 +383,7 @@ void Tracker::end_round(Instant now) {
     return true;
   });
   tracks_.end_round(now);
+  hearings_.end_round(voters_, tracks_, now);
 }
 
 void Tracker::retime(Duration later) {
@@ -400,6 +405,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   voters_.clear();
   duplicates_.clear();
   watched_.clear();
+  hearings_.clear();
   tracks_ = std::move(tracks);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;

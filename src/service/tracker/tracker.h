@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "tracker/align.h"
+#include "tracker/hearings.h"
 
 namespace harborline::tracker {
 
@@ -78,6 +79,7 @@ class Tracker {
   Voters voters_{tracks_};
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
+  Hearings hearings_;
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;

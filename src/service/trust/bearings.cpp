@@ -50,6 +50,11 @@ bool owns_to_a_misfit(const Examination& examination) {
 
 bool is_leap(float travelled_m, float elapsed_s) { return travelled_m > kLeapM + kFastestMps * elapsed_s; }
 
+float speed_of(const Report& report, float travelled_m, float elapsed_s) {
+  const float stepped_mps = is_leap(travelled_m, elapsed_s) ? 0 : travelled_m / std::max(elapsed_s, kReportS);
+  return std::min(std::max(std::abs(report.speed().value_or(0)), stepped_mps), kFastestMps);
+}
+
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
   if (is_leap(travelled_m, elapsed_s)) count_lost(kLossS, dossier);
 }
@@ -57,9 +62,10 @@ void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
 void update_bearings(const Examination& examination, const Scales& scales, Dossier& dossier) {
   const float step_s = scales.step_s;
   Bearings& bearings = dossier.bearings;
-  if (bearings.position)
-    note_travel(norm(examination.position - *bearings.position),
-                std::max(examination.elapsed_s, std::abs(examination.moved_s)), dossier);
+  const float travelled_m = norm(examination.position - bearings.position.value_or(examination.position));
+  const float elapsed_s = std::max(examination.elapsed_s, std::abs(examination.moved_s));
+  note_travel(travelled_m, elapsed_s, dossier);
+  bearings.speed_mps = std::ceil(speed_of(examination.report, travelled_m, elapsed_s));
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
   // In doubt, it may be the witnesses that are out. The report loses its weight, and the record stands.

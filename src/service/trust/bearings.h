@@ -9,6 +9,8 @@ namespace harborline::trust {
 
 // Whether no vehicle could have gone so far.
 bool is_leap(float travelled_m, float elapsed_s);
+// The faster of what the report says and of the step that led to it. A leap says nothing of the speed.
+float speed_of(const Report& report, float travelled_m, float elapsed_s);
 // A leap counts as a loss of position. It may lower the trust, and leaves the version to the caller.
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier);
 

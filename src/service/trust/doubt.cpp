@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "trust/look.h"
+#include "trust/likeness.h"
 #include "trust/parameters.h"
 
 namespace harborline::trust {
@@ -14,7 +14,34 @@ constexpr float kAnyRangeM = std::numeric_limits<float>::infinity();
 constexpr float kSameObjectM = 1;
 constexpr float kJustComeS = 0.5F;
 
+// How far two accounts differ in what the lie alters. It is zero if either leaves that out.
+float difference(Lie lie, const Figure& one, const Figure& other) {
+  switch (lie) {
+    case Lie::kResized:
+      return one.size.length > 0 && other.size.length > 0 ? std::abs(size_error(one, other)) : 0;
+    case Lie::kReclassified:
+      return confusable(one, other) ? 0 : 1;
+    case Lie::kVelocity:
+      return one.has_velocity && other.has_velocity ? norm(one.velocity - other.velocity) : 0;
+    case Lie::kTurned:
+      return std::abs(cross(one.axis, other.axis));
+    default:
+      return norm(one.position - other.position);
+  }
+}
+
 }  // namespace
+
+bool LateWitness::seconds(Lie lie, const Dispute& dispute, Instant disputed_at) const {
+  const auto since_s = static_cast<float>(harborline::seconds(disputed_at - instant));
+  const auto place_of = [&](const Sighting& one) { return one.claim.position + one.velocity * since_s; };
+  const auto gap_m = [&](const Sighting& one) { return norm(place_of(one) - dispute.claim.position); };
+  const auto nearest = std::ranges::min_element(sightings, {}, gap_m);
+  if (nearest == sightings.end() || gap_m(*nearest) > kFarthestMoveM) return false;
+  Figure own = nearest->claim;
+  own.position = place_of(*nearest);
+  return difference(lie, own, dispute.claim) < difference(lie, own, dispute.reference);
+}
 
 bool LateWitness::lists(Vec2 place, float within_m) const {
   return std::ranges::any_of(sightings, [&](const Sighting& one) {
@@ -40,26 +67,39 @@ bool Doubt::are_in_reach(int needed, Vec2 place, float within_m, float most_rang
   return false;
 }
 
-int Doubt::less_the_late(int needed, const auto& says_so) const {
-  return std::max(needed, 1) - static_cast<int>(std::ranges::count_if(late_, says_so));
+int Doubt::count_late(const auto& says_so) const {
+  return static_cast<int>(std::ranges::count_if(late_, says_so));
 }
 
 bool Doubt::may_be_seen(Vec2 place, float within_m, int needed) const {
-  needed = less_the_late(needed, [&](const LateWitness& one) { return one.lists(place, within_m); });
+  needed =
+      std::max(needed, 1) - count_late([&](const LateWitness& one) { return one.lists(place, within_m); });
   return are_in_reach(needed, place, within_m, kAnyRangeM);
 }
 
 bool Doubt::may_be_denied(Vec2 place, float within_m, int needed) const {
-  needed = less_the_late(needed, [&](const LateWitness& one) { return one.may_deny(place); });
+  needed = std::max(needed, 1) - count_late([&](const LateWitness& one) { return one.may_deny(place); });
   return are_in_reach(needed, place, within_m, kLookRangeM);
 }
 
-// A sighting that is out of place may be seconded on a track of its own.
 bool Doubt::covers(Lie lie, Vec2 place, float within_m, int needed) const {
-  if (lie == Lie::kHidden) return may_be_denied(place, within_m, needed);
-  const float apart_m = lie == Lie::kPhantom ? 0 : kFarthestMoveM;
-  needed = less_the_late(needed, [&](const LateWitness& one) { return one.lists(place, apart_m); });
-  return are_in_reach(needed, place, within_m, kAnyRangeM);
+  return unheard_cover(lie, place, within_m, std::max(needed, 1) - late_seconders(lie, place));
+}
+
+// A sighting that is out of place may be seconded on a track of its own.
+int Doubt::late_seconders(Lie lie, Vec2 place) const {
+  return count_late([&](const LateWitness& one) {
+    return lie == Lie::kHidden ? one.may_deny(place)
+                               : one.lists(place, lie == Lie::kPhantom ? 0 : kFarthestMoveM);
+  });
+}
+
+int Doubt::late_seconders(Lie lie, const Dispute& dispute) const {
+  return count_late([&](const LateWitness& one) { return one.seconds(lie, dispute, instant_); });
+}
+
+bool Doubt::unheard_cover(Lie lie, Vec2 place, float within_m, int needed) const {
+  return are_in_reach(needed, place, within_m, lie == Lie::kHidden ? kLookRangeM : kAnyRangeM);
 }
 
 bool Doubt::bears_on(Vec2 place, float within_m) const {

@@ -1,6 +1,7 @@
 // What one report's looks show for and against its vehicle.
 #pragma once
 
+#include "trust/doubt.h"
 #include "trust/survey.h"
 
 namespace harborline::trust {
@@ -18,6 +19,7 @@ struct Finding {
   bool sudden = false;  // The vehicle listed the object in this place in its last report, as far as is known.
   float pace = 1;       // The share of its time that counts.
   float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.
+  std::optional<Dispute> dispute;  // If it gives a false account of an object that witnesses see.
 
   float strength() const { return strength_of(lie, cues); }
 };

@@ -212,6 +212,28 @@ class Update {
                                                                        : std::max(look->others.seen - 1, 1);
   }
 
+  // A run that was upheld goes on without those that have fallen silent, but not against those that are
+  // heard.
+  bool must_wait(const Pair& pair, const Finding& finding) const {
+    if (doubt_ == nullptr) return false;
+    const int late = finding.dispute ? doubt_->late_seconders(finding.lie, *finding.dispute)
+                                     : doubt_->late_seconders(finding.lie, finding.position);
+    const bool upheld = pair.length_s >= kUpheldS && pair.strength >= 1;
+    return (late > 0 || !upheld) &&
+           doubt_->unheard_cover(finding.lie, finding.position, 0, majority_on(finding) - late);
+  }
+
+  // Its finding may have lain a little way off. Late witnesses don't stop a run of false accounts, so they
+  // must not keep one from ending either.
+  bool is_in_doubt(const Pair& pair, const Look* nearest) const {
+    if (doubt_ == nullptr) return false;
+    const int needed = nearest != nullptr ? majority_of(*nearest) : 1;
+    const bool gives_account = pair.lie != Lie::kHidden && pair.lie != Lie::kPhantom && nearest != nullptr &&
+                               claims(*nearest) && is_witnessed(nearest->others);
+    return gives_account ? doubt_->unheard_cover(pair.lie, pair.position, kFarthestMoveM, needed)
+                         : doubt_->covers(pair.lie, pair.position, kFarthestMoveM, needed);
+  }
+
   void disagree(int index, const Finding& finding) {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
@@ -243,9 +265,7 @@ class Update {
     span_s *= finding.pace;
     if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !finding.sudden)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
-    const bool doubted =
-        doubt_ != nullptr && doubt_->covers(finding.lie, finding.position, 0, majority_on(finding));
-    if (doubted && (pair.length_s < kUpheldS || pair.strength < 1)) {
+    if (must_wait(pair, finding)) {
       witnessed_[index] = false;
       pair.doubted_s += span_s;
       if (begins) lengthen(pair, finding.cues, kOpenedS);
@@ -310,9 +330,8 @@ class Update {
       if (phantom && (thinned_ || pair.length_s >= kUpheldS)) pair.doubted_s += pair.quiet_s;
       pair.quiet_s = 0;
     }
-    // In doubt, a pair keeps to its object and waits. Its finding may have lain a little way off.
-    if (doubt_ != nullptr && doubt_->covers(pair.lie, pair.position, kFarthestMoveM,
-                                            nearest != nullptr ? majority_of(*nearest) : 1)) {
+    // In doubt, a pair keeps to its object and waits.
+    if (is_in_doubt(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
       pair.doubted_s = std::max(pair.doubted_s - step_s, 0.0F);
       return;

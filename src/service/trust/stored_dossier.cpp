@@ -176,6 +176,8 @@ std::optional<Dossier> read(const pb::Dossier& in) {
   if (const auto& values = in.alignment(); values.size() == 4)
     dossier.bearings.alignment = {
         {numbers.any(values[0]), numbers.any(values[1])}, numbers.any(values[2]), numbers.any(values[3])};
+  dossier.bearings.speed_mps = static_cast<float>(in.speed_mps());
+  if (in.has_range_m()) dossier.bearings.range_m = static_cast<float>(in.range_m());
   if (in.position_size() == 2)
     dossier.bearings.position = Vec2{numbers.any(in.position(0)), numbers.any(in.position(1))};
   for (std::span<const std::int32_t> column(in.pairs().data(), in.pairs().size());
@@ -213,6 +215,9 @@ Bytes stored(const Dossier& dossier) {
     out.add_position(bearings.position->x);
     out.add_position(bearings.position->y);
   }
+  out.set_speed_mps(static_cast<std::uint32_t>(bearings.speed_mps));
+  if (bearings.range_m)
+    out.set_range_m(static_cast<std::uint32_t>(std::min<float>(*bearings.range_m, UINT16_MAX)));
   out.set_recovery_s(bearings.recovery_s);
   out.set_lost_s(bearings.lost_s);
   for (const Pair& pair : dossier.pairs)

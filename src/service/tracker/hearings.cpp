@@ -1,0 +1,47 @@
+#include "tracker/hearings.h"
+
+#include "base/contains.h"
+
+namespace harborline::tracker {
+namespace {
+
+// A track takes about as long to reach a neighbour as that neighbour's view took to come here.
+Instant knew_until(const Voter& voter) {
+  if (voter.judged_here) return voter.heard;
+  return voter.measured - (voter.heard - voter.measured) - kViewWait;
+}
+
+}  // namespace
+
+void Hearings::open(Slot slot, Track& track, Instant now) {
+  track.yet_to_speak = UINT8_MAX;
+  open_[slot] = {track.generation, now};
+}
+
+void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
+  if (open_.empty()) return;
+  listeners_.clear();
+  for (const Voter& voter : voters.all()) {
+    if (voter.counted && voter.trust > 0 && !voter.displaced && !voter.sender.on_trial)
+      listeners_.push_back({knew_until(voter), &voter});
+  }
+  std::ranges::sort(listeners_, {}, &Listener::knew_until);
+  absl::erase_if(open_, [&](const auto& entry) {
+    const auto& [slot, hearing] = entry;
+    if (!tracks.holds(slot, hearing.generation)) return true;
+    const Vec2 place = tracks.position(slot, now);
+    // A vote from before the track was taken up again counts, but the next may lack it.
+    bool all_knew = true;
+    int waiting = 0;
+    for (const auto& [knew, voter] : listeners_) {
+      if (knew > hearing.opened) break;
+      if (norm_squared(voter->standpoint - place) > square(kDeniedWithinM)) continue;
+      all_knew = false;
+      waiting += !contains(voter->subjects, slot, &Subject::slot);
+    }
+    tracks[slot].yet_to_speak = static_cast<std::uint8_t>(std::min(waiting, UINT8_MAX - 1));
+    return all_knew;
+  });
+}
+
+}  // namespace harborline::tracker

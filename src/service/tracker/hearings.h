@@ -1,0 +1,31 @@
+// A vehicle can deny an object only in a report that is judged after its region knows of the track. Until
+// then, three quick witnesses could pass for a majority.
+#pragma once
+
+#include "tracker/voters.h"
+
+namespace harborline::tracker {
+
+class Hearings {
+ public:
+  // The track is new, or is listed again after the judge had stopped looking for it.
+  void open(Slot slot, Track& track, Instant now);
+  // Sets each such track's count of the witnesses near it that have yet to have their say.
+  void end_round(const Voters& voters, Tracks& tracks, Instant now);
+  void clear() { open_.clear(); }
+
+ private:
+  struct Hearing {
+    std::uint16_t generation = 0;
+    Instant opened;
+  };
+  struct Listener {
+    Instant knew_until;  // Its votes answer the tracks that were here by then.
+    const Voter* voter = nullptr;
+  };
+
+  absl::flat_hash_map<Slot, Hearing> open_;
+  std::vector<Listener> listeners_;
+};
+
+}  // namespace harborline::tracker
