@@ -49,7 +49,10 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     assert convoy.flagged_in(log) == LIARS
     acts = [row["type"] for row in csv.DictReader(trio.run("audit").stdout.splitlines())]
     signed = [act for act in acts if act not in ("flag", "hold")]
-    assert signed == ["trial", *["enrol"] * 6, "publish", "admit"]
+    assert signed == ["trial", *["enrol"] * 7, "publish", "admit"]
+    events = json.loads(trio.run("audit", "--json").stdout)["events"]
+    # `drive` enrolled the last of them.
+    assert {one["subject"] for one in events if one["type"] == "enrol"} == {*convoy.CONNECTED, "loner"}
 
 
 def test_status_has_one_row_for_a_make_however_it_is_spelt(trio, tmp_path):
