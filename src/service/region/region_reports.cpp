@@ -238,7 +238,8 @@ std::optional<Stamp> Region::own_stamp(VehicleId vehicle, Instant now) {
 void Region::take_over_votes(Instant now) {
   for (const auto& [vehicle, held] : holdings_.all()) {
     const auto outlook = engine_.foreign_vote(vehicle, kSlowInterval, now);
-    const auto stamp = outlook ? own_stamp(vehicle, now) : std::nullopt;
+    // The dossier's own stamp may be newer than the one that its next report will be weighed by.
+    const auto stamp = outlook && own_stamp(vehicle, now) ? stamps_.usable(vehicle) : std::nullopt;
     if (stamp && engine_.renew(vehicle, *stamp, Instant::max(), now))
       neighbours_.renew_for(vehicle, *outlook);
   }
