@@ -226,6 +226,20 @@ TEST(Judge, ForgivesFlickerBesideALongVehicleOnlyIfTheMakeLosesObjectsThere) {
   EXPECT_LT(seconds_to_catch(0.03F, 25), 5);
 }
 
+TEST(Judge, ForgivesFlickerOfATruckThatManyWitnessesLoseTooButNotASteadyMiss) {
+  const auto seconds_to_catch = [](std::uint8_t also_missing, int every) {
+    Bench bench;
+    bench.dossier.make_rates[kMissOpen] = 0.01F;
+    Look dark = truck();
+    dark.others = {30, 30, 30, also_missing, 27, 0.9F * static_cast<float>(also_missing)};
+    return bench.seconds_to_catch(
+        [&](int report) { return std::vector{report % every == 0 ? hidden(dark) : dark}; });
+  };
+  EXPECT_LT(seconds_to_catch(1, 6), 15);
+  EXPECT_EQ(seconds_to_catch(5, 6), INFINITY);
+  EXPECT_LT(seconds_to_catch(5, 1), 2.5);
+}
+
 // Something that nobody reports may have stopped in the way of both.
 TEST(Judge, IsSlowerToBlameASensorThatSlipsForTwoStandingCarsAtOnceButNotForATruck) {
   const auto seconds_to_catch = [](float makes_slips, ObjectClass kind) {

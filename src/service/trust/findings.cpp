@@ -269,6 +269,8 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   cues[kOwnHeightM] = survey_.body_m();
   cues[kHeightM] = size_or_typical(object.size, object.kind).height;
   cues[kPlaceSigmaM] = look.sigma_m;
+  cues[kOthersMissing] = static_cast<float>(std::max(look.others.missed - 1, 0)) /
+                         (kEasyObjectVotes + static_cast<float>(look.others.seen + look.others.missed));
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
   finding.sudden = vanished(look);
   const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.

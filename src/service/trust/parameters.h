@@ -69,6 +69,8 @@ inline constexpr float kEarlyNats = 2;
 inline constexpr float kTimelyLimits = 1.17F;
 inline constexpr float kMostPoorViewS = 0.8F;
 inline constexpr float kLateNats = 2;  // Off a run's odds as its length grows e times, past its horizon.
+// Onto the odds of a run with no vanishing. Few generated liars hide an object from its first sight.
+inline constexpr float kUnlistedNats = 1.2F;
 inline constexpr float kLeastRunNats = 2.5F;  // A run of poorer views has no strength.
 inline constexpr float kNatsPerStrength =
     2;  // Of the odds above the bar, which multiply a run's strength by e.
@@ -166,13 +168,18 @@ inline constexpr float kSteadyMissRates[]{0.06F, 0.025F};  // The same for the m
 // A make that loses so many vehicles beside long ones flickers wherever another vehicle is close to the line
 // of sight. Its vanishings count only as far as the object shows past all those.
 inline constexpr float kCrampedRates[]{0.004F, 0.008F};
+// A dark object flickers for everyone. Its vanishings fall to this share of their worth, as so many of the
+// others miss it too, counting this many more that see it.
+inline constexpr float kHardObjectShare = 0.4F;
+inline constexpr float kHardObjectMissing[]{0.02F, 0.07F};
+inline constexpr float kEasyObjectVotes = 8;
 inline constexpr float kUnknownOnset = 0.4F;    // What a vanishing counts for until those are known.
 inline constexpr float kUnlistedShare = 0.3F;   // And if it didn't begin with a vanishing.
 inline constexpr float kOtherMissDoubt = 0.3F;  // For each other miss in the same reports.
 
 // The slow sum, which gathers a vehicle's runs about all objects and flags at 1.
 // From which the miss of a vehicle counts towards the slow sum, and in full. Then the same for any other run.
-inline constexpr float kCountedStrength[2][2]{{0.25F, 0.5F}, {0.8F, 1.2F}};
+inline constexpr float kCountedStrength[2][2]{{0.15F, 0.35F}, {0.8F, 1.2F}};
 inline constexpr float kFreeShare = 0.2F;  // Of a run, which the vehicle's slow sum doesn't take.
 inline constexpr float kUnknownFreeShare =
     0.3F;                                     // More, of a phantom vehicle from a make that is not yet known.

@@ -42,6 +42,7 @@ enum Cue : std::uint8_t {
   kLeastPassingMps,
   kUncountedS,  // Since the vanishing, spent in poor views or without witnesses.
   kFirstDistanceM,
+  kOthersMissing,  // The share of those with a view that miss it too, less one who may be an accomplice.
   kCueCount
 };
 
@@ -87,6 +88,7 @@ inline constexpr std::array<CueTraits, kCueCount> kCueTraits{{
     {{"least_passing_mps", 1}, 3, Keeping::kLeast, kPassingMps},
     {{"uncounted_s", -1}, 0, Keeping::kApart},
     {{"first_distance_m", -1}, 20, Keeping::kFirst, kDistanceM},
+    {{"others_missing", -1}, 0},
 }};
 
 // A miss in the open, at these odds of seeing.

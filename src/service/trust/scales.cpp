@@ -88,7 +88,8 @@ float Scales::fitted_strength(const Pair& pair) const {
   const float gone_s = pair.length_s + (pair.sudden ? std::min(pair.cues[kUncountedS], kMostPoorViewS) : 0);
   const float early_nats =
       pair.family == Family::kLarge ? kEarlyNats * ramp(gone_s / pair.limit_s, kTimelyLimits, 1) : 0;
-  const float odds_nats = sight::odds_nats(run_forest(pair.family), pair.features(rates));
+  const float odds_nats =
+      sight::odds_nats(run_forest(pair.family), pair.features(rates)) + (pair.sudden ? 0 : kUnlistedNats);
   return std::exp((odds_nats - late_nats - early_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
 }
 
@@ -124,11 +125,13 @@ float Scales::piece_of(const Pair& pair) const {
       ramp(std::min(cues[kShownWider], cues[kShownPastDiscs]), kPlainShare[0], kPlainShare[1]);
   const float room =
       std::lerp(1.0F, roomy, ramp(learnt[kMissBesideLong], kCrampedRates[0], kCrampedRates[1]));
+  const float ease = std::lerp(1.0F, kHardObjectShare,
+                               ramp(cues[kOthersMissing], kHardObjectMissing[0], kHardObjectMissing[1]));
   const float onset = learnt[kMissOpen] == 0 ? kUnknownOnset : 1;
   const float length = std::min(kLapseGrowth * pair.limits() * std::sqrt(pair.limits()), kLongestLapse);
   const float steadiness =
       ramp(rates[kMissOpen], kSteadyMissRates[0], kSteadyMissRates[1]) * rarity(pair.lie, pair.family);
-  return std::max(kept, kVanishing[raw(pair.family)] * view * room * steadiness *
+  return std::max(kept, kVanishing[raw(pair.family)] * view * room * ease * steadiness *
                             std::max(onset + length, flawless ? kFlawlessOnset : 0));
 }
 
