@@ -1,6 +1,6 @@
 # G8: some fresh seeds of the fault simulator fail
 
-Known since 0.4.0, where 2 or 3 seeds in 100,000 [failed](rare-faults-in-fresh-seeds.md). **Mended,** but for a seed with another cause, [BK5](bug-BK5-a-first-scene-without-the-believed-track.md).
+Known since 0.4.0, where 2 or 3 seeds in 100,000 [failed](rare-faults-in-fresh-seeds.md). **Mended,** as is a seed with another cause, [BK5](bug-BK5-a-first-scene-without-the-believed-track.md).
 
 **The old seeds.** The simulator now draws other faults, so they play other runs. Seed 42082685 flagged an honest car, and nothing shows whether that is mended.
 

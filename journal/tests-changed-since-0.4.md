@@ -24,6 +24,20 @@ A reviewer who wrote none of the changes read every line that was removed from a
 | G2's expected failure now accepts a refusal | Right, and as strict as can be met. The far scenes still lack the object with no mark, and the vehicle gets no scenes meanwhile |
 | `drive`, `record`, `replay`, `flags`, and 95% of hidden trucks | Stricter |
 
+## Later changes
+
+A second reader, who wrote none of them, checked these.
+
+| change | verdict |
+| --- | --- |
+| `Handoff.ASlowSendersWeightLapsesWhereItsDossierHasLeft` cuts the new holder off (0a264da) | Right, since that holder now renews the vote. The limit is the same, and the old region still may not renew it. It could have passed on a vote that was gone, and now asks that the report still stands |
+| test_start.py asks that the drawing is over when the node leads, not when it serves (c609755) | Right, and as strict on leading. It also asks that a thread ended in between. It has one node, since one of three can't lead. It does not show that the node follows meanwhile |
+| The premises of 73fb04d | Stricter. Every old assertion is kept, and the three tests that moved are unchanged |
+| 9cf62e2 | Stricter. Five expected failures became plain tests with the same bodies and limits |
+| **1ee6e90 removed `test_a_car_that_one_calls_a_truck_may_be_hidden_by_cars`** | **Looser.** Nothing took its place, the rule is still documented, and the test passes. It is back. The commit's other changes are stricter: 3 s under a bridge for all, and one expected failure fewer |
+| 3adb366 | It changes no test |
+| 3fd73a0 | Stricter. Two expected failures became plain tests with the same bodies. The part of G19 that is left has a new one |
+
 ## Tests that could pass on nothing
 
 These asserted only that something bad was absent, and their controls no longer ran. Each now has a premise.

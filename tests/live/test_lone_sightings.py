@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 from square import SINCE, WITNESSES, lying
-from street import VELOCITY, Box, Car, Street, accused, cars, statuses
+from street import VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
 
 PARKED = [Box("car", (east, -6)) for east in (-45, -32, -20, 22, 34, 46)]
 FAR_OFF = [Box("car", (45 * math.cos(turn), 45 * math.sin(turn))) for turn in (0.8, 1.8, 2.9, 4, 5.2, 5.9)]
@@ -78,3 +78,13 @@ def test_two_witnesses_suffice_for_a_car_that_is_moved_by_three_metres(tmp_path,
     liar = lying([car], [replace(car, place=moved_to)], liar=Car("liar", place))
     log = Street([liar, *WITNESSES[:2]], [car]).replay(tmp_path)
     assert accused(log) == {"liar"} and log.caught()["liar"] <= SINCE + 3
+
+
+def test_a_car_that_one_calls_a_truck_may_be_hidden_by_cars(tmp_path):
+    real = Box("car", (0, 0))
+    turns = [(math.cos(turn), math.sin(turn)) for turn in (0.3, 1.5, 2.8)]
+    screens = [Box("car", (7 * x, 7 * y), heading=math.degrees(math.atan2(y, -x))) for x, y in turns]
+    witnesses = cars(*[(24 * east, 24 * north) for east, north in turns])
+    honest = Car("honest", (0, -12), tells=retelling(real, **{"class": "truck"}))
+    log = Street([honest, *witnesses], [real, *screens, *FAR_OFF], 12).replay(tmp_path)
+    assert not accused(log) and statuses(log, real, 1) == {"unverified"}

@@ -191,7 +191,6 @@ def test_a_bridge_excuses_no_lie_about_what_is_under_it(tmp_path, kind, told, om
     street.city = lambda: city
     log = street.replay(tmp_path)
     assert accused(log) == {"liar"}
-    # A person who is called a car is late with no bridge too, as the next test shows.
     assert log.caught()["liar"] <= SINCE + 3
 
 

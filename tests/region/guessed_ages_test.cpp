@@ -14,7 +14,7 @@ class GuessedAges : public testing::Test, protected Street {
     for (int report = 0; report < reports; ++report, ++turn_, wait(35ms)) {
       const Vec2 place{-280.0F + 20 * static_cast<float>(turn_ % 3), 15};
       Report sent = report_at(place);
-      sent.measured -= late;
+      sent.measured += ahead - late;
       sent.objects.push_back({.kind = ObjectClass::kTruck,
                               .offset = truck_at(now.mono - late) - place,
                               .velocity = Vec2{kSpeedMps, 0}});
@@ -33,6 +33,7 @@ class GuessedAges : public testing::Test, protected Street {
   }
 
   Site& site = sites[0];
+  Duration ahead{};  // The vehicles' clocks.
 
  private:
   static constexpr float kSpeedMps = 16;
@@ -76,6 +77,39 @@ TEST_F(GuessedAges, TracksThatAMisagedViewHasMovedComeBackOnceTheClockIsConfirme
       EXPECT_LT(norm(truck.position - truck_at(now.mono - 35ms)), 1) << report;
   }
 }
+
+class FastClocks : public GuessedAges, public testing::WithParamInterface<Duration> {
+ protected:
+  FastClocks() {
+    site.time_is_sure = true;
+    ahead = 7s;
+    watch(60);
+  }
+};
+
+TEST_P(FastClocks, HideNoDelayFromANewLeader) {
+  now = {now.mono + 800ms, now.wall + 800ms};
+  fail_over(0);
+  site.answers.clear();
+  watch(3, GetParam());
+  watch(3);
+  ASSERT_FALSE(site.answers.empty());
+  for (const auto& [ticket, scene] : site.answers) {
+    EXPECT_EQ(std::ranges::count(scene.objects, ObjectClass::kTruck, &SceneObject::kind), 1);
+    for (const SceneObject& object : scene.objects)
+      EXPECT_TRUE(object.kind != ObjectClass::kTruck || object.existence > 0.9F);
+  }
+  EXPECT_LT(norm(trucks().at(0).position - truck_at(now.mono - 35ms)), 1);
+}
+
+TEST_P(FastClocks, ThatAreSetBackInASilenceHaveWeightWithinASecond) {
+  wait(GetParam());
+  ahead -= GetParam();
+  watch(33);
+  for (const char* name : {"a", "b", "c"}) EXPECT_TRUE(site.stamp_of(name)) << name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, FastClocks, testing::Values(450ms, 700ms));
 
 }  // namespace
 }  // namespace harborline::region

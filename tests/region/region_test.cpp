@@ -1055,6 +1055,10 @@ TEST(Handoff, ASlowSendersWeightLapsesWhereItsDossierHasLeft) {
   street.sites[1].cut_off = true;  // Only the new holder may renew it.
   street.wait(kForeignLease + kFeedGap);
   EXPECT_FALSE(street.sites[0].stamp_of("slow"));
+  EXPECT_EQ(
+      std::ranges::count(street.sites[0].scenes.back().vehicles, vehicle_id("slow"), &Contributor::vehicle),
+      1)
+      << "Its report must still stand.";
 }
 
 // After two power cuts, a leader may take its working state from a commit that never completed.

@@ -9,6 +9,16 @@ WallTime date_of(const pb::View& view) {
   return schema::time_of(static_cast<std::int64_t>(view.measured_us()));
 }
 
+// A fast clock hides how long a report was on its way. But if it soon follows its vehicle's last judged one,
+// and is much less postdated, it took that much longer. A clock that is set back is believed within a second.
+Duration delay_behind(const trust::Dossier& dossier, WallTime date, WallTime now) {
+  // Dates that hardly rise are those of a clock that has stopped.
+  const bool follows = date >= dossier.judged + tracker::kShortestInterval / 2 &&
+                       date <= dossier.judged + tracker::kLongestInterval;
+  const Duration delay = follows && dossier.postdated ? *dossier.postdated - (date - now) : Duration{};
+  return delay > kDeadline ? delay : Duration{};
+}
+
 }  // namespace
 
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
@@ -38,8 +48,11 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const auto likely_holder = std::exchange(visitor.holder, std::nullopt);
 
   const Duration age = now.wall - report.measured;
-  const fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}),
-                                !outlet_.time_confirmed(now.mono)};
+  const bool confirmed = outlet_.time_confirmed(now.mono);
+  const Duration delay = age < -kDeadline && confirmed && held != nullptr
+                             ? delay_behind(held->dossier, report.measured, now.wall)
+                             : Duration{};
+  const fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, delay), !confirmed};
   if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
     count_refusal(*outcome.refusal);
     // A resend adds nothing, but its vehicle still wants the scene.
