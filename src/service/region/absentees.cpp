@@ -72,6 +72,11 @@ void Absentees::note_stranger(const fusion::Arrival& arrival, float range_m, Ins
   stranger = {arrival.position, range_m, now, stranger.missed_from, speed_mps};
 }
 
+void Absentees::note_vote(VehicleId vehicle, Instant measured) {
+  const auto found = strangers_.find(vehicle);
+  if (found != strangers_.end() && measured > found->second.heard) strangers_.erase(found);
+}
+
 void Absentees::end_round(Instant now) {
   const Duration kept_for = now < rival_until_     ? kParkAfter
                             : now < awaited_until_ ? kReportedWithin + kAwaitFor

@@ -25,6 +25,8 @@ class Absentees {
   void note_stranger(const fusion::Arrival& arrival, float range_m, Instant now);
   // Its dossier is here, or its holder has answered. If it still has no weight, that is its own doing.
   void forget_stranger(VehicleId vehicle) { strangers_.erase(vehicle); }
+  // Another region has judged a report that was measured then. If that is its latest, it has driven on.
+  void note_vote(VehicleId vehicle, Instant measured);
   void end_round(Instant now);
 
   // Where each may be. If there are very many, those that are near each other share a disc.

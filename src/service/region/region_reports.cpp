@@ -223,6 +223,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
     return engine_.show_view(vehicle, GroupId{view.group()}, sightings, measured, now.mono);
   const bool may_weigh = view.has_stamp() && trusted(now.mono) && now.mono < weight_until;
   if (!may_weigh) weight.reset();
+  if (may_weigh) absentees_.note_vote(vehicle, measured);
   const bool fused =
       engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono,
                         view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);

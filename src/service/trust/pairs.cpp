@@ -43,6 +43,14 @@ bool can_show(const Look& look, Lie lie) {
          (lie != Lie::kReclassified || reference.kind != ObjectClass::kUnknown);
 }
 
+// Whether a look that gave no finding shows that the lie was not told, or that witnesses don't call it one.
+bool speaks_for_vehicle(const Look* look, Lie lie) {
+  if (lie == Lie::kPhantom) return look == nullptr || !is_lone(*look) || look->others.missed >= 2;
+  if (look == nullptr) return false;
+  return lie == Lie::kHidden ? look->listing != Listing::kNone || is_witnessed(look->others)
+                             : can_show(*look, lie);
+}
+
 // Takes a run that is under way to have gone on while nobody could judge it.
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
@@ -333,7 +341,10 @@ class Update {
     // In doubt, a pair keeps to its object and waits.
     if (is_in_doubt(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
-      pair.doubted_s = std::max(pair.doubted_s - step_s, 0.0F);
+      // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
+      const bool after_gap = resuming_ || elapsed_s_ > 2 * kReportS;
+      if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
+        pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
       return;
     }
     if (nearest != nullptr && awaits_witnesses(pair) &&
