@@ -35,6 +35,7 @@ A second reader, who wrote none of them, checked these.
 | The premises of 73fb04d | Stricter. Every old assertion is kept, and the three tests that moved are unchanged |
 | 9cf62e2 | Stricter. Five expected failures became plain tests with the same bodies and limits |
 | **1ee6e90 removed `test_a_car_that_one_calls_a_truck_may_be_hidden_by_cars`** | **Looser.** Nothing took its place, the rule is still documented, and the test passes. It is back. The commit's other changes are stricter: 3 s under a bridge for all, and one expected failure fewer |
+| test_new_fleet.py expects seven enrolments, not six (0c57cc6) | Right, since the audit now has `drive`'s. Stricter, since it also names all seven |
 | 3adb366 | It changes no test |
 | 3fd73a0 | Stricter. Two expected failures became plain tests with the same bodies. The part of G19 that is left has a new one |
 
@@ -59,4 +60,4 @@ They were repeated on two or three cores that other clusters shared, at a load o
 | `killed_stopped_and_paused` | 0 of 61, and 0 of 7 with a planted stall | not found |
 | a crowd's fronts, `blanked` | 2 of 17 | Starvation: six one-core nodes shared two cores with three other clusters. Every promise held, and the share of fresh scenes fell short. In the run that was traced, each stale scene was truly late, and as many came after the fault had ended |
 | a crowd's random faults | 0 of 28, over ten seeds | The lost belief did not come again. It may have been [G8](bug-G8-fresh-seeds-fail.md), whose fix came during these runs |
-| `half_the_processor` | 2 of 20 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is open |
+| `half_the_processor` | 2 of 20 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is mended in part |
