@@ -110,6 +110,7 @@ TEST_F(RecordTest, WorkingStateThatIsOlderThanTheRecordIsPassedOver) {
   fail_over(0);
   gather(-250, 200ms);
   EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+  EXPECT_EQ(west.region->holdings().all().at(vehicle_id("liar")).dossier.open_flags.size(), 1U);
 }
 
 TEST_F(RecordTest, ANeighbourThatKnowsALaterStampRaisesTheAlarmAndEndsTheWeight) {
