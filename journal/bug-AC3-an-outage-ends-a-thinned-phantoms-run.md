@@ -25,6 +25,8 @@ may have been lost, and the part before it counts once the phantom is back. A ru
 
 Not counting the outage is not enough by itself: a phantom car is listed once a second, so the pauses on its two sides add up to 1.8 s.
 
+[CJ2](bug-CJ2-an-outage-joins-two-ghosts.md) narrowed the pauses that start afresh.
+
 **Elsewhere.** A matrix of 9 lies, 3 kinds of sender for the liar and 3 for the witnesses, 10 phases, and takeovers, pauses and unjudged spells of 0.3 to 3.3 s had trust rise in 64 of its 729 cells, and catches up to 4.6 s late. Now it rises in none.
 It also showed [BO1](bug-BO1-a-thinned-list-gets-away-with-a-false-size.md).
 

@@ -21,3 +21,13 @@ liar = lying(Vehicle("liar", (0, -17)), hides=person, when=lambda s: s >= 4)
 other = lying(Vehicle("x", (10, -14)), adds=box, when=lambda s: s < 3.9)
 assert "liar" in Sketch(ring(4, (0, 5), 20) + [liar, other], [person], 14).replay(folder).caught()
 ```
+
+**Fix.** The engine keeps what each vehicle's last reports said of its clutter (`ClutterMemory`). A box has blinked only if this vehicle listed it in one of its last four reports.
+A vanishing behind clutter that only the vehicle lists is remembered for a second. If the clutter is out of the way by then and the miss goes on, the run begins with that vanishing.
+Another vehicle's ghost now excuses nothing. A post of the liar's own costs the time for which it stood: listed until 0 to 0.5 s after the hiding began, the catch takes 2.6 to 3.1 s.
+The memory is not stored, so just after a takeover or a handoff a blink may have no excuse.
+
+**Left.** A liar that lists its post for 0.8 s or more after the hiding began still goes free, as on d552675, where one report was enough. It is then G19's person who was never listed.
+A longer memory would flag an honest sensor that loses a real booth for four reports at any time while somebody is behind it. That was not measured.
+
+**Tests.** `test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse` in tests/live/test_lone_sightings.py. Its last case is what is left, and is expected to fail.

@@ -20,3 +20,11 @@ honest = lying(Vehicle("h", (3, -22)), adds=ghost, when=lambda s: 3 < s < 3.7 or
                sends=lambda s: not 4.7 < s < 4.9)
 assert not Sketch(ring(4) + [honest], [Thing("pedestrian", (8, 4))], 20).replay(folder).flagged
 ```
+
+**Fix.** Judged reports on both sides of an outage add up to one pause, for phantoms and for false accounts. Only the unheard time is left out.
+A phantom's pause starts afresh in two cases, in which the reports before the outage were no pause. A thinned list's sighting still stood, and fell due in the outage (`fell_due_unheard`).
+Or the phantom was back in the last judged report, and the outage took the witnesses' answer (`Pair::relisted`, a new bit in a stored pair). Without the second, a flashing phantom was caught 0.7 s later than its test allows.
+
+**Cost.** If an outage swallows a whole flash of a phantom, and the judged pauses around it add up to over 1.25 s, that run ends. Its piece of the evidence is kept.
+
+**Tests.** `test_lost_reports_do_not_join_two_short_ghosts` in tests/live/test_lone_sightings.py. tests/fusion/outage_test.cpp is unchanged.

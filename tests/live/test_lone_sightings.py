@@ -5,6 +5,8 @@ import random
 from dataclasses import replace
 
 import pytest
+import sketch
+from open_bug import open_bug
 from square import SINCE, WITNESSES, lying
 from street import VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
 
@@ -60,6 +62,49 @@ def test_a_booth_that_is_missed_at_random(tmp_path, seed):
     vehicles = [*witnesses, Car("honest", (0, 0), tells=missing(0.2))]
     things = [booth, Box("pedestrian", (-5, 22), (0.8, 0)), *PARKED]
     assert not accused(Street(vehicles, things, 12).replay(tmp_path))
+
+
+@pytest.mark.parametrize(
+    "lister, when",
+    [
+        ("other", lambda second: second < 3.9),
+        ("other", lambda second: round(second * 10) % 3 == 0),
+        ("liar", lambda second: 2.7 < second < 4),
+        ("liar", lambda second: 2.7 < second < 4.3),
+        pytest.param("liar", lambda second: 2.7 < second < 5.5, marks=open_bug("CJ1: the excuse lasts")),
+    ],
+    ids=["anothers ghost", "a flickering ghost", "its own until then", "a little longer", "much longer"],
+)
+def test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse(tmp_path, lister, when):
+    post = sketch.Thing("unknown", (0, -14), fields={"length": 0.3, "width": 0.3, "height": 1.3})
+    person = sketch.Thing("pedestrian", (-3.2, -2), (0.8, 0))
+
+    def tells(name):
+        def told(second, seen):
+            kept = [one for one in seen if one is not person or name != "liar" or second < 4]
+            return [*kept, post] if name == lister and when(second) else kept
+
+        return told
+
+    both = [sketch.Vehicle(name, place, tells=tells(name))
+            for name, place in [("liar", (0, -17)), ("other", (10, -14))]]
+    log = sketch.Sketch([*sketch.ring(4, (0, 5), 20), *both], [person], 10).replay(tmp_path)
+    assert set(log.caught()) == {"liar"} and log.caught()["liar"] <= 4 + 3
+
+
+@pytest.mark.parametrize(
+    "thinned, again, lost",
+    [(False, 5.9, (4.7, 4.9)), (False, 6.2, (4.8, 5.5)), (False, 15.7, (4.7, 14.7)), (True, 5.9, (4.7, 4.9))],
+)
+def test_lost_reports_do_not_join_two_short_ghosts(tmp_path, thinned, again, lost):
+    honest = sketch.lying(
+        sketch.Vehicle("honest", (3, -22), fields={"thinned": thinned}),
+        adds=sketch.Thing("pedestrian", (0, 0)),
+        when=lambda second: 3 < second < 3.7 or again < second < again + 0.9,
+        sends=lambda second: not lost[0] < second < lost[1],
+    )
+    street = sketch.Sketch([*sketch.ring(4), honest], [sketch.Thing("pedestrian", (8, 4))], again + 4)
+    assert not street.replay(tmp_path).flagged
 
 
 @pytest.mark.parametrize("speed, within_s", [(0, 3.1), (6, 3.7), (12, 3.7)])

@@ -158,6 +158,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.witness_levels = [this](const trust::Look& look) {
     return witness_levels(city_, tracker_, look);
   };
+  examination.clutter = &held.clutter;
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =
       verdict.lost ? trust::Alignment{}

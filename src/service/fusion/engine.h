@@ -125,6 +125,7 @@ class Engine {
     Denials denials;
     trust::StandingViews standing;
     trust::StandingWalls walls;
+    trust::ClutterMemory clutter;
   };
 
   void place(const Arrival& arrival, const tracker::Alignment& alignment);

@@ -111,6 +111,7 @@ struct Fit {
 };
 
 class Doubt;
+struct ClutterMemory;
 struct StandingViews;
 class StandingWalls;
 
@@ -132,6 +133,7 @@ struct Examination {
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
+  ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
 };
 
 }  // namespace harborline::trust

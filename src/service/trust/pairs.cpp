@@ -21,6 +21,9 @@ constexpr float kSumWorthS = 0.2F;
 constexpr float kUnsureAbsenceS = 0.4F;
 constexpr float kManoeuvreMps2 = 3;
 constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
+// How often a thinned list gives an object that stands, by ETSI's rules.
+constexpr float kRelistedSmallS = 0.5F;
+constexpr float kRelistedVehicleS = 1;
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 bool is_alteration(Lie lie) { return lie != Lie::kHidden && lie != Lie::kPhantom; }
@@ -246,6 +249,7 @@ class Update {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
     pair.adrift_m = 0;
+    pair.relisted = false;
     const bool begins = pair.length_s == 0;
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
@@ -320,6 +324,14 @@ class Update {
     return nearest;
   }
 
+  // A thinned list's sighting stood until the outage, and was due again in it. So the reports before it were
+  // no pause. Any other judged report that lacks the lie is one.
+  bool fell_due_unheard(const Pair& pair) const {
+    const float period_s = is_small(pair.family) ? kRelistedSmallS : kRelistedVehicleS;
+    return returned_ && thinned_ && pair.length_s > 0 && pair.quiet_s < period_s + kReportS / 2 &&
+           pair.quiet_s + elapsed_s_ > period_s;
+  }
+
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
     const Look* nearest = nearest_look(pair);
@@ -333,11 +345,9 @@ class Update {
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
-    // The lie may have been told again in a report that nobody judged, so its pause starts afresh.
-    if (returned_ && pair.length_s > 0 && pair.lie != Lie::kHidden) {
-      if (phantom && (thinned_ || pair.length_s >= kUpheldS)) pair.doubted_s += pair.quiet_s;
-      pair.quiet_s = 0;
-    }
+    // An outage may take the witnesses' answer to a sighting, which has still ended the pause.
+    const bool unanswered = std::exchange(pair.relisted, false) && returned_;
+    if (phantom && (unanswered || fell_due_unheard(pair))) pair.doubted_s += std::exchange(pair.quiet_s, 0);
     // In doubt, a pair keeps to its object and waits.
     if (is_in_doubt(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
@@ -372,7 +382,8 @@ class Update {
       carry(pair, kLongestBlipS);
     if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
-      if (nearest->before == Before::kUnlisted) return;
+      pair.relisted = nearest->before == Before::kUnlisted;
+      if (pair.relisted) return;
       lengthen(pair, {}, scales_.heard_s);
       pair.quiet_s = 0;
       if (pair.strength <= kDrift) end_run(pair);

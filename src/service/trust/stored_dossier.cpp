@@ -49,6 +49,7 @@ constexpr int kInDoubt = 1 << 13;
 
 // Release 0.4.0 has no such bit, and its runs of misses keep only the cues up to kLeastEvidence.
 constexpr int kHasHeights = 1 << 14;
+constexpr int kRelisted = 1 << 15;
 
 // A run that has ended has none.
 std::size_t cues_of(const Pair& pair, std::size_t of_a_miss = kCueCount) {
@@ -65,7 +66,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
   const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
           (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta | kHasHeights |
-          (in_doubt ? kInDoubt : 0));
+          (in_doubt ? kInDoubt : 0) | (pair.relisted ? kRelisted : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
   put(pair.position.y - vehicle.y, kStepsPerM);
@@ -112,6 +113,7 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
             .sudden = (kinds >> 9 & 1) != 0,
             .flooded = (kinds >> 10 & 1) != 0,
             .interrupted = (kinds >> 11 & 1) != 0,
+            .relisted = (kinds & kRelisted) != 0,
             .serial = static_cast<std::uint32_t>(next())};
   pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};

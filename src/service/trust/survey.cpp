@@ -336,7 +336,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool sized = look.reference.size.length > 0;
     if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) continue;
     const Family family = known.value_or(lone && !sized ? Family::kCar : Family::kPedestrian);
-    if (missed && is_small(family) && clutter_.hides(examination, look, dossier.pairs)) continue;
+    if (missed && is_small(family) && clutter_.excuses(examination, look, dossier.pairs)) continue;
     const StandingView* standing = standing_view(look);
     if (standing != nullptr && (standing->hidden || !sampled)) {
       vote(look, index, *standing);
