@@ -13,4 +13,7 @@ Found by running `bench/faults/plant_bugs.py`, which CI doesn't run.
 
 "A home believes a late notice" passes the first 3,000 seeds, and was found at seed 3843. The script's default of 20,000 covers that.
 
+**Still open.** "A new leader's scenes are whole" and "a node never doubts its clock" were not found in about 6,600 seeds each, and were not tried on 20,000. `region_test` fails with the two planted together.
+The script stops at seed 3132, which fails with no bug planted, before it can give up on either.
+
 **Test.** tests/live/test_planted_bugs.py checks that every planted bug matches its file once. It doesn't compile them.
