@@ -21,3 +21,8 @@ tells = lambda s, seen: [one for one in seen if one is not truck or s < 4] + [pe
 others = ring(4, (0, 5), 20) + [Vehicle("x", (10, -14)), Vehicle("y", (-10, -14))]
 assert "liar" in Sketch(others + [Vehicle("liar", (0, -17), tells=tells)], [truck], 14).replay(folder).caught()
 ```
+
+**Fix.** Still open, and not yet tried. On generators whose people hide whatever is behind them, a real person beside an honest vehicle gives the same reports. So a fix must rest on the make's
+own misses behind people, which are not counted for trucks.
+
+**Test.** `test_a_person_invented_beside_the_liar_excuses_no_truck` in `tests/live/test_clear_views.py`, expected to fail.

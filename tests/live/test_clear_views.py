@@ -74,3 +74,16 @@ def test_a_pedestrian_that_is_never_listed(tmp_path, trigger):
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_phantom_car_behind_a_slow_uplink_among_few(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, liar(adds=CAR), [], delay_s=0.4 * trigger, witnesses=3) <= 3
+
+
+@with_control("CJ3: a person who is too near a vehicle to be refuted casts a shadow on a truck")
+def test_a_person_invented_beside_the_liar_excuses_no_truck(tmp_path, trigger):
+    person = Thing("pedestrian", (0, -14.5))
+    truck = Thing("truck", (0, -5), fields={"length": 12, "width": 2.5, "height": 3.5, "heading": 90})
+
+    def tells(second, seen):
+        return [one for one in seen if one is not truck or second < 4] + [person] * (trigger and second > 3.5)
+
+    others = [*ring(4, (0, 5), 20), Vehicle("x", (10, -14)), Vehicle("y", (-10, -14))]
+    log = Sketch([*others, Vehicle("liar", (0, -17), tells=tells)], [truck], 8).replay(tmp_path)
+    assert log.caught().get("liar", math.inf) <= 4 + 3
