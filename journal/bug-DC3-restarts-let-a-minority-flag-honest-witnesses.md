@@ -1,0 +1,27 @@
+# DC3: restarts let three liars get five honest witnesses flagged
+
+Found by a tester of the last changes. It is not new: d552675 shows it too.
+
+**The promise.** If the sensors fit their model, no fault gets an honest vehicle flagged or down-weighted. Colluders deceive only where they outnumber the honest witnesses.
+
+**How it showed.** Three liars at 10 Hz invent a pedestrian, for 1.8 s in every 3.3 s, before five honest vehicles with exact sensors. The leader of the honest ones' region is killed and started again seven times, 4 s apart.
+
+| honest vehicles | flagged for a hidden pedestrian |
+| --- | --- |
+| 2 Hz, across a boundary from the liars | all five, and two of them by the fourth restart. The phantom is then verified |
+| the same, with SIGTERM | one |
+| 5 Hz | one |
+| 1 Hz, in step or staggered | one, and four |
+| 1 Hz, with no boundary | three. One restart took one to 0.6, and the third flagged it |
+| 1 Hz, and a phantom that stays | one across a boundary, and none without |
+| 10 Hz | none, but one fell to 0.7 |
+| 1 or 2 Hz, with no restart | none, and all kept 0.9, in three runs |
+
+No liar was flagged in any run.
+
+**Likely cause,** from reading. After a takeover the honest misses are gone, and the first to report is contradicted by three. That is in doubt, so its time goes to `doubted_s`. When the others are back they outvote the liars,
+but that does not end the run or drop that time: a hidden object that the vehicle doesn't list keeps its pair for `kPairMemoryS`. The next look that is witnessed against it gains all of it. There is such a look whenever the phantom
+returns, for whoever reports first, since the judge does not wait for those that have yet to speak. There is another just after a takeover, before slow witnesses are overdue ([DC2](bug-DC2-a-takeover-ends-a-hearing.md)).
+One flag came 0.15 s after the phantom returned, 5 s after the last restart, on one look.
+
+**To repeat.** Five nodes, and regions that meet at x = 650. Park the liars at x = 624 to 633 and the honest vehicles at 661 to 678, with a range of 48 m, and put the phantom at (644, 11). Restart the eastern region's leader, and read the dossiers.
