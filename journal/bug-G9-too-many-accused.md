@@ -49,3 +49,6 @@ its traffic drives into one another.
 | one sure witness gives a run strength | 3 to 9% more, and one liar could lower an honest vehicle's trust | 0.7 to 1.5 points more |
 
 On flatland 0.4.0 caught 92% of phantom pedestrians. Without the largest shadows of doubtful boxes this judge gains three points there, and real people behind such boxes are refuted again, so they stay.
+
+**On fresh seeds, with the refitted run trees and the later fixes.** `--seed 5300000` accuses 21, 20, 32 and 46 on the simulator, validation, flatland and raycast, where 0.4.0 accuses 26, 34, 28 and 55.
+Flatland also catches fewer: 68% of hidden trucks against 72%, and 88% of phantoms against 94%. The phantoms have been 4 to 6 points down on every seed set since the fixes of ranks 2 and 3. Six of its accused were down-weighted with no flag.
