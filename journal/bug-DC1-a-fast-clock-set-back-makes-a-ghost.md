@@ -13,3 +13,5 @@ The fix's cost names only the refusals after a larger step.
 
 **To repeat.** Drive one vehicle beside a truck at 20 m/s, with `Report(time.time() + offset, ...)`. Begin with an offset of 6, take 0.4 off it every 4 s, and count the trucks in another vehicle's scenes.
 Three parked vehicles with right clocks stand far off.
+
+**Open.** No fix has been tried. `GuessedAges.AFastClockThatIsSetBackBeginsNoSecondTrack` in tests/region/guessed_ages_test.cpp is expected to fail.

@@ -14,8 +14,8 @@ Found by a tester of the last changes. It is not new: d552675 shows it too.
 | 1 Hz, in step or staggered | one, and four |
 | 1 Hz, with no boundary | three. One restart took one to 0.6, and the third flagged it |
 | 1 Hz, and a phantom that stays | one across a boundary, and none without |
-| 10 Hz | none, but one fell to 0.7 |
-| 1 or 2 Hz, with no restart | none, and all kept 0.9, in three runs |
+| 10 Hz | none, but one fell to 0.7. With a phantom for 0.7 s in every 1.4 s, one was flagged within 22 restarts in the one run, and none in one run of d552675 |
+| 1 or 2 Hz, with no restart | none, and all kept 0.9, in four runs |
 
 No liar was flagged in any run.
 
@@ -25,3 +25,5 @@ returns, for whoever reports first, since the judge does not wait for those that
 One flag came 0.15 s after the phantom returned, 5 s after the last restart, on one look.
 
 **To repeat.** Five nodes, and regions that meet at x = 650. Park the liars at x = 624 to 633 and the honest vehicles at 661 to 678, with a range of 48 m, and put the phantom at (644, 11). Restart the eastern region's leader, and read the dossiers.
+
+**Open.** No fix has been tried. `HearingTest.TakeoversLetNoMinorityDiscreditTheDeniers` in tests/region/hearing_test.cpp is expected to fail.

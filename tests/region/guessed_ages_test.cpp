@@ -1,4 +1,5 @@
 // Tracks stay on their reports' time line while a node can only guess the reports' ages.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -107,6 +108,30 @@ TEST_P(FastClocks, ThatAreSetBackInASilenceHaveWeightWithinASecond) {
   ahead -= GetParam();
   watch(33);
   for (const char* name : {"a", "b", "c"}) EXPECT_TRUE(site.stamp_of(name)) << name;
+}
+
+// Expected to fail: journal/bug-DC1-a-fast-clock-set-back-makes-a-ghost.md.
+TEST_F(GuessedAges, AFastClockThatIsSetBackBeginsNoSecondTrack) {
+  site.time_is_sure = true;
+  const Instant began = now.mono;
+  const auto most_trucks_in = [&](int reports) {
+    std::size_t most = 0;
+    for (int report = 0; report < reports; ++report) {
+      Report sent = report_at({-250, 15});
+      sent.measured += ahead;
+      const float east = -40 + 25 * static_cast<float>(seconds(now.mono - began));
+      sent.objects.push_back({.kind = ObjectClass::kTruck, .offset = {east, -15}, .velocity = Vec2{25, 0}});
+      send(0, "a", sent);
+      wait(100ms);
+      most = std::max(most, trucks().size());
+    }
+    return most;
+  };
+  ahead = 7s;
+  ASSERT_EQ(most_trucks_in(20), 1);
+  ahead -= 430ms;
+  const std::size_t most_trucks = most_trucks_in(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_trucks, 1), "most_trucks");
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, FastClocks, testing::Values(450ms, 700ms));

@@ -1,4 +1,5 @@
 // A new object is verified only once those who could outvote its witnesses have had their say.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -88,6 +89,38 @@ TEST(HearingTest, SlowVehiclesThatAreTooFewOrTooFarDelayNothing) {
     street.play(300ms);
     EXPECT_TRUE(street.was_verified()) << few;
   }
+}
+
+// Expected to fail: journal/bug-DC2-a-takeover-ends-a-hearing.md.
+TEST(HearingTest, ATakeoverEndsNoHearing) {
+  bool verified = false;
+  for (int phase = 0; phase < 10; ++phase) {
+    Crossing street(-3, 10, 0ms, phase);
+    street.lie(true);
+    street.play(100ms);
+    street.fail_over(0);
+    street.play(2s);
+    verified |= street.was_verified();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(verified), "verified");
+}
+
+// Expected to fail: journal/bug-DC3-restarts-let-a-minority-flag-honest-witnesses.md.
+TEST(HearingTest, TakeoversLetNoMinorityDiscreditTheDeniers) {
+  const auto discredits = [](bool takeovers) {
+    Crossing street(-3, 5, 0ms, 0);
+    for (int turn = 0; turn < 600; ++turn) {
+      street.lie(turn % 33 < 18);
+      if (takeovers && turn % 41 == 20) street.fail_over(0);
+      street.play(100ms);
+    }
+    return std::ranges::any_of(std::span(street.cars).subspan(3), [&](const Cast::Car& car) {
+      return street.sites[0].stamp_of(car.name).value_or(Stamp{}).down_weighted();
+    });
+  };
+  ASSERT_FALSE(discredits(false));
+  const bool discredited = discredits(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(discredited), "discredited");
 }
 
 }  // namespace
