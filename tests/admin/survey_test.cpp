@@ -162,7 +162,7 @@ TEST_F(SurveyTest, ALostRecordRaisesAnAlarmThatNamesItsVehicleThoughAllIsServed)
 }
 
 TEST_F(SurveyTest, ThatAlarmNamesEveryVehicleThatMustBeRestored) {
-  host::Rollback& rollback = statuses[NodeId{0}].rollbacks.emplace_back(RegionId{1});
+  host::Rollback& rollback = statuses[NodeId{0}].rollbacks.emplace_back(host::Rollback{RegionId{1}});
   std::vector<std::string> names;
   for (int bus = 100; bus < 140; ++bus) {
     const std::string& name = names.emplace_back("bus-" + std::to_string(bus));

@@ -317,7 +317,8 @@ TEST_F(StrangersTest, ManyThatAreFarOffOnBothSidesDelayNoCatch) {
     std::ranges::generate(names, [this] { return next_stranger(); });
     for (int turn = 0; turn < 40; ++turn, play(100ms)) {
       for (int index = 0; index < strangers; ++index) {
-        const Vec2 lot{static_cast<float>(index / 2 % 10 * 3), static_cast<float>(index / 20 * 4 - 30)};
+        const int row = index / 20;
+        const Vec2 lot{static_cast<float>(index / 2 % 10 * 3), static_cast<float>(row * 4 - 30)};
         Report report = report_at(Vec2{index % 2 == 0 ? -510.0F : -305.0F, 0} + lot);
         report.range_m = 48;
         send(0, names[index], report);
