@@ -348,10 +348,6 @@ class Update {
     // An outage may take the witnesses' answer to a sighting, which has still ended the pause.
     const bool unanswered = std::exchange(pair.relisted, false) && returned_;
     if (phantom && (unanswered || fell_due_unheard(pair))) pair.doubted_s += std::exchange(pair.quiet_s, 0);
-    // Most of the witnesses that are back miss the object too, so the time in doubt was no lie.
-    if (pair.lie == Lie::kHidden && nearest != nullptr && nearest->others.missed >= 2 &&
-        nearest->others.missed_weight >= nearest->others.seen_weight)
-      pair.doubted_s = 0;
     // In doubt, a pair keeps to its object and waits.
     if (is_in_doubt(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
