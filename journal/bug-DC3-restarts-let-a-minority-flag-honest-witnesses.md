@@ -27,3 +27,14 @@ One flag came 0.15 s after the phantom returned, 5 s after the last restart, on 
 **To repeat.** Five nodes, and regions that meet at x = 650. Park the liars at x = 624 to 633 and the honest vehicles at 661 to 678, with a range of 48 m, and put the phantom at (644, 11). Restart the eastern region's leader, and read the dossiers.
 
 **Open.** No fix has been tried. `HearingTest.TakeoversLetNoMinorityDiscreditTheDeniers` in tests/region/hearing_test.cpp is expected to fail.
+
+**Attempts that failed.** Each changed only `Update::follow`, for a run of misses. Each cell is one live run of seven restarts, and counts the honest vehicles that were flagged.
+
+| when two or more others miss the object too | 2 Hz | 1 Hz | 1 Hz, staggered | 1 Hz, no boundary |
+| --- | --- | --- | --- | --- |
+| drop the time in doubt, once the doubt is over | 0, and one fell to 0.5 | 5 | not run | not run |
+| if they are the majority, forget the run, once the doubt is over | 2 | 1 | 4 | 2 |
+| if they are the majority, drop the time in doubt, during the doubt too | 1 | 1 | 3 | 2 |
+
+The second also caught up to 2 points fewer hidden trucks in calm traffic. The third is in the history. So the time in doubt is not the whole cause. Next, make a miss wait for the witnesses that have yet to speak,
+as verification does since BR1, and count slow ones as missing from the takeover on (DC2).
