@@ -18,3 +18,7 @@ A batch could carry a digest of its map, and one from another map could count as
 **To repeat it.** The map has `south` (r0) along y = 0 and `north` (r1) along y = 400 m. The new one adds `link`, from (250, 0) to (250, 380). One client reports from (250, 100), and another from (250, 400) with
 a pedestrian at (250, 375). Enrol 40,000 vehicles, put `tc qdisc add dev PORT root tbf rate 10000kbit burst 8k latency 20ms` on the switch's port
 to r1's leader, and publish the map. Count the first client's unmarked scenes of `link` that lack the pedestrian, 150 ms or more after the second was shown her.
+
+**A second way, with no fault.** If the pedestrian's reporter sends once a second, and the map is published just after a report, `link`'s scenes are unmarked and lack her from 0.4 s
+after the publication until the next report (5 and 6 scenes in two runs, and none at 10 Hz). The new epoch's marks last for the slowest sender that the region had heard on the
+old map, and the neighbour's first batch on the new map is in step, so it notes no gap.
