@@ -31,6 +31,13 @@ TEST(Shadows, ATruckHidesACarAndIsNotHiddenByWhatIsBehindIt) {
   EXPECT_EQ(expose({box_at({15, 0}, kCar), box_at({30, 0}, kTruck)})->shares[kFlatWider], 1);
 }
 
+TEST(Shadows, OfTwoLorriesSideBySideTheNearerMayHideTheOtherByTheWidestRules) {
+  const Size lorry{13, 2.5F, 3.5F};
+  const Exposure exposure = expose({box_at({10.5F, -3.5F}, lorry), box_at({7, -7}, lorry)}).value();
+  EXPECT_EQ(exposure.shares[kFlat], 1);
+  EXPECT_LT(exposure.shares[kFlatWider], 0.7F);
+}
+
 TEST(Shadows, ATruckShowsOverACarBySomeRulesAlone) {
   const Exposure exposure = expose({box_at({30, 0}, kTruck), box_at({12, 0}, kCar)}).value();
   EXPECT_EQ(exposure.shares[kFlat], 0);

@@ -1,9 +1,9 @@
-// The shadow of a box whose height is in doubt.
+// The shadows of boxes that are in doubt.
 #include "trust/occluders.h"
 
 #include <gtest/gtest.h>
 
-#include "trust/parameters.h"
+#include "tests/trust/bench.h"
 
 namespace harborline::trust {
 namespace {
@@ -25,6 +25,40 @@ TEST(Height, ThatNobodyGivesMayBeAVans) { EXPECT_GT(height_in_doubt(false, false
 TEST(Height, ThatOnlyTheVehicleLeavesOutIsNoExcuse) { EXPECT_EQ(height_in_doubt(true, false), 0); }
 
 TEST(Height, ThatTheVehicleGivesEndsTheDoubt) { EXPECT_EQ(height_in_doubt(false, true), 0); }
+
+// Whether a vehicle is blamed for a truck behind another that it lists, on which the others vote thus.
+bool is_blamed_behind(Ballot others) {
+  Look screen = agreed(ObjectClass::kTruck, {0, 10}, 102);
+  screen.others = others;
+  screen.since_witnessed_s = 100;
+  Bench bench;
+  bench.play(10, {hidden(), screen});
+  return std::ranges::count(bench.dossier.open_flags, FlagKind::kHidden, &OpenFlag::kind) > 0;
+}
+
+TEST(ListedBox, KeepsItsShadowOnAnEvenSplit) { EXPECT_FALSE(is_blamed_behind({1, 1, 1, 2, 0.9F, 1.8F, 16})); }
+
+TEST(ListedBox, KeepsItsShadowAgainstDoubtfulVotes) {
+  EXPECT_FALSE(is_blamed_behind({.missed = 3, .missed_weight = 2.7F, .miss_nats = 7}));
+}
+
+TEST(ListedBox, LosesItsShadowToSureVotesEvenWithAnAccomplice) {
+  EXPECT_TRUE(is_blamed_behind({.missed = 2, .missed_weight = 1.8F, .miss_nats = 12}));
+  EXPECT_TRUE(is_blamed_behind({1, 1, 1, 3, 0.9F, 2.7F, 18}));
+}
+
+TEST(OwnBody, IsNotMissedWhereWitnessesHaveASecondTrackOfIt) {
+  for (const float aside_m : {0.0F, 3.5F}) {
+    Look body = agreed(ObjectClass::kTruck, {}, 102);
+    body.listing = Listing::kOwnBody;
+    body.reference.size = body.claim.size = {16, 2.5F, 3.3F};
+    Look other = hidden(agreed(ObjectClass::kTruck, {4, aside_m}, 100));
+    other.reference.size = body.reference.size;
+    Bench bench;
+    bench.play(10, {body, other});
+    EXPECT_EQ(bench.dossier.open_flags.empty(), aside_m == 0) << aside_m;
+  }
+}
 
 }  // namespace
 }  // namespace harborline::trust

@@ -174,18 +174,20 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
     const Rays tall = only_if(block.height_m[lane] > tall_m);
     const Rays solid = is(Matter::kVehicle) | (is(Matter::kWall) & ~only_if(level < kLowerRow)) |
                        (is(Matter::kSweep) & (tall | only_if(level > kMiddleRow)));
-    const auto widened = [&](int by) {
-      return rays_between(from - by, to + by, target.rays_per_bearing) & only_if(met_m < end_m);
-    };
+    const auto across = [&](int by) { return rays_between(from - by, to + by, target.rays_per_bearing); };
+    const Rays in_front = only_if(met_m < end_m);
+    const Rays nearer = only_if(norm_squared({block.x[lane], block.y[lane]}) < square(target.range_m));
+    const auto widened = [&](int by) { return across(by) & in_front; };
     const Rays exact = widened(0) & solid;
     const Rays wide = widened(block.wide[lane]) & solid;
-    const Rays wider = widened(block.wider[lane]) & solid;
+    // Of two long boxes side by side, a small error decides which is in front.
+    const Rays wider =
+        across(block.wider[lane]) & solid & (in_front | (nearer & tall & is(Matter::kVehicle)));
     const Rays person = widened(block.wide[lane]) & is(Matter::kPerson);
     const int centre = from + block.centre[lane];
     const Rays disc = rays_between(std::min(centre - block.round[lane], from),
                                    std::max(centre + block.round[lane], to), target.rays_per_bearing) &
-                      is(Matter::kVehicle) &
-                      only_if(norm_squared({block.x[lane], block.y[lane]}) < square(target.range_m));
+                      is(Matter::kVehicle) & nearer;
     hidden[kFlat] |= exact;
     hidden[kFlatWide] |= wide;
     hidden[kFlatWider] |= wider;

@@ -35,6 +35,13 @@ bool is_on_the_sensor(const Look& look, Vec2 sensor) {
          norm(figure.position - sensor) < std::min(half_m, kLongestCarM) + kLongestCarM / 2;
 }
 
+// Witnesses that each see one end of a long vehicle may leave two tracks of it.
+bool is_own_double(const Examination& examination, const Look& missed) {
+  const Look* body = own_body(examination);
+  return body != nullptr && body->others.sized >= 2 && body->reference.size.length >= kLongestCarM &&
+         !is_small(missed.reference) && ground_of(*body).distance_to(missed.reference.position) == 0;
+}
+
 // The strength with which the others say that nothing is there.
 float refusal_of(const Look& look) {
   const Ballot& others = look.others;
@@ -246,7 +253,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   const Family family = family_of(object).value_or(Family::kPedestrian);
   // A truck that is lost in a poor view is noted too, so that its run is known to begin with a vanishing.
   const bool large_lapse = family == Family::kLarge && look.before == Before::kListed;
-  if (miss.nats == 0 && !large_lapse) return;
+  if ((miss.nats == 0 && !large_lapse) || is_own_double(examination, look)) return;
   const auto is_near = [&](const Pair& pair) {
     return pair.lie == Lie::kHidden && norm_squared(pair.position - object.position) < square(kFarthestMoveM);
   };

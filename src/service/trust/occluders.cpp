@@ -65,6 +65,18 @@ Clearing clear_of_sensor(Vec2 centre, Vec2 axis, float whole_m, float width_m) {
   return {length_m, in_lane & mask_if(along_m < length_m / 2)};
 }
 
+// In a queue, each sees only its neighbours, and the rest cast doubtful votes against them. So a vehicle's
+// box that the report lists stands until the votes would also count against it as a phantom.
+bool is_disproved(const Look& look) {
+  const Ballot& others = look.others;
+  if (!is_refuted(others)) return false;
+  if (look.listing != Listing::kListed || is_small(family_of(look.claim).value_or(Family::kPedestrian)))
+    return true;
+  const bool seconded = others.seen > 0 || look.since_witnessed_s < kOnceWitnessedS;
+  const float surest_nats = std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
+  return others.missed > others.seen + 1 && surest_nats >= 2 * kCoveredNats + (seconded ? kSeconderNats : 0);
+}
+
 void copy_look(const Look& look, std::size_t lane, Figures& figures) {
   const Ballot& others = look.others;
   const Figure figure = lists(look) && others.seen == 0 ? look.claim : look.likeliest();
@@ -76,7 +88,7 @@ void copy_look(const Look& look, std::size_t lane, Figures& figures) {
   figures.width[lane] = figure.size.width;
   figures.height[lane] = figure.size.height;
   figures.kind[lane] = raw(figure.kind);
-  figures.traits[lane] = (look.listing == Listing::kOwnBody) * kOwn + is_refuted(others) * kRefuted +
+  figures.traits[lane] = (look.listing == Listing::kOwnBody) * kOwn + is_disproved(look) * kRefuted +
                          is_solid(look) * kSolid + (others.missed > 0) * kMissed + (others.seen > 0) * kSeen +
                          (others.sized >= 2) * kSized;
 }
@@ -98,7 +110,7 @@ Size pick_size(int index, const std::array<Size, kCount>& sizes) {
           pick<kCount>(index, [&](int at) { return sizes[at].height; })};
 }
 
-// A refuted box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
+// A disproved box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
 int matter_of(int traits, int family) {
   const int small = mask_if(family <= raw(Family::kTwoWheeler));
   const int solid = (raw(Matter::kPerson) & small) | (raw(Matter::kVehicle) & ~small);
@@ -232,7 +244,8 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
   const bool sized = others.sized >= 2 && !is_too_low(reference.size, reference.kind);
   const bool has_height = reference.has_height || (lists(look) && look.claim.has_height);
   if ((sized && reference.axis != Vec2{} && has_height) || others.seen + lists(look) < 2 ||
-      others.missed > others.seen || look.listing == Listing::kOwnBody || is_refuted(others))
+      (others.missed > others.seen && !lists(look)) || look.listing == Listing::kOwnBody ||
+      is_disproved(look))
     return std::nullopt;
   const Figure own = lists(look) ? look.claim : Figure{};
   const Figure likeliest = look.likeliest();
