@@ -14,4 +14,12 @@ The fix's cost names only the refusals after a larger step.
 **To repeat.** Drive one vehicle beside a truck at 20 m/s, with `Report(time.time() + offset, ...)`. Begin with an offset of 6, take 0.4 off it every 4 s, and count the trucks in another vehicle's scenes.
 Three parked vehicles with right clocks stand far off.
 
-**Open.** No fix has been tried. `GuessedAges.AFastClockThatIsSetBackBeginsNoSecondTrack` in tests/region/guessed_ages_test.cpp is expected to fail.
+**Fix.** At 1 Hz a step and a delay give the same dates at the same times, so only the report's contents can tell them apart. Where `delay_behind` finds a delay, the report's claims are compared with the tracks
+at both instants (tracker/timing.cpp). It is taken to be prompt if they fit clearly better so. The sender's own body and its own earlier sightings count, so one vehicle and one moving thing are enough.
+That also ends the refusals after a step of over half a second, wherever something moves.
+
+**Limit.** If the sender stands, nothing that is tracked moves, and a moving object first appears in that very report, nothing tells the two apart. The delay is believed then, as the commoner.
+
+**Cost.** Only a report in which `delay_behind` finds a delay pays, with two searches of the table for each claim.
+
+**Tests.** `LoneFastClock` in tests/region/guessed_ages_test.cpp has three rates and three steps. Eight of the nine fail without the fix. It has the same nine as delays too, which pass with BK5's own `FastClocks`.

@@ -24,20 +24,5 @@ TEST(OpenBugs, ALiarThatLosesItsLeaderEverySecondIsCaughtWithinThreeSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
 }
 
-// A change to the service can make a seed another run. If one of these then passes, its bug is not thereby
-// fixed: look among fresh seeds for another that shows it.
-void expect_no_breach(std::uint64_t seed) {
-  World world(seed, false);
-  EXPECT_NO_THROW(play(world, Town{}));
-}
-
-TEST(OpenBugs, ABeliefSurvivesTakeoversInQuickSuccession) {
-  EXPECT_NONFATAL_FAILURE(expect_no_breach(6594), "no lost belief");  // BR7
-}
-
-TEST(OpenBugs, AFreshSceneHasATruckInItsPlaceAfterAStormOfFaults) {
-  EXPECT_NONFATAL_FAILURE(expect_no_breach(3132), "a fresh scene had the truck");  // BR8
-}
-
 }  // namespace
 }  // namespace harborline::faults

@@ -1,5 +1,4 @@
 // Tracks stay on their reports' time line while a node can only guess the reports' ages.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -110,31 +109,64 @@ TEST_P(FastClocks, ThatAreSetBackInASilenceHaveWeightWithinASecond) {
   for (const char* name : {"a", "b", "c"}) EXPECT_TRUE(site.stamp_of(name)) << name;
 }
 
-// Expected to fail: journal/bug-DC1-a-fast-clock-set-back-makes-a-ghost.md.
-TEST_F(GuessedAges, AFastClockThatIsSetBackBeginsNoSecondTrack) {
-  site.time_is_sure = true;
-  const Instant began = now.mono;
-  const auto most_trucks_in = [&](int reports) {
-    std::size_t most = 0;
+INSTANTIATE_TEST_SUITE_P(Delays, FastClocks, testing::Values(450ms, 700ms));
+
+// One parked vehicle sees a truck go by. Its reports come so far apart, and its dates lose so much.
+class LoneFastClock : public testing::TestWithParam<std::tuple<Duration, Duration>>, protected Street {
+ protected:
+  LoneFastClock() { sites[0].time_is_sure = true; }
+
+  // Each answer must have one truck, in its place.
+  void watch(int reports, Duration late = {}) {
     for (int report = 0; report < reports; ++report) {
-      Report sent = report_at({-250, 15});
+      const Instant due = now.mono + gap;
+      Report sent = report_at({-200, 15});
       sent.measured += ahead;
-      const float east = -40 + 25 * static_cast<float>(seconds(now.mono - began));
-      sent.objects.push_back({.kind = ObjectClass::kTruck, .offset = {east, -15}, .velocity = Vec2{25, 0}});
+      sent.objects.push_back({.kind = ObjectClass::kTruck,
+                              .offset = {truck_east_m(now.wall) + 200, -15},
+                              .velocity = Vec2{kSpeedMps, 0}});
+      wait(late);
+      sites[0].answers.clear();
       send(0, "a", sent);
-      wait(100ms);
-      most = std::max(most, trucks().size());
+      wait(std::max<Duration>(due - now.mono, 20ms));
+      ASSERT_EQ(sites[0].answers.size(), late > kOldestReport ? 0 : 1) << report;
+      for (const auto& [ticket, scene] : sites[0].answers) {
+        EXPECT_EQ(std::ranges::count(scene.objects, ObjectClass::kTruck, &SceneObject::kind), 1) << report;
+        for (const SceneObject& object : scene.objects) {
+          if (object.kind != ObjectClass::kTruck) continue;
+          EXPECT_NEAR(object.position.x, truck_east_m(scene.time), 1) << report;
+        }
+      }
     }
-    return most;
-  };
-  ahead = 7s;
-  ASSERT_EQ(most_trucks_in(20), 1);
-  ahead -= 430ms;
-  const std::size_t most_trucks = most_trucks_in(10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_trucks, 1), "most_trucks");
+  }
+
+  const Duration gap = std::get<0>(GetParam());
+  const Duration loss = std::get<1>(GetParam());
+  Duration ahead = 7s;
+
+ private:
+  static constexpr float kSpeedMps = 20;
+  float truck_east_m(WallTime time) const {
+    return -270 + kSpeedMps * static_cast<float>(seconds(time - began_));
+  }
+  WallTime began_ = now.wall;
+};
+
+TEST_P(LoneFastClock, ThatIsSetBackBeginsNoSecondTrack) {
+  watch(static_cast<int>(3s / gap));
+  ahead -= loss;
+  watch(static_cast<int>(3s / gap));
 }
 
-INSTANTIATE_TEST_SUITE_P(Delays, FastClocks, testing::Values(450ms, 700ms));
+TEST_P(LoneFastClock, HidesNoDelayOfOneReport) {
+  watch(static_cast<int>(3s / gap));
+  watch(1, loss);
+  watch(static_cast<int>(2s / gap));
+}
+
+INSTANTIATE_TEST_SUITE_P(GapsAndLosses, LoneFastClock,
+                         testing::Combine(testing::Values(100ms, 500ms, 900ms),
+                                          testing::Values(230ms, 430ms, 700ms)));
 
 }  // namespace
 }  // namespace harborline::region

@@ -228,6 +228,38 @@ TEST_F(TrackerTest, ASightingOfATrackThatWasFoundAgainDatesNoOtherRestoredTrack)
   EXPECT_EQ(send(3, {behind, ahead}).at(1), unseen);
 }
 
+TEST_F(TrackerTest, ATrackThatMayBeLongOutOfDateIsNotShownUntilItIsSeenAgain) {
+  const Claim truck = claim_of(ObjectClass::kTruck, {20, 0}, {4, 0});
+  tracks[add(truck)].belief.working = {.affirmed = kExistenceMemory};
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 5s, now));
+  const Slot slot = tracks.in_id_order().front();
+  EXPECT_FALSE(shows(tracks[slot], now));
+  tracker.retime(400ms);
+  EXPECT_FALSE(shows(tracks[slot], now + 100ms));
+  EXPECT_EQ(send(1, {truck}).at(0), slot);
+  EXPECT_TRUE(shows(tracks[slot], now));
+}
+
+// A newcomer's one report stands for over a second, since it may be a slow sender.
+TEST_F(TrackerTest, AnOverdueSightingDoesNotTakeACarFromTheVehicleThatFollowsItRoundABend) {
+  const auto car_at = [start = now](Instant time) {
+    const float turned_deg = 35 * in_seconds(time - start);
+    return car(direction_of(turned_deg) * 20, direction_of(turned_deg + 90) * (20 * 35 * kRadiansPerDegree));
+  };
+  View once{.sender = {VehicleId{1}, GroupId{1}},
+            .measured = now - 300ms,
+            .next_within = kLongestInterval,
+            .claims = {car_at(now - 300ms)}};
+  tracker.locate_aligned(once, now);
+  tracker.update(once, Stamp{1, 0.9F}, now);
+  const Slot slot = once.claims[0].slot;
+  for (int round = 0; round < 8; ++round, end_round()) ASSERT_EQ(send(2, {car_at(now)})[0], slot) << round;
+  for (int round = 0; round < 3; ++round) end_round();
+  EXPECT_LT(norm(tracks.position(slot, now) - car_at(now).position), 1);
+}
+
 TEST_F(TrackerTest, TwoPassingGhostsDoNotVerifyALongLivedPhantomThatAnotherDoubts) {
   const auto status_after_a_round = [&] {
     send(1, {person({20, 0})});

@@ -4,6 +4,7 @@
 #include "fusion/view_codec.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
+#include "tracker/timing.h"
 
 namespace harborline::fusion {
 namespace {
@@ -103,6 +104,11 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
                city_.plane().north_heading_deg(arrival.position), arrival.measured, last_view_);
   if (alignment.is_possible()) last_view_.realign(alignment);
   mark_stacked(city_, last_view_);
+}
+
+bool Engine::proves_prompt(const Arrival& arrival, Instant now) {
+  place(arrival, {});
+  return fits_better_at(now, last_view_, tracker_.tracks());
 }
 
 // The sender's usual gap is no absence, nor is one lost report among others that are judged here.

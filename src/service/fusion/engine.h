@@ -34,6 +34,8 @@ class Engine {
 
   // Starts to fetch what is known of a vehicle whose report or view is about to be fused.
   void expect(VehicleId vehicle);
+  // Whether the tracks show that a report was made just now, and not when it is taken to have been.
+  bool proves_prompt(const Arrival& arrival, Instant now);
   // Fuses a report from a vehicle whose dossier is held here, and judges it.
   Judgement judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier, Instant now);
   // Fuses a report that nobody here can judge. It has no weight, and its objects still show.

@@ -10,7 +10,7 @@ WallTime date_of(const pb::View& view) {
 }
 
 // A fast clock hides how long a report was on its way. But if it soon follows its vehicle's last judged one,
-// and is much less postdated, it took that much longer. A clock that is set back is believed within a second.
+// and is much less postdated, it took that much longer, or its clock was set back. Only the traffic can tell.
 Duration delay_behind(const trust::Dossier& dossier, WallTime date, WallTime now) {
   // Dates that hardly rise are those of a clock that has stopped.
   const bool follows = date >= dossier.judged + tracker::kShortestInterval / 2 &&
@@ -52,7 +52,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const Duration delay = age < -kDeadline && confirmed && held != nullptr
                              ? delay_behind(held->dossier, report.measured, now.wall)
                              : Duration{};
-  const fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, delay), !confirmed};
+  fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, delay), !confirmed};
+  if (delay > 0s && engine_.proves_prompt(arrival, now.mono)) arrival.measured = now.mono;
   if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
     count_refusal(*outcome.refusal);
     // A resend adds nothing, but its vehicle still wants the scene.

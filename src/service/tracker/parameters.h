@@ -162,8 +162,7 @@ inline constexpr Duration kUnvotedFor = 250ms;
 
 // A vote stands for its sender's interval and this much more, which rides out a lost report at 10 Hz.
 inline constexpr Duration kVoteGrace = 160ms;
-// The weight of an overdue sighting is divided by this. More also widens the gate of a track that has no
-// other.
+// The weight of an overdue sighting's velocity is divided by this. More lets a fresher guess outweigh it.
 inline constexpr int kOverdueFading = 16;
 inline constexpr Duration kShortestInterval = 100ms;
 inline constexpr Duration kLongestInterval = 1100ms;

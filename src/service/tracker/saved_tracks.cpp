@@ -62,7 +62,8 @@ void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant
       row.heading, saved);
   Track& track = tracks[slot];
   // What may be long out of date is not shown until it is seen again.
-  track.seen = saved - row.age * kAgeStep - (plausible ? 0s : kBelievedLinger);
+  track.seen = saved - row.age * kAgeStep - (plausible ? 0s : kBelievedLinger + kAgeStep);
+  track.withheld = !plausible;
   track.restored = track.shared = true;
   track.misdated = misdated || !plausible;
   track.rounds = kRoundsToBeHeard;

@@ -290,8 +290,10 @@ void Tracks::merge(Slot one, Slot other) {
 void Tracks::retime(Duration later) {
   epoch_ += later;
   for (const Slot slot : order_) {
-    tracks_[slot].seen += later;
-    tracks_[slot].tally.retime(later);
+    Track& track = tracks_[slot];
+    // Such a track's last sighting is on no time line, and a later one would bring it back into scenes.
+    if (!track.restored || !track.withheld) track.seen += later;
+    track.tally.retime(later);
   }
 }
 

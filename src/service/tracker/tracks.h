@@ -99,7 +99,7 @@ class Tracks {
   Inside inside(const Area& area, Instant time);
 
   void place(Slot slot, Vec2 position, Vec2 velocity, Instant time);
-  // Takes place, velocity and covariance from the track's votes, if it has any.
+  // Takes place, velocity and covariance from the track's votes, unless none places it. It then coasts.
   void update_motion(Slot slot, Track& track);
   // The same for class, size, heading and reach, which change slowly enough to wait for the end of a round.
   void update_shape(Slot slot, Instant now);
@@ -157,7 +157,7 @@ inline void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time)
 
 inline void Tracks::update_motion(Slot slot, Track& track) {
   const Tally& tally = track.tally;
-  if (tally.reporters == 0) return;
+  if (!tally.has(kPlace)) return;
   const Floats variances = lesser(tally.variances() * (tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps),
                                   Floats{kMostCoastingM2, square(track.parameters().speed_mps)});
   set_motion(slot, tally.motion_at(epoch_));

@@ -13,12 +13,14 @@ Standing standing_of(const Voter& voter) {
 
 bool has_voice(Standing standing) { return standing >= Standing::kWitness; }
 
-// Its sightings were weighed for the age that they would have at most, and are now older.
+// Its sightings were weighed for the age that they would have at most, and are now older. If they still
+// placed a track, it would fall back on them whenever a fresher vote was taken out, and leave that sender's
+// gate.
 void fade(Voter& voter) {
   voter.fades = Instant::max();
   for (SeenVote& vote : voter.sightings) {
-    for (const Aspect aspect : {kPlace, kVelocity})
-      vote.weights[aspect] = 1 + vote.weights[aspect] / kOverdueFading;
+    vote.weights[kPlace] = 0;
+    vote.weights[kVelocity] = 1 + vote.weights[kVelocity] / kOverdueFading;
   }
 }
 
