@@ -31,6 +31,13 @@ class Cast : public Street {
       wait(100ms - 5ms * static_cast<int>(cars.size()));
     }
   }
+  // The radio holds every report for so long, and then delivers them together.
+  void play_held_up(Duration span) {
+    holding_ = true;
+    play(span);
+    holding_ = false;
+    for (const auto& [site, sender, sent] : std::exchange(held_, {})) deliver(site, sender, sent);
+  }
   void cut(bool is_cut = true) { sites[0].cut_off = sites[1].cut_off = is_cut; }
   static std::optional<SceneObject> object_at(const SceneRecord& record, Vec2 place) {
     for (const SceneObject& object : record.scene.objects) {
@@ -57,8 +64,18 @@ class Cast : public Street {
       sent.objects.push_back({.kind = thing.kind, .offset = thing.place - car.place, .velocity = Vec2{}});
     Identity sender{vehicle_id(car.name), group_id("", car.name)};
     sender.thinned = car.thinned;
-    sites.at(car.place.x < 0 ? 0 : 1).region->accept(sender, sent, Waiter{{}, now.mono}, now);
+    deliver(car.place.x < 0 ? 0 : 1, sender, sent);
   }
+  void deliver(int site, const Identity& sender, const Report& sent) {
+    if (holding_) {
+      held_.emplace_back(site, sender, sent);
+    } else {
+      sites.at(site).region->accept(sender, sent, Waiter{{}, now.mono}, now);
+    }
+  }
+
+  bool holding_ = false;
+  std::vector<std::tuple<int, Identity, Report>> held_;
 };
 
 }  // namespace harborline::region

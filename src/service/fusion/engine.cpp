@@ -137,8 +137,10 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
+  // While a neighbour is late, one of its witnesses may have been flagged since it was last heard.
+  const tracker::Recall recall = doubt_.any() ? tracker::Recall::kHeldHere : tracker::Recall::kAll;
   const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now,
-                                           from_seconds(elapsed_s));
+                                           from_seconds(elapsed_s), recall);
   held.denials.begin(view, now);
   doubt_.set_instant(view.instant());
   const bool in_doubt =
@@ -264,8 +266,11 @@ void Engine::expire_by(VehicleId vehicle, Instant latest) {
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().expire_by(*voter, latest);
 }
 
-void Engine::await_stamp(VehicleId vehicle) {
-  if (tracker::Voter* voter = tracker_.voters().find(vehicle)) voter->awaits_stamp = true;
+void Engine::await_stamp(VehicleId vehicle, const std::optional<Stamp>& newest) {
+  tracker::Voter* voter = tracker_.voters().find(vehicle);
+  if (voter == nullptr) return;
+  voter->awaits_stamp = true;
+  voter->weighed_by = newest;
 }
 
 bool Engine::renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now) {

@@ -68,7 +68,7 @@ class Engine {
   // show.
   void expire_by(VehicleId vehicle, Instant latest);
   // The view just fused has a stamp that is not yet committed here. It gains weight when it is renewed.
-  void await_stamp(VehicleId vehicle);
+  void await_stamp(VehicleId vehicle, const std::optional<Stamp>& newest);
   // Puts that instant off, as far as the report's own interval allows. False if it has no weight to keep.
   bool renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now);
   // Whence and how far a slow vehicle sees, if its current report came as a neighbour's view.

@@ -230,7 +230,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
                         view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);
   neighbours_.answer(engine_, from, vehicle);
   if (weight) engine_.expire_by(vehicle, weight_until);
-  if (fused && may_weigh && !weight) engine_.await_stamp(vehicle);
+  if (fused && may_weigh && !weight) engine_.await_stamp(vehicle, stamps_.highest(vehicle));
   ++counters_.views;
 }
 

@@ -162,6 +162,8 @@ inline constexpr Duration kUnvotedFor = 250ms;
 
 // A vote stands for its sender's interval and this much more, which rides out a lost report at 10 Hz.
 inline constexpr Duration kVoteGrace = 160ms;
+// A report that is this late was held up, and so were those that follow it within this time.
+inline constexpr Duration kBunchWithin = 50ms;
 // The weight of an overdue sighting's velocity is divided by this. More lets a fresher guess outweigh it.
 inline constexpr int kOverdueFading = 16;
 inline constexpr Duration kShortestInterval = 100ms;

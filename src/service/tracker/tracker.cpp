@@ -42,15 +42,15 @@ float stands_for_s(const Claim& thinned) {
 Tracker::Tracker(RegionId region, std::size_t regions)
     : region_(region), regions_(regions), tracks_(region, regions) {}
 
-void Tracker::begin(const View& view, Instant now) {
-  voters_.expire(now);
+void Tracker::begin(const View& view, Recall recall, Instant now) {
+  voters_.prepare_for(view.sender.vehicle, recall, now);
   voter_ = &voters_.enter(view.sender, now);
   if (views_to_date_ > 0 && some_are_misdated_ && now < dating_until_)
     views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
 }
 
-Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last) {
-  begin(view, now);
+Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last, Recall recall) {
+  begin(view, recall, now);
   Voter& voter = *voter_;
   tracks_.expect_search();
   voters_.withdraw(voter);
@@ -89,7 +89,7 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {
-  begin(view, now);
+  begin(view, Recall::kNobody, now);
   voters_.withdraw(*voter_);
   voter_->judged_here = false;
   for (const Claim& claim : view.claims) tracks_.ids().hear(claim.object);
@@ -275,7 +275,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                 miss.covered,
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
-  voter.stamp = stamp;
+  voter.stamp = voter.weighed_by = stamp;
   voter.awaits_stamp = false;
   voter.standpoint = view.standpoint;
   voter.alignment = view.alignment;
@@ -292,7 +292,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
 }
 
 bool Tracker::show(View& view, Instant now) {
-  begin(view, now);
+  begin(view, Recall::kNobody, now);
   associator_.begin(*voter_, now);
   associator_.match(view);
   const bool has_unvoted = std::ranges::any_of(view.claims, [&](const Claim& claim) {

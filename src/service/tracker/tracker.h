@@ -16,7 +16,8 @@ class Tracker {
 
   // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
   // `since_last` is the time since its last report anywhere, if that is known.
-  Fit locate(View& view, bool searching, Instant now, Duration since_last = {});
+  Fit locate(View& view, bool searching, Instant now, Duration since_last = {},
+             Recall recall = Recall::kNobody);
   // The same for a view that its holder has aligned, whose misses also find their tracks.
   void locate_aligned(View& view, Instant now);
   // Makes the view its sender's votes. With no stamp, or a down-weighted one, they have no weight.
@@ -61,7 +62,7 @@ class Tracker {
     std::array<ObjectId, 2> ids{};
   };
 
-  void begin(const View& view, Instant now);
+  void begin(const View& view, Recall recall, Instant now);
   void add_standing_sightings(View& view);
   void spawn_unmatched(View& view, Instant now);
   void note_found(Slot slot);

@@ -67,6 +67,7 @@ void Voters::leave(const Voter& voter) {
 }
 
 void Voters::restamp(Voter& voter, const Stamp& stamp) {
+  if (voter.weighed_by && stamp.version > voter.weighed_by->version) voter.weighed_by = stamp;
   if (!voter.stamp || stamp.version <= voter.stamp->version) return;
   if (stamp.down_weighted() == voter.stamp->down_weighted()) {
     voter.stamp = stamp;
@@ -171,7 +172,7 @@ void Voters::clear() {
 void Voters::weigh(Voter& voter, const Stamp& stamp, Instant until) {
   voter.awaits_stamp = false;
   voter.expires = until;
-  recount(voter, [&] { voter.stamp = stamp; });
+  recount(voter, [&] { voter.stamp = voter.weighed_by = stamp; });
 }
 
 void Voters::expire_by(Voter& voter, Instant latest) {
@@ -215,20 +216,44 @@ void Voters::await_next_report(const Voter& voter, Instant now) {
   }
 }
 
+void Voters::expire(Voter& voter, Instant now) {
+  if (!voter.counted) return;
+  if (now > std::max(voter.expires, voter.stands_until)) {
+    lapse(voter);
+    await_next_report(voter, now);
+    return;
+  }
+  if (now > voter.expires && voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
+  if (now > voter.fades) recount(voter, [&] { fade(voter); });
+  earliest_expiry_ = std::min(
+      earliest_expiry_, now <= voter.expires ? voter.expires : std::min(voter.fades, voter.stands_until));
+}
+
 void Voters::expire(Instant now) {
   if (now <= earliest_expiry_) return;
   earliest_expiry_ = Instant::max();
+  for (Voter& voter : voters_) expire(voter, now);
+}
+
+void Voters::prepare_for(VehicleId vehicle, Recall recall, Instant now) {
+  Voter* const sender = find(vehicle);
+  if (sender != nullptr && now > sender->overdue - kVoteGrace + kBunchWithin) {
+    sender->held_up_from = sender->heard;
+    sender->held_up_until = now;
+  }
+  if (sender == nullptr || recall == Recall::kNobody || now - sender->held_up_until > kBunchWithin)
+    return expire(now);
   for (Voter& voter : voters_) {
-    if (!voter.counted) continue;
-    if (now > std::max(voter.expires, voter.stands_until)) {
-      lapse(voter);
-      await_next_report(voter, now);
-      continue;
+    const bool is_recalled =
+        &voter != sender && voter.weighed_by && now > voter.expires && voter.expires > sender->held_up_from &&
+        now - voter.heard <= kLongestInterval + kVoteGrace && (voter.judged_here || recall == Recall::kAll);
+    if (!is_recalled) {
+      expire(voter, now);
+    } else if (!voter.counted || !voter.stamp) {
+      withdraw(voter);
+      voter.stamp = voter.weighed_by;
+      cast(voter);
     }
-    if (now > voter.expires && voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
-    if (now > voter.fades) recount(voter, [&] { fade(voter); });
-    earliest_expiry_ = std::min(
-        earliest_expiry_, now <= voter.expires ? voter.expires : std::min(voter.fades, voter.stands_until));
   }
 }
 

@@ -17,12 +17,15 @@ struct Trail {
 struct Voter {
   Sender sender;
   std::optional<Stamp> stamp;
+  std::optional<Stamp> weighed_by;  // The same for a recall, which outlasts its votes and is never shown.
   Vec2 standpoint;
   Alignment alignment;
   Instant measured = kLongAgo;  // The date of its last report.
   Instant instant = kLongAgo;   // What its votes describe.
   Instant first_measured;       // Of the reports that have come without a break.
   Instant heard;
+  Instant held_up_from = kLongAgo;  // The two ends of the last wait for a report that was due.
+  Instant held_up_until = kLongAgo;
   Instant overdue;              // No lease lets its votes keep their weight beyond this.
   Instant unjudged = kLongAgo;  // The date of its last report that nobody here could judge.
   Instant expires;              // Its votes then lose their weight.
@@ -47,6 +50,9 @@ struct Voter {
   std::vector<Vote> misses;
   std::vector<Subject> subjects;  // Of both, side by side, for those who need no more.
 };
+
+// Whose expired votes may judge a report that was held up.
+enum class Recall : std::uint8_t { kNobody, kHeldHere, kAll };
 
 class Voters {
  public:
@@ -78,6 +84,9 @@ class Voters {
   Duration slowest_listing(Instant now) const;
   // Takes out the votes that are too old.
   void expire(Instant now);
+  // The same before a vehicle's report, unless that was held up. Others' may have been too, so the votes that
+  // expired while it was awaited are then counted, until the next expire().
+  void prepare_for(VehicleId vehicle, Recall recall, Instant now);
   // Forgets the vehicles that have long been silent.
   void end_round(Instant now);
   // The tallies must be retimed alike.
@@ -100,6 +109,7 @@ class Voters {
   const Tally& without_group(const Voter& voter, Slot slot);
   void take_seat(const Voter& voter, Vote& vote);
   void recount(Voter& voter, auto change);
+  void expire(Voter& voter, Instant now);
   void lapse(Voter& voter);
   void await_next_report(const Voter& voter, Instant now);
   void join(Voter& voter);
