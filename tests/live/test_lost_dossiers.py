@@ -6,10 +6,9 @@ import time
 import convoy
 import pytest
 from liars import states
-from open_bug import with_control
 from recordings import write
 from rig import Cluster, eventually
-from test_after_operators import dossier
+from test_after_operators import dossier, is_alarmed
 from trial import copy_disk, end, swap_disk
 
 
@@ -66,8 +65,7 @@ def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, cit
         assert max(stand(cluster, east, seconds=2)) == (0.9, 0)
 
 
-@with_control("CR3: nothing asks the other regions' archives about a home that came back by itself")
-def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city, trigger):
+def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
         stand(cluster, 200, seconds=1)
@@ -80,12 +78,16 @@ def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city, trigger):
         cluster.settle()
         convoy.catch_liars(cluster)
         time.sleep(14)
+        assert not is_alarmed(cluster)
         end(cluster, *members)
         for node, backup in backups.items():
             swap_disk(cluster, node, backup)
         cluster.run("up")
-        time.sleep(3)
-        for _ in range(0 if trigger else 2):
-            cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
-        held = dossier(cluster, "hider")
-        assert held["flags"] == 1 or held["behind"]
+        eventually(lambda: "a later record of each was lost" in cluster.run("status", check=False).stdout)
+        eventually(lambda: cluster.run("dossier", "hider", check=False).returncode == 0)
+        eventually(lambda: dossier(cluster, "hider")["behind"])
+        assert stand(cluster, 200, seconds=2) == set()
+
+        cluster.settle()
+        cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
+        assert dossier(cluster, "hider")["flags"] == 1

@@ -20,13 +20,19 @@ void Street::fail_over(std::size_t index) {
   Site& site = sites[index];
   site.pending.reset();
   site.stalled = false;
-  site.region = std::make_unique<Region>(Setup{city_, model_, ids_[index], Epoch{++site.epoch}},
-                                         site.committed, now.mono, site, site.counters, now_at(site));
+  site.region =
+      std::make_unique<Region>(Setup{city_, model_, ids_[index], Epoch{++site.epoch}, {}, site.restart},
+                               site.committed, now.mono, site, site.counters, now_at(site));
 }
 
 void Street::cut_power(std::size_t site) {
   std::erase_if(sites[site].committed,
                 [](const auto& entry) { return entry.first.table == Table::kWorking; });
+  fail_over(site);
+}
+
+void Street::restart(std::size_t site) {
+  sites[site].restart = {Epoch{sites[site].epoch + 1}};
   fail_over(site);
 }
 

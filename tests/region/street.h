@@ -31,6 +31,7 @@ class Street {
 
     std::unique_ptr<Region> region;
     std::uint32_t epoch = 0;
+    Restart restart;
     bool stalled = false;  // Its commits wait.
     bool cut_off = false;  // Its mail is lost.
     Duration mail_delay{};
@@ -55,6 +56,8 @@ class Street {
   void fail_over(std::size_t site);
   // The same, after a power cut has taken the working state.
   void cut_power(std::size_t site);
+  // The same, on disks in doubt, which may have an old state.
+  void restart(std::size_t site);
   void wait(Duration span);
   // "liar" and three honest vehicles stand round a truck, and report ten times a second.
   void gather(float east_m, Duration span, bool hiding = false);

@@ -39,6 +39,21 @@ void Channel::acknowledge(Sequence through, Instant now, Writes& writes, std::ve
   send_window(now, out);
 }
 
+pb::Sequences Channel::settled() const {
+  pb::Sequences sequences;
+  sequences.set_issued(std::min(acknowledged(), synced_.issued));
+  sequences.set_accepted(synced_.accepted);
+  return sequences;
+}
+
+bool Channel::catch_up(const pb::Sequences& settled, Instant now, Writes& writes, std::vector<Letter>& out) {
+  if (settled.issued() <= open_.accepted && !is_forgotten(settled.accepted())) return false;
+  open_.accepted = std::max(open_.accepted, settled.issued());
+  store_sequences(writes);
+  acknowledge(settled.accepted(), now, writes, out);
+  return true;
+}
+
 void Channel::tick(Instant now, std::vector<Letter>& out) {
   if (sent_ > acknowledged() && now >= resend_at_) {
     sent_ = acknowledged();

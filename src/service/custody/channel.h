@@ -39,6 +39,11 @@ class Channel {
   bool is_forgotten(const pb::Transfer& transfer) const { return transfer.acknowledged() > open_.accepted; }
   bool is_forgotten(Sequence receipt) const { return receipt > open_.issued; }
 
+  // The numbers that the peer is sure to have synced: its receipts, and transfers that this end has taken.
+  pb::Sequences settled() const;
+  // Goes on from the peer's. True if this end had forgotten any.
+  bool catch_up(const pb::Sequences& settled, Instant now, Writes& writes, std::vector<Letter>& out);
+
   bool carries(VehicleId vehicle) const { return contains(outbox_, raw(vehicle), &pb::Parcel::vehicle); }
 
   bool awaits_sync() const { return open_ != pending_; }

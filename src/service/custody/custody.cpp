@@ -55,6 +55,24 @@ void Custody::restore(const Key& key, ByteView value, Instant now) {
   }
 }
 
+void Custody::ask_homes_again(Instant now) {
+  for (const auto& [vehicle, holding] : held_) {
+    if (home(vehicle) != self_)
+      unanswered_[vehicle] = {claim_of(vehicle, holding.hop(), holding.flagged_version()), now};
+  }
+}
+
+pb::Sequences Custody::settled_with(RegionId peer) const {
+  const auto found = channels_.find(peer);
+  return found == channels_.end() ? pb::Sequences{} : found->second.settled();
+}
+
+bool Custody::catch_up_with(RegionId peer, const pb::Sequences& settled, Instant now) {
+  const Sequence highest = std::max(settled.issued(), settled.accepted());
+  return is_peer(raw(peer)) && highest > 0 && highest < kMaxCount &&
+         channel(peer).catch_up(settled, now, writes_, letters_);
+}
+
 void Custody::release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now) {
   invariant(is_peer(raw(to)), "a dossier is released to another region of the map");
   const Hop hop = let_go(vehicle) + 1;
@@ -225,14 +243,15 @@ void Custody::on_homes_word(RegionId from, const pb::Claim& claim, bool is_remin
   pb::Holding& holding = held->second;
   const auto order =
       std::pair(claim.hop(), claim.flagged_version()) <=> std::pair(holding.hop(), holding.flagged_version());
-  if (std::is_lt(order) || (std::is_eq(order) && (is_reminder || holding.noted()))) return;
+  if (std::is_lt(order) || (std::is_eq(order) && is_reminder)) return;
+  unanswered_.erase(vehicle);
+  if (std::is_eq(order) && holding.noted()) return;
   if (std::is_gt(order)) note_rollback().behind.emplace_back(vehicle, claim.flagged_version());
   // Only a reminder says that the later hop was to this region.
   if (is_reminder) holding.set_hop(claim.hop());
   holding.set_flagged_version(std::max(holding.flagged_version(), claim.flagged_version()));
   holding.set_noted(true);
   store_holding(vehicle);
-  unanswered_.erase(vehicle);
 }
 
 void Custody::send_due_notices(Instant now) {

@@ -44,6 +44,13 @@ class Custody {
   // Reads custody's own tables of the state that the leader took over. Throws Error if they can't be read.
   void restore(const State& synced, Instant now);
 
+  // The state may be an old one, so the homes' answers that it has stored may be out of date.
+  void ask_homes_again(Instant now);
+  // For a peer whose state may be old.
+  pb::Sequences settled_with(RegionId peer) const;
+  // Takes what a peer says of that. True if this region had forgotten transfers.
+  bool catch_up_with(RegionId peer, const pb::Sequences& settled, Instant now);
+
   // Hands a held dossier to another region.
   void release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now);
   // Sends a held dossier home to rest. The home may be this region.
@@ -51,6 +58,8 @@ class Custody {
   // At the vehicle's home, takes up its parked dossier or, with `create`, makes a newcomer's. Nothing if this
   // is not the home or the dossier is elsewhere.
   std::optional<Received> wake(VehicleId vehicle, bool create);
+  // Empty unless this is the home, and has a copy.
+  ByteView parked(VehicleId vehicle) const;
   // A held dossier has an open flag at this version. Its home is told, so that two regions know.
   void note_flagged(VehicleId vehicle, std::uint64_t version);
   // Nothing unless the dossier is held here.

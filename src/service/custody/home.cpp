@@ -12,6 +12,11 @@ std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
   return take_up(vehicle);
 }
 
+ByteView Custody::parked(VehicleId vehicle) const {
+  const auto found = homes_.find(vehicle);
+  return found == homes_.end() ? ByteView{} : schema::bytes_in(found->second.dossier());
+}
+
 Received Custody::take_up(VehicleId vehicle) {
   const pb::Home parked = std::exchange(homes_[vehicle], {});
   hold(vehicle, parked.hop() + 1, true);

@@ -15,6 +15,12 @@ bool is_silent(const replica::Peer& member, Instant now) {
   return !member.version || member.only_heard || now - member.unheard_since().value_or(now) >= kOutOfTouch;
 }
 
+std::optional<DialWindow::Purpose> purpose_if_repeated(region::MessageKind kind) {
+  using enum region::MessageKind;
+  if (kind == kCrossCheck) return DialWindow::Purpose::kCrossCheck;
+  return kind == kCustody || kind == kStray ? std::optional(DialWindow::Purpose::kHome) : std::nullopt;
+}
+
 template <class Message>
 void attest_time(const FleetClock& clock, Now now, Message& message) {
   const auto margin = clock.attested(now.mono);
@@ -31,8 +37,9 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       block_{epoch},
       city_(services.context.cluster->city),
       model_(services.context.cluster->sensor_model),
-      region_({*city_, model_, id, epoch, round_phase}, services.registers.state(id),
-              services.registers.last_commit_started(id), *this, services.context.counters.regions, now),
+      region_({*city_, model_, id, epoch, round_phase, services.registers.latest_restart(id)},
+              services.registers.state(id), services.registers.last_commit_started(id), *this,
+              services.context.counters.regions, now),
       answerer_(services, id, *city_, Crowd::Server::kLeader),
       started_(now.mono) {
   region_.use_block(block_.index);
@@ -43,8 +50,9 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
 
 void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now now) {
   if (!services_.context.has_region(to)) return;
-  const bool is_repeated = kind == region::MessageKind::kCustody || kind == region::MessageKind::kStray;
-  if (is_repeated && !services_.router.may_send_unhurried(to, now.mono)) return;
+  if (const auto purpose = purpose_if_repeated(kind);
+      purpose && !services_.router.may_send_unhurried(to, *purpose, now.mono))
+    return;
   const Delivery delivery = kind == region::MessageKind::kCustody ? Delivery::kOrdered : Delivery::kFleeting;
   peer::Message mail = mail_message(id_, epoch(), message);
   if (const auto margin = services_.clock.attested(now.mono)) {

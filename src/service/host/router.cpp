@@ -67,9 +67,9 @@ void Router::look_for(RegionId region, Instant now) {
     entry.next_probe = entry.unanswered_probes > 0 ? now : now + kPatience;
 }
 
-bool Router::may_send_unhurried(RegionId region, Instant now) {
+bool Router::may_send_unhurried(RegionId region, DialWindow::Purpose purpose, Instant now) {
   const auto to = likeliest_leader(route(region));
-  return to && dials_.admit(*to, DialWindow::Purpose::kHome, now);
+  return to && dials_.admit(*to, purpose, now);
 }
 
 void Router::relay(RegionId region, const peer::Message& report, Instant now) {

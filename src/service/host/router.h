@@ -26,7 +26,7 @@ class Router {
   // Asks after the region for a while, unless its leader is heard from first.
   void look_for(RegionId region, Instant now);
   // Whether mail that its sender repeats anyway may go now, or must wait its turn for a link.
-  bool may_send_unhurried(RegionId region, Instant now);
+  bool may_send_unhurried(RegionId region, DialWindow::Purpose purpose, Instant now);
   // A report, likewise. While the leader stays silent it goes to each other member too, as one may stand in.
   void relay(RegionId region, const peer::Message& report, Instant now);
 

@@ -18,21 +18,21 @@ constexpr std::size_t kMostRecords = 8192;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.serial); }
 
-bool was_closed(const FlagRecord& flag, std::span<const FlagOutcome> outcomes) {
-  bool is_held = flag.held() && flag.hold != HoldCause::kSetting;
+}  // namespace
+
+bool is_closed(std::uint32_t serial, std::span<const FlagOutcome> outcomes) {
+  bool is_held = false;
   bool is_worked_off = false;
   for (const FlagOutcome& outcome : outcomes) {
     if (outcome.kind == FlagEventKind::kCleared) {
-      if (outcome.serial >= flag.serial) return true;
-    } else if (outcome.serial == flag.serial &&
+      if (outcome.serial >= serial) return true;
+    } else if (outcome.serial == serial && !is_raising(outcome) &&
                (outcome.kind != FlagEventKind::kHeld || outcome.hold != HoldCause::kSetting)) {
       (outcome.kind == FlagEventKind::kWorkedOff ? is_worked_off : is_held) = true;
     }
   }
   return is_worked_off && !is_held;
 }
-
-}  // namespace
 
 Archive::Archive(const State& synced) {
   std::multimap<WallTime, std::pair<Key, FlagEvent>> events;
@@ -74,22 +74,36 @@ void Archive::keep_outcome(const FlagEvent& event, Changes& out) {
   out.push_back({{Table::kOutcomes, raw(event.vehicle)}, schema::serialize(saved)});
 }
 
-void Archive::drop_old_flags(const IsClosed& is_closed, Changes& out) {
+FlagOutcomes Archive::histories(const std::function<bool(VehicleId)>& wanted) const {
+  FlagOutcomes known;
+  for (const auto& [vehicle, outcomes] : outcomes_) {
+    if (wanted(vehicle)) known[vehicle] = outcomes;
+  }
+  for (const FlagRecord& flag : flags_) {
+    if (!wanted(flag.vehicle)) continue;
+    known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, HoldCause::kNone});
+    if (flag.held()) known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, flag.hold});
+  }
+  for (const FlagEvent& event : events_) {
+    if (wanted(event.vehicle)) known[event.vehicle].push_back({event.serial, event.kind, event.hold});
+  }
+  return known;
+}
+
+void Archive::drop_old_flags(const IsClosed& shows_closed, Changes& out) {
   if (flags_.size() <= kMostRecords) return;
   const std::size_t old = flags_.size() - kMostRecords;
-  FlagOutcomes known = outcomes_;
-  for (const FlagEvent& event : events_)
-    known[event.vehicle].push_back({event.serial, event.kind, event.hold});
+  const FlagOutcomes known = histories([](VehicleId /*vehicle*/) { return true; });
   std::set<Key> dropped;
   for (std::size_t index = 0; index < old; ++index) {
     const FlagRecord& flag = flags_[index];
-    if (was_closed(flag, known[flag.vehicle]) || is_closed(flag)) dropped.insert(key_of(flag));
+    if (is_closed(flag.serial, known.at(flag.vehicle)) || shows_closed(flag)) dropped.insert(key_of(flag));
   }
   for (const Key& key : dropped) out.push_back({key, std::nullopt});
   std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
 }
 
-void Archive::prepare_sync(const IsClosed& is_closed, Changes& out) {
+void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});
     const std::size_t position = flags_.size() + proposed_flags_.size();
@@ -102,7 +116,7 @@ void Archive::prepare_sync(const IsClosed& is_closed, Changes& out) {
   proposed_events_ = std::exchange(new_events_, {});
   for (const FlagEvent& event : proposed_events_)
     out.push_back({event_keys_.emplace_back(new_key_for(event)), schema::stored(event)});
-  if (std::exchange(has_more_flags_, false)) drop_old_flags(is_closed, out);
+  if (std::exchange(has_more_flags_, false)) drop_old_flags(shows_closed, out);
   for (; events_.size() > kMostRecords; events_.pop_front(), event_keys_.pop_front()) {
     keep_outcome(events_.front(), out);
     out.push_back({event_keys_.front(), std::nullopt});

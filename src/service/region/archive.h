@@ -2,12 +2,20 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 
 #include "base/state.h"
 #include "model/evidence.h"
 #include "model/flag_outcome.h"
 
 namespace harborline::region {
+
+// In a vehicle's history, a hold with no cause stands for the flag's own record.
+inline bool is_raising(const FlagOutcome& outcome) {
+  return outcome.kind == FlagEventKind::kHeld && outcome.hold == HoldCause::kNone;
+}
+// Whether these show that flag of their vehicle to be cleared or worked off.
+bool is_closed(std::uint32_t serial, std::span<const FlagOutcome> outcomes);
 
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
@@ -28,7 +36,7 @@ class Archive {
   // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
-  void prepare_sync(const IsClosed& is_closed, Changes& out);
+  void prepare_sync(const IsClosed& shows_closed, Changes& out);
   // Returns the flags and events that may now be published.
   std::vector<Record> synced();
 
@@ -36,11 +44,13 @@ class Archive {
   const std::deque<FlagRecord>& flags() const { return flags_; }
   const std::deque<FlagEvent>& events() const { return events_; }
   const FlagOutcomes& outcomes() const { return outcomes_; }
+  // All three in brief, for the vehicles that are `wanted`.
+  FlagOutcomes histories(const std::function<bool(VehicleId)>& wanted) const;
 
  private:
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
-  void drop_old_flags(const IsClosed& is_closed, Changes& out);
+  void drop_old_flags(const IsClosed& shows_closed, Changes& out);
 
   std::deque<FlagRecord> flags_;
   std::deque<FlagEvent> events_;

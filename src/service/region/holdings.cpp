@@ -93,12 +93,12 @@ void Holdings::restore(const State& state, const custody::Custody& custody, bool
     held->recorded = true;
     held->doubted = doubted;
     resume_evidence(vehicle, *held, {record->epoch(), record->round()});
-    allow_for_loss(*held);
+    allow_for_loss(held->dossier);
   }
 }
 
-void Holdings::allow_for_loss(Held& held) const {
-  if (loss_accepted_) held.dossier.skip_serials(*loss_accepted_);
+void Holdings::allow_for_loss(trust::Dossier& dossier) const {
+  if (loss_accepted_) dossier.skip_serials(*loss_accepted_);
 }
 
 bool Holdings::shows_closed(const FlagRecord& flag) const {

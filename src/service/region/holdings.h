@@ -66,7 +66,7 @@ class Holdings {
   Held* take_in(const custody::Received& received, custody::Hop hop, bool synced, Instant now);
 
   // For a dossier that comes from this region's own state, and so may lack flags that other regions list.
-  void allow_for_loss(Held& held) const;
+  void allow_for_loss(trust::Dossier& dossier) const;
   bool shows_closed(const FlagRecord& flag) const;
   Need need(Instant now) const;
   // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.

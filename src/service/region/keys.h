@@ -12,6 +12,7 @@ inline constexpr Key kRollbackKey{Table::kRound, 5};
 inline constexpr Key kStampsKey{Table::kWorking, 1};
 inline constexpr Key kTracksKey{Table::kWorking, 2};
 inline constexpr Key kWorkingCopiesKey{Table::kWorking, 3};
+inline constexpr Key kCrossCheckedKey{Table::kWorking, 4};
 
 constexpr Key synced_dossier_key(VehicleId vehicle) { return {Table::kDossier, raw(vehicle)}; }
 

@@ -12,6 +12,7 @@ enum class MessageKind : std::uint8_t {
   kCustody,  // Repeated until it is answered, and cheapest when it keeps its order.
   kStray,    // The vehicle's next report makes another.
   kInquiry,
+  kCrossCheck,  // A question for every region in turn, which is repeated until it is answered.
 };
 
 // An operator's question about a dossier, or order for its flags. It may start out at any region.

@@ -49,6 +49,9 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
 // Working state can be made again, so whatever of it can't be read is left out.
 void Region::restore(const State& committed, Now now) {
   custody_.restore(committed, now.mono);
+  // While nobody has weight anyway, it waits for the operator's vouch, which may mend much.
+  if (!lacks_commits_) cross_check_ = {setup_.id, setup_.city.region_count(), setup_.restart, committed};
+  if (cross_check_.is_open()) custody_.ask_homes_again(now.mono);
   holdings_.restore(committed, custody_, lacks_commits_, now.mono);
   archive_ = Archive(committed);
   if (const ByteView stored = value_of(committed, kRollbackKey); !stored.empty())
@@ -186,6 +189,7 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
   if (envelope->has_stray_receipt()) absentees_.forget_stranger(VehicleId{envelope->stray_receipt()});
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
+  take_cross_check_mail(from, *envelope, now);
   if (envelope->for_holder().has_stray()) {
     pb::StrayReport& stray = *envelope->mutable_for_holder()->mutable_stray();
     const Duration leg = now.mono - departure.likeliest;
@@ -223,7 +227,7 @@ Instant Region::work(Now now) {
   }
   next = std::min(next, neighbours_.flush(own, now));
   const auto round_due = [&] {
-    return is_idle(now.mono) && custody_.idle() ? next_load_record_ : next_round_;
+    return is_idle(now.mono) && custody_.idle() && !cross_check_.is_open() ? next_load_record_ : next_round_;
   };
   if (now.mono >= round_due()) end_round(now);
   return std::min(next, round_due());
@@ -240,6 +244,7 @@ void Region::end_round(Now now) {
   admission_.forget_absent(now.mono);
   absentees_.end_round(now.mono);
   custody_.tick(now.mono);
+  continue_cross_check(now);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
 }
@@ -276,6 +281,7 @@ Changes Region::prepare_commit(Now now) {
   Changes changes;
   if (proposal_.syncs) save_record(changes, now);
   holdings_.prepare_round(now.mono, changes);
+  cross_check_.prepare_commit(changes);
   if (proposal_.has_round) save_round(changes, now);
   return changes;
 }

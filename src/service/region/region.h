@@ -3,6 +3,7 @@
 #include "region/absentees.h"
 #include "region/admission.h"
 #include "region/archive.h"
+#include "region/cross_check.h"
 #include "region/framer.h"
 #include "region/holdings.h"
 #include "region/neighbours.h"
@@ -18,7 +19,8 @@ struct Setup {
   RegionId id{};
   Epoch epoch{};
   Duration round_phase{};  // Spreads different nodes' commits over the round.
-  bool durable = true;     // False where nothing can crash or be lost: no saved rounds, and no pulses.
+  Restart restart;
+  bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no pulses.
   trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
   bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };
@@ -152,6 +154,12 @@ class Region {
   void fall_behind(Held& held, std::uint64_t later_version);
   void send_letters(Now now);
 
+  // region_cross_check.cpp
+  void continue_cross_check(Now now);
+  void take_cross_check_mail(RegionId from, const pb::Envelope& envelope, Now now);
+  bool parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) const;
+  void compare_with_record(const pb::ForHolder& message, Held* held, Now now);
+
   // region.cpp
   void restore(const State& committed, Now now);
   void restore_tracks(const pb::SavedTracks& saved, Now now);
@@ -181,6 +189,7 @@ class Region {
   Holdings holdings_;
   StampBook stamps_;
   Archive archive_;
+  CrossCheck cross_check_;
   Admission admission_;
   Post post_;
   Neighbours neighbours_;

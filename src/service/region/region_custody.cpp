@@ -64,17 +64,21 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
                         envelope, now);
     }
     // A home that lacks commits may have an old copy, or have forgotten the vehicle.
-    const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag();
+    const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag() ||
+                         message.has_on_record();
+    if (message.has_on_record() && !parked_has_lost(vehicle, message.on_record()))
+      return compare_with_record(message, nullptr, now);
     if (const auto woken = custody_.wake(vehicle, creates)) {
       held = take_in(*woken, false, now.mono);
       if (held == nullptr) return;
       held->doubted = lacks_commits_;
-      holdings_.allow_for_loss(*held);
+      holdings_.allow_for_loss(held->dossier);
     }
   }
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), held, now.mono);
   if (held == nullptr) return;
   if (message.has_stray()) take_stray(message.stray(), vehicle, *held, now);
+  if (message.has_on_record()) compare_with_record(message, held, now);
   if (message.has_later_stamp() && held->lacks(schema::from_message(message.later_stamp())))
     fall_behind(*held, message.later_stamp().version());
 }

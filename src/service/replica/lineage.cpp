@@ -58,6 +58,13 @@ void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage
     takeovers.erase(std::ranges::find_if(takeovers, is_alike));
 }
 
+Restart latest_restart(const pb::Lineage& lineage) {
+  const auto latest = std::find_if(lineage.takeovers().rbegin(), lineage.takeovers().rend(), is_doubtful);
+  if (latest == lineage.takeovers().rend()) return {};
+  return {Epoch{latest->epoch()},
+          latest->ground() == pb::Lineage::RESTARTED && latest->adopted().epoch() == 0};
+}
+
 Loss loss_in(const pb::Lineage& lineage, const Knowledge& known) {
   const std::uint32_t epoch =
       std::max(known.committed.version().epoch(), known.held ? raw(known.held->epoch) : 0);

@@ -2,6 +2,7 @@
 // lineage shows when not.
 #pragma once
 
+#include "model/restart.h"
 #include "replica/messages.h"
 
 namespace harborline::replica {
@@ -24,6 +25,8 @@ Version unchanged_since(const pb::Header& header);
 
 void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage::Ground ground,
                   pb::Lineage& lineage);
+
+Restart latest_restart(const pb::Lineage& lineage);
 
 Loss loss_in(const pb::Lineage& lineage, const Knowledge& known);
 

@@ -139,6 +139,10 @@ std::optional<Epoch> Registers::leading(RegionId region) const {
 
 const State& Registers::state(RegionId region) const { return slots_.at(region)->replica.state(); }
 
+Restart Registers::latest_restart(RegionId region) const {
+  return replica::latest_restart(slots_.at(region)->replica.lineage());
+}
+
 bool Registers::can_propose(RegionId region) const {
   const Replica* replica = find(region);
   return replica && replica->can_propose();

@@ -9,6 +9,7 @@
 
 #include "base/state.h"
 #include "base/time.h"
+#include "model/restart.h"
 #include "model/route.h"
 #include "replica/disk.h"
 #include "replica/environment.h"
@@ -62,6 +63,8 @@ class Registers {
   std::optional<Epoch> leading(RegionId region) const;
   // While leading: the state, pending changes included. None is pending when an epoch's service begins.
   const State& state(RegionId region) const;
+  // While leading.
+  Restart latest_restart(RegionId region) const;
   // While leading: whether propose may be called now.
   bool can_propose(RegionId region) const;
   // Starts a commit, which waits for a quorum to store it. Empty changes are a heartbeat: a

@@ -46,6 +46,7 @@ class Replica {
 
   std::optional<Epoch> serving_epoch() const;
   const State& state() const { return copy_.state(); }
+  const pb::Lineage& lineage() const { return lineage_; }
   bool can_propose() const;
   void propose(Changes changes);
   bool has_pending() const;

@@ -38,6 +38,7 @@ int run(Options& options) {
         served ? "served again" : "vouched for, and still not served: see `harborline status`";
     options.outcome.say(fmt::format("{}: {}", name, refusal.empty() ? result : refusal));
   }
+  options.outcome["doubts"] = doubts;
   if (!doubts.empty()) {
     options.outcome.say(
         fmt::format("Dossiers may still lack their flags. Run `harborline vouch --all-stuck` again once "
@@ -45,7 +46,7 @@ int run(Options& options) {
                     fmt::join(doubts, "; ")));
   }
   const auto is_mended = [](const admin::Vouched& each) { return each.served && each.refusal.empty(); };
-  return options.outcome.print(std::ranges::all_of(outcomes, is_mended) ? 0 : 1);
+  return options.outcome.print(doubts.empty() && std::ranges::all_of(outcomes, is_mended) ? 0 : 1);
 }
 
 Action declare(CLI::App& app) {

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/ids.h"
+
+namespace harborline {
+
+// A region's latest takeover that rested on disks in doubt, or on a vouch. No other kind can lose a commit.
+struct Restart {
+  Epoch epoch{};             // Zero if there has been none.
+  bool is_founding = false;  // The disks were as `init` wrote them.
+};
+
+}  // namespace harborline

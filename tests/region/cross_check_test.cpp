@@ -1,0 +1,197 @@
+// A home whose disks have all gone back learns from other regions what it has lost.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/codec.h"
+#include "region/keys.h"
+#include "tests/region/street.h"
+#include "trust/decisions.h"
+
+namespace harborline::region {
+namespace {
+
+class CrossCheckTest : public testing::Test, protected Street {
+ protected:
+  void catch_liar() {
+    gather(away_m, 2s);
+    gather(away_m, 3500ms, true);
+    ASSERT_FALSE(away.flags.empty());
+  }
+  // For so long that no region remembers a stamp, once it has had a round.
+  void park() {
+    wait(11min);
+    send(0, "passer-by", report_at({-250, 0}));
+    send(1, "another", report_at({250, 0}));
+    wait(2 * kParkAfter);
+  }
+  void restore_home(const State& backup) {
+    home.committed = backup;
+    restart(home_site);
+  }
+  // The liar is driving away from its home meanwhile.
+  void order(FlagEventKind kind) {
+    gather(away_m, 1s);
+    const trust::Dossier& dossier = away.region->holdings().all().at(liar).dossier;
+    const FlagEvent event{liar, dossier.flags_raised, now.wall, "ada", "checked", kind};
+    away.region->receive(RegionId{}, inquiry(liar, {}, event, trust::seen_in(dossier)), now);
+    gather(away_m, 1s);
+    ASSERT_EQ(away.findings.back().refusal, "");
+  }
+  bool has_weight(std::string_view name) {
+    gather(away_m, 2s);
+    return away.stamp_of(name).has_value();
+  }
+  bool is_alarmed() const { return home.region->rollback_seen() || away.region->rollback_seen(); }
+  // As two vouches leave a region that has lost every disk.
+  void accept_loss_of_home() {
+    restore_home({});
+    home.committed[{Table::kAcceptedLoss}] = encode(now.wall);
+    home.committed[{Table::kVouch, home.epoch + 1}] = {};
+    fail_over(home_site);
+  }
+
+  const VehicleId liar = vehicle_id("liar");
+  const std::size_t home_site = custody::home_of(liar, 2) == region_of(0) ? 0 : 1;
+  const float away_m = home_site == 0 ? 250 : -250;
+  Site& home = sites[home_site];
+  Site& away = sites[1 - home_site];
+};
+
+TEST_F(CrossCheckTest, AVehicleWhoseFlagItsHomeHasLostGetsNoWeightAndNoOtherSuffers) {
+  gather(away_m, 2s);
+  park();
+  const State backup = home.committed;
+  catch_liar();
+  park();
+  restore_home(backup);
+  wait(500ms);
+  EXPECT_TRUE(home.region->rollback_seen());
+  EXPECT_FALSE(has_weight("liar"));
+  for (const char* honest : {"a", "b", "c"}) EXPECT_TRUE(has_weight(honest));
+}
+
+TEST_F(CrossCheckTest, NorDoesOneThatItsHomeHasForgottenAndItsNextFlagHasAnIdOfItsOwn) {
+  const State backup = home.committed;
+  catch_liar();
+  order(FlagEventKind::kCleared);
+  park();
+  restore_home(backup);
+  wait(500ms);
+  EXPECT_FALSE(has_weight("liar"));
+  order(FlagEventKind::kCleared);
+  catch_liar();
+  ASSERT_EQ(away.flags.size(), 2U);
+  EXPECT_GT(away.flags[1].serial, away.flags[0].serial);
+}
+
+TEST_F(CrossCheckTest, ALateAnswerFindsTheDossierAfterATakeoverAndAHandoff) {
+  const State backup = home.committed;
+  catch_liar();
+  park();
+  away.cut_off = true;
+  restore_home(backup);
+  gather(-away_m, 20s);
+  EXPECT_TRUE(home.stamp_of("liar")) << "a silent region keeps weight from nobody";
+  fail_over(home_site);
+  away.cut_off = false;
+  gather(away_m, 6s);
+  EXPECT_FALSE(has_weight("liar"));
+  EXPECT_TRUE(is_alarmed());
+}
+
+TEST_F(CrossCheckTest, ALostConfirmationIsNoticed) {
+  catch_liar();
+  park();
+  const State backup = home.committed;
+  order(FlagEventKind::kConfirmed);
+  park();
+  restore_home(backup);
+  wait(500ms);
+  EXPECT_FALSE(has_weight("liar"));
+}
+
+TEST_F(CrossCheckTest, ForgottenTransfersRaiseTheAlarmOnceThoughNoFlagIsLost) {
+  const State backup = home.committed;
+  gather(away_m, 2s);
+  park();
+  restore_home(backup);
+  wait(1s);
+  const auto seen = home.region->rollback_seen();
+  EXPECT_TRUE(seen);
+  restart(home_site);
+  EXPECT_TRUE(has_weight("liar"));
+  EXPECT_EQ(home.region->rollback_seen(), seen);
+}
+
+TEST_F(CrossCheckTest, AHolderThatHasGoneBackLearnsThatItsDossierHasMovedOn) {
+  gather(away_m, 2s);
+  const State backup = away.committed;
+  gather(-away_m, 2s);
+  gather(-away_m, 3500ms, true);
+  park();
+  away.committed = backup;
+  restart(1 - home_site);
+  EXPECT_FALSE(has_weight("liar"));
+}
+
+TEST_F(CrossCheckTest, AnAcceptedLossFreesNoVehicleWithAnOpenFlag) {
+  catch_liar();
+  park();
+  accept_loss_of_home();
+  wait(500ms);
+  EXPECT_FALSE(has_weight("liar"));
+}
+
+TEST_F(CrossCheckTest, AnAcceptedLossOfAClosedFlagRaisesNoAlarmAtAnyRestart) {
+  catch_liar();
+  order(FlagEventKind::kCleared);
+  park();
+  accept_loss_of_home();
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    wait(1s);
+    EXPECT_TRUE(has_weight("liar"));
+    EXPECT_FALSE(is_alarmed());
+    restart(home_site);
+  }
+}
+
+TEST_F(CrossCheckTest, SoundRestartsRaiseNoAlarmAndOneAtRestChangesNoRecord) {
+  const auto restart_both = [this] {
+    restart(0);
+    restart(1);
+  };
+  catch_liar();
+  restart_both();
+  order(FlagEventKind::kConfirmed);
+  restart_both();
+  EXPECT_TRUE(has_weight("liar"));
+  park();
+  home.syncs = away.syncs = 0;
+  restart_both();
+  wait(20s);
+  EXPECT_EQ(home.syncs + away.syncs, 0);
+  EXPECT_TRUE(home.region->asleep() && away.region->asleep());
+  EXPECT_EQ(decode<Epoch>(value_of(home.committed, kCrossCheckedKey)), home.restart.epoch);
+  EXPECT_FALSE(is_alarmed());
+}
+
+TEST(CrossCheck, ALargeNewCityAsksNobodyWithoutASignOfAPastAndSilentRegionsHoldUpNoOther) {
+  CrossCheck check(RegionId{100}, 120, {Epoch{1}, true}, {});
+  std::set<RegionId> asked;
+  Instant now{1h};
+  const auto ask_for = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += kRound) {
+      for (const RegionId region : check.regions_to_ask(now)) asked.insert(region);
+    }
+  };
+  ask_for(10s);
+  EXPECT_TRUE(asked.empty());
+  check.begin_if_due();
+  ask_for(3s);
+  EXPECT_EQ(asked.size(), 119U);
+  EXPECT_FALSE(asked.contains(RegionId{100}));
+}
+
+}  // namespace
+}  // namespace harborline::region
