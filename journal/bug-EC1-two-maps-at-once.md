@@ -16,3 +16,10 @@ neighbour has everything. They don't say which map they were cropped by, so the 
 Misses are cropped in the same way, and no place is put in doubt. The other order, in which the sender has the new map first, should do the same to a road that is moved or retired.
 
 **To repeat.** Set up the above with a delay on one leader's links, publish the map with the new road, and read the scenes of a vehicle at 620 m.
+
+**Fix.** Each batch names its map by a digest of the roads and their regions. One from another map counts as a gap and as lacking votes, so scenes are marked, and nothing near the boundary is verified or refuted, until both leaders
+have the same map. A leader's first batch from a neighbour with slow senders also marks its scenes until those have listed everything since it took over.
+
+**Cost.** Nine bytes in each batch. Scenes beside a region whose leader lacks the new map are marked until it has it.
+
+**Tests.** `NewMap` in tests/region/new_map_test.cpp. Both failed without the fix.

@@ -22,3 +22,5 @@ to r1's leader, and publish the map. Count the first client's unmarked scenes of
 **A second way, with no fault.** If the pedestrian's reporter sends once a second, and the map is published just after a report, `link`'s scenes are unmarked and lack her from 0.4 s
 after the publication until the next report (5 and 6 scenes in two runs, and none at 10 Hz). The new epoch's marks last for the slowest sender that the region had heard on the
 old map, and the neighbour's first batch on the new map is in step, so it notes no gap.
+
+**Fix and tests.** Both ways are [EC1](bug-EC1-two-maps-at-once.md)'s.

@@ -20,9 +20,16 @@ void Street::fail_over(std::size_t index) {
   Site& site = sites[index];
   site.pending.reset();
   site.stalled = false;
-  site.region =
-      std::make_unique<Region>(Setup{city_, model_, ids_[index], Epoch{++site.epoch}, {}, site.restart},
-                               site.committed, now.mono, site, site.counters, now_at(site));
+  site.region = std::make_unique<Region>(
+      Setup{site.city ? *site.city : city_, model_, ids_[index], Epoch{++site.epoch}, {}, site.restart},
+      site.committed, now.mono, site, site.counters, now_at(site));
+}
+
+void Street::add_road(std::size_t site, const Segment& road) {
+  CityPlan plan = city_.plan();
+  plan.segments.push_back({road.name, road.line, ids_[1]});
+  sites[site].city.emplace(std::move(plan));
+  fail_over(site);
 }
 
 void Street::cut_power(std::size_t site) {

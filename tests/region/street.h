@@ -29,6 +29,7 @@ class Street {
     // The vehicle's stamp in the latest scene.
     std::optional<Stamp> stamp_of(std::string_view name) const;
 
+    std::optional<City> city;  // If it is not the street's.
     std::unique_ptr<Region> region;
     std::uint32_t epoch = 0;
     Restart restart;
@@ -54,6 +55,8 @@ class Street {
 
   // A new leader takes over from what was committed.
   void fail_over(std::size_t site);
+  // The same, on a map on which the eastern region has this road too.
+  void add_road(std::size_t site, const Segment& road);
   // The same, after a power cut has taken the working state.
   void cut_power(std::size_t site);
   // The same, on disks in doubt, which may have an old state.

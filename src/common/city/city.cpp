@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "base/text_hash.h"
 #include "city/regions.h"
 #include "city/territory.h"
 
@@ -57,6 +58,15 @@ CityPlan with_regions(CityPlan plan) {
   return plan;
 }
 
+std::uint64_t digest_of(std::span<const Segment> segments) {
+  std::string text;
+  for (const Segment& segment : segments) {
+    text += fmt::format("r{}:", raw(segment.region));
+    for (const Vec2 point : segment.line) text += fmt::format("{},{} ", point.x, point.y);
+  }
+  return text_hash("roads", text);
+}
+
 struct LazyArea {
   std::once_flag built;
   Area area;
@@ -68,6 +78,7 @@ struct City::Indexed {
   explicit Indexed(CityPlan checked)
       : plan(std::move(checked)),
         plane(plan.origin),
+        roads_digest(digest_of(plan.segments)),
         roads(plan.segments),
         walls(walls_of(plan)),
         levels(plan.ways),
@@ -92,6 +103,7 @@ struct City::Indexed {
 
   CityPlan plan;
   Plane plane;
+  std::uint64_t roads_digest;
   RoadIndex roads;
   Grid<Wall> walls;
   LevelIndex levels;
@@ -118,6 +130,7 @@ City City::with_own_regions(CityPlan plan) { return City(with_regions(std::move(
 
 const CityPlan& City::plan() const { return map_->plan; }
 const Plane& City::plane() const { return map_->plane; }
+std::uint64_t City::roads_digest() const { return map_->roads_digest; }
 std::span<const Segment> City::segments() const { return map_->plan.segments; }
 const Segment& City::segment(SegmentId id) const { return map_->plan.segments.at(raw(id)); }
 std::span<const Building> City::buildings() const { return map_->plan.buildings; }

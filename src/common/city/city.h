@@ -36,6 +36,8 @@ class City {
 
   const CityPlan& plan() const;
   const Plane& plane() const;
+  // Two maps with the same digest have the same roads in the same regions, and so the same areas.
+  std::uint64_t roads_digest() const;
   std::span<const Segment> segments() const;
   const Segment& segment(SegmentId id) const;
   std::optional<SegmentId> segment_named(std::string_view name) const;

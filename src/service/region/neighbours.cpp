@@ -59,8 +59,8 @@ Instant weight_until(const pb::ViewBatch& batch, const Departure& departure) {
                             : Instant::min();
 }
 
-Neighbours::Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp)
-    : city_(city), self_(self), post_(post), standing_stamp_(std::move(standing_stamp)) {
+Neighbours::Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp, Instant now)
+    : city_(city), self_(self), post_(post), standing_stamp_(std::move(standing_stamp)), began_(now) {
   listen_as_far_as(kExpectedRangeM);
 }
 
@@ -201,9 +201,13 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.absentees.push_back({{disc.x(), disc.y()}, disc.radius_m(), disc.range_m(), disc.vehicles()});
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
-  if ((!same_leader && !carries_on) || !in_step || (had_views && dropped))
-    neighbour.reports.note_gap(now, slowest_listing);
-  if (!same_leader || !in_step || (had_views && dropped)) neighbour.lost_views = now;
+  // While a new map spreads, the two may disagree on what concerns this region.
+  const bool same_map = batch.roads_digest() == city_.roads_digest();
+  const bool lacks_views = !same_map || !in_step || (had_views && dropped);
+  if ((!same_leader && !carries_on) || lacks_views) neighbour.reports.note_gap(now, slowest_listing);
+  // What its slow senders listed before this leader began may have been cropped by another map.
+  if (!last_leader && slowest_listing >= kIncompleteFor) neighbour.reports.note_gap(began_, slowest_listing);
+  if (!same_leader || lacks_views) neighbour.lost_views = now;
   neighbour.all_seen_until = now - neighbour.lost_views > kAllSeenWithin
                                  ? weight_until(batch, departure) + kLateGrace
                                  : Instant::min();
@@ -211,7 +215,7 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.votes_resumed = now;
     neighbour.votes_from = now + kWitnessesBackWithin;
   }
-  neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
+  if (same_map) neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
   if (attested && neighbour.handover) {
     neighbour.handover->attested = *attested;
   } else if (attested && (neighbour.follows_on || !batch.just_took_over())) {
@@ -356,6 +360,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_just_took_over(own.just_took_over);
   batch.set_slowest_listing_us(own.slowest_listing.count());
   batch.set_last(own.last);
+  batch.set_roads_digest(city_.roads_digest());
   for (const trust::Whereabouts& some : own.absentees) {
     pb::Whereabouts& disc = *batch.add_absentees();
     disc.set_x(some.centre.x);

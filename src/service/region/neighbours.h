@@ -40,7 +40,7 @@ class Neighbours {
   // The stamp of a vehicle that is judged here, if its last votes still stand with it.
   using StandingStamp = std::function<std::optional<Stamp>(VehicleId, Instant)>;
 
-  Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp);
+  Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp, Instant now);
 
   // Queues the report that the engine fused last.
   void share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
@@ -133,6 +133,7 @@ class Neighbours {
   Post& post_;
   StandingStamp standing_stamp_;
   absl::btree_map<RegionId, Neighbour> neighbours_;
+  Instant began_;
   float listened_to_m_ = 0;
   float range_m_ = 0;  // The longest that has been noted, until the instant below.
   Instant range_noted_until_;
