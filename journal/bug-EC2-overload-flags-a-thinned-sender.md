@@ -23,3 +23,10 @@ in a row at most, and its `usual_gap_` grows to the pace at which the node serve
 That bound exists because a hider might withhold reports, which does not apply to the node's own drops.
 
 **To repeat.** Set up the above, pin the node to one core at nice 14, and after 6 s start a busy loop on that core. Read `flags list` after 30 s.
+
+**Fix.** The region tells the tracker of each drop. When a thinned list has a gap at such a time, it answers for no miss and casts no vote against anything until it has been heard whole for 1.15 s, as when it is first heard.
+That covers an object whose every listing was dropped, which `LostListings` can't know of. A run of misses that is under way waits, and neither grows nor ends.
+
+**Cost.** A thinned hider's run makes no progress while its reports are being dropped. Its phantoms and false accounts are still judged.
+
+**Tests.** `ThinnedInOverload` in tests/region/thinned_overload_test.cpp. Its eight honest cases failed without the fix.

@@ -20,6 +20,7 @@ class Cast : public Street {
     int every = 1;  // It reports once in so many rounds.
     bool thinned = false;
     std::function<void(std::vector<Thing>&)> tamper;
+    std::function<bool()> is_shed;  // Whether its node drops this report, in overload.
   };
 
   void play(Duration span) {
@@ -52,6 +53,8 @@ class Cast : public Street {
 
  private:
   void report(const Car& car) {
+    const int site = car.place.x < 0 ? 0 : 1;
+    if (car.is_shed && car.is_shed()) return sites.at(site).region->count_refusal(Refusal::kOverloaded);
     std::vector<Thing> seen = things;
     for (const Car& other : cars) {
       if (&other != &car) seen.push_back({ObjectClass::kCar, other.place});
@@ -64,7 +67,7 @@ class Cast : public Street {
       sent.objects.push_back({.kind = thing.kind, .offset = thing.place - car.place, .velocity = Vec2{}});
     Identity sender{vehicle_id(car.name), group_id("", car.name)};
     sender.thinned = car.thinned;
-    deliver(car.place.x < 0 ? 0 : 1, sender, sent);
+    deliver(site, sender, sent);
   }
   void deliver(int site, const Identity& sender, const Report& sent) {
     if (holding_) {

@@ -147,7 +147,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
       doubt_.any() && doubt_.bears_on(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
   const float moved_s = clock_.travel(vehicle, view.instant());
   const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
-  if (view.sender.thinned) recall_omissions(dossier.pairs, moved_s, seen);
+  if (view.sender.thinned && !tracker_.voter().may_have_been_dropped(view.measured))
+    recall_omissions(dossier.pairs, moved_s, seen);
   const float absent_s = unheard_s(view, elapsed_s, now);
   if (absent_s > in_seconds(tracker::kVoteGrace)) held.returned = view.measured;
   trust::Examination examination{arrival.sender,

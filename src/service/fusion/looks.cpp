@@ -212,10 +212,12 @@ void recall_changes(const tracker::Changes& changes, const tracker::Tracks& trac
   }
 }
 
-// What a thinned list gave before it was first heard here is not known.
+// What a thinned list gave before it was first heard here, or in a report that the node dropped, is not
+// known.
 bool may_have_listed_anything(const tracker::Voter& voter, const tracker::View& view, bool has_last) {
   return view.sender.thinned &&
-         (!has_last || in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
+         (!has_last || voter.may_have_been_dropped(view.measured) ||
+          in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
 }
 
 // A slow sender's first sighting with no velocity soon says nothing of where its object is. Others still vote

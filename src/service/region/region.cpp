@@ -139,8 +139,14 @@ void Region::stop_leading(bool members_in_touch, Now now) {
   neighbours_.flush_all(last, now);
 }
 
+void Region::heed_shedding(Instant now) {
+  if (!std::exchange(has_shed_, false)) return;
+  own_reports_.note_gap(now, slowest_listing(now));
+  engine_.note_drop(now);
+}
+
 Attestation Region::attest(Instant now) {
-  if (std::exchange(has_shed_, false)) own_reports_.note_gap(now, slowest_listing(now));
+  heed_shedding(now);
   own_reports_.advance_to(std::min(now, led_at_ + kAttestFor));
   return {own_reports_.through(now), lease_from_, now < inherited_gap_until_, slowest_listing(now)};
 }

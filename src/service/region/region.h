@@ -168,6 +168,7 @@ class Region {
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
   void inherit_gap(Instant now);
   Duration slowest_listing(Instant now) const;
+  void heed_shedding(Instant now);
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
@@ -228,7 +229,7 @@ class Region {
   Instant inherited_gap_until_ = Instant::min();
   Duration inherited_listing_{};          // The last leader's slowest.
   Instant relisted_by_ = Instant::min();  // Its vehicles have then told this one all that they see.
-  bool has_shed_ = false;                 // A report has been dropped for overload since the last work().
+  bool has_shed_ = false;  // A report has been dropped for overload since that was last heeded.
   Instant next_round_;
   Instant next_load_record_;
   fusion::Load load_;

@@ -24,6 +24,7 @@ Duration delay_behind(const trust::Dossier& dossier, WallTime date, WallTime now
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {
   wake(now.mono);
+  heed_shedding(now.mono);
   // All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
   Held* held = holdings_.find(sender.vehicle);
   admission_.expect(sender.vehicle);

@@ -81,6 +81,8 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   note_rivals(view);
   associator_.join_parts(view);
   if (view.sender.thinned) {
+    if (2 * gap > 3 * kShortestInterval && now - dropped_ < kLongestInterval)
+      voter.after_drop = view.measured;
     voter.lost_listings.note(voter, view, associator_, tracks_);
     add_standing_sightings(view);
     voter.lost_listings.excuse(view, associator_, voter.changes, now);

@@ -41,6 +41,8 @@ class Tracker {
 
   Tracks& tracks() { return tracks_; }
   const Tracks& tracks() const { return tracks_; }
+  // Some vehicle's report was dropped in overload. Whose is often not known.
+  void note_drop(Instant now) { dropped_ = now; }
   Voters& voters() { return voters_; }
   const Voters& voters() const { return voters_; }
   // These two are of the view that was located last.
@@ -81,6 +83,7 @@ class Tracker {
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
   Hearings hearings_;
+  Instant dropped_ = kLongAgo;
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;

@@ -156,7 +156,8 @@ const Tally& Voters::without_group(const Voter& voter, Slot slot) {
 
 void Voters::retime(Duration later) {
   for (Voter& voter : voters_) {
-    for (Instant* instant : {&voter.measured, &voter.instant, &voter.first_measured, &voter.unjudged})
+    for (Instant* instant :
+         {&voter.measured, &voter.instant, &voter.first_measured, &voter.after_drop, &voter.unjudged})
       *instant += later;
   }
   for (auto& [key, seat] : seats_) seat.instant += later;

@@ -20,9 +20,10 @@ struct Voter {
   std::optional<Stamp> weighed_by;  // The same for a recall, which outlasts its votes and is never shown.
   Vec2 standpoint;
   Alignment alignment;
-  Instant measured = kLongAgo;  // The date of its last report.
-  Instant instant = kLongAgo;   // What its votes describe.
-  Instant first_measured;       // Of the reports that have come without a break.
+  Instant measured = kLongAgo;    // The date of its last report.
+  Instant instant = kLongAgo;     // What its votes describe.
+  Instant first_measured;         // Of the reports that have come without a break.
+  Instant after_drop = kLongAgo;  // The date of its last report that may follow one which the node dropped.
   Instant heard;
   Instant held_up_from = kLongAgo;  // The two ends of the last wait for a report that was due.
   Instant held_up_until = kLongAgo;
@@ -49,6 +50,9 @@ struct Voter {
   std::vector<SeenVote> sightings;
   std::vector<Vote> misses;
   std::vector<Subject> subjects;  // Of both, side by side, for those who need no more.
+
+  // Whether what a thinned list of that date leaves out may have been in a report that the node dropped.
+  bool may_have_been_dropped(Instant date) const { return in_seconds(date - after_drop) < kThinnedVehicleS; }
 };
 
 // Whose expired votes may judge a report that was held up.

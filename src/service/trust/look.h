@@ -82,7 +82,7 @@ struct Look {
   // Of a far sighting that witnesses deny: near it they see a like object, which the report lacks.
   bool may_be_misplaced = true;
   bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
-  // It is excused only since what a thinned list gave before it was first heard here is not known.
+  // It is excused only since what a thinned list gave in reports that were not heard here is not known.
   bool may_stand = false;
   float confidence = 1;  // As the vehicle gave it.
 

@@ -364,6 +364,8 @@ class Update {
       pair.quiet_s = 0;
       return;
     }
+    // The object may have been listed in a report that the node dropped, so the run neither grows nor ends.
+    if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0) return;
     if (nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie)) return;
     // A false account stands until a thinned list gives the object again, and that time counts if it is false
     // again.

@@ -1,0 +1,68 @@
+// A thinned list does not answer for what it gave in the reports that its node dropped.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tests/region/cast.h"
+
+namespace harborline::region {
+namespace {
+
+constexpr Vec2 kTruck{-100, 0};
+
+// The parameter is how many reports in a hundred are dropped.
+class ThinnedInOverload : public testing::TestWithParam<unsigned>, protected Cast {
+ protected:
+  ThinnedInOverload() {
+    cars = {{"thin", {-115, -6}}, {"a", {-85, -6}}, {"b", {-115, 9}}, {"c", {-85, 9}}};
+    things = {{ObjectClass::kTruck, kTruck}};
+    cars[0].thinned = true;
+    cars[0].tamper = [this](std::vector<Thing>& seen) {
+      if (hiding) seen.erase(seen.begin());
+      if (round % 10 != 0) seen.clear();
+    };
+    play(4s);
+  }
+
+  void overload(Duration span) {
+    cars[0].is_shed = [this] { return random_() % 100 < GetParam(); };
+    play(span);
+    cars[0].is_shed = {};
+  }
+
+  bool hiding = false;
+
+ private:
+  std::minstd_rand random_;
+};
+
+TEST_P(ThinnedInOverload, AnHonestOneKeepsItsTrust) {
+  const float before = sites[0].stamp_of("thin").value().trust;
+  overload(60s);
+  play(1s);
+  EXPECT_TRUE(sites[0].flags.empty());
+  EXPECT_GE(sites[0].stamp_of("thin").value().trust, before);
+}
+
+TEST_P(ThinnedInOverload, NorIsItBlamedForATruckThatComesMeanwhile) {
+  for (int turn = 0; turn < 10; ++turn) {
+    things.clear();
+    overload(2s);
+    things = {{ObjectClass::kTruck, kTruck}};
+    overload(6s);
+  }
+  EXPECT_TRUE(sites[0].flags.empty());
+}
+
+TEST_P(ThinnedInOverload, AHidersRunWaitsForItToEnd) {
+  hiding = true;
+  play(2s);
+  overload(3s);
+  play(2700ms);
+  EXPECT_TRUE(sites[0].stamp_of("thin").value().down_weighted());
+}
+
+INSTANTIATE_TEST_SUITE_P(Dropping, ThinnedInOverload, testing::Values(30, 50, 70, 85));
+
+}  // namespace
+}  // namespace harborline::region
