@@ -9,7 +9,7 @@ target_link_libraries(fault-simulator PRIVATE fault-testbed CLI11::CLI11)
 add_dependencies(unit-tests fault-simulator)
 
 # A seed takes fifteen times as long under the sanitizers.
-foreach(first 0 200 400 600 800 1000)
+foreach(first 0 200 400 600 800 1000 1200)
   add_test(NAME Faults.PromisesHoldInSeedsFrom${first}
            COMMAND fault-simulator --seed ${first} --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,200>)
 endforeach()

@@ -93,6 +93,7 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     } else {
       const auto proposed_at = epoch == before.epoch ? std::optional(before.since) : std::nullopt;
       regions_[index].confirmed[*epoch] = proposed_at.value_or(world_.now());
+      slowest_commit_ = std::max(slowest_commit_, world_.now() - proposed_at.value_or(world_.now()));
       const int quorum = registers.route(id).value().members.size() > 3 ? 3 : 2;
       if (regions_[index].lineage.committed(*epoch, hash, proposed_at, quorum))
         commit(id, registers.state(id));
@@ -226,6 +227,10 @@ Duration Ledger::confirmed_at(RegionId region, Epoch epoch) const {
   const auto& confirmed = regions_.at(raw(region)).confirmed;
   require(confirmed.contains(epoch), "frame numbers: r{} has no leader of epoch {}", raw(region), raw(epoch));
   return confirmed.at(epoch);
+}
+
+Duration Ledger::took_over_at(RegionId region, Epoch epoch) const {
+  return regions_.at(raw(region)).terms.at(epoch).began;
 }
 
 Duration Ledger::led_at(RegionId region, Epoch epoch) const {

@@ -44,6 +44,9 @@ class Ledger {
   Duration confirmed_at(RegionId region, Epoch epoch) const;
   // When a quorum last confirmed this leader, by a commit or a poll, and no successor had begun.
   Duration led_at(RegionId region, Epoch epoch) const;
+  Duration took_over_at(RegionId region, Epoch epoch) const;
+  // Since the last call.
+  Duration take_slowest_commit() { return std::exchange(slowest_commit_, {}); }
   bool lost_working_state_since(RegionId region, Duration time) const {
     return regions_.at(raw(region)).lineage.working_state_lost_at() >= time;
   }
@@ -86,6 +89,7 @@ class Ledger {
   std::vector<Region> regions_;
   std::map<VehicleId, Record> records_;
   std::map<VehicleId, custody::Hop> home_hops_;
+  Duration slowest_commit_{};
 };
 
 }  // namespace harborline::faults

@@ -99,6 +99,7 @@ void Machine::replace_disk(Disk disk) {
 }
 
 void Machine::pause(Duration span) {
+  ties_.world.note_wait(span);
   if (!running_ || paused_until_) return;
   ties_.world.trace("n{} is paused for {} ms", number_, span / 1ms);
   paused_until_ = ties_.world.now() + span;
@@ -199,6 +200,7 @@ void Machine::call(Lane& lane, const Input& input) {
 }
 
 void Machine::wake(Lane& lane, Duration wait) {
+  ties_.world.note_wait(overload_);
   const Duration due = ties_.world.now() + std::max(wait, Duration{}) +
                        ties_.world.between(Duration{}, wake_delay_) + overload_;
   if (!running_ || (lane.wakes_at && *lane.wakes_at <= due)) return;
@@ -234,14 +236,15 @@ void Machine::write(Lane& lane, replica::DiskWrite write) {
 }
 
 void Machine::begin_sync(Lane& lane) {
-  while_running(ties_.world.between(disk_delay_, 2 * disk_delay_),
-                [this, &lane, writes = lane.unsynced.size()] {
-                  if (disk_failed_) return;
-                  const replica::WriteId through = lane.unsynced[writes - 1].id;
-                  store(lane, writes);
-                  if (!lane.unsynced.empty()) begin_sync(lane);
-                  give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
-                });
+  const Duration takes = ties_.world.between(disk_delay_, 2 * disk_delay_);
+  ties_.world.note_wait(takes);
+  while_running(takes, [this, &lane, writes = lane.unsynced.size()] {
+    if (disk_failed_) return ties_.world.note_wait(World::kHoldUp);
+    const replica::WriteId through = lane.unsynced[writes - 1].id;
+    store(lane, writes);
+    if (!lane.unsynced.empty()) begin_sync(lane);
+    give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
+  });
 }
 
 void Machine::store(Lane& lane, std::size_t writes) {

@@ -41,10 +41,12 @@ void Network::send_datagram(int from, int to, ByteView datagram) {
   fingerprint_ = mix(fingerprint_ + world_.now().count(), datagram);
   if (blocks_[from][to] > 0 || world_.chance(weather.loss)) return;
   do {
-    world_.after(delay(weather.radio_delay) + (from < machines_ ? 0us : weather.uplink_delay),
-                 [this, from, to, bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
-                   stations_[to]->on_datagram(from, std::move(bytes));
-                 });
+    world_.after(
+        delay(weather.radio_delay) + (from < machines_ ? 0us : weather.uplink_delay),
+        [this, from, to, sent = world_.now(), bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
+          delivered_was_sent_ = sent;
+          stations_[to]->on_datagram(from, std::move(bytes));
+        });
   } while (world_.chance(weather.repeats));
 }
 
@@ -52,18 +54,23 @@ void Network::send_message(int from, int to, RegionId region, ByteView message, 
   require(to < machines_, "link: a message is addressed to n{}, which doesn't exist", to);
   fingerprint_ = mix(fingerprint_ + world_.now().count(), message);
   const bool local = from == to;
-  if (!local && delivery == host::Delivery::kFleeting && world_.chance(weather.loss)) return;
+  if (!local && delivery == host::Delivery::kFleeting && world_.chance(weather.loss))
+    return world_.note_wait(World::kHoldUp);
   const Duration wait = local ? 10us : delay(weather.link_delay);
+  world_.note_wait(wait);
   link(from, to).in_flight.push_back({world_.now() + wait, region, Bytes(message.begin(), message.end())});
   if (!link(from, to).pumping) pump_after(from, to, wait);
 }
 
 void Network::unblock(int from, int to) {
-  if (--blocks_[from][to] == 0 && from < machines_ && to < machines_)
-    pump_after(from, to, world_.between(0us, kRetransmit));
+  if (--blocks_[from][to] > 0 || from >= machines_ || to >= machines_) return;
+  const Duration wait = world_.between(0us, kRetransmit);
+  world_.note_wait(wait + World::kHoldUp);
+  pump_after(from, to, wait);
 }
 
 void Network::break_link(int one, int other) {
+  world_.note_wait(World::kHoldUp);
   for (const auto& [from, to] : {std::pair{one, other}, std::pair{other, one}}) {
     link(from, to).in_flight.clear();
     pump_after(from, to, {});
@@ -96,6 +103,7 @@ void Network::pump(int from, int to) {
   while (!pumped.in_flight.empty()) {
     const bool blocked = blocks_[from][to] > 0;
     const bool open = !blocked && power_[to] == Power::kOn;
+    if (!open) world_.note_wait(World::kHoldUp);
     const bool refused = blocked ? cuts_refuse : power_[to] == Power::kRefusing;
     const Duration patience = open ? 0us : refused ? kRedial : link_timeout_;
     const Duration wait = pumped.in_flight.front().arrives + patience - world_.now();

@@ -49,6 +49,8 @@ class Network {
   void break_link(int one, int other);
   void set_power(int machine, Power power);
 
+  // When the datagram that is being delivered was sent.
+  Duration delivered_was_sent() const { return delivered_was_sent_; }
   // Of all that was sent, and when.
   std::uint64_t fingerprint() const { return fingerprint_; }
 
@@ -79,6 +81,7 @@ class Network {
   std::vector<std::vector<int>> blocks_;
   std::vector<Link> links_;
   std::vector<Power> power_;
+  Duration delivered_was_sent_{};
   std::uint64_t fingerprint_ = 0;
 };
 

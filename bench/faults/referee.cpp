@@ -7,7 +7,9 @@ namespace {
 constexpr Duration kFreshWithin = 150ms;
 constexpr Duration kOldWeightWithin = 300ms;
 constexpr Duration kConfirmedWithin = 250ms;
-constexpr Duration kCommittedWithin = 750ms;
+constexpr Duration kCommittedWithin = 250ms;
+constexpr Duration kHeldUpCommitWithin = 750ms;
+constexpr Duration kTakeoverMarksFor = 250ms;
 constexpr int kFewestWitnesses = 2;
 
 // A belief this strong, in a truck that the last leader saw or showed this lately, must not be back near the
@@ -79,19 +81,13 @@ void Referee::on_flag(const FlagRecord& flag) {
 void Referee::on_scene(int machine, const SceneRecord& record) {
   const Scene& scene = record.scene;
   Stream& stream = streams_[scene.segment];
-  const auto [entry, added] = remember(stream.published, scene.frame, Publication{world_.now(), machine});
+  const auto [entry, added] = remember(stream.published, scene.frame, Sending{world_.now(), machine});
   const auto next = std::next(entry);
   require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
   require(scene.frame > std::exchange(stream.last_by_machine[machine], scene.frame) &&
               (next == stream.published.end() || block_of(next->first) != block_of(scene.frame)),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
-  const RegionId region = city_.segment(scene.segment).region;
-  const Duration unconfirmed = world_.now() - ledger_.led_at(region, leader_of(scene.frame));
-  const Duration uncommitted = world_.now() - ledger_.confirmed_at(region, leader_of(scene.frame));
-  require(
-      scene.degraded || (unconfirmed < kConfirmedWithin && uncommitted < kCommittedWithin),
-      "no weight unjudged: segment {} is not degraded, {} ms after its last quorum and {} ms after a commit",
-      raw(scene.segment), unconfirmed / 1ms, uncommitted / 1ms);
+  check_marks(scene);
   check_objects(scene, stream);
   tracers.on_scene(scene, machine);
   measure_errors(record);
@@ -100,6 +96,22 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
     check_stamp(contributor.vehicle, *contributor.stamp, scene, stream);
     last_weighed_[contributor.vehicle] = world_.now();
   }
+}
+
+void Referee::check_marks(const Scene& scene) const {
+  const RegionId region = city_.segment(scene.segment).region;
+  const Epoch epoch = leader_of(scene.frame);
+  const Duration unconfirmed = world_.now() - ledger_.led_at(region, epoch);
+  const Duration committed = ledger_.confirmed_at(region, epoch);
+  const Duration uncommitted = world_.now() - committed;
+  const Duration commit_within = world_.held_up_until() > committed ? kHeldUpCommitWithin : kCommittedWithin;
+  require(
+      scene.degraded || (unconfirmed < kConfirmedWithin && uncommitted < commit_within),
+      "no weight unjudged: segment {} is not degraded, {} ms after its last quorum and {} ms after a commit",
+      raw(scene.segment), unconfirmed / 1ms, uncommitted / 1ms);
+  const Duration led = world_.now() - ledger_.took_over_at(region, epoch);
+  require(scene.truncated || raw(epoch) == 1 || led >= kTakeoverMarksFor - 1ms,
+          "nothing is dropped: segment {} is whole {} ms after a takeover", raw(scene.segment), led / 1ms);
 }
 
 void Referee::measure_errors(const SceneRecord& record) {
@@ -192,7 +204,7 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
   }
 }
 
-void Referee::on_read(const wire::FrameHead& frame, bool stale) {
+void Referee::on_read(const wire::FrameHead& frame, bool stale, Sending sending) {
   Stream& stream = streams_[frame.segment];
   require(remember(stream.digests, frame.number, frame.digest).first->second == frame.digest,
           "frame numbers: segment {} gave {} to two scenes", raw(frame.segment), raw(frame.number));
@@ -207,6 +219,9 @@ void Referee::on_read(const wire::FrameHead& frame, bool stale) {
   const auto in_block = std::ranges::find(stream.published, block_of(frame.number),
                                           [](const auto& entry) { return block_of(entry.first); });
   if (in_block == stream.published.end()) return;
+  // The machine that cuts a frame sends it at once.
+  if (sending.machine == in_block->second.machine)
+    worst_fresh_misdating_ = std::max(worst_fresh_misdating_, Clocks::kStart + sending.time - frame.time);
   const auto later =
       std::find_if(stream.published.lower_bound(frame.number), stream.published.end(),
                    [&](const auto& entry) { return entry.second.machine == in_block->second.machine; });

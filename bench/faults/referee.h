@@ -19,8 +19,13 @@ class Referee {
   void on_reply(int machine, ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
   std::uint64_t asking_about(VehicleId vehicle);
+  // When a frame left a machine, for the feed or for a vehicle.
+  struct Sending {
+    Duration time{};
+    int machine = 0;
+  };
   // A vehicle's application read the frame just now.
-  void on_read(const wire::FrameHead& frame, bool stale);
+  void on_read(const wire::FrameHead& frame, bool stale, Sending sending);
 
   // When a scene last gave the vehicle a weight, high or low.
   Duration last_weighed(VehicleId vehicle) const;
@@ -45,13 +50,8 @@ class Referee {
     Duration shown{};
   };
 
-  struct Publication {
-    Duration time{};
-    int machine = 0;
-  };
-
   struct Stream {
-    std::map<FrameNumber, Publication> published;
+    std::map<FrameNumber, Sending> published;
     std::map<int, FrameNumber> last_by_machine;
     std::map<FrameNumber, std::uint32_t> digests;
     std::map<VehicleId, std::map<FrameNumber, std::uint64_t>> versions;
@@ -66,6 +66,7 @@ class Referee {
   void on_scene(int machine, const SceneRecord& record);
   void on_flag(const FlagRecord& flag);
   void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
+  void check_marks(const Scene& scene) const;
   void measure_errors(const SceneRecord& record);
   void check_objects(const Scene& scene, Stream& stream);
   void check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last);

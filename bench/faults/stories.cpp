@@ -17,6 +17,8 @@ constexpr int kGlancesOfGoodService = 3;
 // From a takeover until the followers could stand in, and from a loss of two machines until they do.
 constexpr Duration kLoansWithin = 100ms;
 constexpr Duration kStandInWithin = 1s;
+// A commit that takes this long has waited for a member that is away.
+constexpr Duration kStandbysWithin = 55ms;
 // Of lying, and the most that each outage may add.
 constexpr Duration kCatchWithin = 3s;
 constexpr Duration kOutageAdds = 500ms;
@@ -146,6 +148,25 @@ void stranding(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(world.now() + world.between(1s, 3s));
 }
 
+// One machine is away, for too short a time to be replaced. Standbys make up each quorum, so nobody notices.
+void absence(Testbed& testbed, Nemesis& nemesis) {
+  World& world = testbed.world;
+  await(world, kRecoverWithin, [&] { return lapse(testbed); });
+  world.run_for(world.between(kLoansWithin, 2s));
+  world.tally.count(Fault::kPowerLoss);
+  nemesis.take_down(testbed.machines[world.below(kMachines)], kStandInWithin + 3s);
+  world.run_for(kStandInWithin);
+  for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
+  testbed.ledger.take_slowest_commit();
+  world.run_for(2s);
+  for (Vehicle& vehicle : testbed.vehicles) {
+    const int degraded = vehicle.take_outcomes().degraded;
+    require(degraded == 0, "standbys step in: v{} had {} degraded scenes", raw(vehicle.id()), degraded);
+  }
+  const Duration slowest = testbed.ledger.take_slowest_commit();
+  require(slowest < kStandbysWithin, "standbys step in: a commit still took {} ms", slowest / 1ms);
+}
+
 // Every vehicle is silent until every dossier is parked and every region asleep. Faults strike as they
 // return.
 void night(Testbed& testbed, Nemesis& nemesis) {
@@ -203,11 +224,14 @@ enum class Story : std::uint8_t {
   kOutage,
   kLoss,
   kNight,
+  kOneRegion,
+  kAbsence,
   kVouching  // Only in a strained run.
 };
-constexpr std::array<std::string_view, 10> kStoryNames{
-    "storm", "ambush", "handoffs", "hunt", "parking", "stranding", "outage", "loss", "night", "vouching"};
-constexpr std::array<int, kStoryNames.size()> kStoryPercent{56, 15, 2, 5, 10, 5, 2, 1, 4, 0};
+constexpr std::array<std::string_view, 12> kStoryNames{"storm",   "ambush",     "handoffs", "hunt",
+                                                       "parking", "stranding",  "outage",   "loss",
+                                                       "night",   "one region", "absence",  "vouching"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{51, 15, 2, 5, 10, 5, 2, 1, 4, 4, 1, 0};
 
 Story draw_story(World& world) {
   if (world.strained && world.chance(0.1)) return Story::kVouching;
@@ -235,12 +259,13 @@ void check_times_and_places(Referee& referee, bool had_slow_radio) {
 void play(World& world, const Town& town) {
   const Story story = draw_story(world);
   const bool pickets = story == Story::kHandoffs || (story <= Story::kHunt && world.chance(0.25));
-  world.trace("a story of {}, on the {}", kStoryNames.at(raw(story)), pickets ? "pickets" : "quarters");
-  Testbed testbed(world, town, pickets ? Map::kPickets : Map::kQuarters,
+  world.trace("a story of {}{}", kStoryNames.at(raw(story)), pickets ? ", on the pickets" : "");
+  const Map usual_map = story == Story::kOneRegion ? Map::kWhole : Map::kQuarters;
+  Testbed testbed(world, town, pickets ? Map::kPickets : usual_map,
                   pickets ? Convoy::kTopSpeedMps : world.between(3, Convoy::kTopSpeedMps));
   Nemesis nemesis(testbed);
   testbed.network.cuts_refuse = world.chance(0.3);
-  if (story == Story::kStorm) {
+  if (story == Story::kStorm || story == Story::kOneRegion) {
     world.run_for(world.between(Duration{}, 1500ms));
     nemesis.rage(world.now() + world.between(1s, 5s));
   } else if (story == Story::kAmbush) {
@@ -253,6 +278,8 @@ void play(World& world, const Town& town) {
     nemesis.rage(world.now() + world.between(1s, 4s));
   } else if (story == Story::kNight) {
     night(testbed, nemesis);
+  } else if (story == Story::kAbsence) {
+    absence(testbed, nemesis);
   } else if (story == Story::kVouching) {
     vouching(testbed, nemesis);
   } else if (story == Story::kStranding) {

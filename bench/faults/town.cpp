@@ -42,7 +42,7 @@ Town::Town() {
     cluster.nodes.push_back({static_cast<NodeId>(machine), fmt::format("n{}", machine), endpoint_of(machine),
                              machine_key(machine).public_key()});
   }
-  for (const auto& city : {ring_road(4, 4), ring_road(kRingPoints, 3)}) {
+  for (const auto& city : {ring_road(4, 4), ring_road(kRingPoints, 3), ring_road(4, 1)}) {
     auto placed = std::make_shared<cluster::Cluster>(cluster);
     placed->city = city;
     placed->place_regions();

@@ -9,11 +9,12 @@ namespace harborline::faults {
 inline constexpr int kMachines = 5;
 inline constexpr float kRingRadiusM = 50;
 
-// Both are one ring road.
+// All are one ring road.
 enum class Map : std::uint8_t {
   kQuarters,  // Four regions of one segment each.
   kPickets,   // Segments so short, and so dealt among three regions, that a vehicle changes region every
               // second.
+  kWhole,     // One region, whose scenes no neighbour marks.
 };
 
 // Built once, since maps and signatures cost more than a short run.

@@ -41,8 +41,10 @@ void Vehicle::report() {
   set_alarm();
 }
 
-void Vehicle::on_datagram(int /*from*/, Bytes datagram) {
-  when_awake({}, [this, datagram = std::move(datagram)] {
+void Vehicle::on_datagram(int from, Bytes datagram) {
+  const Referee::Sending sending{ties_.network.delivered_was_sent(), from};
+  when_awake({}, [this, sending, datagram = std::move(datagram)] {
+    last_sending_ = sending;
     core_->on_datagram(datagram, clocks_.read(ties_.world).mono);
     set_alarm();
   });
@@ -70,7 +72,8 @@ void Vehicle::deliver(const client::Delivered& scene) {
           "frame numbers: v{} was given {} of segment {} out of order", raw(id_), raw(frame.number),
           raw(frame.segment));
   ++(frame.truncated ? outcomes_.truncated : outcomes_.whole);
-  when_awake(ties_.world.between(Duration{}, kSlowestRead), [this, scene] { read(scene); });
+  when_awake(ties_.world.between(Duration{}, kSlowestRead),
+             [this, scene, sending = last_sending_] { read(scene, sending); });
 }
 
 void Vehicle::settle(const DeliveryRecord& record) {
@@ -80,10 +83,10 @@ void Vehicle::settle(const DeliveryRecord& record) {
                                      : outcomes_.fresh);
 }
 
-void Vehicle::read(const client::Delivered& scene) {
+void Vehicle::read(const client::Delivered& scene, Referee::Sending sending) {
   const wire::FrameHead& frame = scene.held->frame.head;
   const bool stale = scene.freshness.stale(clocks_.read(ties_.world).mono);
-  ties_.referee.on_read(frame, stale);
+  ties_.referee.on_read(frame, stale, sending);
   if (!stale && !frame.degraded) last_served_ = ties_.world.now();
 }
 

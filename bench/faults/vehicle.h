@@ -52,7 +52,7 @@ class Vehicle final : public Station, client::Driver {
   // Runs the action after `wait`, or after a pause that has begun by then.
   void when_awake(Duration wait, std::function<void()> action);
   void report();
-  void read(const client::Delivered& scene);
+  void read(const client::Delivered& scene, Referee::Sending sending);
   void set_alarm();
 
   Ties ties_;
@@ -65,6 +65,7 @@ class Vehicle final : public Station, client::Driver {
   Instant alarm_ = Instant::max();
   Duration silent_until_{};
   Duration paused_until_{};
+  Referee::Sending last_sending_;  // Of the latest datagram.
   Outcomes outcomes_;
   Duration last_served_ = -Duration{1h};
 };

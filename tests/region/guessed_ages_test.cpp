@@ -78,6 +78,16 @@ TEST_F(GuessedAges, TracksThatAMisagedViewHasMovedComeBackOnceTheClockIsConfirme
   }
 }
 
+TEST_F(GuessedAges, AnswersAreStaleForAsLongAsTheClockIsInDoubt) {
+  site.doubts_time = true;
+  watch(6);
+  EXPECT_EQ(site.stale_answers, 6);
+  site.doubts_time = false;
+  watch(6);
+  EXPECT_EQ(site.answers.size(), 12);
+  EXPECT_EQ(site.stale_answers, 6);
+}
+
 class FastClocks : public GuessedAges, public testing::WithParamInterface<Duration> {
  protected:
   FastClocks() {

@@ -13,12 +13,14 @@ class Street {
   struct Site : Outlet {
     void answer(const Scene& scene, std::span<const Waiter> waiters, Now /*now*/) override {
       for (const Waiter& waiter : waiters) answers.emplace_back(waiter.ticket, scene);
+      stale_answers += std::ranges::count_if(waiters, &Waiter::stale);
     }
     void send(RegionId to, MessageKind /*kind*/, Bytes message, Now /*now*/) override {
       outbox.emplace_back(to, std::move(message));
     }
     bool watched() const override { return true; }
     bool time_confirmed(Instant /*now*/) const override { return time_is_sure; }
+    bool time_in_doubt(Instant /*now*/) const override { return doubts_time; }
     void publish(const Record& record) override {
       if (const auto* scene = std::get_if<SceneRecord>(&record)) scenes.push_back(*scene);
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
@@ -47,7 +49,9 @@ class Street {
     std::vector<FlagEvent> events;
     std::vector<Finding> findings;
     int syncs = 0;
+    std::int64_t stale_answers = 0;
     bool time_is_sure = false;
+    bool doubts_time = false;
     Duration clock_error{};  // Of its time of day.
   };
 
