@@ -15,3 +15,8 @@ the console uses the stored records. Below the limit they still hold up the feed
 
 **To repeat it.** Put three nodes in network namespaces, on a map of six regions. Get 480 flags, let the vehicles park, and run `flags hold --open --reason "N xxx…"` 93 times, with 1,900 bytes and a different N each time.
 Limit each node's cable with `tc qdisc add dev cable root tbf rate 1gbit burst 256k latency 5ms`. Run one client, then `record --seconds 10`, then `console`, and read `/api/overview`.
+
+**Fix.** A subscription names the time from which it wants stored flags and events, at once and from each new leader. `drive` and `fleet` name their own start, since they left out older ones anyway. `record` and the console want none.
+The console still hears of each new flag, and reads the whole list every 5 s.
+
+**Tests.** `Subscription` in tests/host/subscription_test.cpp. Both failed without the fix.

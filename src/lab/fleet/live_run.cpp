@@ -65,12 +65,13 @@ class Run {
       operators.require_any_node();
       // An empty list would ask for all.
       if (!regions.empty()) {
-        operators.subscribe({.regions = regions, .objects = log_.has_value()},
-                            [this](NodeId, Record&& record) {
-                              if (log_) log_->on_feed(record);
-                              if (auto* scene = std::get_if<SceneRecord>(&record)) scene->scene.objects = {};
-                              scorer_.on_feed(std::move(record));
-                            });
+        operators.subscribe(
+            {.regions = regions, .objects = log_.has_value(), .stored_since = read_clocks().wall},
+            [this](NodeId, Record&& record) {
+              if (log_) log_->on_feed(record);
+              if (auto* scene = std::get_if<SceneRecord>(&record)) scene->scene.objects = {};
+              scorer_.on_feed(std::move(record));
+            });
       }
       play_steps();
     }

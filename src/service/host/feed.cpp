@@ -52,14 +52,28 @@ bool Feed::wants_scenes(RegionId region) const {
   });
 }
 
-void Feed::publish(RegionId region, const Record& record, std::optional<SessionId> only) {
+void Feed::publish(RegionId region, const Record& record) {
   const auto* scene = std::get_if<SceneRecord>(&record);
   for (const auto& [session, subscription] : subscriptions_) {
-    if (only.value_or(session) != session || !subscription.covers(region)) continue;
+    if (!subscription.covers(region)) continue;
     if (scene != nullptr && !subscription.wanted.scenes) continue;
     const bool whole = scene == nullptr || subscription.wanted.objects;
     send(session, subscription, whole ? record : without_objects(*scene),
          scene != nullptr ? Delivery::kFleeting : Delivery::kOrdered);
+  }
+}
+
+void Feed::publish_stored(RegionId region, const region::Archive& archive, std::optional<SessionId> only) {
+  for (const auto& entry : subscriptions_) {
+    if (only.value_or(entry.first) != entry.first || !entry.second.covers(region)) continue;
+    const auto send_recent = [&](const auto& stored) {
+      for (const auto& one : stored) {
+        if (one.time >= entry.second.wanted.stored_since)
+          send(entry.first, entry.second, Record{one}, Delivery::kOrdered);
+      }
+    };
+    send_recent(archive.flags());
+    send_recent(archive.events());
   }
 }
 

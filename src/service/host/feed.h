@@ -6,6 +6,7 @@
 
 #include "host/context.h"
 #include "host/operator_messages.h"
+#include "region/archive.h"
 
 namespace harborline::host {
 
@@ -24,8 +25,10 @@ class Feed {
   void mark(SessionId session, Duration uptime, Instant now);
   void unsubscribe(SessionId session) { subscriptions_.erase(session); }
   bool wants_scenes(RegionId region) const;
-  // To all who subscribe to the region, or to one of them.
-  void publish(RegionId region, const Record& record, std::optional<SessionId> only = std::nullopt);
+  // To all who subscribe to the region.
+  void publish(RegionId region, const Record& record);
+  // To each of those, or to one of them, what it has asked for of the region's stored flags and events.
+  void publish_stored(RegionId region, const region::Archive& archive, std::optional<SessionId> only);
   // To all who record such reports. A recorder that falls behind loses reports, and holds nothing up.
   void tap(RegionId region, const Identity& sender, const Report& report, WallTime arrived);
 

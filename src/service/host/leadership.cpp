@@ -184,8 +184,7 @@ Instant Leadership::work(Now now) {
 }
 
 void Leadership::publish_stored_flags(std::optional<SessionId> only) {
-  for (const FlagRecord& flag : region_.archive().flags()) services_.feed.publish(id_, flag, only);
-  for (const FlagEvent& event : region_.archive().events()) services_.feed.publish(id_, event, only);
+  services_.feed.publish_stored(id_, region_.archive(), only);
 }
 
 void Leadership::send_bulletin(std::optional<Now> now) {

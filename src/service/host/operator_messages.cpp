@@ -31,12 +31,17 @@ void put(const Subscribe& wanted, operators::Subscribe* out) {
   out->set_scenes(wanted.scenes);
   out->set_objects(wanted.objects);
   out->set_reports(wanted.reports);
+  out->set_stored_since_us(schema::microseconds_of(wanted.stored_since));
   put_ids(wanted.makes, out->mutable_makes());
 }
 
 Subscribe subscription_in(const operators::Subscribe& message) {
-  return {ids_in<RegionId>(message.regions()), message.scenes(), message.objects(), message.reports(),
-          ids_in<MakeId>(message.makes())};
+  return {ids_in<RegionId>(message.regions()),
+          message.scenes(),
+          message.objects(),
+          message.reports(),
+          ids_in<MakeId>(message.makes()),
+          schema::time_of(message.stored_since_us())};
 }
 
 struct Subject {

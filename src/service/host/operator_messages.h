@@ -22,6 +22,8 @@ struct Subscribe {
   bool objects = true;  // Without them, scenes carry only their vehicles.
   bool reports = false;
   std::vector<MakeId> makes;  // Whose reports. Empty means all.
+  // Stored flags and events from this time on are sent again, now and by each new leader.
+  WallTime stored_since = WallTime::max();
 };
 
 struct AskStatus {};

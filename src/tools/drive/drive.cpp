@@ -108,7 +108,8 @@ class Run {
     link::OperatorClient operators(directory_);
     operators.require_any_node();
     garage_.publish();
-    operators.subscribe({}, [this](NodeId, Record&& record) { log_.on_feed(record); });
+    operators.subscribe({.stored_since = read_clocks().wall},
+                        [this](NodeId, Record&& record) { log_.on_feed(record); });
     fleet_.wait();
 
     const Now now = read_clocks();
