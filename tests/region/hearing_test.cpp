@@ -1,5 +1,4 @@
-// A new object is verified only once those who could outvote its witnesses have had their say.
-#include <gtest/gtest-spi.h>
+// A new object is verified, or its miss counted, only once those who could turn the vote have had their say.
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -21,8 +20,8 @@ struct Crossing : Cast {
   }
   void lie(bool lying) {
     for (Car& liar : std::span(cars).first(3)) {
-      liar.tamper = [lying](std::vector<Thing>& seen) {
-        if (lying) seen.push_back({ObjectClass::kPedestrian, kPlace});
+      liar.tamper = [lying, kind = phantom](std::vector<Thing>& seen) {
+        if (lying) seen.push_back({kind, kPlace});
       };
     }
   }
@@ -31,6 +30,11 @@ struct Crossing : Cast {
       return object_at(record, kPlace).value_or(SceneObject{}).status == Status::kVerified;
     });
   }
+  float trust_of(const Car& car) const {
+    return sites[car.place.x < 0 ? 0 : 1].region->holdings().all().at(vehicle_id(car.name)).dossier.trust;
+  }
+
+  ObjectClass phantom = ObjectClass::kPedestrian;
 };
 
 // The parameters are where the five stand, the rounds between their reports, and the link's delay each way.
@@ -91,36 +95,83 @@ TEST(HearingTest, SlowVehiclesThatAreTooFewOrTooFarDelayNothing) {
   }
 }
 
-// Expected to fail: journal/bug-DC2-a-takeover-ends-a-hearing.md.
 TEST(HearingTest, ATakeoverEndsNoHearing) {
-  bool verified = false;
   for (int phase = 0; phase < 10; ++phase) {
     Crossing street(-3, 10, 0ms, phase);
     street.lie(true);
     street.play(100ms);
     street.fail_over(0);
     street.play(2s);
-    verified |= street.was_verified();
+    EXPECT_FALSE(street.was_verified()) << phase;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(verified), "verified");
 }
 
-// Expected to fail: journal/bug-DC3-restarts-let-a-minority-flag-honest-witnesses.md.
-TEST(HearingTest, TakeoversLetNoMinorityDiscreditTheDeniers) {
-  const auto discredits = [](bool takeovers) {
-    Crossing street(-3, 5, 0ms, 0);
-    for (int turn = 0; turn < 600; ++turn) {
-      street.lie(turn % 33 < 18);
-      if (takeovers && turn % 41 == 20) street.fail_over(0);
-      street.play(100ms);
+TEST(HearingTest, NorDoLiarsEscapeOneByFallingSilentWhileTheDeniersReport) {
+  Crossing street(-3, 10, 0ms, 0);
+  street.lie(true);
+  street.play(1600ms);
+  const std::vector<Cast::Car> all = street.cars;
+  street.cars.erase(street.cars.begin(), street.cars.begin() + 3);
+  street.play(500ms);
+  street.cars = all;
+  street.play(2s);
+  EXPECT_FALSE(street.was_verified());
+}
+
+TEST(HearingTest, AVoteOnATrackThatHasEndedIsNoVoteOnTheNext) {
+  for (int phase = 0; phase < 10; ++phase) {
+    for (const Duration pause : {1300ms, 1400ms, 1500ms}) {
+      Crossing street(-3, 10, 0ms, phase);
+      street.lie(true);
+      street.play(1s);
+      street.lie(false);
+      street.play(pause);
+      street.lie(true);
+      street.play(1s);
+      EXPECT_FALSE(street.was_verified()) << phase;
     }
-    return std::ranges::any_of(std::span(street.cars).subspan(3), [&](const Cast::Car& car) {
-      return street.sites[0].stamp_of(car.name).value_or(Stamp{}).down_weighted();
-    });
-  };
-  ASSERT_FALSE(discredits(false));
-  const bool discredited = discredits(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(discredited), "discredited");
+  }
+}
+
+// The phantom is listed in so many rounds of so many.
+void expect_no_harm(Crossing& street, int listed, int period, std::optional<std::size_t> failing_site) {
+  for (int turn = 0; turn < 600; ++turn) {
+    street.lie(turn % period < listed);
+    if (failing_site && turn % 41 == 20) street.fail_over(*failing_site);
+    street.play(100ms);
+    for (const Cast::Car& car : std::span(street.cars).subspan(3))
+      ASSERT_GE(street.trust_of(car), trust::kNewcomerTrust) << car.name << " in round " << turn;
+  }
+  EXPECT_FALSE(street.was_verified());
+}
+
+TEST_P(Hearing, TakeoversLetNoMinorityDiscreditTheDeniers) {
+  for (const auto& [listed, period] : {std::pair(18, 33), {7, 14}, {1, 1}}) {
+    Crossing street = crossing(0);
+    expect_no_harm(street, listed, period, street.cars.back().place.x < 0 ? 0 : 1);
+  }
+}
+
+TEST(HearingTest, NorDoesATruckThatComesAndGoes) {
+  Crossing street(-3, 10, 0ms, 0);
+  street.phantom = ObjectClass::kTruck;
+  expect_no_harm(street, 12, 30, std::nullopt);
+}
+
+TEST(HearingTest, ALinkThatIsJustTooSlowForVotesEndsNoHearing) {
+  for (int phase = 0; phase < 10; ++phase) {
+    Crossing street(3, 1, 110ms, phase);
+    for (int turn = 0; turn < 200; ++turn, street.play(100ms)) street.lie(turn % 33 < 18);
+    EXPECT_FALSE(street.was_verified()) << phase;
+  }
+}
+
+TEST(HearingTest, WaitingForSlowVehiclesCostsTheCatchOfAHiderNothing) {
+  Crossing street(-3, 10, 0ms, 1);
+  street.things = {{ObjectClass::kTruck, {-35, 8}}};
+  street.cars[0].tamper = [](std::vector<Cast::Thing>& seen) { seen.erase(seen.begin()); };
+  street.play(3s);
+  EXPECT_LT(street.trust_of(street.cars[0]), kDownWeightedBelow);
 }
 
 }  // namespace

@@ -86,9 +86,16 @@ class Engine {
   // The same for what neighbours' vehicles say with no weight, if `might_weigh` picks them.
   void lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, Instant now);
   void lack_no_late_votes() { doubt_.set_late({}); }
+  // A neighbour may have lost the views that it was sent, and has them again once every vehicle has reported.
+  void note_lost_views(Instant now) { tracker_.reopen_hearings(now + slowest_listing_); }
   bool has_vote(VehicleId vehicle, Instant now) {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
     return voter != nullptr && now <= voter->expires;
+  }
+  // A report that nobody could judge denies nothing.
+  bool has_had_its_say(VehicleId vehicle, Instant now) {
+    const tracker::Voter* voter = tracker_.voters().find(vehicle);
+    return has_vote(vehicle, now) && voter->unjudged != voter->measured;
   }
   // How long the slowest of the vehicles lately heard takes to list all that it sees, as of the last round.
   Duration slowest_listing() const { return slowest_listing_; }

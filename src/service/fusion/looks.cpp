@@ -111,6 +111,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.age_s = since_s > 0 ? since_s : 0;
   look.tracked_s = static_cast<float>(track.rounds) * kReportS;
   look.awaited = track.denied;
+  look.yet_to_speak = track.yet_to_speak;
   look.reported = track.tally.reporters > 0;
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =

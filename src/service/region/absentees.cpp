@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kReportedWithin = tracker::kLongestInterval + 400ms;
 // It takes two reports to show how long a slow sender's vote stands.
 constexpr Duration kAwaitFor = 2 * tracker::kLongestInterval + kDeadline;
-constexpr Duration kOverdueAfter = tracker::kShortestInterval + tracker::kVoteGrace;
 // With no fault, a dossier or its holder's word comes within this. Shorter puts calm handoffs in doubt.
 constexpr Duration kDossierDueWithin = 400ms;
 // A silent vehicle may have gone on at the first, or have gained on its last speed at the second. More allows
@@ -54,7 +53,6 @@ void Absentees::note_fault(const Holdings& holdings, Instant now) {
   for (const auto& [vehicle, held] : holdings.all()) {
     if (held.dossier.bearings.position) newest = std::max(newest, judged_at(held));
   }
-  overdue_before_ = newest - kOverdueAfter;
   judged_since_ = std::clamp(std::exchange(inherited_since_, std::nullopt).value_or(newest),
                              newest - kParkAfter - kReportedWithin, newest - kReportedWithin);
 }
@@ -114,10 +112,8 @@ void Absentees::add_silent(const Holdings& holdings, fusion::Engine& engine, Now
                            std::vector<trust::Whereabouts>& found) const {
   for (const auto& [vehicle, held] : holdings.all()) {
     const auto& position = held.dossier.bearings.position;
-    const bool overdue =
-        now.mono - held.last_report > kOverdueAfter || (!held.range_m && judged_at(held) < overdue_before_);
-    if (!overdue || !position || judged_at(held) < judged_since_ || held.dossier.stamp().down_weighted() ||
-        engine.has_vote(vehicle, now.mono) || strangers_.contains(vehicle))
+    if (!position || judged_at(held) < judged_since_ || held.dossier.stamp().down_weighted() ||
+        engine.has_had_its_say(vehicle, now.mono) || strangers_.contains(vehicle))
       continue;
     const Duration silent = std::max(now.mono - held.last_report, now.wall - judged_at(held));
     found.push_back(whereabouts(*position, held.dossier.bearings.speed_mps, silent,

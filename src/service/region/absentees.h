@@ -48,8 +48,7 @@ class Absentees {
   void add_silent(const Holdings& holdings, fusion::Engine& engine, Now now,
                   std::vector<trust::Whereabouts>& found) const;
 
-  WallTime judged_since_;    // Those last judged before this had stopped by themselves.
-  WallTime overdue_before_;  // And those before this had missed a report when the fault was noticed.
+  WallTime judged_since_;  // Those last judged before this had stopped by themselves.
   std::optional<WallTime> inherited_since_;
   Instant awaited_until_ = Instant::min();
   Instant rival_until_ = Instant::min();

@@ -216,6 +216,8 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.votes_from = now + kWitnessesBackWithin;
   }
   if (same_map) neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
+  if (had_views && weight_until(batch, departure) < now + kWitnessesBackWithin)
+    neighbour.some_lapse_until = now + kWitnessesBackWithin + kViewGap;
   if (attested && neighbour.handover) {
     neighbour.handover->attested = *attested;
   } else if (attested && (neighbour.follows_on || !batch.just_took_over())) {
@@ -294,7 +296,9 @@ std::span<const trust::Absence> Neighbours::without_votes(std::span<const trust:
 
 bool Neighbours::any_is_late(Instant now) const {
   return std::ranges::any_of(neighbours_, [&](const auto& entry) {
-    return awaits(entry.second) && entry.second.is_late(now) && now < entry.second.all_seen_until;
+    const Neighbour& neighbour = entry.second;
+    return awaits(neighbour) &&
+           (now < neighbour.some_lapse_until || (neighbour.is_late(now) && now < neighbour.all_seen_until));
   });
 }
 

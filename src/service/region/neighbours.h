@@ -54,6 +54,10 @@ class Neighbours {
                    Instant now);
   // The neighbour has a witness of this region whose votes don't count here.
   void note_missing_vote(RegionId from, Instant now);
+  // Whether its batch of this instant followed a change of leader, or a loss.
+  bool just_lost_views(RegionId region, Instant now) const {
+    return neighbours_.at(region).lost_views == now;
+  }
   bool just_heard(RegionId region, Instant now) const;
 
   // Returns whether it begins to.
@@ -114,6 +118,7 @@ class Neighbours {
     Completeness reports;
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
+    Instant some_lapse_until{-1h};  // A vote's lease may end before its vehicle's next view comes.
     Instant lost_views{-1h};
     Instant all_seen_until{-1h};  // Each of its witnesses has a view here, with weight or without.
     Instant votes_resumed{-1h};

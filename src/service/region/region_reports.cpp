@@ -190,6 +190,7 @@ std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& 
 void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now) {
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
+  if (neighbours_.just_lost_views(from, now.mono)) engine_.note_lost_views(now.mono);
   if (too_old) return;
   const Instant until = weight_until(batch, departure);
   for (const pb::View& view : batch.views()) {

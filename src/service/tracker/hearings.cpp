@@ -1,7 +1,5 @@
 #include "tracker/hearings.h"
 
-#include "base/contains.h"
-
 namespace harborline::tracker {
 namespace {
 
@@ -18,11 +16,23 @@ void Hearings::open(Slot slot, Track& track, Instant now) {
   open_[slot] = {track.generation, now};
 }
 
+void Hearings::reopen(const Voters& voters, const Tracks& tracks, Instant known_from) {
+  for (auto& [slot, hearing] : open_) hearing.opened = known_from;
+  for (const Voter& voter : voters.all()) {
+    if (voter.judged_here) continue;
+    for (const Vote& miss : voter.misses) {
+      if (tracks.holds(miss.slot, miss.generation)) open_[miss.slot] = {miss.generation, known_from};
+    }
+  }
+}
+
 void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
   if (open_.empty()) return;
   listeners_.clear();
   for (const Voter& voter : voters.all()) {
-    if (voter.counted && voter.trust > 0 && !voter.displaced && !voter.sender.on_trial)
+    // On a slow link, a neighbour's vehicle has weight in some rounds and not in others.
+    const bool may_weigh = voter.trust > 0 || (!voter.judged_here && !voter.stamp);
+    if (voter.counted && may_weigh && !voter.displaced && !voter.sender.on_trial)
       listeners_.push_back({knew_until(voter), &voter});
   }
   std::ranges::sort(listeners_, {}, &Listener::knew_until);
@@ -30,14 +40,18 @@ void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
     const auto& [slot, hearing] = entry;
     if (!tracks.holds(slot, hearing.generation)) return true;
     const Vec2 place = tracks.position(slot, now);
-    // A vote from before the track was taken up again counts, but the next may lack it.
+    const auto is_on_it = [&](const Subject& vote) {
+      return vote.slot == entry.first && vote.generation == entry.second.generation;
+    };
     bool all_knew = true;
     int waiting = 0;
     for (const auto& [knew, voter] : listeners_) {
       if (knew > hearing.opened) break;
       if (norm_squared(voter->standpoint - place) > square(kDeniedWithinM)) continue;
       all_knew = false;
-      waiting += !contains(voter->subjects, slot, &Subject::slot);
+      // A miss from before the track was taken up again may be gone before the next count.
+      waiting += voter->heard < hearing.opened ? std::ranges::none_of(voter->sightings, is_on_it)
+                                               : std::ranges::none_of(voter->subjects, is_on_it);
     }
     tracks[slot].yet_to_speak = static_cast<std::uint8_t>(std::min(waiting, UINT8_MAX - 1));
     return all_knew;

@@ -10,6 +10,8 @@ class Hearings {
  public:
   // The track is new, or is listed again after the judge had stopped looking for it.
   void open(Slot slot, Track& track, Instant now);
+  // A neighbour may have lost what it knew of the tracks, and its vehicles deny none until it is told again.
+  void reopen(const Voters& voters, const Tracks& tracks, Instant known_from);
   // Sets each such track's count of the witnesses near it that have yet to have their say.
   void end_round(const Voters& voters, Tracks& tracks, Instant now);
   void clear() { open_.clear(); }

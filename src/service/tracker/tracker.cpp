@@ -179,6 +179,7 @@ Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* send
 void Tracker::spawn_unmatched(View& view, Instant now) {
   // A report that seems old may be a fresh one from a slow clock.
   const float misdated_s = kSurelyDatedS + in_seconds(now - view.measured);
+  const bool had_lapsed = now > std::max(voter_->expires, voter_->stands_until);
   for (std::size_t index = 0; index < view.claims.size(); ++index) {
     Claim& claim = view.claims[index];
     if (now < dating_until_ && claim.slot != kNoSlot &&
@@ -187,8 +188,8 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
     if (claim.slot != kNoSlot) {
       Track& track = tracks_[claim.slot];
       if (track.restored) note_found(claim.slot);
-      if (track.tally.reporters == 0 && !track.restored && now - track.seen >= kGoneAfter &&
-          associator_.last_vote(claim.slot) == nullptr)
+      if (track.tally.reporters == 0 && now - track.seen >= kGoneAfter &&
+          (had_lapsed || associator_.last_vote(claim.slot) == nullptr))
         hearings_.open(claim.slot, track, now);
       track.shared |= track.tally.reporters > 0;
       // Keeping tracks alive by turns takes as much of a share as starting them.

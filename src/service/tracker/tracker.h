@@ -28,6 +28,7 @@ class Tracker {
 
   // Merges, prunes and ages the tracks, about every 100 ms.
   void end_round(Instant now);
+  void reopen_hearings(Instant known_from) { hearings_.reopen(voters_, tracks_, known_from); }
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
   void doubt_restored_age();

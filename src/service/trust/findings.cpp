@@ -281,6 +281,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
   finding.sudden = vanished(look);
   const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.
+  finding.margin = look.others.seen - look.others.missed - 1 - look.yet_to_speak;
   finding.pace = is_witnessed(look.others) && outvoted && nats >= kLeastVoteNats ? 1 : 0;
 }
 

@@ -19,6 +19,8 @@ struct Finding {
   bool sudden = false;  // The vehicle listed the object in this place in its last report, as far as is known.
   float pace = 1;       // The share of its time that counts.
   float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.
+  // Of a miss: by how many votes it loses, if all who have yet to speak miss the object too.
+  int margin = 1;
   std::optional<Dispute> dispute;  // If it gives a false account of an object that witnesses see.
 
   float strength() const { return strength_of(lie, cues); }

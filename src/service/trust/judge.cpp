@@ -22,7 +22,8 @@ float update_broad(const Findings& findings, const Doubt* missing, const Scales&
   BroadBeta& broad = dossier.broad;
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
-    if (missing != nullptr && missing->covers(finding.lie, finding.position)) continue;
+    if (finding.margin <= 0 || (missing != nullptr && missing->covers(finding.lie, finding.position)))
+      continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;

@@ -72,7 +72,8 @@ struct Look {
   float tracked_s = 0;  // Since its track began, up to 25 s.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
-  bool reported = false;  // Another vehicle's current report lists it, with weight or without.
+  std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.
+  bool reported = false;          // Another vehicle's current report lists it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
   float since_seconded_s = INFINITY;  // The same, counting this vehicle.

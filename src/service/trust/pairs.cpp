@@ -93,6 +93,7 @@ class Update {
     }
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       if (!tracks_[index]) follow(pairs_[index]);
+      if (!witnessed_[index]) hear_deniers(pairs_[index]);
     }
     const float agreeing = doubt_ == nullptr ? findings.agreeing : 0;
     dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.heard_s, 0.0F);
@@ -216,6 +217,7 @@ class Update {
   }
 
   int majority_on(const Finding& finding) const {
+    if (finding.lie == Lie::kHidden && finding.pace > 0) return finding.margin;
     const auto look = std::ranges::find(looks_, finding.track, &Look::object);
     if (look == looks_.end()) return 1;
     // Any other lie is about an object that all of them see.
@@ -226,10 +228,10 @@ class Update {
   // A run that was upheld goes on without those that have fallen silent, but not against those that are
   // heard.
   bool must_wait(const Pair& pair, const Finding& finding) const {
-    if (doubt_ == nullptr) return false;
+    const bool upheld = pair.length_s >= kUpheldS && pair.strength >= 1;
+    if (doubt_ == nullptr) return !upheld && majority_on(finding) <= 0;
     const int late = finding.dispute ? doubt_->late_seconders(finding.lie, *finding.dispute)
                                      : doubt_->late_seconders(finding.lie, finding.position);
-    const bool upheld = pair.length_s >= kUpheldS && pair.strength >= 1;
     return (late > 0 || !upheld) &&
            doubt_->unheard_cover(finding.lie, finding.position, 0, majority_on(finding) - late);
   }
@@ -355,6 +357,8 @@ class Update {
       const bool after_gap = resuming_ || elapsed_s_ > 2 * kReportS;
       if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
         pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
+      else if (pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && pair.quiet_s < kLongestBlipS)
+        pair.quiet_s += scales_.heard_s;
       return;
     }
     if (nearest != nullptr && awaits_witnesses(pair) &&
@@ -406,6 +410,22 @@ class Update {
     if (pair.length_s > 0) return;
     pair.agreed_s += scales_.heard_s * (listed || phantom ? 1 : kUnseenAgreement);
     if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;
+  }
+
+  // Those that miss the object too may be heard after those that list it. Once they level the votes, the time
+  // that waited for them is void. If they win, so is the run, unless the vehicle had listed the object
+  // itself.
+  void hear_deniers(Pair& pair) {
+    if (pair.lie != Lie::kHidden || pair.length_s == 0 || pair.serial != 0) return;
+    const Look* look = nearest_look(pair);
+    if (look == nullptr || look->listing != Listing::kNone) return;
+    const Ballot& others = look->others;
+    if (others.seen < 2 || others.missed + 1 < others.seen) return;
+    pair.doubted_s = 0;
+    const bool denied = others.missed >= others.seen && others.miss_nats >= kCoveredNats * others.seen;
+    if (!denied || (pair.sudden && pair.length_s >= kReportS / 2)) return;
+    pair.strength = pair.piece = pair.length_s = 0;
+    end_run(pair);
   }
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
