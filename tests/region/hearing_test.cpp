@@ -18,8 +18,8 @@ struct Crossing : Cast {
     wait(lead_in_rounds * 10ms);
     play(4s + lead_in_rounds * 100ms);
   }
-  void lie(bool lying) {
-    for (Car& liar : std::span(cars).first(3)) {
+  void lie(bool lying, std::size_t liars = 3) {
+    for (Car& liar : std::span(cars).first(liars)) {
       liar.tamper = [lying, kind = phantom](std::vector<Thing>& seen) {
         if (lying) seen.push_back({kind, kPlace});
       };
@@ -163,6 +163,42 @@ TEST(HearingTest, ALinkThatIsJustTooSlowForVotesEndsNoHearing) {
     Crossing street(3, 1, 110ms, phase);
     for (int turn = 0; turn < 200; ++turn, street.play(100ms)) street.lie(turn % 33 < 18);
     EXPECT_FALSE(street.was_verified()) << phase;
+  }
+}
+
+// Each person appears just after the five have reported. Of the quick three, the last is honest.
+TEST_P(Hearing, TwoHidersNeitherRefuteAPersonNorDiscreditItsFirstWitness) {
+  Crossing street = crossing(1);
+  for (Cast::Car& hider : std::span(street.cars).first(2)) {
+    hider.tamper = [](std::vector<Cast::Thing>& seen) {
+      std::erase_if(seen, [](const Cast::Thing& thing) { return thing.kind == ObjectClass::kPedestrian; });
+    };
+  }
+  for (int person = 0; person < 12; ++person) {
+    street.things = {{ObjectClass::kPedestrian, {-30, static_cast<float>(2 + person % 3 * 4)}}};
+    street.play(1400ms);
+    for (const SceneRecord& record : std::exchange(street.sites[0].scenes, {}))
+      ASSERT_NE(Cast::object_at(record, street.things[0].place).value_or(SceneObject{}).status,
+                Status::kRefuted);
+    street.things.clear();
+    street.play(2600ms);
+  }
+  EXPECT_GE(street.trust_of(street.cars[2]), kDownWeightedBelow);
+}
+
+TEST(HearingTest, ManyLiarsVerifyNoPhantomBeforeMoreDeniers) {
+  for (const int liars : {5, 6, 8}) {
+    Crossing street(-3, 1, 0ms, 0);
+    street.cars.clear();
+    const int all = 2 * liars + 3;
+    for (int seat = 0; seat < all; ++seat) {
+      const Vec2 place = kPlace + direction_of(360 * static_cast<float>(seat) / static_cast<float>(all)) * 14;
+      street.cars.push_back({"seat" + std::to_string(seat), place});
+    }
+    street.play(4s);
+    street.lie(true, liars);
+    street.play(5s);
+    EXPECT_FALSE(street.was_verified()) << liars;
   }
 }
 

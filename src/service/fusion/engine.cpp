@@ -326,7 +326,7 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
       const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
       const tracker::Ballot& ballot = track.tally.ballot;
       if (object.status == Status::kRefuted
-              ? doubt_.may_be_seen(object.position, 0, ballot.covered - ballot.seen)
+              ? doubt_.may_be_seen(object.position, 0, ballot.covered - ballot.seen - track.yet_to_speak)
               : doubt_.may_be_denied(object.position, 0, ballot.seen - ballot.missed - track.yet_to_speak))
         object.status = Status::kUnverified;
     }

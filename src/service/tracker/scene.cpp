@@ -83,7 +83,7 @@ Mask is_borne_out(const Evidence& track, int witnesses) {
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
 Mask is_disproved(const Evidence& track) {
-  return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen) &
+  return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen + track.yet_to_speak) &
          mask_if(static_cast<float>(track.nats) >= kRefutingNats * kStepsPerNat) &
          mask_if(track.committed < kRefutedBelow) &
          mask_if(track.since_three_us >= microseconds(kCorroboration));

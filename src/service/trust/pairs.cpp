@@ -13,7 +13,8 @@ constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
 // A run that all the witnesses have upheld for this long goes on by the word of those that are left.
 constexpr float kUpheldS = 0.5F;
-constexpr float kMostDoubted = 0.75F;  // Of its limit, that a run gains once they are back and uphold it.
+constexpr float kMostDoubted = 0.75F;     // Of its limit, that a run gains once they are back and uphold it.
+constexpr float kSecondedWithinS = 1.5F;  // The longest interval, a report's grace and a round trip.
 // A pair's sum counts for so little clear disagreement that old lapses can't keep a new one out.
 constexpr float kSumWorthS = 0.2F;
 // An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
@@ -59,6 +60,9 @@ void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
   pair.length_s += span_s;
 }
+
+// The run then leaves nothing behind when it ends.
+void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = 0; }
 
 // The object of a strong run may have braked, turned or turned back, and the vehicle's dates may have misled.
 void cast_adrift(const Examination& examination, Pair& pair) {
@@ -405,6 +409,8 @@ class Update {
     if (pair.quiet_s > patience_s) {
       // A miss that was never seen to end may be a matter of sight.
       if (!listed && !phantom) pair.piece = 0;
+      // Slow witnesses may need this long to second a new object.
+      if (listed && phantom && nearest->others.seen >= 2 && pair.length_s <= kSecondedWithinS) annul(pair);
       end_run(pair);
     }
     if (pair.length_s > 0) return;
@@ -424,7 +430,7 @@ class Update {
     pair.doubted_s = 0;
     const bool denied = others.missed >= others.seen && others.miss_nats >= kCoveredNats * others.seen;
     if (!denied || (pair.sudden && pair.length_s >= kReportS / 2)) return;
-    pair.strength = pair.piece = pair.length_s = 0;
+    annul(pair);
     end_run(pair);
   }
 

@@ -100,7 +100,8 @@ class NearPairs {
 bool matters(const Look& look) {
   const Figure& figure = look.reference;
   const bool large = harborline::family_of(apparent_class(figure.kind, figure.size.length)) == Family::kLarge;
-  const bool open = (look.others.seen < kManyWitnesses) | (look.before != Before::kUnlisted) | large;
+  const bool open = (look.others.seen - look.others.missed - look.yet_to_speak < kManyWitnesses) |
+                    (look.before != Before::kUnlisted) | large;
   const bool claimed = (look.age_s < kVotedOnForS) | look.awaited | look.reported;
   return choose(mask_if(look.others.seen == 0), int{claimed}, int{open}) != 0;
 }
