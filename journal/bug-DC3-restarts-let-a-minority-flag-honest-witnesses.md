@@ -19,14 +19,20 @@ Found by a tester of the last changes. It is not new: d552675 shows it too.
 
 No liar was flagged in any run.
 
-**Likely cause,** from reading. After a takeover the honest misses are gone, and the first to report is contradicted by three. That is in doubt, so its time goes to `doubted_s`. When the others are back they outvote the liars,
-but that does not end the run or drop that time: a hidden object that the vehicle doesn't list keeps its pair for `kPairMemoryS`. The next look that is witnessed against it gains all of it. There is such a look whenever the phantom
-returns, for whoever reports first, since the judge does not wait for those that have yet to speak. There is another just after a takeover, before slow witnesses are overdue ([DC2](bug-DC2-a-takeover-ends-a-hearing.md)).
-One flag came 0.15 s after the phantom returned, 5 s after the last restart, on one look.
+**Cause,** from a trace of every look. It needs no takeover. Each time the phantom returns, the first slow witness to report is contradicted by three, since the other four have yet to speak.
+That look stands for 0.5 s. The others' later denials neither ended the run nor took the time back, and the next return came within `kPairMemoryS`, so the looks added up.
+
+In calm traffic such a run of a person is too weak to convict, since it began with no vanishing. A new leader takes any new miss for a vanishing, which made it strong, and added its time in doubt. A phantom truck needs neither.
 
 **To repeat.** Five nodes, and regions that meet at x = 650. Park the liars at x = 624 to 633 and the honest vehicles at 661 to 678, with a range of 48 m, and put the phantom at (644, 11). Restart the eastern region's leader, and read the dossiers.
 
-**Open.** No fix has been tried. `HearingTest.TakeoversLetNoMinorityDiscreditTheDeniers` in tests/region/hearing_test.cpp is expected to fail.
+**Fix.** A miss waits, as it does in doubt, while those that have yet to speak could level the votes. It doesn't lower the broad score meanwhile. Once they do level them, the time that waited is dropped.
+Once they win, so is the run, unless the vehicle had listed the object. [DC2](bug-DC2-a-takeover-ends-a-hearing.md)'s fix covers the first moments of a new leader.
+
+On the two-region rig of the unit tests, 60 s each with a takeover every 4 s, an honest witness lost trust in 103 of the 144 runs in which its own region changed leader. It now does in none,
+with links of up to 110 ms, a truck for the person, or liars at 1 Hz. In four generators' traffic the same number are accused as before, and no share of catches moves by over one point.
+
+**Tests.** `TakeoversLetNoMinorityDiscreditTheDeniers` and `NorDoesATruckThatComesAndGoes` in tests/region/hearing_test.cpp.
 
 **Attempts that failed.** Each changed only `Update::follow`, for a run of misses. Each cell is one live run of seven restarts, and counts the honest vehicles that were flagged.
 
@@ -36,5 +42,4 @@ One flag came 0.15 s after the phantom returned, 5 s after the last restart, on 
 | if they are the majority, forget the run, once the doubt is over | 2 | 1 | 4 | 2 |
 | if they are the majority, drop the time in doubt, during the doubt too | 1 | 1 | 3 | 2 |
 
-The second also caught up to 2 points fewer hidden trucks in calm traffic. The third is in the history. So the time in doubt is not the whole cause. Next, make a miss wait for the witnesses that have yet to speak,
-as verification does since BR1, and count slow ones as missing from the takeover on (DC2).
+The second also caught up to 2 points fewer hidden trucks in calm traffic. The third is in the history. All three left the first look of each return counting in full.

@@ -40,7 +40,7 @@ inline constexpr float kSharedShadowCosine = 0.97F;  // Two misses on bearings t
 inline constexpr float kRuleHolds[]{
     0.015F, 0.3F};  // The excess of misses from which a rule of occlusion counts, and in full.
 inline constexpr int kManyWitnesses =
-    5;  // An object with fewer gets votes from every report. More casts more rays.
+    5;  // An object with a smaller majority gets votes from every report. More casts more rays.
 inline constexpr float kVotedOnForS = 0.35F;  // After its last sighting.
 inline constexpr float kShadowLingersS =
     0.5F;  // After witnesses lose an object. More excuses misses behind what has gone.
