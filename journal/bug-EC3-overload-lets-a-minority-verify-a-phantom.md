@@ -13,3 +13,10 @@ With five starved nodes an honest witness fell to 0.6 instead. With no busy prog
 not after `has_shed_`. The region's batches still come on time, so its neighbour has no doubt either. The liars, whose region is not behind, keep all their votes.
 
 **To repeat.** Set up the above, pin the node to one core at nice 13 to 18, start a busy loop on that core, and read a liar's scenes.
+
+**Fix.** A drop counts as a fault, so a witness whose vote lapses is missing, here and next door. While reports are being dropped, a vote also stands for its sender's longest recent gap, as a slow sender's does.
+Without that, so many were missing that a lone liar took 9.6 s to catch where 85% of the witnesses' reports were dropped. With it, that takes 2.4 s.
+
+**Cost.** In overload, a vehicle that stops reporting is waited for as after a crash ([YC2](bug-YC2-a-parking-car-stops-the-judge.md)).
+
+**Tests.** tests/region/shed_witnesses_test.cpp.

@@ -13,11 +13,11 @@ inline constexpr std::size_t kMostDiscsTold = 32;
 std::vector<trust::Whereabouts> gathered(std::vector<trust::Whereabouts> discs, std::size_t most);
 
 // A region's own witnesses whose votes a fault may be keeping from it. Some were reporting when a takeover
-// came or a member fell silent, and have no vote now. Others are heard, and their dossiers are out of reach.
-// Most faults leave none, and then put nothing in doubt.
+// came, a member fell silent or reports were dropped, and have no vote now. Others are heard, and their
+// dossiers are out of reach. Most faults leave none, and then put nothing in doubt.
 class Absentees {
  public:
-  // The region's vehicles may be reporting elsewhere, or have yet to find this leader.
+  // The region's vehicles may be reporting elsewhere or in vain, or have yet to find this leader.
   void note_fault(const Holdings& holdings, Instant now);
   // The same, while a member may be answering them. Only such a fault is handed on to the next leader.
   void note_rival(const Holdings& holdings, Instant now);

@@ -143,6 +143,7 @@ void Region::heed_shedding(Instant now) {
   if (!std::exchange(has_shed_, false)) return;
   own_reports_.note_gap(now, slowest_listing(now));
   engine_.note_drop(now);
+  absentees_.note_fault(holdings_, now);
 }
 
 Attestation Region::attest(Instant now) {

@@ -70,6 +70,9 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
                                                       kShortestInterval, kLongestInterval);
   view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
                       (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
+  // Where reports are being dropped, a long gap is no accident.
+  if (now - dropped_ < kLongestInterval)
+    view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
   // A slow sender's first votes at a new leader must stand until its next report.
   if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
     view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);
