@@ -4,8 +4,8 @@ Found by a developer, who printed the looks round every honest vehicle that was 
 
 **The promise.** Under 2% of honest vehicles are flagged, and an even split that counts the vehicle itself is no evidence.
 
-**How it showed.** In 13 of raycast's 35 such cases, the judge found a clear view where the vehicle listed a real car, van or truck right in the way. It stood in a queue, and most had never seen
-the truck behind. The rule for plain view convicted them after 3 to 20 s.
+**How it showed.** In 14 of raycast's 35 such cases, the judge found a clear view where the vehicle listed a real car, van or truck right in the way. It stood in a queue, and most had never seen
+the truck behind. The rule for plain view convicted them after runs of 2 to 20 s.
 
 **Cause.** A box lost its shadow as soon as two vehicles missed it and held 60% of the others' weight. That left out the vehicle's own word, so two against two was enough. It also took any miss
 for a vote, down to 1.2 nats, and in a queue each vehicle casts such votes on what stands two places ahead. The same votes were far too weak to count the box as a phantom. A vehicle whose
