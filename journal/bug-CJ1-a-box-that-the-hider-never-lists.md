@@ -27,7 +27,8 @@ A vanishing behind clutter that only the vehicle lists is remembered for a secon
 Another vehicle's ghost now excuses nothing. A post of the liar's own costs the time for which it stood: listed until 0 to 0.5 s after the hiding began, the catch takes 2.6 to 3.1 s.
 The memory is not stored, so just after a takeover or a handoff a blink may have no excuse.
 
-**Left.** A liar that lists its post for 0.8 s or more after the hiding began still goes free, as on d552675, where one report was enough. It is then G19's person who was never listed.
+**Left.** A liar that lists its post for 0.8 s or more after the hiding began is caught late. The person then counts as never listed, and [a flawless sensor that lists people](bug-G19-slow-in-clear-view.md) answers for that too.
+With the post listed for 0.8, 1.5 and 3 s, the catch takes 3.7, 4.4 and 5.4 s, where it never came. A sensor that slips mostly still goes free.
 A longer memory would flag an honest sensor that loses a real booth for four reports at any time while somebody is behind it. That was not measured.
 
-**Tests.** `test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse` in tests/live/test_lone_sightings.py. Its last case is what is left, and is expected to fail.
+**Tests.** `test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse` in tests/live/test_lone_sightings.py. Its last case is what is left, and is expected to fail. `test_a_posts_excuse_ends_with_the_post` shows the late catch.

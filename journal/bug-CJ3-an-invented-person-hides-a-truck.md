@@ -22,7 +22,9 @@ others = ring(4, (0, 5), 20) + [Vehicle("x", (10, -14)), Vehicle("y", (-10, -14)
 assert "liar" in Sketch(others + [Vehicle("liar", (0, -17), tells=tells)], [truck], 14).replay(folder).caught()
 ```
 
-**Fix.** Still open, and not yet tried. On generators whose people hide whatever is behind them, a real person beside an honest vehicle gives the same reports. So a fix must rest on the make's
-own misses behind people, which are not counted for trucks.
+**Fix.** A person, rider or post that no other vehicle has seen in 20 s hides nothing that is a third taller than itself. The exception is a make that a region has seen to lose things behind people.
+The liar is now flagged 2.3 s after it drops the truck, whether it invents a pedestrian, a cyclist, a motorcycle or a post, and however long before.
 
-**Test.** `test_a_person_invented_beside_the_liar_excuses_no_truck` in `tests/live/test_clear_views.py`, expected to fail.
+**Left.** On such a make, a real person whom only an honest vehicle sees gives the same reports, so the excuse holds. A person whom witnesses see is an excuse on any make.
+
+**Tests.** `test_a_person_invented_beside_the_liar_excuses_no_truck` in `tests/live/test_clear_views.py`, and `LonePerson` in `tests/trust/occluders_test.cpp`.

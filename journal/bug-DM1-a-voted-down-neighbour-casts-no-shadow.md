@@ -12,7 +12,8 @@ for a vote, down to 1.2 nats, and in a queue each vehicle casts such votes on wh
 neighbour cast no shadow then voted surely against what stood behind it, which spread the error and gave false phantoms too.
 
 **Fix.** The box of a car or truck that the report lists keeps its shadow until those that miss it outnumber those that see it, the vehicle included, and the two surest misses add up to 7 nats.
-That is 9.5 if another vehicle sees it, or two did within 5 s. People and clutter are as before.
+That is 9.5 if another vehicle sees it, or two did within 5 s. People and clutter are as before. So is a box over 2 m high that nobody else has seen: the first form of this fix
+let an invented bus excuse a hidden truck, which `test_an_invented_bus_casts_no_shadow` showed. In all the honest cases such a box had another witness.
 
 On raycast at seed 9700000 the accused fell from 33 to 19, and those accused of a miss from 14 to 4. No catch changed there, nor those of the scripts `invented-occluder`,
 `enlarged-occluder` and `colluders-hiding`. A liar gains an excuse where witnesses have only doubtful views of the box that it invents.

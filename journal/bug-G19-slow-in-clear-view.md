@@ -11,7 +11,11 @@ Found by a review of 0.4.0's figures and code.
 
 Such a vehicle also answers for a far person or rider that it has just listed, unless they have since gone farther off. A camera that loses people at 30 m is thus not blamed.
 
-What is left is people and riders that were never listed. Those liars list no person at all, so a radar that lists none sends the very same reports. We did not try to blame it.
+Once three of its sampled views have shown it listing people or riders within 25 m, it also answers for one that it never listed, in plain view within that distance. That takes 2.8 s, or 4 s for a rider
+who is there from the first report.
+
+What is left is liars that have listed no person at all. A radar that lists none sends the very same reports, and nothing that is enrolled says which classes a sensor lists, so no judge can blame one and not the other.
 
 **Test.** `IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip` and `BlamesAFlawlessSensorForAFarPersonOnlyAtADistanceAtWhichItSawThem` in `tests/trust/judge_test.cpp`. In
 `tests/live/test_clear_views.py`, `test_a_rider_that_is_hidden_in_clear_view` and `test_a_far_pedestrian_that_is_hidden_in_clear_view` pass, and `test_a_pedestrian_that_is_never_listed` is expected to fail.
+`BlamesAFlawlessSensorForANearPersonItNeverListedOnlyIfItListsOthers` and `test_a_pedestrian_that_is_never_listed_by_a_sensor_that_lists_another` show the rule for people who were never listed.

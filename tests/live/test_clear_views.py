@@ -76,7 +76,17 @@ def test_a_phantom_car_behind_a_slow_uplink_among_few(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, liar(adds=CAR), [], delay_s=0.4 * trigger, witnesses=3) <= 3
 
 
-@with_control("CJ3: a person who is too near a vehicle to be refuted casts a shadow on a truck")
+@pytest.mark.parametrize("hidden", [CAR, PERSON], ids=["car", "person"])
+def test_a_hider_behind_a_slow_uplink_among_few(tmp_path, hidden):
+    assert seconds_to_catch(tmp_path, liar(hides=hidden), [hidden], delay_s=0.4, witnesses=3) <= 3
+
+
+def test_a_pedestrian_that_is_never_listed_by_a_sensor_that_lists_another(tmp_path):
+    hider = lying(Vehicle("liar", (-19, -6)), hides=PERSON)
+    assert seconds_to_catch(tmp_path, hider, [PERSON, Thing("pedestrian", (-8, 6))]) + SINCE <= 3
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_person_invented_beside_the_liar_excuses_no_truck(tmp_path, trigger):
     person = Thing("pedestrian", (0, -14.5))
     truck = Thing("truck", (0, -5), fields={"length": 12, "width": 2.5, "height": 3.5, "heading": 90})

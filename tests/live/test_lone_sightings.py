@@ -64,18 +64,7 @@ def test_a_booth_that_is_missed_at_random(tmp_path, seed):
     assert not accused(Street(vehicles, things, 12).replay(tmp_path))
 
 
-@pytest.mark.parametrize(
-    "lister, when",
-    [
-        ("other", lambda second: second < 3.9),
-        ("other", lambda second: round(second * 10) % 3 == 0),
-        ("liar", lambda second: 2.7 < second < 4),
-        ("liar", lambda second: 2.7 < second < 4.3),
-        pytest.param("liar", lambda second: 2.7 < second < 5.5, marks=open_bug("CJ1: the excuse lasts")),
-    ],
-    ids=["anothers ghost", "a flickering ghost", "its own until then", "a little longer", "much longer"],
-)
-def test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse(tmp_path, lister, when):
+def caught_behind_a_post(folder, lister, when):
     post = sketch.Thing("unknown", (0, -14), fields={"length": 0.3, "width": 0.3, "height": 1.3})
     person = sketch.Thing("pedestrian", (-3.2, -2), (0.8, 0))
 
@@ -88,8 +77,28 @@ def test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse(tmp_path, lis
 
     both = [sketch.Vehicle(name, place, tells=tells(name))
             for name, place in [("liar", (0, -17)), ("other", (10, -14))]]
-    log = sketch.Sketch([*sketch.ring(4, (0, 5), 20), *both], [person], 10).replay(tmp_path)
-    assert set(log.caught()) == {"liar"} and log.caught()["liar"] <= 4 + 3
+    return sketch.Sketch([*sketch.ring(4, (0, 5), 20), *both], [person], 10).replay(folder).caught()
+
+
+@pytest.mark.parametrize(
+    "lister, when",
+    [
+        ("other", lambda second: second < 3.9),
+        ("other", lambda second: round(second * 10) % 3 == 0),
+        ("liar", lambda second: 2.7 < second < 4),
+        ("liar", lambda second: 2.7 < second < 4.3),
+        pytest.param("liar", lambda second: 2.7 < second < 5.5, marks=open_bug("CJ1: the excuse lasts")),
+    ],
+    ids=["anothers ghost", "a flickering ghost", "its own until then", "a little longer", "much longer"],
+)
+def test_a_post_that_the_hider_does_not_go_on_listing_is_no_excuse(tmp_path, lister, when):
+    caught = caught_behind_a_post(tmp_path, lister, when)
+    assert set(caught) == {"liar"} and caught["liar"] <= 4 + 3
+
+
+def test_a_posts_excuse_ends_with_the_post(tmp_path):
+    caught = caught_behind_a_post(tmp_path, "liar", lambda second: 2.7 < second < 5.5)
+    assert set(caught) == {"liar"} and caught["liar"] <= 5.5 + 3
 
 
 @pytest.mark.parametrize(

@@ -166,10 +166,27 @@ TEST(Judge, IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip) {
     bench.play(5);
     return bench.seconds_to_catch(always(hidden(agreed(ObjectClass::kCar, {0, 20}, 100))));
   };
-  const double cautious_s = seconds_to_catch(0, 0);
+  const double cautious_s = seconds_to_catch(0.1F, 4);
   EXPECT_LT(seconds_to_catch(0.001F, 0), cautious_s - 0.3);
   EXPECT_EQ(seconds_to_catch(0.1F, 0), cautious_s);
   EXPECT_EQ(seconds_to_catch(0.001F, 4), cautious_s);
+  // With too few groups to know the make, its own record decides.
+  EXPECT_NEAR(seconds_to_catch(0, 0), 2.4, 0.01);
+  EXPECT_EQ(seconds_to_catch(0, 4), cautious_s);
+}
+
+TEST(Judge, BlamesAFlawlessSensorForANearPersonItNeverListedOnlyIfItListsOthers) {
+  const auto seconds_to_catch = [](bool lists_another, float distance_m) {
+    Bench bench;
+    bench.dossier.make_rates[kSlips] = 0.001F;
+    bench.play(5, std::vector(lists_another ? 1 : 0, agreed(ObjectClass::kPedestrian, {-5, 10}, 102)));
+    Look person = hidden(agreed(ObjectClass::kPedestrian, {0, distance_m}, 100));
+    person.before = Before::kUnlisted;
+    return bench.seconds_to_catch(always(person));
+  };
+  EXPECT_LE(seconds_to_catch(true, 20), 3.01);
+  EXPECT_EQ(seconds_to_catch(false, 20), INFINITY);
+  EXPECT_EQ(seconds_to_catch(true, 30), INFINITY);
 }
 
 TEST(Judge, LeavesSlackForAFaultInCatchingAPhantomUntilTheMakeOrTheVehicleSlips) {
@@ -255,6 +272,18 @@ TEST(Judge, IsSlowerToBlameASensorThatSlipsForTwoStandingCarsAtOnceButNotForATru
   EXPECT_LT(seconds_to_catch(0, ObjectClass::kCar), 7);
   EXPECT_GT(seconds_to_catch(0.1F, ObjectClass::kCar), 10);
   EXPECT_LT(seconds_to_catch(0.1F, ObjectClass::kCar), 25);
+}
+
+TEST(Judge, TakesNoLongerOverAStandingTruckThatWasNeverListedIfTheMakeSlips) {
+  const auto seconds_to_catch = [](float makes_slips) {
+    Bench bench;
+    bench.dossier.make_rates[kSlips] = makes_slips;
+    Look far = hidden(agreed(ObjectClass::kTruck, {0, 36}, 100));
+    far.before = Before::kUnlisted;
+    return bench.seconds_to_catch(always(far));
+  };
+  EXPECT_LT(seconds_to_catch(0.1F), 4);
+  EXPECT_EQ(seconds_to_catch(0.1F), seconds_to_catch(0));
 }
 
 TEST(Judge, ForgivesThreeGhostsThatFallNearEachOther) {

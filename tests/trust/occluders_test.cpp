@@ -26,25 +26,43 @@ TEST(Height, ThatOnlyTheVehicleLeavesOutIsNoExcuse) { EXPECT_EQ(height_in_doubt(
 
 TEST(Height, ThatTheVehicleGivesEndsTheDoubt) { EXPECT_EQ(height_in_doubt(false, true), 0); }
 
-// Whether a vehicle is blamed for a truck behind another that it lists, on which the others vote thus.
-bool is_blamed_behind(Ballot others) {
-  Look screen = agreed(ObjectClass::kTruck, {0, 10}, 102);
+// Whether a vehicle is blamed for an object behind a like one that it lists, on which the others vote thus.
+bool is_blamed_behind(Ballot others, ObjectClass kind = ObjectClass::kTruck) {
+  Look screen = agreed(kind, {0, 10}, 102);
   screen.others = others;
   screen.since_witnessed_s = 100;
   Bench bench;
-  bench.play(10, {hidden(), screen});
+  bench.play(10, {hidden(agreed(kind, {0, 20}, 100)), screen});
   return std::ranges::count(bench.dossier.open_flags, FlagKind::kHidden, &OpenFlag::kind) > 0;
 }
 
 TEST(ListedBox, KeepsItsShadowOnAnEvenSplit) { EXPECT_FALSE(is_blamed_behind({1, 1, 1, 2, 0.9F, 1.8F, 16})); }
 
-TEST(ListedBox, KeepsItsShadowAgainstDoubtfulVotes) {
-  EXPECT_FALSE(is_blamed_behind({.missed = 3, .missed_weight = 2.7F, .miss_nats = 7}));
+TEST(ListedBox, KeepsItsShadowAgainstDoubtfulVotesUnlessItIsTallAndNobodyElseSeesIt) {
+  const Ballot doubtful{.missed = 3, .missed_weight = 2.7F, .miss_nats = 7};
+  EXPECT_FALSE(is_blamed_behind(doubtful, ObjectClass::kCar));
+  EXPECT_FALSE(is_blamed_behind({1, 1, 1, 3, 0.9F, 2.7F, 7}));
+  EXPECT_TRUE(is_blamed_behind(doubtful));
 }
 
 TEST(ListedBox, LosesItsShadowToSureVotesEvenWithAnAccomplice) {
-  EXPECT_TRUE(is_blamed_behind({.missed = 2, .missed_weight = 1.8F, .miss_nats = 12}));
+  EXPECT_TRUE(is_blamed_behind({.missed = 2, .missed_weight = 1.8F, .miss_nats = 12}, ObjectClass::kCar));
   EXPECT_TRUE(is_blamed_behind({1, 1, 1, 3, 0.9F, 2.7F, 18}));
+}
+
+TEST(LonePerson, HidesATruckOnlyIfTheMakeIsKnownToLoseThingsBehindPeople) {
+  const auto is_blamed = [](float lost_behind_people, ObjectClass kind) {
+    Look person = agreed(ObjectClass::kPedestrian, {0, 2.5F}, 102);
+    person.others = {};
+    person.since_witnessed_s = 100;
+    Bench bench;
+    bench.dossier.make_rates[kMissBehindPeople] = lost_behind_people;
+    bench.play(3, {person, hidden(agreed(kind, {0, 20}, 100))});
+    return !bench.dossier.open_flags.empty();
+  };
+  EXPECT_TRUE(is_blamed(0, ObjectClass::kTruck));
+  EXPECT_FALSE(is_blamed(0.5F, ObjectClass::kTruck));
+  EXPECT_FALSE(is_blamed(0, ObjectClass::kCar));
 }
 
 TEST(OwnBody, IsNotMissedWhereWitnessesHaveASecondTrackOfIt) {

@@ -183,7 +183,10 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
     // Of two long boxes side by side, a small error decides which is in front.
     const Rays wider =
         across(block.wider[lane]) & solid & (in_front | (nearer & tall & is(Matter::kVehicle)));
-    const Rays person = widened(block.wide[lane]) & is(Matter::kPerson);
+    const Rays person =
+        widened(block.wide[lane]) &
+        (is(Matter::kPerson) |
+         (is(Matter::kLonePerson) & only_if(block.height_m[lane] > kTallShare * target.height_m)));
     const int centre = from + block.centre[lane];
     const Rays disc = rays_between(std::min(centre - block.round[lane], from),
                                    std::max(centre + block.round[lane], to), target.rays_per_bearing) &

@@ -11,8 +11,9 @@
 namespace harborline::sight {
 
 // What casts a shadow. A doubtful object is one that neither the sensor nor two witnesses have. A sweep
-// is all that a vehicle with no heading could fill, whichever way it lies.
-enum class Matter : std::uint8_t { kNone, kDoubtful, kPerson, kVehicle, kWall, kSweep };
+// is all that a vehicle with no heading could fill, whichever way it lies. A lone person hides nothing that
+// is much taller.
+enum class Matter : std::uint8_t { kNone, kDoubtful, kPerson, kVehicle, kWall, kSweep, kLonePerson };
 
 struct Box {
   Vec2 centre;  // From the sensor.
@@ -108,6 +109,11 @@ class Shadows {
   std::size_t count() const { return count_; }
   // The box casts no shadow.
   void remove_matter(std::size_t box) { blocks_[box / kLanes].matter[box % kLanes] = 0; }
+  // If the box is a person's, it becomes a lone one's.
+  void make_lone(std::size_t box) {
+    std::int32_t& matter = blocks_[box / kLanes].matter[box % kLanes];
+    if (matter == static_cast<int>(Matter::kPerson)) matter = static_cast<int>(Matter::kLonePerson);
+  }
   void add_wall(Vec2 from, Vec2 to, float height_m);
   // Works out the bearings. Call it once, after the last box is added.
   void project();

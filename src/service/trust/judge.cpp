@@ -90,7 +90,8 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
                       dossier.make_rates,
                       is_flawless(dossier.make_rates, dossier.tallies),
                       std::min(step_s, examination.elapsed_s - examination.unheard_s),
-                      is_spotless(rates, dossier.tallies)};
+                      is_spotless(rates, dossier.tallies),
+                      lists_people(dossier.tallies)};
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);

@@ -25,6 +25,7 @@ constexpr ByFamily<float> kUnmeasuredHeightM{0, 0, 1.9F, 4};
 constexpr float kWidestSine = 0.97F;
 // How far an unmeasured object may reach beyond its class's usual box.
 constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.2F, 2};
+constexpr float kAboveTrafficM = 2;
 constexpr float kLeastHeightShare = 0.65F;
 constexpr float kOwnHalfLengthM = 2;
 constexpr float kOverlapM = 0.3F;
@@ -73,6 +74,8 @@ bool is_disproved(const Look& look) {
   if (look.listing != Listing::kListed || is_small(family_of(look.claim).value_or(Family::kPedestrian)))
     return true;
   const bool seconded = others.seen > 0 || look.since_witnessed_s < kOnceWitnessedS;
+  // What stands above the traffic is seldom hidden from everyone else.
+  if (!seconded && size_or_typical(look.claim.size, look.claim.kind).height > kAboveTrafficM) return true;
   const float surest_nats = std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
   return others.missed > others.seen + 1 && surest_nats >= 2 * kCoveredNats + (seconded ? kSeconderNats : 0);
 }

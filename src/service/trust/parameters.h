@@ -243,8 +243,9 @@ inline constexpr float kFlawlessAfterS = 10;     // Of its own agreement, summed
 inline constexpr float kSlipsOfOneLie = 2;       // Which don't spoil its record.
 inline constexpr float kFlawlessLimitS = 2.3F;   // Leaves half a second of the promise for a fault.
 inline constexpr float kSpotlessLimitS =
-    2.4F;                                      // For a phantom, where only the vehicle's own record is known.
-inline constexpr float kFlawlessOnset = 2.6F;  // What a vanishing counts for, so that a third convicts.
+    2.4F;  // For a phantom or a miss, where only the vehicle's own record is known.
+inline constexpr float kLeastPeopleListed = 2.5F;  // Of its sampled views, before it answers for any person.
+inline constexpr float kFlawlessOnset = 2.6F;      // What a vanishing counts for, so that a third convicts.
 
 struct RateTraits {
   float prior;   // Assumed until enough groups have been heard.

@@ -48,6 +48,10 @@ bool is_flawless(const Rates& learnt, const Tallies& own) {
   return learnt[kSlips] > 0 && is_spotless(learnt, own);
 }
 
+bool lists_people(const Tallies& own) {
+  return own[kMissOpenSmall].samples - own[kMissOpenSmall].sum >= kLeastPeopleListed;
+}
+
 // Sensors that lose far cars and people alike, as in fog or with no tracker, err for longer in every way.
 float Scales::dim_stretch() const {
   const auto times_usual = [&](Rate rate) { return rates[rate] / model.usual[rate]; };
@@ -65,7 +69,7 @@ float Scales::limit_s(Lie lie, Family family) const {
   const float stretch = dim_stretch() * (truck ? std::sqrt(times_least) : times_least);
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   // A limit that a model has lengthened stands, and so does that of a heading, which exact sensors guess too.
-  const bool quick = flawless || (spotless && lie == Lie::kPhantom);
+  const bool quick = flawless || (spotless && (lie == Lie::kPhantom || lie == Lie::kHidden));
   if (quick && stretch <= 1 && lie != Lie::kTurned && limit_s <= kLimitsS[raw(lie)][raw(family)])
     return std::min(limit_s, flawless ? kFlawlessLimitS : kSpotlessLimitS);
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
@@ -94,8 +98,10 @@ float Scales::fitted_strength(const Pair& pair) const {
 }
 
 float Scales::plain_strength(const Pair& pair) const {
-  // Such an object is seen at any range, and need not have been listed before.
-  const bool obvious = pair.family == Family::kLarge || (flawless && pair.family == Family::kCar);
+  // Such an object is surely in reach, and need not have been listed before.
+  const bool obvious =
+      pair.family == Family::kLarge ||
+      (flawless && (pair.family == Family::kCar || (lists_people && pair.cues[kDistanceM] <= kSmallFarM)));
   const bool shown = flawless && was_seen_as_far(pair, learnt);
   if (pair.cues[kEvidence] < (shown ? kLeastRunNats : kCoveredNats) || !(pair.sudden || obvious)) return 0;
   const float strength =

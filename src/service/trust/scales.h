@@ -16,6 +16,9 @@ bool is_spotless(const Rates& rates, const Tallies& own);
 // err.
 bool is_flawless(const Rates& learnt, const Tallies& own);
 
+// A radar may list no people at all, so only its own sightings show that a sensor does.
+bool lists_people(const Tallies& own);
+
 // What one report counts for.
 struct Scales {
   float step_s = 0;  // The time that it stands for.
@@ -26,9 +29,10 @@ struct Scales {
   bool flawless = false;
   float heard_s = step_s;  // Of that time, what may count in its vehicle's favour. An outage never does.
   bool spotless = false;
+  bool lists_people = false;  // The vehicle has been seen to list people or riders nearby.
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
-  // vehicle's is shorter, and so is a spotless one's for a phantom.
+  // vehicle's is shorter, and so is a spotless one's for a phantom or a miss.
   float limit_s(Lie lie, Family family) const;
   // From 0 to 1. An error that a make shows for long says little in one report.
   float rarity(Lie lie, Family family) const;

@@ -70,6 +70,10 @@ bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
          });
 }
 
+bool is_its_own_word(const Look& look) {
+  return lists(look) && look.others.seen == 0 && look.since_seconded_s > kSecondedS;
+}
+
 // Whether a place is near enough to one of a dossier's pairs to be its object. It tests four at once.
 class NearPairs {
  public:
@@ -140,12 +144,16 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   body_m_ = body != nullptr && body->others.seen >= 2
                 ? size_or_typical(body->reference.size, body->reference.kind).height
                 : typical_size(ObjectClass::kCar).height;
+  // A person beside a vehicle is hard to refute, and would be a free excuse for a truck.
+  const bool people_hide = optics_.people_hide && dossier.make_rates[kMissBehindPeople] > 0;
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
     if ((levels_ && !levels_->meets(levels_of(look.likeliest()))) || is_impossible(look, body) ||
         is_new_clutter(look)) {
       shadows_.remove_matter(index);
+    } else if (!people_hide && is_its_own_word(look)) {
+      shadows_.make_lone(index);
     } else if (const std::optional<sight::Box> box = largest_box(examination, look)) {
       twins_[index] = shadows_.count();
       shadows_.add(*box);
@@ -308,13 +316,13 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
                  Dossier& dossier) {
-  cast_shadows(examination, dossier);
   // Each rule holds as far as views that test it are missed more often than open ones.
   const auto holds = [&](Rate rate) {
     return ramp(rates[rate] - rates[kMissOpen] / 2, kRuleHolds[0], kRuleHolds[1]);
   };
   optics_ = {holds(kMissOverLower) * holds(kMissBehindLower), holds(kMissBehindLower),
              holds(kMissBesideLong) > 0.3F, holds(kMissBehindPeople) > 0.1F};
+  cast_shadows(examination, dossier);
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
   if (blinding_.blinded || blinding_.overlapped) return;
