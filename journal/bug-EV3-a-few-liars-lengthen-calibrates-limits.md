@@ -14,3 +14,12 @@ or two past the limit are then better explained as the honest tail. Only each ve
 
 **To repeat.** `simulate` one junction (`segment_m = 125`, `lanes = 3`; 90 connected, 30 unconnected, `truck_share = 0.16`, 80 parked, 200 pedestrians and 20 cyclists a km; `sensors.seed = 3`) with
 `--seed 7 --duration 100 --set 'liars=[{lie="moved",count=3,duration_s=3.5,every_s=10}]'`, and calibrate. Replay `--seed 50 --duration 20` with ten `moved` liars under that model, and `check` it.
+
+**Fix.** Before a limit is fitted, up to 5% of the vehicles are left out if the model would flag them and their worst runs are two steps, or about 60%, beyond all the others'. Both recordings above now give the
+limits that they give without liars. A research-grade make's promised limits did not change.
+
+**Tried first.** Censoring the worst 4%, so that they count only as no better than the next. The moved car still took 3.2 s, and the phantom 3.7 s: three more vehicles at the end of a short tail draw it out.
+
+**Cost.** A make's rare errors are overlooked if nothing shorter foretells them. Those vehicles are flagged in service, as liars are.
+
+**Test.** `Limits.StayBuiltInThoughThreeInNinetyLieForJustLongerThanThem` in `tests/calibrate`.

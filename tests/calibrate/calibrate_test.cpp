@@ -58,6 +58,22 @@ TEST(Limits, StayBuiltInForACleanMakeThoughAFifthOfAShortRecordingLies) {
             trust::built_in_model().limits_s);
 }
 
+TEST(Limits, StayBuiltInThoughThreeInNinetyLieForJustLongerThanThem) {
+  const auto fitted_s = [](std::initializer_list<std::uint8_t> worst_steps) {
+    std::vector<Reached> fleet(90, {.driven_s = 100});
+    auto vehicle = fleet.begin();
+    for (const std::uint8_t steps : worst_steps)
+      vehicle++->limit[raw(Lie::kMoved)][raw(Family::kCar)] = steps;
+    trust::MakeModel model = trust::built_in_model();
+    fit_thresholds(fleet, model);
+    return limit_s(model, Lie::kMoved, Family::kCar);
+  };
+  const float built_in_s = limit_s(trust::built_in_model(), Lie::kMoved, Family::kCar);
+  EXPECT_EQ(fitted_s({4, 7, 7, 8}), built_in_s);
+  EXPECT_EQ(fitted_s({4, 6, 9, 14}), built_in_s);
+  EXPECT_GT(fitted_s({4, 4, 5, 5, 6, 6, 7, 7, 7, 8}), 1.5 * built_in_s);
+}
+
 TEST(Limits, StayNearTheBuiltInOnesWhenRunsAreFew) {
   EXPECT_LT(ghost_limit_s({.vehicles = 5, .driven_s = 120, .liars = 1, .ghost_s = 0.1}),
             1.3 * limit_s(trust::built_in_model(), Lie::kPhantom, Family::kPedestrian));

@@ -28,6 +28,10 @@ constexpr double kNatsSlope = 0.6;
 constexpr double kNatsSigma = 2.5;
 constexpr double kBarStepsForLimitStep = 0.6;  // Longer runs are rarer, so they may convict in poorer views.
 constexpr double kFewLiars = 0.02;
+// So few vehicles can't lengthen a limit with runs that go this many steps further than all the others'. More
+// bears more liars, and overlooks more of a make's rare errors.
+constexpr double kOutlyingShare = 0.05;
+constexpr int kOutlyingSteps = 2;
 
 bool is_promised(Lie lie, Family family) {
   return std::ranges::any_of(
@@ -49,10 +53,21 @@ std::vector<WorstRun> worst_runs(std::span<const Reached> fleet, auto steps_of) 
   return runs;
 }
 
+// Leaves out the few whom the model would flag, and whose runs the rest of the fleet comes nowhere near.
+std::vector<WorstRun> without_outliers(std::vector<WorstRun> runs) {
+  if (runs.empty()) return runs;
+  std::ranges::sort(runs, std::greater{}, &WorstRun::steps);
+  const int others = runs[static_cast<std::size_t>(kOutlyingShare * static_cast<double>(runs.size()))].steps;
+  std::erase_if(runs, [&](const WorstRun& run) {
+    return run.steps > kModelsStep && run.steps >= others + kOutlyingSteps;
+  });
+  return runs;
+}
+
 double limit_step(std::span<const Reached> fleet, Lie lie, Family family, double budget) {
   const double margin = is_promised(lie, family) ? 0 : kMarginSteps;
   const auto steps_of = [&](const Reached& vehicle) { return vehicle.limit[raw(lie)][raw(family)]; };
-  return margin + step_within(budget, worst_runs(fleet, steps_of),
+  return margin + step_within(budget, without_outliers(worst_runs(fleet, steps_of)),
                               {kModelsStep - 1 - margin, kLimitSigma, kLimitSlope, kModelsStep - 1});
 }
 
@@ -64,7 +79,7 @@ float limit_within_budget(std::span<const Reached> fleet, Lie lie, Family family
   const double budget = budget_of(lie, family);
   if (!is_promised(lie, family)) return limit_s(budget);
   const float overdrawn_s = limit_s(kOverdraft * budget);
-  return overdrawn_s <= kPromisedLimitS ? overdrawn_s : limit_s(budget);
+  return overdrawn_s <= std::max(kPromisedLimitS, swept_s) ? overdrawn_s : limit_s(budget);
 }
 
 // Only the length of its run tells a hider from a sensor that lapses in the open, so those whose runs were

@@ -21,9 +21,6 @@ constexpr double kBends[]{0.03, 0.12, 0.23, 0.46};
 constexpr std::pair<double, double> kLiarShares[]{{0.002, 0.6}, {0.02, 0.35}, {0.08, 0.04}, {0.25, 0.01}};
 // The share of liars whose worst run gets through every step.
 constexpr double kPersistent = 0.3;
-// Of the fleet, with the worst runs. How far those got is not read, so so few liars can't draw the tail out.
-// More leaves less to tell a long tail by.
-constexpr double kCensoredShare = 0.04;
 constexpr double kGrid = 0.33;
 
 // Vehicles alike in worst run, and in driving to within a tenth or so.
@@ -31,7 +28,6 @@ struct Cohort {
   int steps = 0;
   double drives = 0;
   int vehicles = 0;
-  bool censored = false;  // Their worst runs got through at least `steps`.
 };
 
 // The first step of the tail. All that got no further than it count alike.
@@ -51,21 +47,14 @@ int tail_start(std::span<const WorstRun> fleet) {
 }
 
 std::vector<Cohort> cohorts_of(std::span<const WorstRun> fleet, int start) {
-  std::vector<WorstRun> runs(fleet.begin(), fleet.end());
-  std::erase_if(runs, [](const WorstRun& run) { return run.drives <= 0; });
-  std::ranges::stable_sort(runs, std::greater{}, &WorstRun::steps);
-  const auto censored = static_cast<std::size_t>(kCensoredShare * static_cast<double>(runs.size()));
-  std::map<std::tuple<int, long, bool>, int> counts;
-  for (std::size_t rank = 0; rank < runs.size(); ++rank) {
-    const int steps = std::max(runs[std::max(rank, censored)].steps, start);
-    ++counts[{steps, std::lround(4 * std::log2(runs[rank].drives)), rank < censored}];
+  std::map<std::pair<int, long>, int> counts;
+  for (const WorstRun& run : fleet) {
+    if (run.drives > 0) ++counts[{std::max(run.steps, start), std::lround(4 * std::log2(run.drives))}];
   }
   std::vector<Cohort> cohorts;
   cohorts.reserve(counts.size());
-  for (const auto& [key, vehicles] : counts) {
-    const auto [steps, quarter_octaves, is_censored] = key;
-    cohorts.push_back({steps, std::exp2(static_cast<double>(quarter_octaves) / 4), vehicles, is_censored});
-  }
+  for (const auto& [key, vehicles] : counts)
+    cohorts.push_back({key.first, std::exp2(static_cast<double>(key.second) / 4), vehicles});
   return cohorts;
 }
 
@@ -89,9 +78,8 @@ struct Hypothesis {
 
   double log_likelihood(std::span<const Cohort> cohorts, int start) const {
     double sum = 0;
-    for (const auto& [steps, drives, vehicles, censored] : cohorts) {
-      const double chance =
-          (censored ? 1 : at_most(steps, drives)) - (steps > start ? at_most(steps - 1, drives) : 0);
+    for (const auto& [steps, drives, vehicles] : cohorts) {
+      const double chance = at_most(steps, drives) - (steps > start ? at_most(steps - 1, drives) : 0);
       sum += vehicles * std::log(std::max(chance, 1e-12));
     }
     return sum;
