@@ -11,3 +11,7 @@ With the default profile, the same reports got none. Over five streets and three
 So a larger `max_sigma_m` takes the excuse away and gives nothing in its place. `replay` can't show it, since it has no profiles.
 
 **To repeat.** Three cars stand at (0, 0), (-22, 7) and (12, -7), and list each other exactly. After 3 s the first gives its position 4 m north, with `sigma = 3`. Read `flags list` 8 s later.
+
+**Fix.** A sigma over 1 m owns to a poor position, whatever the profile allows. How many sightings fit is counted within 1 m, and not by the tracker, whose gates such a sigma widens. All three errors above now raise no flag.
+
+**Test.** `Bearings.AVehicleThatOwnsToAPoorPositionIsLostWhateverItIsEnrolledFor` in `tests/trust/bearings_test.cpp`.

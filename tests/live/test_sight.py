@@ -4,6 +4,7 @@ import math
 from dataclasses import replace
 
 import pytest
+from sketch import START, Sketch, Thing, ring
 from square import BYSTANDERS, LIAR, SINCE, TRUCK, WITNESSES, assert_caught, claiming, lying
 from street import SIZE, Box, Car, Street, accused, cars, statuses
 from test_honest_senders import PARKED, RING, Shaped, assert_has_weight, editing
@@ -146,6 +147,18 @@ def test_a_position_error_in_a_quiet_street(tmp_path, trigger):
 
     street = Street(RING[:3], [] if trigger else PARKED, seconds=14, edit=editing("v0", astray))
     assert not accused(street.replay(tmp_path))
+
+
+@pytest.mark.parametrize("parked", [[], [(-40, 20), (45, -25), (10, 35)]], ids=["quiet", "parked"])
+def test_two_vehicles_that_drift_off_together_are_lost_and_not_accused(tmp_path, parked):
+    sketch = Sketch(ring(5, radius=18), [Thing("car", place) for place in parked], seconds=28, noise_m=0.15)
+    reports = sketch.reports()
+    for report in reports:
+        if report["vehicle"] in ("v0", "v1"):
+            report["lat"] += min(0.3 * (report["t"] - START), 6) / 111296
+    log = sketch.replay(tmp_path, reports)
+    assert not accused(log)
+    assert all(second < 22 for name in ("v0", "v1") for second, _ in log.trusts(name))
 
 
 @WITH_CONTROL

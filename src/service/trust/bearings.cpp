@@ -1,10 +1,14 @@
 #include "trust/bearings.h"
 
+#include "trust/pose.h"
+
 namespace harborline::trust {
 namespace {
 
-constexpr float kFitsM = 1;           // A sighting this near an object lies on it.
-constexpr float kOwnedSigmas = 3;     // The farthest that a position is out, by its own sigma.
+constexpr float kFitsM = 1;        // A sighting this near an object lies on it.
+constexpr float kOwnedSigmas = 3;  // The farthest that a position is out, by its own sigma.
+constexpr float kPoorSigmaM = 1;   // A greater one owns to a poor position, whatever the profile allows.
+constexpr float kFarthestSharedErrorM = 10;
 constexpr int kMostShiftsTried = 24;  // More finds a shift among more objects, and costs more.
 
 void count_lost(float lost_s, Dossier& dossier) {
@@ -16,12 +20,15 @@ void count_lost(float lost_s, Dossier& dossier) {
   dossier.trust = std::min(dossier.trust, dossier.broad.mean());
 }
 
+bool lies_on(const Look& claimed, Vec2 shift, const Look& real) {
+  return norm_squared(claimed.claim.position + shift - real.reference.position) < square(kFitsM);
+}
+
 // How many of the report's sightings lie on objects that witnesses see, once this is added to them.
 int fitting(std::span<const Look> looks, Vec2 shift) {
   return static_cast<int>(std::ranges::count_if(looks, [&](const Look& claimed) {
     return claims(claimed) && std::ranges::any_of(looks, [&](const Look& real) {
-             return real.others.seen >= 2 &&
-                    norm_squared(claimed.claim.position + shift - real.reference.position) < square(kFitsM);
+             return real.others.seen >= 2 && lies_on(claimed, shift, real);
            });
   }));
 }
@@ -30,10 +37,11 @@ int fitting(std::span<const Look> looks, Vec2 shift) {
 // That takes two sightings, where any other vehicle needs four to be lost.
 bool owns_to_a_misfit(const Examination& examination) {
   const float sigma_m = examination.report.sigma_m;
-  if (sigma_m <= examination.sender.profile.max_sigma_m || examination.fit.close >= kLeastAstray)
-    return false;
+  if (sigma_m <= std::min(examination.sender.profile.max_sigma_m, kPoorSigmaM)) return false;
   const std::span<const Look> looks = examination.looks;
+  // The tracker's own count will not do, since a profile that allows such a sigma widens its gates.
   const int needed = std::max(fitting(looks, {}) + 1, 2);
+  if (needed > kLeastAstray) return false;
   int tries = kMostShiftsTried;
   for (const Look& claimed : looks) {
     for (const Look& real : claims(claimed) ? looks : std::span<const Look>{}) {
@@ -44,6 +52,25 @@ bool owns_to_a_misfit(const Examination& examination) {
     }
   }
   return false;
+}
+
+// Vehicles that share an error of position second each other's sightings, so none of those is astray. But the
+// shift to where witnesses see the vehicle itself puts its sightings on what it lacks.
+bool shares_a_misfit(const Examination& examination) {
+  const Look* body = examination.fit.close < kLeastAstray ? own_body(examination) : nullptr;
+  if (body == nullptr || body->others.seen >= 2) return false;
+  const std::span<const Look> looks = examination.looks;
+  const auto is_lacking = [](const Look& look) { return !claims(look) && look.others.seen >= 2; };
+  return std::ranges::any_of(looks, [&](const Look& seen_as) {
+    const Vec2 shift = seen_as.reference.position - body->claim.position;
+    if (!is_lacking(seen_as) || norm(shift) < 2 * kFitsM || norm(shift) > kFarthestSharedErrorM) return false;
+    const auto mended = std::ranges::count_if(looks, [&](const Look& real) {
+      return is_lacking(real) && std::ranges::any_of(looks, [&](const Look& claimed) {
+               return claims(claimed) && claimed.others.seen < 2 && lies_on(claimed, shift, real);
+             });
+    });
+    return mended >= kLeastAstray;
+  });
 }
 
 }  // namespace
@@ -73,7 +100,8 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   // A make with many ghosts has sightings astray in reports that fit.
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
-  if ((astray >= kLeastAstray && astray > static_cast<float>(fit.close)) || owns_to_a_misfit(examination)) {
+  if ((astray >= kLeastAstray && astray > static_cast<float>(fit.close)) || owns_to_a_misfit(examination) ||
+      shares_a_misfit(examination)) {
     count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);
     bearings.recovery_s = kRecoveryS;
     return;

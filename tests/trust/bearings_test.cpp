@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include "tests/trust/bench.h"
+
+namespace harborline::trust {
+namespace {
+
+// Cars that witnesses see, each of which the vehicle lists apart from its track, this far off. The first is
+// itself.
+std::vector<Look> misplaced(std::span<const Vec2> errors, std::uint8_t seconders) {
+  std::vector<Look> looks;
+  for (std::uint32_t car = 0; car < errors.size(); ++car) {
+    const Vec2 place = car == 0 ? errors[0] * -1 : direction_of(70 * static_cast<float>(car)) * 20;
+    looks.push_back(hidden(agreed(ObjectClass::kCar, place, car + 1)));
+    Look& sighting = looks.emplace_back(agreed(ObjectClass::kCar, place + errors[car], car + 100));
+    if (car == 0) sighting.listing = Listing::kOwnBody;
+    sighting.others = {.seen = seconders};
+  }
+  return looks;
+}
+
+bool is_lost(std::vector<Look> looks, float sigma_m = 0.5F, float enrolled_sigma_m = 1) {
+  Bench bench;
+  bench.sender.profile.max_sigma_m = enrolled_sigma_m;
+  const Report report{.sigma_m = sigma_m};
+  return bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost;
+}
+
+TEST(Bearings, AVehicleThatOwnsToAPoorPositionIsLostWhateverItIsEnrolledFor) {
+  const std::vector looks = misplaced(std::vector(2, Vec2{0, 4}), 0);
+  for (const float enrolled_sigma_m : {1.0F, 5.0F}) {
+    EXPECT_TRUE(is_lost(looks, 3, enrolled_sigma_m)) << enrolled_sigma_m;
+    EXPECT_FALSE(is_lost(looks, 0.5F, enrolled_sigma_m)) << enrolled_sigma_m;
+  }
+}
+
+TEST(Bearings, AVehicleIsLostThoughAnotherSharesItsErrorOnlyIfOneShiftMendsIt) {
+  EXPECT_TRUE(is_lost(misplaced(std::vector(4, Vec2{0, 4}), 1)));
+  EXPECT_FALSE(is_lost(misplaced(std::vector<Vec2>{{0, 4}, {4, 0}, {0, -4}, {-4, 0}}, 1)));
+}
+
+}  // namespace
+}  // namespace harborline::trust
