@@ -30,6 +30,10 @@ inline Look phantom(Vec2 place = {0, 15}) {
   return look;
 }
 
+inline auto always(const Look& look) {
+  return [look](int /*report*/) { return std::vector{look}; };
+}
+
 struct Bench {
   static Look parked(std::uint32_t car) {
     return agreed(ObjectClass::kCar, direction_of(75 + 30 * static_cast<float>(car)) * 45, car + 1);

@@ -7,10 +7,6 @@
 namespace harborline::trust {
 namespace {
 
-auto always(const Look& look) {
-  return [look](int /*report*/) { return std::vector{look}; };
-}
-
 Look altered(auto change) {
   Look look = agreed(ObjectClass::kCar, {0, 20}, 100);
   change(look.claim);

@@ -32,6 +32,7 @@ struct Onlooker {
   tracker::Tracker& tracker;
   Instant instant;
   Instant now;
+  Vec2 standpoint;
   tracker::Tracks::Forecast forecast;
   trust::Before unlisted{};  // What it means that its last votes lack a track.
 };
@@ -120,6 +121,9 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.since_seconded_s = in_seconds(onlooker.now - track.seen_by_two);
   look.miss_nats = 0;
   look.covered = look.may_stand = false;
+  look.on_its_spot =
+      norm_squared(look.reference.position - onlooker.standpoint) < square(trust::kOverSensorM) &&
+      track.is_occupied_by_another(onlooker.tracker.voter().sender.vehicle, onlooker.now);
   take_ballot(track.tally.ballot, look.others);
 }
 
@@ -241,7 +245,11 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
-  const Onlooker onlooker{tracker, view.instant(), now, tracks.forecast(view.instant()),
+  const Onlooker onlooker{tracker,
+                          view.instant(),
+                          now,
+                          view.standpoint,
+                          tracks.forecast(view.instant()),
                           has_last ? trust::Before::kUnlisted : trust::Before::kUnknown};
   tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, [&](tracker::Marks& marks) {
     for (const Claim& claim : view.claims) {

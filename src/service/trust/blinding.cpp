@@ -1,5 +1,6 @@
 #include "trust/blinding.h"
 
+#include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/parameters.h"
 #include "trust/pose.h"
@@ -69,6 +70,15 @@ bool is_impossible(const Look& box, const Look* body) {
   if (axis == Vec2{}) return norm(apart) < own.width / 2 + margin_m;
   return std::abs(dot(apart, axis)) < own.length / 2 + margin_m &&
          std::abs(cross(apart, axis)) < own.width / 2 + margin_m;
+}
+
+bool is_said_to_be_covered(const Examination& examination) {
+  return std::ranges::any_of(examination.looks, [&](const Look& look) {
+    return look.on_its_spot ||
+           (look.reported && look.others.seen == 0 && look.listing != Listing::kOwnBody &&
+            !is_small(look.reference) &&
+            norm_squared(look.reference.position - examination.position) < square(kOverSensorM));
+  });
 }
 
 Blinding blinding_of(const Examination& examination, std::span<const std::uint32_t> holders, int shared) {

@@ -15,6 +15,10 @@ struct Blinding {
 // can't vote against it, since their sightings of the vehicle might be of it.
 bool is_impossible(const Look& box, const Look* body);
 
+// Whether another vehicle says that it stands over the sensor, or lists a vehicle there that no witness does.
+// Vehicles in a heap blind each other, so they have no weight to say it with.
+bool is_said_to_be_covered(const Examination& examination);
+
 // `holders` are the looks whose likeliest boxes hold the sensor, and `shared` counts the vehicle's sightings
 // that others have too.
 Blinding blinding_of(const Examination& examination, std::span<const std::uint32_t> holders, int shared);

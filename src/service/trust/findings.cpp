@@ -1,6 +1,7 @@
 #include "trust/findings.h"
 
 #include "base/ramp.h"
+#include "trust/blinding.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/pose.h"
@@ -52,13 +53,20 @@ float refusal_of(const Look& look) {
   const Family family = family_of(figure).value_or(Family::kCar);
   const bool once_witnessed =
       look.since_witnessed_s < (is_small(family) ? kSmallOnceWitnessedS : kOnceWitnessedS);
-  const float seconders = others.seen > 0 ? others.seen : look.since_seconded_s < kSecondedS ? 1 : 0;
+  const int seconders = others.seen > 0 ? others.seen + (look.since_witnessed_s < kStillSeenS ? 1 : 0)
+                                        : (look.since_seconded_s < kSecondedS ? 1 : 0);
   const float needed_nats =
-      kRefusalNats[raw(family)] + std::max(kSeconderNats * (seconders + (once_witnessed ? 2.5F : 0.0F)),
-                                           look.tracked_s > kLongTrackedS ? kLongTrackedNats : 0);
+      kRefusalNats[raw(family)] +
+      std::max(kSeconderNats * (static_cast<float>(seconders) + (once_witnessed ? 2.5F : 0.0F)),
+               look.tracked_s > kLongTrackedS ? kLongTrackedNats : 0);
   // Two witnesses suffice. More add nothing, since what hides an object from two may hide it from all.
   const float surest_nats = std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
-  return std::clamp((surest_nats - 2 * kSharedNats) / needed_nats, kLoneRefusal, kStrongestRefusal);
+  return std::max((surest_nats - 2 * kSharedNats) / needed_nats, kLoneRefusal);
+}
+
+float strongest_refusal(const Look& look, Family family, bool isolated) {
+  if (look.tracked_s > kLongTrackedS) return kStrongestOldRefusal;
+  return family == Family::kPedestrian && isolated ? kStrongestNewRefusal : kStrongestRefusal;
 }
 
 bool is_known(const Look& lone) { return lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS; }
@@ -109,6 +117,7 @@ const Pair* jump_of(const Look& look, std::span<const Pair> pairs, float elapsed
 bool lists_its_like_near(const Look& missed, std::span<const Look> looks) {
   return std::ranges::any_of(looks, [&](const Look& look) {
     return look.listing == Listing::kListed && confusable(look.claim, missed.reference) &&
+           in_step(look.claim, missed.reference) &&
            norm_squared(look.claim.position - missed.reference.position) < square(kFarthestMoveM);
   });
 }
@@ -198,6 +207,9 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses();
+  const auto misses = static_cast<float>(std::ranges::count(findings_.against, Lie::kHidden, &Finding::lie));
+  findings_.smothered = misses > 1 && misses >= kGrossShare * (misses + findings_.agreeing) &&
+                        is_said_to_be_covered(examination);
   for (const std::uint16_t index : lone_) {
     find_phantom(examination, looks[index]);
     find_overlap(examination, looks[index], rates);
@@ -320,7 +332,9 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
   const Surroundings near = surroundings_of(examination.looks, look, claim);
-  const float strength = refusal * ramp(near.like_m, kCrowdM, 2 * kCrowdM);
+  const float isolation = ramp(near.like_m, kEchoM, 2 * kEchoM);
+  const float strength = std::min(refusal, strongest_refusal(look, *family, isolation >= 1)) *
+                         ramp(near.like_m, kCrowdM, 2 * kCrowdM);
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
   const float far = !look.may_be_misplaced
@@ -333,16 +347,20 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
   // With no velocity of its own, it moves as its sender's sightings have.
   const Vec2 velocity =
       claim.has_velocity || !look.reference.has_velocity ? claim.velocity : look.reference.velocity;
-  findings_.against.push_back({.lie = Lie::kPhantom,
-                               .object = claim.kind,
-                               .family = *family,
-                               .track = look.object,
-                               .position = claim.position - velocity * ago_s,
-                               .velocity = velocity,
-                               .cues = {strength},
-                               .ago_s = ago_s,
-                               .pace = std::lerp(1.0F, kDoubtfulPace, doubt),
-                               .isolation = ramp(near.like_m, kEchoM, 2 * kEchoM)});
+  findings_.against.push_back(
+      {.lie = Lie::kPhantom,
+       .object = claim.kind,
+       .family = *family,
+       .track = look.object,
+       .position = claim.position - velocity * ago_s,
+       .velocity = velocity,
+       .cues = {strength},
+       .ago_s = ago_s,
+       .pace = std::lerp(1.0F, kDoubtfulPace, doubt),
+       .isolation = isolation,
+       .unanswered_s = !late && look.before == Before::kListed && look.others.seen == 0
+                           ? std::min(look.tracked_s, kMostUnansweredS)
+                           : 0});
 }
 
 float Finder::find_alterations(const Examination& examination, const Look& look, const Look& listed,
@@ -368,6 +386,9 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     Finding& finding = findings_.against.emplace_back(finding_on(look, lie, {strength}));
     finding.sudden = jumped && lie == Lie::kMoved && strength >= kWeakestJump;
     finding.dispute = {claim, reference};
+    // Witnesses see only the larger of two vehicles that touch.
+    if (lie == Lie::kResized && listed.listing == Listing::kOwnBody && family_of(claim) < family)
+      finding.pace = kDoubtfulPace;
   };
   const auto tally = [&](Rate rate, float variance) {
     constexpr float kMostVariances = 16;

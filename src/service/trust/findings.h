@@ -21,6 +21,7 @@ struct Finding {
   float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.
   // Of a miss: by how many votes it loses, if all who have yet to speak miss the object too.
   int margin = 1;
+  float unanswered_s = 0;          // For which a phantom may have been listed before any witness looked.
   std::optional<Dispute> dispute;  // If it gives a false account of an object that witnesses see.
 
   float strength() const { return strength_of(lie, cues); }
@@ -28,6 +29,8 @@ struct Finding {
 
 struct Findings {
   std::vector<Finding> against;
+  // It misses much, and another vehicle says that something stands over its sensor. It may be blind.
+  bool smothered = false;
   float agreeing = 0;  // The objects that it lists as two witnesses do.
 };
 

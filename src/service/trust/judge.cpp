@@ -24,6 +24,7 @@ float update_broad(const Findings& findings, const Doubt* missing, const Scales&
   for (const Finding& finding : findings.against) {
     if (finding.margin <= 0 || (missing != nullptr && missing->covers(finding.lie, finding.position)))
       continue;
+    if (findings.smothered && finding.lie == Lie::kHidden) continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
@@ -111,7 +112,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
-    verdict.lost = finder_.survey().blinded();
+    verdict.lost = finder_.survey().blinded() || findings.smothered;
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 

@@ -15,6 +15,8 @@ namespace harborline::trust {
 
 // The judge needs a look at each track this near the vehicle, and at each that the vehicle listed.
 inline constexpr float kLookRangeM = 56;
+// A vehicle whose centre is this near a sensor stands over it.
+inline constexpr float kOverSensorM = 2.3F;
 
 // An object as one vehicle listed it, or as several agree on it.
 struct Figure {
@@ -85,6 +87,8 @@ struct Look {
   bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
   // It is excused only since what a thinned list gave in reports that were not heard here is not known.
   bool may_stand = false;
+  bool on_its_spot =
+      false;             // Another connected vehicle says that it is this object, which touches the sensor.
   float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.

@@ -29,16 +29,18 @@ struct Pair {
   bool relisted = false;     // Its phantom was back in the last judged report, and witnesses had yet to look.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
-  Cues cues{};               // Means over the run's last limit. Old looks fade as new ones come.
-  float strength = 0;        // Of the run. At 1, it convicts once it has lasted its horizon.
-  float piece = 0;           // The run's evidence as one piece of a longer lie, which outlasts it.
-  float length_s = 0;        // Of the current run.
-  float limit_s = 1;         // That the run was last measured against.
-  float quiet_s = 0;         // Of reports since the vehicle last disagreed.
-  float doubted_s = 0;       // Of disagreement that counts only if all the witnesses uphold it.
-  float adrift_m = 0;        // How far from its place an absence may have left its object.
-  float kept = 0;            // The pieces of the runs that have ended.
-  float agreed_s = 0;        // Between those runs and since.
+  Cues cues{};          // Means over the run's last limit. Old looks fade as new ones come.
+  float strength = 0;   // Of the run. At 1, it convicts once it has lasted its horizon.
+  float piece = 0;      // The run's evidence as one piece of a longer lie, which outlasts it.
+  float length_s = 0;   // Of the current run.
+  float limit_s = 1;    // That the run was last measured against.
+  float quiet_s = 0;    // Of reports since the vehicle last disagreed.
+  float doubted_s = 0;  // Of disagreement that counts only if all the witnesses uphold it.
+  float adrift_m = 0;   // How far from its place an absence may have left its object.
+  float kept = 0;       // The pieces of the runs that have ended.
+  float agreed_s = 0;   // Between those runs and since.
+  // Of reports since witnesses contradicted it. It is not stored, since only this judge could name them.
+  float uncontradicted_s = INFINITY;
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
 
   FlagKind kind() const { return flag_kind_of(lie); }

@@ -108,12 +108,13 @@ class Update {
 
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
-      const Pair& pair = pairs_[index];
+      Pair& pair = pairs_[index];
+      pair.uncontradicted_s = witnessed_[index] ? 0 : pair.uncontradicted_s + elapsed_s_;
       const bool spent =
           pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.sum() <= 0;
       if (spent) continue;
       // Only a report that witnesses contradict convicts, so that every flag names them.
-      const bool open = pair.serial == 0 && witnessed_[index];
+      const bool open = pair.serial == 0 && (witnessed_[index] || stands_refuted(pair));
       const bool adds_up = open && dossier_.slow_sum + folded(pair) > 1;
       if (adds_up) dossier_.slow_sum = 0;
       if (adds_up || (open && convicts(pair)))
@@ -134,6 +135,15 @@ class Update {
     const float stood_s = thinned_ ? pair.doubted_s : 0;
     return resuming_ && pair.length_s > 0 && pair.length_s + stood_s >= kUpheldS &&
            pair.strength > kLoneRefusal;
+  }
+
+  // A phantom that witnesses have refuted does not wait for them to get another view of its place.
+  bool stands_refuted(const Pair& pair) const {
+    if (pair.lie != Lie::kPhantom || pair.uncontradicted_s > kRefutationStandsS || pair.run_guilt() < 1 ||
+        doubt_ != nullptr)
+      return false;
+    const Look* look = nearest_look(pair, 0);
+    return look != nullptr && is_lone(*look) && look->since_witnessed_s >= kCorroboratedS;
   }
 
   bool convicts(const Pair& pair) const {
@@ -170,7 +180,7 @@ class Update {
       if (tracks_[index] || pair.lie != finding.lie || pair.object != finding.object ||
           pair.quiet_s > kSoughtForS ||
           norm(pair.position + pair.velocity * moved_s_ - finding.position) >= pair.adrift_m ||
-          nearest_look(pair) != nullptr)
+          nearest_look(pair, moved_s_) != nullptr)
         continue;
       // It may be another, so one look must not convict.
       pair.length_s = std::min(pair.length_s, std::max(pair.limit_s - kUpheldS, kUpheldS));
@@ -264,7 +274,8 @@ class Update {
     // So do the true reports that a flood puts between false ones, and the first after a takeover.
     if (pair.lie != Lie::kPhantom && !begins && finding.sudden)
       span_s += std::min(pair.quiet_s, kLongestBlipS);
-    if (pair.lie == Lie::kPhantom && begins && finding.ago_s == 0) span_s += kReportS;
+    if (pair.lie == Lie::kPhantom && begins && finding.ago_s == 0)
+      span_s = std::max(span_s + kReportS, finding.unanswered_s);
     if (pair.lie == Lie::kPhantom && !begins) {
       // Ghosts at random places seldom come back so exactly.
       const bool flashes = pair.length_s <= 2 * kReportS && pair.quiet_s > kFlashS &&
@@ -316,12 +327,16 @@ class Update {
     pair.piece = std::round(scales_.piece_of(pair) * kStepsPerUnit) / kStepsPerUnit;
   }
 
-  const Look* nearest_look(const Pair& pair) const {
+  // The pair's place is as of `ago_s` before this report.
+  const Look* nearest_look(const Pair& pair, float ago_s) const {
     const Look* nearest = nullptr;
     float least = 2;
     const bool phantom = pair.lie == Lie::kPhantom;
     for (const Look& look : looks_) {
-      const float apart = distance(pair, look.reference.position, 0);
+      // A far sighting of a long vehicle may lie well off its track.
+      const bool as_listed = phantom && look.listing == Listing::kListed;
+      const float apart = std::min(distance(pair, look.reference.position, moved_s_ - ago_s),
+                                   as_listed ? distance(pair, look.claim.position, moved_s_ - ago_s) : 1);
       if (apart >= 1 || (phantom ? look.listing == Listing::kNone : look.others.seen == 0)) continue;
       // After an outage the gate is wide, and a phantom's own sighting comes before all else in it.
       const float rank = apart + (phantom && !is_lone(look) ? 1.0F : 0.0F);
@@ -340,7 +355,7 @@ class Update {
 
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
-    const Look* nearest = nearest_look(pair);
+    const Look* nearest = nearest_look(pair, moved_s_);
     const bool phantom = pair.lie == Lie::kPhantom;
     const float step_s = scales_.step_s;
     pair.position += pair.velocity * moved_s_;
@@ -390,7 +405,9 @@ class Update {
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
     if (!listed && pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && elapsed_s_ > kThinnedStepS)
       carry(pair, kLongestBlipS);
-    if (listed && pair.lie == Lie::kPhantom && nearest->others.seen == 0 && pair.length_s > 0) {
+    // One seconder does not end a run in the moment for which those that refuted it lose their view.
+    const int seconders = pair.uncontradicted_s <= kRefutationStandsS ? 1 : 0;
+    if (listed && phantom && nearest->others.seen <= seconders && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       pair.relisted = nearest->before == Before::kUnlisted;
       if (pair.relisted) return;

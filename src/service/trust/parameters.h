@@ -13,7 +13,7 @@ namespace harborline::trust {
 inline constexpr ByFamily<float> kBarNats{1.4F, 2.5F, 1.3F, 3.7F};
 inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
     {2.7F, 2.7F, 2.7F, 2.3F},    // Hidden.
-    {2.55F, 2.8F, 2.8F, 2.8F},   // Phantom.
+    {2.75F, 2.8F, 2.8F, 2.8F},   // Phantom.
     {4, 4, 2.25F, 2.6F},         // Moved.
     {6, 6, 2.6F, 2.6F},          // Resized.
     {2.75F, 2.75F, 2.6F, 2.6F},  // Reclassified.
@@ -24,6 +24,9 @@ inline constexpr std::array<ByFamily<float>, kLieCount> kLimitsS{{
 // Time.
 inline constexpr float kLongestStepS =
     0.5F;  // That one report stands for. More is quicker on slow senders, and less sure.
+// A sender this slow would miss the promise's 3 s by a report, so a phantom person's limit is this much less.
+inline constexpr float kSlowStepS[]{0.3F, 0.45F};
+inline constexpr float kSlowSenderLeadS = 0.2F;
 inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
 
 // Sight.
@@ -78,19 +81,26 @@ inline constexpr float kStrongestError = 1.5F;  // More lets a moment's large er
 inline constexpr float kJumpShare = 0.6F;       // What a move gains if it came in one step,
 inline constexpr float kJumpM = 1.6F;           // of at least this length,
 inline constexpr float kWeakestJump = 0.3F;     // and this strength.
-inline constexpr float kStrongestRefusal =
-    1.8F;  // More lets a moment of sure witnesses make up for doubtful ones.
+// More lets a moment of sure witnesses make up for doubtful ones. A real object that has long been tracked
+// has had many such moments, and a new sighting of a person, apart from all others, has had few.
+inline constexpr float kStrongestRefusal = 1.8F;
+inline constexpr float kStrongestOldRefusal = 1.4F;
+inline constexpr float kStrongestNewRefusal = 3;
+inline constexpr float kRefutationStandsS = 1.5F;  // For which it convicts after its witnesses lose the view.
+inline constexpr float kMostUnansweredS = 0.6F;    // Of a phantom's age that counts before its first vote.
 inline constexpr float kLoneRefusal =
     0.25F;                                   // One witness can't refute, but its miss starts the run's clock.
 inline constexpr float kOnceWitnessedS = 5;  // What two saw this lately needs a stronger refusal.
 // The same for a person or rider, whom witnesses lose for longer.
 inline constexpr float kSmallOnceWitnessedS = 20;
+inline constexpr float kStillSeenS =
+    60;  // What two saw this lately, and another still sees, counts as seen by one more.
 inline constexpr float kSecondedS = 20;  // For which one other vehicle's sighting of it still counts.
 // Of the two surest misses together, for a strength of 1. Less blames more who alone see a real object.
 inline constexpr ByFamily<float> kRefusalNats{2, 3, 4, 4};
 // What has been tracked for this long needs so much more: a real object has had many chances to be missed.
-inline constexpr float kLongTrackedS = 4;
-inline constexpr float kLongTrackedNats = 1.1F;
+inline constexpr float kLongTrackedS = 3.5F;
+inline constexpr float kLongTrackedNats = 2;
 inline constexpr float kSharedNats =
     2.5F;  // Taken off each miss, since one cause may blind all the witnesses.
 inline constexpr float kFarPhantomM[]{44, 58};  // Over which a sighting comes to be misplaced for long.
@@ -235,6 +245,8 @@ inline constexpr float kPriorGroups =
 
 inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
+// A jam blocks far views too. So limits for what a vehicle lists grow only as its make slips this often.
+inline constexpr float kDimSlips[]{0.2F, 0.28F};
 inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
 
 // A flawless vehicle is of a make that is seen never to slip, and has not slipped either.
@@ -264,7 +276,7 @@ inline constexpr std::array<RateTraits, kRateCount> kRateTraits{{
     {0.3F, 0.001F, 10, 200},     // kMissInPart
     {0.08F, 0.001F, 4, 200},     // kMissBesideLong
     {0.3F, 0.001F, 4, 200},      // kMissBehindPeople
-    {0.007F, 0.007F, 1, 120},    // kLongGhosts
+    {0.0075F, 0.0075F, 1, 120},  // kLongGhosts
     {0.0012F, 0.0012F, 1, 120},  // kLongErrors
     {0.11F, 0.09F, 10, 400},     // kPlaceVariance
     {0.006F, 0.005F, 10, 400},   // kSizeVariance

@@ -66,13 +66,16 @@ float Scales::limit_s(Lie lie, Family family) const {
   const float times_least = rates[rate] / model.least[rate];
   // Most lapses are of smaller objects, and say less about trucks.
   const bool truck = lie == Lie::kHidden && family == Family::kLarge;
-  const float stretch = dim_stretch() * (truck ? std::sqrt(times_least) : times_least);
+  const float dim = lie == Lie::kHidden ? 1 : ramp(rates[kSlips], kDimSlips[0], kDimSlips[1]);
+  const float stretch = std::lerp(1.0F, dim_stretch(), dim) * (truck ? std::sqrt(times_least) : times_least);
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   // A limit that a model has lengthened stands, and so does that of a heading, which exact sensors guess too.
   const bool quick = flawless || (spotless && (lie == Lie::kPhantom || lie == Lie::kHidden));
   if (quick && stretch <= 1 && lie != Lie::kTurned && limit_s <= kLimitsS[raw(lie)][raw(family)])
     return std::min(limit_s, flawless ? kFlawlessLimitS : kSpotlessLimitS);
-  return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s);
+  const bool person = lie == Lie::kPhantom && family == Family::kPedestrian;
+  const float lead_s = person ? kSlowSenderLeadS * ramp(step_s, kSlowStepS[0], kSlowStepS[1]) : 0;
+  return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s) - lead_s;
 }
 
 float Scales::rarity(Lie lie, Family family) const {
