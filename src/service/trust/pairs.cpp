@@ -440,7 +440,7 @@ class Update {
   // itself.
   void hear_deniers(Pair& pair) {
     if (pair.lie != Lie::kHidden || pair.length_s == 0 || pair.serial != 0) return;
-    const Look* look = nearest_look(pair);
+    const Look* look = nearest_look(pair, moved_s_);
     if (look == nullptr || look->listing != Listing::kNone) return;
     const Ballot& others = look->others;
     if (others.seen < 2 || others.missed + 1 < others.seen) return;
