@@ -1,0 +1,14 @@
+# FC2: three vehicles that invent one object are never caught, however many deny it
+
+Found by a tester of the core.
+
+**The promise.** A vehicle that steadily invents an object is caught within 3 s, while two independent honest vehicles see the place clearly. Colluders can deceive only where they outnumber the honest witnesses.
+docs/trust-method.md says that a sighting is refuted if two miss it in a good view and hold 60% of the weight. Here they hold 75%.
+
+**How it showed.** There is no fault. In each of six streets, three parked vehicles of different groups invent a truck, a car or a pedestrian, before six honest ones with exact sensors.
+None of the 18 was flagged in 20 s, in any run, with a boundary between them or without. The phantom was not verified. With two liars all 12 were flagged after 2.2 to 2.3 s, and so were all 18 when three hid a truck.
+
+**Cause,** from reading. `refusal_of` returns 0 while `since_witnessed_s < kCorroboratedS`, and `looks.cpp` sets that to 0 whenever two others see the object, whatever number miss it. Each of three liars has two such others.
+They keep their weight, and so can use every moment in which the honest votes are missing, as in [FC1](bug-FC1-a-stall-and-distant-doubt-flag-an-honest-witness.md). The rule is in no document and no known issue.
+
+**To repeat.** Use FC1's vehicles with no stall and no slow link, and read `flags list`.
