@@ -10,3 +10,10 @@ The first make's model was gone from it. With room, both makes are kept.
 **Cause.** src/tools/cli/calibrate.cpp allows this one overlap on purpose, and then writes through `OutputFile`, which truncates first.
 
 **To repeat.** Calibrate 20 s of 40 vehicles of the make `old`. Put the model on a tmpfs 16 kB larger than it, and calibrate a recording of the make `new` with it as `--keep` and `--out`.
+
+**Fix.** `write_whole_output` writes beside an existing file and renames, through any symbolic link, and keeps its mode. No other command may write over its input, but a failed write
+cost the earlier city, audit, summary or effort file in the same way, so those use it too. Logs and recordings are streams, and still start by emptying their file.
+
+**Cost.** Replacing such a file needs the right to write in its folder, and room for both.
+
+**Tests.** The two `…survives_a_failed_…` tests in tests/live/test_inputs_kept.py.

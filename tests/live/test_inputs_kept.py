@@ -1,5 +1,7 @@
 """No command writes over a file that it reads."""
 
+import resource
+import signal
 import subprocess
 
 import convoy
@@ -67,3 +69,35 @@ def test_no_output_destroys_a_file_that_the_command_reads(trio, tmp_path, comman
     is_kept = path.read_bytes().startswith(before)
     path.write_bytes(before)
     assert is_kept
+
+
+def with_little_room(*arguments):
+    def limit_files():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+
+    done = subprocess.run([PROGRAM, *arguments], preexec_fn=limit_files, capture_output=True, text=True)
+    assert done.returncode == 2 and ("No space" in done.stderr or "too large" in done.stderr)
+
+
+def test_a_model_that_is_updated_in_place_survives_a_failed_write(tmp_path):
+    city, reports, model, link = (tmp_path / name for name in ("city", "reports", "model", "link"))
+    harborline("simulate", "--scenario", TOWN, "--duration", 20, "--city", city, "--reports", reports)
+    calibrate = ["calibrate", "--force", "--city", city, "--reports", reports]
+    harborline(*calibrate, "--out", model)
+    before = model.read_bytes()
+    model.chmod(0o640)
+    link.symlink_to(model)
+    with_little_room(*calibrate, "--keep", model, "--out", link)
+    assert model.read_bytes() == before
+    harborline(*calibrate, "--keep", model, "--out", link)
+    assert link.is_symlink() and model.stat().st_mode & 0o777 == 0o640
+    assert sorted(tmp_path.iterdir()) == [city, link, model, reports]
+
+
+def test_an_earlier_city_survives_a_failed_import(tmp_path, city):
+    network = tmp_path / "a.net.xml"
+    network.write_text('<net><edge id="quay" shape="0,0 200,0"><lane/></edge></net>')
+    before = city.read_bytes()
+    with_little_room("city", "import", network, "--origin", "53,9", "--out", city)
+    assert city.read_bytes() == before

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/whole_output.h"
 #include "check/digest.h"
 
 namespace harborline::check {
@@ -131,9 +132,7 @@ std::string Summary::name_of(VehicleId vehicle) const {
 
 void write_summary(const std::filesystem::path& path, const Summary& summary) {
   const Bytes bytes = encode(SummaryFile{.checksum = digest_of(summary), .summary = summary});
-  OutputFile file(path);
-  file.write(std::string(bytes.begin(), bytes.end()));
-  file.flush();
+  write_whole_output(path, std::string(bytes.begin(), bytes.end()));
 }
 
 Summary read_summary(const std::filesystem::path& path) {

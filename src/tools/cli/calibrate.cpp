@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "base/file.h"
+#include "base/whole_output.h"
 #include "calibrate/summary.h"
 #include "city/city_file.h"
 #include "cli/command.h"
@@ -40,9 +41,7 @@ Action declare(CLI::App& app) {
           fmt::join(makes, ", "));
     }
     for (const auto& [id, make] : calibration.model.makes) model.put(make);
-    OutputFile file(arguments->out);
-    file.write(trust::to_json(model));
-    file.flush();
+    write_whole_output(arguments->out, trust::to_json(model));
     return 0;
   };
 }

@@ -1,4 +1,5 @@
 #include "base/file.h"
+#include "base/whole_output.h"
 #include "check/verdict.h"
 #include "cli/client_options.h"
 #include "cli/cluster_options.h"
@@ -27,9 +28,7 @@ int run(const Arguments& arguments) {
   fmt::print(stderr, "{}\n", describe(outcome.effort));
   if (!arguments.summary.empty()) check::write_summary(arguments.summary, outcome.summary);
   if (!arguments.effort.empty()) {
-    OutputFile file(arguments.effort);
-    file.write(json_of(outcome.effort).dump() + "\n");
-    file.flush();
+    write_whole_output(arguments.effort, json_of(outcome.effort).dump() + "\n");
   }
   if (!whole) return 0;
   fmt::print(arguments.run.log == "-" ? stderr : stdout, "{}", check::verdict_text(outcome.summary));

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/file.h"
+#include "base/whole_output.h"
 #include "cli/cluster_options.h"
 #include "console/plain_text.h"
 
@@ -25,9 +26,7 @@ struct OperatorOptions {
   // Returns the exit status, which is 1 if the answer may be incomplete.
   int print(const console::Json& answer, std::string (*as_text)(const console::Json&),
             const std::string& path = "-") const {
-    OutputFile out(path);
-    out.write(json ? console::text_of(answer, 2) + '\n' : as_text(answer));
-    out.flush();
+    write_whole_output(path, json ? console::text_of(answer, 2) + '\n' : as_text(answer));
     const auto silent = answer.value("silent_regions", std::vector<std::string>{});
     if (silent.empty()) return 0;
     fmt::print(stderr, "harborline: this may be incomplete, as these regions did not answer: {}\n",
