@@ -14,3 +14,11 @@ A `lanes` tag would not mend that from four lanes up, since the way is still cen
 
 **To repeat.** Plain nodes w(-200,0,0), e(200,0,0), s(0,-200,8) and n(0,200,8), in degrees, with edges we, ew, and sn with `numLanes="3"`. Run `netconvert --proj.utm`, and import.
 At x = 8, heading north, stand senders at y = -20 and 18 and a truck at -8. Below, stand senders at x = -24, -16, 24 and 32, with four parked cars 60 to 70 m off. Replay 12 s.
+
+**Fix.** `lay_over` measures each lane's shape against the edge's line, makes the way as wide as all of them, and shifts it to their middle. That holds for any `spreadType`, for left-hand
+traffic and for tunnels. The lanes' own shapes would not do as ways, since they stop short of junctions. Heights were compared only between lines within 3 m, so a street under a viaduct's outer lanes lifted nothing.
+They are now compared wherever two ways overlap, unless a slope of 40% explains the rise. Shifted ways no longer share their ends, so short bridges are settled on the edges' own lines.
+
+**Still so.** Heights give a level only to an edge that passes over or under another, and not to the edges that continue it.
+
+**Tests.** `SumoLevels` in tests/importer/sumo_levels_test.cpp. The tester's network now has no flag and nothing refuted.

@@ -12,3 +12,8 @@ If the way also allows buses, the same reports refute and flag nothing.
 
 **To repeat.** EV1's network, with sn as `numLanes="1" spreadType="center" allow="pedestrian"`. Senders stand at x = -24, -16, 16 and 24. A person walks north from (0, -8) at 1 m/s,
 and only the car at -16 lists her. Replay 12 s.
+
+**Fix.** Every edge that a road user may be on is a way, though only roads are segments. As in OpenStreetMap, railways are left out, and a path counts only above the ground.
+A path lifts nothing that passes over it, or a foot tunnel in a town with heights would put its street on a bridge.
+
+**Tests.** `SumoLevels.TramwaysAndFootbridgesHaveALevelAndAreNoSegments`, and the foot tunnel beside it. The tester's footbridge and viaduct now have no flag and nothing refuted.

@@ -12,3 +12,14 @@ Polygons go through the same conversion, so vehicles would be served against the
 That is right only for a network with no projection, `"!"`.
 
 **To repeat.** Nodes at 53.54 N 9.97 E, 2 km east of that, and 2 km north of the second. Run `netconvert --proj "+proj=utm +zone=32 +ellps=intl +units=m"`, and import with `--origin 53.54,9.97`.
+
+**Fix.** `--origin` places only a network with no projection. One in UTM is placed by its own words, and an origin over 10 m from there is refused. Any other projection is refused, with
+the two `netconvert` commands that convert it. They put Web Mercator, Gauss-Krüger, ED50 and SUMO's simple projection within a centimetre of the same nodes made in UTM.
+A word of a UTM projection that we don't know, such as `+to_meter`, was ignored, and is now refused too.
+
+**Not chosen.** PROJ would read these files directly, but would link libcurl and libtiff into the program that every node runs, and `netconvert` already has it.
+`netconvert -s FILE --proj.utm` alone does not convert a network: it keeps the coordinates and changes the label to "UTM", which is refused.
+
+**Cost.** An import that 0.4.0 took with `--origin`, and placed wrongly, now needs converting first.
+
+**Tests.** `Sumo.AnOriginDoesNotStandInForAProjection` and `Sumo.AnOriginMustAgreeWithUtmAndThenChangesNothing`.

@@ -145,6 +145,27 @@ TEST(Sumo, AnUnprojectedNetworkNeedsAnOrigin) {
   EXPECT_NEAR(import_city(network("!"), {.sumo_origin = LatLon{10, 20}}).plane().origin().lon, 20, 1e-6);
 }
 
+TEST(Sumo, AnOriginDoesNotStandInForAProjection) {
+  for (const char* projection : {"+proj=utm +zone=32 +ellps=intl", "+proj=tmerc +lon_0=9 +ellps=GRS80", "-",
+                                 "+proj=merc +a=6378137 +b=6378137", "+proj=utm +zone=32 +to_meter=0.3048"}) {
+    EXPECT_THAT(
+        [&] {
+          import_city(network(projection), {.sumo_origin = LatLon{45, 9}});
+        },
+        ThrowsMessage<Error>(HasSubstr("netconvert -s")));
+  }
+}
+
+TEST(Sumo, AnOriginMustAgreeWithUtmAndThenChangesNothing) {
+  const SourceText utm = network("+proj=utm +zone=32");
+  EXPECT_EQ(import_city(utm, {.sumo_origin = LatLon{45.00001, 9}}).plan(), import_city(utm).plan());
+  EXPECT_THAT(
+      [&] {
+        import_city(utm, {.sumo_origin = LatLon{45.01, 9}});
+      },
+      ThrowsMessage<Error>(HasSubstr("at 45.000000,9.000000")));
+}
+
 TEST(Sumo, AFaultNamesTheLine) {
   EXPECT_THAT([] { import_city(network("+proj=utm +zone=32", "gone")); },
               ThrowsMessage<Error>(HasSubstr("net.xml:4: the edge's 'to'")));

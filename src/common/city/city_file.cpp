@@ -9,6 +9,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "base/whole_output.h"
 #include "city/tags.h"
 
 namespace harborline {
@@ -103,6 +104,7 @@ City city_of(const FeatureCollection& collection) {
     append_buildings(feature, plane, plan.buildings);
     append_ways(feature, plane, plan.ways);
   }
+  ground_short_bridges(plan.ways);
   plan.ways = ways_that_matter(std::move(plan.ways));
   for (const Feature& feature : collection.barriers) append_barriers(feature, plane, plan.barriers);
   for (const Feature& feature : collection.ways) append_ways(feature, plane, plan.ways);
@@ -154,9 +156,7 @@ std::string to_geojson(const City& city) {
 }
 
 void write_city(const City& city, const std::filesystem::path& path) {
-  OutputFile file(path);
-  file.write(to_geojson(city));
-  file.flush();
+  write_whole_output(path, to_geojson(city));
 }
 
 }  // namespace harborline

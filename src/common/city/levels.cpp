@@ -93,16 +93,18 @@ bool LevelIndex::any_near(Vec2 place, float radius_m) const {
   return found;
 }
 
-std::vector<Way> ways_that_matter(std::vector<Way> ways) {
-  if (std::ranges::any_of(ways, &Way::level)) {
-    const Grid<Span> spans = spans_of(ways);
-    std::vector<Way*> level_with_the_ground;
-    for (Way& way : ways) {
-      if (way.level > 0 && length_of(way.line) < kShortBridgeM && !spans_anything(way, spans))
-        level_with_the_ground.push_back(&way);
-    }
-    for (Way* way : level_with_the_ground) way->level = 0;
+void ground_short_bridges(std::span<Way> ways) {
+  if (std::ranges::none_of(ways, &Way::level)) return;
+  const Grid<Span> spans = spans_of(ways);
+  std::vector<Way*> level_with_the_ground;
+  for (Way& way : ways) {
+    if (way.level > 0 && length_of(way.line) < kShortBridgeM && !spans_anything(way, spans))
+      level_with_the_ground.push_back(&way);
   }
+  for (Way* way : level_with_the_ground) way->level = 0;
+}
+
+std::vector<Way> ways_that_matter(std::vector<Way> ways) {
   const LevelIndex index(ways);
   std::erase_if(ways, [&](const Way& way) {
     bool matters = way.level != 0 || way.passage;

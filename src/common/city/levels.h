@@ -57,6 +57,9 @@ class LevelIndex {
   Grid<Leg> on_ground_;
 };
 
+// A short bridge that spans no way is level with the ground. Ways that join must share a point.
+void ground_short_bridges(std::span<Way> ways);
+
 // Of all a map's ways, those that a plan needs.
 std::vector<Way> ways_that_matter(std::vector<Way> ways);
 

@@ -78,7 +78,7 @@ Action declare(CLI::App& app) {
                         "A SUMO polygon file with the network's buildings");
   importing
       ->add_option("--origin", arguments->origin,
-                   "LAT,LON of the point (0, 0) of a SUMO network that is not in UTM")
+                   "LAT,LON of the point (0, 0) of a SUMO network that has no projection")
       ->delimiter(',')
       ->expected(2);
   CLI::App* showing = app.add_subcommand("show", "Check a city file, and list its regions and segments");

@@ -9,8 +9,10 @@ namespace {
 
 // Traffic passes under a road that is this much higher.
 constexpr float kHeadroomM = 3.5F;
-// Lines this close are at one place.
+// Lines this close are at one place, however narrow their ways are.
 constexpr float kAboveM = 3;
+// Wide ways that meet on a hill overlap, but no street rises by more than this in a metre.
+constexpr float kSteepestGround = 0.4F;
 // Heights are compared this often along a way.
 constexpr float kLegM = 4;
 
@@ -36,9 +38,18 @@ std::vector<Leg> legs_of(std::span<const Way> ways, std::span<const std::vector<
   return legs;
 }
 
+bool passes_over(const Leg& upper, const Leg& lower, std::span<const Way> ways) {
+  const float rise_m = upper.height_m - lower.height_m;
+  const float apart_m = norm(nearest_between(lower.from, lower.to, upper.from) - upper.from);
+  const float overlap_m = std::max((ways[upper.way].width_m + ways[lower.way].width_m) / 2, kAboveM);
+  return lower.way != upper.way && rise_m >= kHeadroomM &&
+         apart_m < std::min(overlap_m, rise_m / kSteepestGround);
+}
+
 }  // namespace
 
-void level_by_heights(std::span<Way> ways, std::span<const std::vector<float>> heights_m) {
+void level_by_heights(std::span<Way> ways, std::span<const std::vector<float>> heights_m,
+                      const std::vector<bool>& is_path) {
   const auto is_flat = [](const std::vector<float>& line) {
     return std::ranges::count(line, 0.0F) == std::ssize(line);
   };
@@ -47,13 +58,12 @@ void level_by_heights(std::span<Way> ways, std::span<const std::vector<float>> h
   const Grid<Leg> grid(legs);
   // By the upper way and the lower: whether it is the lower that has left the ground.
   std::map<std::pair<std::size_t, std::size_t>, bool> passes;
-  const Vec2 reach{kAboveM, kAboveM};
   for (const Leg& upper : legs) {
-    grid.each_in(Bounds::spanning(upper.from - reach, upper.from + reach), [&](const Leg& lower) {
-      if (lower.way != upper.way && upper.height_m - lower.height_m >= kHeadroomM &&
-          norm(nearest_between(lower.from, lower.to, upper.from) - upper.from) < kAboveM)
-        passes[{upper.way, lower.way}] = -lower.height_m > upper.height_m;
-    });
+    grid.each_in(Bounds::around(upper.from, (ways[upper.way].width_m + kWidestWayM) / 2),
+                 [&](const Leg& lower) {
+                   if (!is_path[lower.way] && passes_over(upper, lower, ways))
+                     passes[{upper.way, lower.way}] = -lower.height_m > upper.height_m;
+                 });
   }
   std::vector<bool> is_tagged;
   for (const Way& way : ways) is_tagged.push_back(way.level != 0);

@@ -8,6 +8,8 @@ namespace harborline::importer {
 
 // Gives a level of its own to a way that passes over or under another, by the height of each of their points.
 // Height alone makes no level, since the ground has hills. A way that has a level already keeps it.
-void level_by_heights(std::span<Way> ways, std::span<const std::vector<float>> heights_m);
+// A path under a street is taken for a subway, and lifts nothing.
+void level_by_heights(std::span<Way> ways, std::span<const std::vector<float>> heights_m,
+                      const std::vector<bool>& is_path);
 
 }  // namespace harborline::importer

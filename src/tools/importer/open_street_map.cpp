@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "city/levels.h"
 #include "city/tags.h"
 
 namespace harborline::importer {
@@ -60,6 +61,7 @@ StreetMap read_open_street_map(std::string_view geojson, std::string_view source
     if (is_barrier(feature)) append_barriers(feature, plane, map.plan.barriers);
     if (is_building(feature)) append_buildings(feature, plane, map.plan.buildings);
   }
+  ground_short_bridges(map.plan.ways);
   return map;
 }
 

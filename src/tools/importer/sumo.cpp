@@ -11,11 +11,23 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/wgs84.h"
+#include "city/levels.h"
 #include "city/tags.h"
 #include "importer/heights.h"
+#include "importer/lanes.h"
 
 namespace harborline::importer {
 namespace {
+
+constexpr float kUsualLaneM = 3.2F;  // SUMO writes no width for such a lane.
+// An origin this near to where a projection puts the point (0, 0) says the same as it.
+constexpr float kSameOriginM = 10;
+
+constexpr std::string_view kMendNetwork =
+    "Convert it: netconvert -s FILE --proj.plain-geo -p plain && netconvert -n plain.nod.xml -e "
+    "plain.edg.xml "
+    "--proj.utm -o utm.net.xml. Make any polygon file anew for that network";
+constexpr std::string_view kMendPolygons = "Make it anew, with the network as polyconvert's --net-file";
 
 struct Point {
   double x = 0;
@@ -74,7 +86,9 @@ bool fits_wgs84(const std::string& word) {
   const auto& [key, value] = part;
   if (key == "+ellps" || key == "+datum") return value == "WGS84" || value == "GRS80" || value == "NAD83";
   if (key == "+units") return value == "m";
-  if (key != "+towgs84") return true;
+  if (key == "+proj") return value == "utm";
+  if (key != "+towgs84")
+    return contains(std::array{"+zone", "+north", "+south", "+no_defs", "+type", "+wktext"}, key);
   const std::vector<std::string> shifts = absl::StrSplit(value, ',');
   return std::ranges::all_of(shifts, [](const std::string& text) {
     double shift = 0;
@@ -82,45 +96,34 @@ bool fits_wgs84(const std::string& word) {
   });
 }
 
-// From the network's own coordinates to the Earth's.
+bool is_projected(const XmlFile& file) {
+  const std::string_view projection = file.root().child("location").attribute("projParameter").value();
+  return !projection.empty() && projection != "!";
+}
+
+// From a file's own coordinates to the Earth's.
 class Location {
  public:
-  Location(const XmlFile& file, std::optional<LatLon> origin) {
-    if (origin) {
-      plane_.emplace(*origin);
-      return;
-    }
+  // A grid has a north and a scale of its own, so an origin places only a network with no projection.
+  static Location of_network(const XmlFile& file, std::optional<LatLon> origin) {
     const pugi::xml_node node = file.root().child("location");
-    const std::vector<std::string> words = words_of(node.attribute("projParameter").value());
-    const auto zone =
-        std::ranges::find_if(words, [](const std::string& word) { return word.starts_with("+zone="); });
-    if (!contains(words, "+proj=utm") || zone == words.end() ||
-        !absl::SimpleAtoi(zone->substr(zone->find('=') + 1), &zone_)) {
+    if (!is_projected(file)) {
+      if (origin) return Location(*origin);
       throw file.fault(node,
-                       "the network is not in UTM. Say where its point (0, 0) is, with --origin LAT,LON");
+                       "the network has no projection. Say where its point (0, 0) is, with --origin LAT,LON");
     }
-    if (const auto word = std::ranges::find_if_not(words, fits_wgs84); word != words.end()) {
-      throw file.fault(node, fmt::format("its projection has {:.60}, and must be in metres on WGS84. Convert "
-                                         "it, or say where its point (0, 0) is, with --origin LAT,LON",
-                                         *word));
-    }
-    north_ = !contains(words, "+south");
-    offset_ = offset_of(file);
+    Location location(file, kMendNetwork);
+    if (!origin) return location;
+    const LatLon own = location.on_earth({Point{}}, file, node).front();
+    if (norm(Plane(own).to_plane(*origin)) < kSameOriginM) return location;
+    throw file.fault(node,
+                     fmt::format("its projection puts its point (0, 0) at {:.6f},{:.6f}. Leave out --origin",
+                                 own.lat, own.lon));
   }
 
-  // That of a polygon file. One with no projection of its own is in the network's coordinates.
-  Location of_polygons(const XmlFile& polygons, const XmlFile& network) const {
-    const std::string_view projection = polygons.root().child("location").attribute("projParameter").value();
-    if (projection.empty() || projection == "!") return *this;
-    if (!plane_) return {polygons, std::nullopt};
-    if (projection != network.root().child("location").attribute("projParameter").value()) {
-      throw polygons.fault(polygons.root().child("location"),
-                           "with --origin, its projection must be the network's");
-    }
-    Location shifted = *this;
-    shifted.offset_ = {offset_of(polygons).x - offset_of(network).x,
-                       offset_of(polygons).y - offset_of(network).y};
-    return shifted;
+  // A polygon file with no projection of its own is in the network's coordinates.
+  Location of_polygons(const XmlFile& polygons) const {
+    return is_projected(polygons) ? Location(polygons, kMendPolygons) : *this;
   }
 
   // The points are those of `node`, which a fault names.
@@ -135,15 +138,25 @@ class Location {
   }
 
  private:
-  static Point offset_of(const XmlFile& file) {
+  explicit Location(LatLon origin) : plane_(origin) {}
+
+  Location(const XmlFile& file, std::string_view remedy) {
     const pugi::xml_node node = file.root().child("location");
-    return file.point(node, node.attribute("netOffset").value());
+    const char* projection = node.attribute("projParameter").value();
+    const std::vector<std::string> words = words_of(projection);
+    const auto zone =
+        std::ranges::find_if(words, [](const std::string& word) { return word.starts_with("+zone="); });
+    if (!contains(words, "+proj=utm") || !std::ranges::all_of(words, fits_wgs84) || zone == words.end() ||
+        !absl::SimpleAtoi(zone->substr(zone->find('=') + 1), &zone_)) {
+      throw file.fault(node, fmt::format("its projection, '{:.200}', is not UTM in metres on WGS84. {}",
+                                         projection, remedy));
+    }
+    north_ = !contains(words, "+south");
+    offset_ = file.point(node, node.attribute("netOffset").value());
   }
 
   LatLon on_earth(Point point) const {
-    if (plane_)
-      return plane_->to_lat_lon(
-          {static_cast<float>(point.x - offset_.x), static_cast<float>(point.y - offset_.y)});
+    if (plane_) return plane_->to_lat_lon({static_cast<float>(point.x), static_cast<float>(point.y)});
     LatLon place;
     GeographicLib::UTMUPS::Reverse(zone_, north_, point.x - offset_.x, point.y - offset_.y, place.lat,
                                    place.lon);
@@ -156,20 +169,29 @@ class Location {
   Point offset_;
 };
 
-bool carries_motor_traffic(pugi::xml_node lane) {
-  const pugi::xml_attribute allow = lane.attribute("allow");
-  const std::vector<std::string> listed = words_of((allow ? allow : lane.attribute("disallow")).value());
-  return std::ranges::any_of(std::array{"passenger", "bus", "taxi", "truck", "delivery"},
-                             [&](const char* kind) {
-                               return (contains(listed, kind) || contains(listed, "all")) == !allow.empty();
-                             });
+bool carries(pugi::xml_node edge, std::initializer_list<const char*> kinds) {
+  const auto allows = [&](pugi::xml_node lane) {
+    const pugi::xml_attribute allow = lane.attribute("allow");
+    const std::vector<std::string> listed = words_of((allow ? allow : lane.attribute("disallow")).value());
+    return std::ranges::any_of(kinds, [&](const char* kind) {
+      return (contains(listed, kind) || contains(listed, "all")) == !allow.empty();
+    });
+  };
+  const auto lanes = edge.children("lane");
+  return std::any_of(lanes.begin(), lanes.end(), allows);
 }
 
-// Edges with a function are the insides of junctions, crossings and the like.
-bool is_road(pugi::xml_node edge) {
-  const auto lanes = edge.children("lane");
-  return std::string_view(edge.attribute("function").as_string("normal")) == "normal" &&
-         std::any_of(lanes.begin(), lanes.end(), carries_motor_traffic);
+// Only a road is a segment, but those on a track or a path may be seen or may report.
+enum class Use : std::uint8_t { kNone, kRoad, kTrack, kPath };
+
+Use use_of(pugi::xml_node edge) {
+  // Edges with a function are the insides of junctions, crossings and the like.
+  if (std::string_view(edge.attribute("function").as_string("normal")) != "normal") return Use::kNone;
+  if (carries(edge, {"passenger", "bus", "taxi", "truck", "delivery"})) return Use::kRoad;
+  if (carries(edge, {"tram", "coach", "trailer", "motorcycle", "private", "emergency", "authority", "army",
+                     "vip", "hov", "evehicle"}))
+    return Use::kTrack;
+  return carries(edge, {"pedestrian", "bicycle", "moped", "scooter", "wheelchair"}) ? Use::kPath : Use::kNone;
 }
 
 using Junctions = std::map<std::string_view, pugi::xml_node>;
@@ -199,8 +221,64 @@ Feature with_tags_of(pugi::xml_node node) {
   return feature;
 }
 
+struct Edge {
+  pugi::xml_node node;
+  Use use = Use::kNone;
+  Feature feature;  // With one line, which by default is the left side of its lanes.
+  std::vector<float> heights_m;
+};
+
+std::vector<Edge> edges_of(const XmlFile& file, const Location& location) {
+  Junctions junctions;
+  for (const pugi::xml_node junction : file.root().children("junction"))
+    junctions.emplace(junction.attribute("id").value(), junction);
+  std::vector<Edge> edges;
+  for (const pugi::xml_node node : file.root().children("edge")) {
+    const Use use = use_of(node);
+    if (use == Use::kNone) continue;
+    Edge& edge = edges.emplace_back(Edge{node, use, with_tags_of(node)});
+    const std::vector<Point> line = line_of(node, junctions, file);
+    edge.feature.lines = {location.on_earth(line, file, node)};
+    for (const Point point : line) edge.heights_m.push_back(static_cast<float>(point.z));
+  }
+  return edges;
+}
+
+std::vector<Way> ways_of(std::span<const Edge> edges, const XmlFile& file, const Location& location,
+                         const Plane& plane) {
+  std::vector<Way> ways;
+  std::vector<std::vector<float>> heights_m;
+  std::vector<bool> is_path;
+  for (const Edge& edge : edges) {
+    std::vector<Lane> lanes;
+    for (const pugi::xml_node lane : edge.node.children("lane")) {
+      const float width_m = lane.attribute("width").as_float();
+      lanes.push_back({on_plane(location.on_earth(file.shape(lane), file, lane), plane),
+                       width_m > 0 ? std::min(width_m, kWidestWayM) : kUsualLaneM});
+    }
+    append_ways(edge.feature, plane, ways);
+    lay_over(lanes, ways.back());
+    heights_m.push_back(edge.heights_m);
+    is_path.push_back(edge.use == Use::kPath);
+  }
+  level_by_heights(ways, heights_m, is_path);
+
+  // As in OpenStreetMap, a path counts only as a footbridge. The edges' own lines show which ways join.
+  std::vector<Way> kept;
+  std::vector<Way> joined;
+  for (std::size_t index = 0; index < edges.size(); ++index) {
+    if (is_path[index] && ways[index].level <= 0) continue;
+    joined.push_back(
+        {.line = on_plane(edges[index].feature.lines.front(), plane), .level = ways[index].level});
+    kept.push_back(std::move(ways[index]));
+  }
+  ground_short_bridges(joined);
+  for (std::size_t index = 0; index < kept.size(); ++index) kept[index].level = joined[index].level;
+  return kept;
+}
+
 // A polygon's type is a tag too, as in "building" or "barrier.wall".
-void append_polygons(const XmlFile& file, const XmlFile& network, const Location& networks, CityPlan& plan) {
+void append_polygons(const XmlFile& file, const Location& networks, CityPlan& plan) {
   std::optional<Location> location;  // Shapes in longitude and latitude need none.
   const Plane plane(plan.origin);
   for (const pugi::xml_node polygon : file.root().children("poly")) {
@@ -211,7 +289,7 @@ void append_polygons(const XmlFile& file, const XmlFile& network, const Location
     if (polygon.attribute("geo").as_bool()) {
       for (const Point point : file.shape(polygon)) outline.push_back({point.y, point.x});
     } else {
-      if (!location) location = networks.of_polygons(file, network);
+      if (!location) location = networks.of_polygons(file);
       outline = location->on_earth(file.shape(polygon), file, polygon);
     }
     if (!std::ranges::all_of(outline, is_wgs84))
@@ -232,32 +310,21 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
   if (std::string_view(file.root().name()) != "net") {
     throw file.fault(file.root(), "not a SUMO network");
   }
-  const Location location(file, origin);
-  Junctions junctions;
-  for (const pugi::xml_node junction : file.root().children("junction"))
-    junctions.emplace(junction.attribute("id").value(), junction);
-
-  StreetMap map;
+  const Location location = Location::of_network(file, origin);
+  const std::vector<Edge> edges = edges_of(file, location);
   std::vector<Feature> roads;
-  std::vector<std::vector<float>> heights_m;
-  for (const pugi::xml_node edge : file.root().children("edge")) {
-    if (!is_road(edge)) continue;
-    map.streets.push_back(
-        {edge.attribute("id").value(), {}, edge.attribute("from").value(), edge.attribute("to").value()});
-    roads.push_back(with_tags_of(edge));
-    const std::vector<Point> line = line_of(edge, junctions, file);
-    roads.back().lines = {location.on_earth(line, file, edge)};
-    heights_m.emplace_back();
-    for (const Point point : line) heights_m.back().push_back(static_cast<float>(point.z));
+  for (const Edge& edge : edges) {
+    if (edge.use == Use::kRoad) roads.push_back(edge.feature);
   }
-  map.plan.origin = centre_of(roads);
+  StreetMap map{.plan = {.origin = centre_of(roads)}};
   const Plane plane(map.plan.origin);
-  for (std::size_t index = 0; index < roads.size(); ++index) {
-    map.streets[index].line = on_plane(roads[index].lines.front(), plane);
-    append_ways(roads[index], plane, map.plan.ways);
+  for (const Edge& edge : edges) {
+    if (edge.use != Use::kRoad) continue;
+    map.streets.push_back({edge.node.attribute("id").value(), on_plane(edge.feature.lines.front(), plane),
+                           edge.node.attribute("from").value(), edge.node.attribute("to").value()});
   }
-  level_by_heights(map.plan.ways, heights_m);
-  if (polygons) append_polygons(XmlFile(*polygons), file, location, map.plan);
+  map.plan.ways = ways_of(edges, file, location, plane);
+  if (polygons) append_polygons(XmlFile(*polygons), location, map.plan);
   return map;
 }
 
