@@ -5,9 +5,12 @@ import os
 import shutil
 import signal
 
+import convoy
 import pytest
+from liars import states
 from machines import Machines, is_served
-from rig import BASE_PORT, PROGRAM, Cluster, harborline
+from rig import BASE_PORT, PROGRAM, Cluster, eventually, harborline
+from test_sole_members import is_all_served
 
 RELEASED = {
     harborline("--version", program=path).stdout.split()[-1]: path
@@ -29,6 +32,33 @@ def put_back(copy, folder):
 
 def epochs(cluster):
     return [region["epoch"] for region in cluster.status()["regions"]]
+
+
+def test_an_operator_who_was_revoked_before_the_upgrade_rolls_no_region_back(tmp_path, city):
+    with Machines(tmp_path, city, nodes=5, program=RELEASED["0.4.0"]) as cluster:
+        *others, absent = cluster.names
+        cluster.run("operators add", "maria", "--out", tmp_path / "maria")
+        eventually(lambda: {node["cluster_version"] for node in cluster.status()["nodes"]} == {2})
+        cluster.stop(absent, how=signal.SIGTERM)
+        cluster.run("revoke", "--operator", "maria", check=False)
+        cluster.stop(*others, how=signal.SIGTERM)
+        cluster.program = PROGRAM
+        cluster.start(*others)
+        eventually(lambda: is_all_served(cluster), timeout=30)
+        convoy.drive_honestly(cluster, seconds=9).finish()  # The absent node's lease runs out.
+        convoy.catch_liars(cluster)
+        cluster.run("flags confirm", "hider-1", "--reason", "on camera")
+        cluster.stop(*others)
+        cluster.start(absent)
+
+        def vouched():
+            vouch = harborline("vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "stuck", check=False)
+            return "served again" in vouch.stdout
+
+        eventually(vouched, timeout=30)
+        cluster.start(*others)
+        eventually(lambda: all(one["working"] >= 4 for one in cluster.status()["regions"]), timeout=60)
+        assert states(cluster).get("hider-1") == "confirmed"
 
 
 def test_vehicles_are_served_after_going_back(tmp_path, city):

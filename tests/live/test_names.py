@@ -1,18 +1,22 @@
 """Nodes that are listed by host name, while names can't be looked up or come to mean another address."""
 
 import os
+import select
 import socket
 import subprocess
+import time
 from contextlib import ExitStack
 
 import convoy
 import pytest
+from client_kit import kit, next_scene
 from rig import BASE_PORT, PROGRAM, Cluster, eventually
 
 APART = ["unshare", "--map-root-user", "--mount"]
+needs_namespace = pytest.mark.skipif(subprocess.run([*APART, "true"]).returncode != 0, reason="needs a mount namespace")
 
 
-@pytest.mark.skipif(subprocess.run([*APART, "true"]).returncode != 0, reason="needs a mount namespace")
+@needs_namespace
 @pytest.mark.parametrize("outage", ["hangs", "fails"])
 def test_a_file_that_is_published_while_look_ups_fail_keeps_addresses_and_links(tmp_path, city, outage):
     cluster = Cluster(tmp_path, city, nodes=3)
@@ -40,35 +44,82 @@ def test_a_file_that_is_published_while_look_ups_fail_keeps_addresses_and_links(
         convoy.catch_liars(cluster)
 
 
-@pytest.mark.skipif(subprocess.run([*APART, "true"]).returncode != 0, reason="needs a mount namespace")
+class Cabinets(ExitStack):
+    """Three nodes that are listed by name, in a hosts file of their own."""
+
+    def __init__(self, folder, city):
+        super().__init__()
+        self.dir, self.hosts, listing = folder / "cluster", folder / "hosts", folder / "nodes.txt"
+        listing.write_text("".join(f"n{index} cabinet{index}:{BASE_PORT + index}\n" for index in range(3)))
+        self.hosts.write_text("".join(f"127.0.0.{10 + index} cabinet{index}\n" for index in range(3)))
+        self.run("init", "--city", city, "--nodes-file", listing)
+
+    def command(self, name, *arguments):
+        script = f'mount --bind {self.hosts} /etc/hosts && exec "$@"'
+        return [*APART, "sh", "-c", script, "sh", PROGRAM, name, "--dir", self.dir, *arguments]
+
+    def run(self, *arguments):
+        subprocess.run(self.command(*arguments), check=True)
+
+    def start(self, name, threads):
+        node = self.enter_context(subprocess.Popen(self.command("node", "--name", name, "--threads", threads)))
+        self.callback(node.kill)
+        return node
+
+    def move_n2(self):
+        """Gives the address that its name now means."""
+        self.hosts.write_text(self.hosts.read_text().replace("127.0.0.12", "127.0.0.13"))
+        return "127.0.0.13", BASE_PORT + 2
+
+
+@needs_namespace
 def test_peers_find_a_node_whose_name_comes_to_mean_another_address(tmp_path, city):
-    cluster = Cluster(tmp_path, city, nodes=3)
-    listing, hosts = tmp_path / "nodes.txt", tmp_path / "hosts"
-    listing.write_text("".join(f"n{index} cabinet{index}:{BASE_PORT + index}\n" for index in range(3)))
-    hosts.write_text("".join(f"127.0.0.{10 + index} cabinet{index}\n" for index in range(3)))
-
-    def apart(command, *arguments):
-        script = f'mount --bind {hosts} /etc/hosts && exec "$@"'
-        return [*APART, "sh", "-c", script, "sh", PROGRAM, command, "--dir", cluster.dir, *arguments]
-
-    with ExitStack() as running:
-
-        def start(name, *arguments):
-            node = running.enter_context(subprocess.Popen(apart("node", "--name", name, *arguments)))
-            running.callback(node.kill)
-            return node
-
-        subprocess.run(apart("init", "--city", city, "--nodes-file", listing), check=True)
+    with Cabinets(tmp_path, city) as cabinets:
         for name in ("n0", "n1"):
-            start(name, "--threads", "2")
-        moving = start("n2", "--threads", "1")
-        subprocess.run(apart("status", "--wait", "20"), check=True)
+            cabinets.start(name, threads="2")
+        moving = cabinets.start("n2", threads="1")
+        cabinets.run("status", "--wait", "20")
         moving.kill()
         moving.wait()
-        hosts.write_text(hosts.read_text().replace("127.0.0.12", "127.0.0.13"))
         # Nothing that n2 says can tell its peers where it is, since this only listens.
-        with socket.create_server(("127.0.0.13", BASE_PORT + 2)) as moved:
+        with socket.create_server(cabinets.move_n2()) as moved:
             moved.settimeout(15)
             moved.accept()[0].close()
-        start("n2", "--threads", "1")
-        subprocess.run(apart("status", "--wait", "20"), check=True)
+        cabinets.start("n2", threads="1")
+        cabinets.run("status", "--wait", "20")
+
+
+@needs_namespace
+def test_peers_learn_a_new_address_though_no_link_has_failed(tmp_path, city, capfd):
+    with Cabinets(tmp_path, city) as cabinets:
+        for name in ("n0", "n1", "n2"):
+            cabinets.start(name, threads="1")
+        cabinets.run("status", "--wait", "20")
+        time.sleep(5)  # The dials that failed at the start have had their look-ups.
+        cabinets.move_n2()
+        logged = []
+
+        def all_know():
+            logged.append(capfd.readouterr().err)
+            return "".join(logged).count("n2 is now at 127.0.0.13") >= 3
+
+        eventually(all_know, timeout=45)
+
+
+@needs_namespace
+def test_a_vehicle_is_steered_again_when_only_an_address_changes(tmp_path, city):
+    with Cabinets(tmp_path, city) as cabinets, socket.socket(type=socket.SOCK_DGRAM) as moved:
+        *_, moving = (cabinets.start(name, threads="1") for name in ("n0", "n1", "n2"))
+        cabinets.run("status", "--wait", "20")
+        cabinets.run("enrol", "car", "--out", tmp_path)
+        moving.kill()
+        moving.wait()
+        with kit.Client(tmp_path / "car.key") as client:
+            assert all(next_scene(client) for _ in range(20))
+            moved.bind(cabinets.move_n2())
+
+            def has_written_to_it():
+                next_scene(client, tries=1)
+                return select.select([moved], [], [], 0)[0]
+
+            eventually(has_written_to_it, timeout=45)

@@ -123,7 +123,7 @@ struct Contact {
 // Where to send next, and where to try after that.
 struct Steering {
   RegionId region{};
-  std::uint32_t digest = 0;  // route_digest of its route.
+  std::uint32_t digest = 0;  // Of its route and addresses. A client only compares it, and sends it back.
   std::vector<Contact> contacts;
 
   void fields(auto& io) { io(region, digest, contacts); }

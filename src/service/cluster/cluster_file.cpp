@@ -101,15 +101,18 @@ Bytes joined(const ClusterFile& own, const ClusterFile& other) {
   return file.parts.size() == 1 ? encode(file.parts.front()) : encode(file);
 }
 
-std::optional<Address> look_up(const std::string& host, int flags) {
+std::optional<Address> look_up(const std::string& host, int flags, std::optional<Address> preferred = {}) {
   // IPv4 comes first, since a name often has an IPv6 address that nothing routes.
   for (const int family : {AF_INET, AF_INET6}) {
     const addrinfo wanted{.ai_flags = flags, .ai_family = family};
     addrinfo* found = nullptr;
     if (getaddrinfo(host.c_str(), nullptr, &wanted, &found) != 0) continue;
-    const Endpoint endpoint = endpoint_of(*found->ai_addr);
+    Address address = endpoint_of(*found->ai_addr).address;
+    for (const addrinfo* other = found; other != nullptr; other = other->ai_next) {
+      if (preferred && endpoint_of(*other->ai_addr).address == *preferred) address = *preferred;
+    }
     freeaddrinfo(found);
-    return endpoint.address;
+    return address;
   }
   return std::nullopt;
 }
@@ -171,14 +174,17 @@ ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
   return open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
 }
 
-ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only) {
+ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only,
+                          const std::function<bool(NodeId)>& is_sound) {
   auto cluster = std::make_shared<Cluster>(*file.cluster);
   std::vector<std::future<void>> lookups;  // Each waits for its thread as it is destroyed.
   for (Node& node : cluster->nodes) {
     if (node.is_revoked() || (only && !only(node.id)) || look_up(node.host, AI_NUMERICHOST)) continue;
     if (lookups.size() == kLookupsAtOnce) lookups.clear();
-    lookups.push_back(std::async(std::launch::async, [&node] {
-      node.endpoint.address = look_up(node.host, 0).value_or(node.endpoint.address);
+    lookups.push_back(std::async(std::launch::async, [&node, &is_sound] {
+      const auto preferred =
+          is_sound && is_sound(node.id) ? std::optional(node.endpoint.address) : std::nullopt;
+      node.endpoint.address = look_up(node.host, 0, preferred).value_or(node.endpoint.address);
     }));
   }
   lookups.clear();

@@ -47,6 +47,8 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
 ClusterFile join(const ClusterFile& own, const ClusterFile& other);
 
 // Looks up every host name, which may block for many seconds. One that doesn't resolve keeps its address.
-ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only = {});
+// A node that `is_sound` keeps its address while that is one of those that its name has.
+ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only = {},
+                          const std::function<bool(NodeId)>& is_sound = {});
 
 }  // namespace harborline::cluster

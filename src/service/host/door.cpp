@@ -1,5 +1,6 @@
 #include "host/door.h"
 
+#include "base/text_hash.h"
 #include "cluster/succession.h"
 #include "schema/message.h"
 
@@ -24,10 +25,16 @@ Door::Door(Context& context, const wire::SecretKey& key)
           [&context](const wire::Certificate& certificate) {
             return context.cluster->certificates.contains(wire::fingerprint_of(certificate));
           }) {
-  follow_revocations();
+  follow_cluster();
 }
 
-void Door::follow_revocations() {
+void Door::follow_cluster() {
+  address_digests_.clear();
+  for (const cluster::Node& node : context_.cluster->nodes) {
+    address_digests_.resize(std::max<std::size_t>(address_digests_.size(), raw(node.id) + 1));
+    address_digests_[raw(node.id)] =
+        static_cast<std::uint32_t>(text_hash("address:", schema::field_of(encode(node.endpoint))));
+  }
   dismissals_.clear();
   for (const auto& [key, signature] : context_.cluster->dismissals) {
     if (signature != wire::Signature{}) dismissals_.push_back({key, signature});
@@ -36,8 +43,16 @@ void Door::follow_revocations() {
   gateway_.revocations_changed();
 }
 
+// A vehicle must also be steered again when a member's name comes to mean another address.
+std::uint32_t Door::digest_of(const Route& route) const {
+  std::uint32_t digest = wire::route_digest(route);
+  for (const NodeId member : route.members)
+    digest ^= raw(member) < address_digests_.size() ? address_digests_[raw(member)] : 0;
+  return std::max(digest, 1U);
+}
+
 std::optional<wire::Steering> Door::steering(const Route& route, std::uint32_t client_digest) const {
-  wire::Steering steering{.region = route.region, .digest = wire::route_digest(route)};
+  wire::Steering steering{.region = route.region, .digest = digest_of(route)};
   if (steering.digest == client_digest) return std::nullopt;
   std::vector<NodeId> members = route.members;
   if (route.leader) {

@@ -13,8 +13,8 @@ class Door {
   Door(Context& context, const wire::SecretKey& key);
 
   wire::Gateway& gateway() { return gateway_; }
-  // The cluster file has changed.
-  void follow_revocations();
+  // The cluster file has changed, or an address in it.
+  void follow_cluster();
 
   // Nothing if the client's steering, with this digest, is already right.
   std::optional<wire::Steering> steering(const Route& route, std::uint32_t client_digest) const;
@@ -43,12 +43,14 @@ class Door {
     Instant used;
   };
 
+  std::uint32_t digest_of(const Route& route) const;
   void seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer);
 
   Context& context_;
   wire::Gateway gateway_;
   std::map<SegmentId, Recent> frames_;
-  std::vector<wire::Dismissal> dismissals_;  // Those that are signed.
+  std::vector<wire::Dismissal> dismissals_;     // Those that are signed.
+  std::vector<std::uint32_t> address_digests_;  // By node.
   Bytes datagrams_;
 };
 

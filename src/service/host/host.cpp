@@ -65,7 +65,10 @@ bool Host::is_revoked(NodeId node) {
 bool Host::was_withdrawn(RegionId region, const replica::Word& word, std::uint64_t by) {
   return std::ranges::any_of(context_.cluster->history, [&](const cluster::Act& act) {
     const Epoch found = raw(region) < act.epochs.size() ? act.epochs[raw(region)] : Epoch{};
-    const bool came_later = word.epoch == Epoch{} || (found != Epoch{} && found < word.epoch);
+    // 0.4.0 noted no epochs, and its vouches have none. So its revocations came before any vouch that has
+    // one.
+    const bool came_later =
+        word.epoch == Epoch{} || act.epochs.empty() || (found != Epoch{} && found < word.epoch);
     return came_later && act.version > word.file_version && act.version <= by &&
            act.kind == cluster::kOperatorRevoked && act.subject == word.by;
   });
@@ -120,7 +123,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
            !contains(act.sole_members_starts, vitals_.started());
   });
   context_.cluster = std::move(cluster);
-  door_.follow_revocations();
+  door_.follow_cluster();
   follow_placement(now.mono);
   if (started_from_old_file) registers_.started_from_old_placement(now.mono);
   const float range_m = context_.cluster->longest_range_m();

@@ -7,6 +7,8 @@ namespace {
 
 // Less finds a node that has moved sooner, and asks the name server more often while one is dead.
 constexpr Duration kSuspicionInterval = 4s;
+// More find a node that has moved sooner in a large cluster, and ask the name server more often.
+constexpr std::size_t kNamesInATurn = 10;
 constexpr Duration kPoll = 20ms;
 
 }  // namespace
@@ -25,12 +27,22 @@ void HostLookups::suspect(NodeId node) {
   start();
 }
 
+void HostLookups::look_up_next() {
+  const std::vector<cluster::Node>& nodes = file_.cluster->nodes;
+  for (std::size_t count = 0; count < std::min(kNamesInATurn, nodes.size()); ++count)
+    in_turn_.insert(nodes[next_in_turn_++ % nodes.size()].id);
+  start();
+}
+
 // A look-up may block for many seconds and can't be cancelled, so it has a thread that nothing waits for.
 void HostLookups::start() {
-  if (wanted_.empty() || std::exchange(looking_up_, true)) return;
-  std::packaged_task look_up([file = file_, wanted = std::exchange(wanted_, {})] {
-    return cluster::resolve_hosts(file, [&](NodeId node) { return wanted.contains(node); });
-  });
+  if ((wanted_.empty() && in_turn_.empty()) || std::exchange(looking_up_, true)) return;
+  std::packaged_task look_up(
+      [file = file_, wanted = std::exchange(wanted_, {}), in_turn = std::exchange(in_turn_, {})] {
+        return cluster::resolve_hosts(
+            file, [&](NodeId node) { return wanted.contains(node) || in_turn.contains(node); },
+            [&](NodeId node) { return !wanted.contains(node); });
+      });
   await(look_up.get_future());
   std::thread(std::move(look_up)).detach();
 }

@@ -20,6 +20,9 @@ class HostLookups {
   void look_up_all();
   // For a node that can't be reached. Calls that come too soon after its last are ignored.
   void suspect(NodeId node);
+  // Vehicles are steered to nodes that this one never dials, or that have dialled it. So every name has its
+  // turn.
+  void look_up_next();
 
  private:
   void start();
@@ -29,6 +32,8 @@ class HostLookups {
   const cluster::ClusterFile& file_;
   std::function<void(cluster::ClusterFile)> on_moved_;
   std::set<NodeId> wanted_;
+  std::set<NodeId> in_turn_;  // Nothing is known against their addresses.
+  std::size_t next_in_turn_ = 0;
   std::map<NodeId, Instant> next_suspicion_;
   bool looking_up_ = false;
 };

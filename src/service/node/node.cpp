@@ -32,7 +32,7 @@ constexpr std::size_t kCrowdOnOneCore = 160;
 constexpr Duration kIdleLinkInterval = 60s;
 // Links take turns at it, or nodes that started together would close all of a city's in the same second.
 constexpr int kIdleLinkTurns = 60;
-constexpr Duration kResolveInterval = 5s;  // While a host name has no address.
+constexpr Duration kResolveInterval = 5s;  // For names that have no address, and the next few of the rest.
 // A node with no link to a member could miss a revocation, so it calls another node this often.
 constexpr Duration kStayInTouchInterval = 1s;
 // The longest that a stopping node waits for others to take its regions.
@@ -122,6 +122,7 @@ class Node {
       for (const cluster::Node& node : file_.cluster->nodes) {
         if (!node.is_revoked() && !node.is_resolved()) hosts_.suspect(node.id);
       }
+      hosts_.look_up_next();
     });
     io_.run();
     return ending_;
@@ -254,6 +255,11 @@ class Node {
 
   void use(cluster::ClusterFile file) {
     if (file.cluster->node_with(self_.key) == nullptr) return stop_for_good();
+    for (const cluster::Node& node : file.cluster->nodes) {
+      const cluster::Node* known = file_.cluster->find(node.id);
+      if (known != nullptr && known->is_resolved() && node.is_resolved() && known->endpoint != node.endpoint)
+        spdlog::info("{} is now at {}", node.name, link::address_of(node.endpoint).to_string());
+    }
     file_ = std::move(file);
     keeper_.keep(file_);
     monitored_cluster_ = file_.cluster;
