@@ -4,6 +4,7 @@
 
 #include "admin/advice.h"
 #include "admin/survey_text.h"
+#include "admin/vouching.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::admin {
@@ -46,6 +47,21 @@ TEST_F(SurveyTest, IsSettledOnlyWhileEveryReplicaCounts) {
   says(2, Role::kRecovering, 1);
   EXPECT_TRUE(survey().all_served());
   EXPECT_FALSE(survey().is_settled());
+}
+
+TEST_F(SurveyTest, AVouchIsAcrossACutIfAnotherNodeHearsAMemberThatItWouldGiveUp) {
+  listing = cluster::sample_cluster(4);
+  const Route route = statuses.at(NodeId{2}).replicas.front().route;
+  statuses = {{NodeId{2}, {}}, {NodeId{3}, {}}};
+  const auto sign = [&](Duration heard_by_spare, Duration heard_by_vouched) {
+    statuses.at(NodeId{3}).heard_ago[NodeId{0}] = heard_by_spare;
+    statuses.at(NodeId{2}).heard_ago[NodeId{0}] = heard_by_vouched;
+    const Survey taken = survey();
+    return sign_of_a_cut(taken, taken.nodes.at(2), route).value_or("");
+  };
+  EXPECT_THAT(sign(10ms, 5s), HasSubstr("n0 is running, since n3 hears it"));
+  EXPECT_EQ(sign(2s, 5s), "") << "it has died";
+  EXPECT_EQ(sign(10ms, 10ms), "") << "only the operator can't reach it, and it takes part in the vouch";
 }
 
 TEST_F(SurveyTest, IsNotSettledWhileADrainedNodeHasAReplica) {

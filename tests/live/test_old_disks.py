@@ -106,24 +106,34 @@ def test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight(tmp_path, cit
                 process.wait()
 
 
+def grow_after_an_image(cluster):
+    """Gives a copy of the only node's machine, and then adds two more."""
+    cluster.stop("n0")
+    image = shutil.copytree(cluster.machine("n0"), cluster.dir.parent / "image")
+    cluster.start("n0")
+    cluster.settle()
+    for node in ("n1", "n2"):
+        cluster.run("nodes add", node)
+        cluster.deploy(node)
+        cluster.start(node)
+    eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {3})
+    return image
+
+
+def start_only(cluster, image):
+    cluster.stop("n0", "n1", "n2")
+    shutil.rmtree(cluster.machine("n0"))
+    image.rename(cluster.machine("n0"))
+    cluster.start("n0")
+
+
 def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others(tmp_path, city):
     with Machines(tmp_path, city, nodes=1) as cluster:
         key = enrol(cluster, tmp_path)
-        cluster.stop("n0")
-        image = shutil.copytree(cluster.machine("n0"), tmp_path / "image")
-        cluster.start("n0")
-        cluster.settle()
-        for node in ("n1", "n2"):
-            cluster.run("nodes add", node)
-            cluster.deploy(node)
-            cluster.start(node)
-        eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {3})
+        image = grow_after_an_image(cluster)
         with kit.Client(key) as client:
             assert next_scene(client, east=200)
-        cluster.stop("n0", "n1", "n2")
-        shutil.rmtree(cluster.machine("n0"))
-        image.rename(cluster.machine("n0"))
-        cluster.start("n0")
+        start_only(cluster, image)
         with kit.Client(key) as client:
             assert next_scene(client, east=2250, tries=20) is None
             # The command brings the newer cluster file, in which the node is no longer alone.
@@ -139,20 +149,10 @@ def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others
 def test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=1) as cluster:
         key = enrol(cluster, tmp_path)
-        cluster.stop("n0")
-        image = shutil.copytree(cluster.machine("n0"), tmp_path / "image")
-        cluster.start("n0")
+        image = grow_after_an_image(cluster)
         cluster.settle()
-        for node in ("n1", "n2"):
-            cluster.run("nodes add", node)
-            cluster.deploy(node)
-            cluster.start(node)
-        cluster.settle()
-        cluster.stop("n0", "n1", "n2")
         if not trigger:
             shutil.copy(cluster.dir / "cluster", image)
-        shutil.rmtree(cluster.machine("n0"))
-        image.rename(cluster.machine("n0"))
-        cluster.start("n0")
+        start_only(cluster, image)
         with kit.Client(key) as client:
             assert next_scene(client, tries=30) is None

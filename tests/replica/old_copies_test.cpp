@@ -37,16 +37,21 @@ void renew_epochs(Rig& rig, int count) {
   }
 }
 
-// Runs `meanwhile`, and then stops five nodes and starts the last four from their disks of before.
-void restore_all_but_the_first(Rig& rig, const std::function<void()>& meanwhile) {
+// Runs `meanwhile`, and then stops five nodes and starts four from their disks of before.
+void restore_all_but(int witness, Rig& rig, const std::function<void()>& meanwhile) {
   rig.expects_loss = true;
-  const std::array old_disks{rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
+  const std::array old_disks{rig.disk(0), rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
   meanwhile();
-  for (const int node : {0, 1, 2, 3, 4}) rig.kill(node);
-  for (const int node : {1, 2, 3, 4}) {
-    rig.disk(node) = old_disks.at(node - 1);
+  for (int node = 0; node < 5; ++node) rig.kill(node);
+  for (int node = 0; node < 5; ++node) {
+    if (node == witness) continue;
+    rig.disk(node) = old_disks.at(node);
     rig.start(node);
   }
+}
+
+void restore_all_but_the_first(Rig& rig, const std::function<void()>& meanwhile) {
+  restore_all_but(0, rig, meanwhile);
   rig.run(1s);
   ASSERT_FALSE(has_alarm(rig));
 }
@@ -125,6 +130,15 @@ std::optional<StoredReplica> grow_from_one_node(Rig& rig) {
   return alone;
 }
 
+// With its cluster file of that time, while the others are down.
+void restore_first_machine(Rig& rig, const std::optional<StoredReplica>& alone) {
+  for (int node = 0; node < 5; ++node) rig.kill(node);
+  rig.disk(0) = alone;
+  rig.prefer({0});
+  rig.start(0);
+  rig.run(2s);
+}
+
 TEST(OldCopies, ADiskFromWhenItWasTheOnlyMemberNeverLeadsAlone) {
   for (const bool all_stop : {false, true}) {
     Rig rig(5, 1, 1);
@@ -148,11 +162,7 @@ TEST(OldCopies, WhatSuchADiskLedUnderAnOldClusterFileNeverWins) {
   Rig rig(5, 1, 1);
   const auto alone = grow_from_one_node(rig);
   rig.expects_loss = true;
-  for (int node = 0; node < 5; ++node) rig.kill(node);
-  rig.disk(0) = alone;
-  rig.prefer({0});
-  rig.start(0);
-  rig.run(2s);
+  restore_first_machine(rig, alone);
   ASSERT_EQ(rig.leader(), 0);
   rig.prefer({0, 1, 2, 3, 4});
   for (int node = 1; node < 5; ++node) rig.start(node);
@@ -325,11 +335,7 @@ TEST(OldCopies, ASoleMemberStopsLeadingOnceItLearnsThatItsClusterFileWasOld) {
   Rig rig(5, 1, 1);
   const auto alone = grow_from_one_node(rig);
   rig.expects_loss = rig.asleep = true;
-  for (int node = 0; node < 5; ++node) rig.kill(node);
-  rig.disk(0) = alone;
-  rig.prefer({0});
-  rig.start(0);
-  rig.run(2s);
+  restore_first_machine(rig, alone);
   ASSERT_TRUE(rig.at(0).leading(kRegion));
   rig.prefer({0, 1, 2, 3, 4});
   rig.at(0).started_from_old_placement(rig.now());
@@ -349,48 +355,33 @@ void commit_flag_and_rest(Rig& rig) {
   rig.run(7s);
 }
 
-TEST(OldCopies, LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm) {
-  for (const int witness : {0, 1, 4}) {  // The leader, an active follower and a standby.
-    Rig rig(5);
-    rig.expects_loss = rig.idle = true;
-    rig.run(4s);
-    const std::array old_disks{rig.disk(0), rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
-    commit_flag_and_rest(rig);
-    for (int node = 0; node < 5; ++node) rig.kill(node);
-    for (int node = 0; node < 5; ++node) {
-      if (node == witness) continue;
-      rig.disk(node) = old_disks.at(node);
-      rig.start(node);
-    }
-    rig.run(5s);
-    rig.start(witness);
-    rig.run(8s);
-    EXPECT_TRUE(has_alarm(rig)) << witness;
-  }
-}
-
-// Every node dies the moment that the leader counts the change as committed, and all but the witness go back
-// to just before it.
-bool loss_raises_the_alarm(Key key, int witness) {
+// All but the witness go back to just before the commit, at which the region was at rest.
+bool loss_raises_the_alarm(int witness, const std::function<void(Rig&)>& commit) {
   Rig rig(5);
-  rig.expects_loss = rig.idle = true;
-  rig.run(4s);
-  const std::array old_disks{rig.disk(0), rig.disk(1), rig.disk(2), rig.disk(3), rig.disk(4)};
-  rig.put(key, Bytes{1});
-  rig.idle = false;
-  EXPECT_LT(rig.run_until([&] { return served(rig).contains(key) && !rig.at(0).has_pending(kRegion); }, 1s),
-            1s);
-  for (int node = 0; node < 5; ++node) rig.kill(node);
   rig.idle = true;
-  for (int node = 0; node < 5; ++node) {
-    if (node == witness) continue;
-    rig.disk(node) = old_disks.at(node);
-    rig.start(node);
-  }
+  rig.run(4s);
+  restore_all_but(witness, rig, [&] { commit(rig); });
   rig.run(5s);
   rig.start(witness);
   rig.run(8s);
   return has_alarm(rig);
+}
+
+TEST(OldCopies, LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm) {
+  // The leader, an active follower and a standby.
+  for (const int witness : {0, 1, 4})
+    EXPECT_TRUE(loss_raises_the_alarm(witness, commit_flag_and_rest)) << witness;
+}
+
+// Every node dies the moment that the leader counts the change as committed.
+bool loss_raises_the_alarm(Key key, int witness) {
+  return loss_raises_the_alarm(witness, [key](Rig& rig) {
+    rig.put(key, Bytes{1});
+    rig.idle = false;
+    EXPECT_LT(rig.run_until([&] { return served(rig).contains(key) && !rig.at(0).has_pending(kRegion); }, 1s),
+              1s);
+    rig.idle = true;
+  });
 }
 
 TEST(OldCopies, EachMemberThatCommittedAChangeNoticesItsLossHoweverSoonThatComes) {
@@ -502,12 +493,18 @@ void vouch_and_move_on(Rig& rig) {
 }
 
 TEST(OldCopies, AQuorumThatAVouchLeftBehindAsksThePreferredNodesBeforeItElects) {
-  Rig rig(8);
-  vouch_and_move_on(rig);
-  for (const int node : {1, 2, 3, 4}) rig.start(node);
-  const auto leads = [&](int node) { return rig.at(node).leading(kRegion).has_value(); };
-  EXPECT_EQ(rig.run_until([&] { return std::ranges::any_of(std::array{1, 2, 3, 4}, leads); }, 3s), 3s);
-  EXPECT_FALSE(has_alarm(rig));
+  for (const Duration slow_answers : {0ms, 800ms}) {
+    Rig rig(8);
+    vouch_and_move_on(rig);
+    const auto leads = [&](int node) { return rig.at(node).leading(kRegion).has_value(); };
+    const auto any_leads = [&] { return std::ranges::any_of(std::array{1, 2, 3, 4}, leads); };
+    for (const int node : {5, 6, 7}) rig.pause(node);
+    for (const int node : {1, 2, 3, 4}) rig.start(node);
+    EXPECT_EQ(rig.run_until(any_leads, slow_answers), slow_answers);
+    for (const int node : {5, 6, 7}) rig.resume(node);
+    EXPECT_EQ(rig.run_until(any_leads, 3s), 3s);
+    EXPECT_FALSE(has_alarm(rig));
+  }
 }
 
 TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileRaisesTheAlarmOnlyIfItChangedSomething) {

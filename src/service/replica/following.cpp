@@ -128,6 +128,7 @@ void Replica::suspect_leader(int unanswered) {
 }
 
 void Replica::link_lost(NodeId peer) {
+  if (contains(preferred_, peer)) failed_links_.insert(peer);
   if (auto* following = std::get_if<Following>(&role_);
       following && leader_ == peer && !following->given_up) {
     following->given_up = true;
@@ -225,8 +226,8 @@ void Replica::consider_standing(Following& following) {
   }
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
-  const Instant stand_at = std::max(
-      following.stand_after, agreed_at + deference(following, own) + (to_consult.empty() ? 0s : kPatience));
+  const Instant stand_at =
+      std::max(following.stand_after, agreed_at + deference(following, own) + wait_for(to_consult));
   if (context_.now < stand_at) {
     following.wake_at = std::min(following.wake_at, stand_at);
   } else if (!context_.environment.is_ready_to_lead()) {
@@ -236,6 +237,13 @@ void Replica::consider_standing(Following& following) {
   } else {
     stand(highest, "nobody leads");
   }
+}
+
+// A node that has just started may take long over its first link. One whose link has failed won't answer.
+Duration Replica::wait_for(const std::vector<NodeId>& outsiders) const {
+  if (outsiders.empty()) return 0s;
+  const auto has_failed = [this](NodeId node) { return failed_links_.contains(node); };
+  return std::ranges::all_of(outsiders, has_failed) ? kPatience : kConsultFor;
 }
 
 // How long to leave the takeover to others. After a restart, any that is yet to speak may have a newer copy.

@@ -140,6 +140,7 @@ class Replica {
   void send_doubt(NodeId to, const Following& following);
   void consider_standing(Following& following);
   std::vector<NodeId> unheard_outsiders() const;
+  Duration wait_for(const std::vector<NodeId>& outsiders) const;
   Duration deference(const Following& following, const pb::Doubt& own) const;
 
   // election.cpp
@@ -234,8 +235,9 @@ class Replica {
   std::uint64_t life_ = 0;
   Recovery recovery_ = Recovery::kBlank;
   std::variant<Out, Following, Standing, Leading> role_;
-  Roster roster_;               // The newest heard of, which may be ahead of the copy's.
-  std::set<NodeId> consulted_;  // They have spoken since this process started, and knew no newer roster.
+  Roster roster_;                  // The newest heard of, which may be ahead of the copy's.
+  std::set<NodeId> consulted_;     // They have spoken since this process started, and knew no newer roster.
+  std::set<NodeId> failed_links_;  // To preferred nodes, since this process started.
   std::map<NodeId, std::uint64_t> generations_;  // Of the roster that each knew when it last spoke.
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};

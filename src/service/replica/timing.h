@@ -65,6 +65,9 @@ inline constexpr Duration kLongestRetry = 400ms;
 inline constexpr Duration kPatience = 100ms;
 // The same, for each better placed one that has yet to give up.
 inline constexpr Duration kGrace = 2 * kProbeInterval;
+// Restarted members that lack one of their number wait this long for a silent node that may know of a vouch.
+// Longer allows for a slower network, and delays a restart that lacks both a member and a spare.
+inline constexpr Duration kConsultFor = 1s;
 // A write or commit that takes this long is stalled: at 250 ms from the last commit, scenes lose their trust.
 inline constexpr Duration kStall = 100ms;
 // A flag's commit is confirmed by a second only if it took less than this. Longer lets slower disks notice

@@ -2,7 +2,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/contains.h"
 #include "base/error.h"
+#include "host/vitals.h"
 
 namespace harborline::admin {
 namespace {
@@ -21,7 +23,7 @@ bool lacks_commits(const Survey& survey, RegionId region) {
 }
 
 struct Copy {
-  const cluster::Node* node;
+  const NodeView* view;
   const replica::ReplicaStatus* status;
 };
 
@@ -32,31 +34,51 @@ std::string offer(link::OperatorClient& client, const Survey& survey, const host
   for (const NodeView& view : survey.nodes) {
     if (!view.status) continue;
     for (const replica::ReplicaStatus& replica : view.status->replicas) {
-      if (replica.route.region == order.region) copies.push_back({&view.node, &replica});
+      if (replica.route.region == order.region) copies.push_back({&view, &replica});
     }
   }
   if (copies.empty()) return "none of its replicas answers: start one";
   const std::optional<NodeId> leader = survey.regions[raw(order.region)].leader;
   if (leader && !lacks_commits(survey, order.region))
     return "the region is being served, so there is nothing to vouch for";
-  for (const auto& [node, status] : copies) {
+  for (const auto& [view, status] : copies) {
     if (!leader && status->disk_failed && status->blank) {
       return fmt::format("{} can't read its disk, which may have the newest copy: mend it, or stop the node",
-                         node->name);
+                         view->node.name);
     }
   }
   const Copy best = std::ranges::max(copies, {}, [&](const Copy& copy) {
     const replica::ReplicaStatus& status = *copy.status;
-    return std::tuple(copy.node->id == leader, !status.blank, status.copy_epoch, status.sequence,
+    return std::tuple(copy.view->node.id == leader, !status.blank, status.copy_epoch, status.sequence,
                       !status.disk_failed, -std::ssize(status.waiting_on));
   });
-  const std::vector<link::Reply> replies = client.ask(best.node->id, order, kReplyTimeout);
-  if (replies.empty()) return fmt::format("{}, which has the newest copy, did not answer", best.node->name);
+  if (const auto cut = leader ? std::nullopt : sign_of_a_cut(survey, *best.view, best.status->route))
+    return *cut;
+  const std::vector<link::Reply> replies = client.ask(best.view->node.id, order, kReplyTimeout);
+  if (replies.empty())
+    return fmt::format("{}, which has the newest copy, did not answer", best.view->node.name);
   const auto* failed = std::get_if<host::Failed>(&replies.front());
   return failed != nullptr ? failed->cause : "";
 }
 
 }  // namespace
+
+std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& vouched, const Route& route) {
+  const auto has_heard = [](const NodeView& view, NodeId node, Duration within) {
+    return view.status && view.status->heard_ago.contains(node) && view.status->heard_ago.at(node) < within;
+  };
+  for (const NodeView& member : survey.nodes) {
+    const NodeId id = member.node.id;
+    if (member.status || !contains(route.members, id) || has_heard(vouched, id, kFailoverTimeout)) continue;
+    for (const NodeView& witness : survey.nodes) {
+      if (!has_heard(witness, id, host::kHeardJustNow)) continue;
+      return fmt::format(
+          "{} is running, since {} hears it, and may be serving the region: mend its link to {}, or stop it",
+          member.node.name, witness.node.name, vouched.node.name);
+    }
+  }
+  return std::nullopt;
+}
 
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
                            const std::string& reason, const PutBackFlags& put_back_flags) {

@@ -13,6 +13,9 @@ struct Vouched {
 // Gives their open flags back to the vehicles whose homes these are.
 using PutBackFlags = std::function<void(const std::vector<RegionId>& homes)>;
 
+// Says which member is running beyond a cut from the node `vouched`, if another node shows that one is.
+std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& vouched, const Route& route);
+
 // Has each region restart from the newest copy within reach, and waits to see it served. With `regions`
 // empty, that is every region that stays unserved.
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,

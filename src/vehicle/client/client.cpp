@@ -159,7 +159,9 @@ class Client::Connection final : Driver, FrameMemory {
   void keep_contacts(Instant now) {
     const std::vector<wire::Contact>& contacts = core_.steering().contacts;
     const auto is_kept = [this](const wire::Contact& one) {
-      return contains(kept_.contacts, one.node, &wire::Contact::node);
+      return std::ranges::any_of(kept_.contacts, [&](const wire::Contact& kept) {
+        return kept.node == one.node && kept.endpoint == one.endpoint;
+      });
     };
     const std::set<wire::PublicKey>& revoked = core_.revoked_keys();
     const bool has_moved =
