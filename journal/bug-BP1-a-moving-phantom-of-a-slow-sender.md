@@ -11,3 +11,4 @@ Found while trying variants of [J53](bug-J53-a-fast-car-shown-standing.md)'s fix
 J53's fix at first let nobody vote on a lone first sighting once it was stale, which delayed the catch of a standing phantom by one report. Others now vote on it, and its sender answers only if it lists it there again.
 
 **Test.** `test_a_phantom_car_that_is_listed_twice_a_second_with_no_velocity` in `tests/live/test_lone_sightings.py`.
+With the pair at the claimed velocity again, both of its moving cases fail, and the standing one passes.

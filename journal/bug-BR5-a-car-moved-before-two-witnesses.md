@@ -10,3 +10,4 @@ Found while testing slow links. It takes no fault.
 flatland and raycast, no more honest vehicles were accused of an alteration.
 
 **Test.** `test_two_witnesses_suffice_for_a_car_that_is_moved_by_three_metres` in `tests/live/test_lone_sightings.py`.
+With the fix taken out, eight of its nine cases fail.

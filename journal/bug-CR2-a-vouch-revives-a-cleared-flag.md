@@ -18,3 +18,4 @@ vouch for the home again, start them, and compare `dossier` with `flags list`.
 **Fix.** No flag is put back from a ledger that lacks a region. `vouch` says so, and the other commands refuse.
 
 **Test.** `NoneIsPutBackWhileARegionThatMayHaveItsClearingIsSilent` in `tests/console/lost_flags_test.cpp`.
+It was seen to fail with the fix taken out.

@@ -43,3 +43,4 @@ with the same region, and now finds out from the answer. `vouch` exited with 0 w
 
 **Tests.** `tests/region/cross_check_test.cpp`, and `test_a_home_whose_disks_all_go_back_frees_no_liar` in `tests/live/test_lost_dossiers.py`. For the first fix, `ADossierThatHasTheFlagGetsOnlyADecisionThatItLacks` in
 `tests/console/lost_flags_test.cpp`, and `ALostConfirmationIsPutBackOnce` in `tests/region/decisions_test.cpp`.
+Each test of a loss was seen to fail with its fix taken out.

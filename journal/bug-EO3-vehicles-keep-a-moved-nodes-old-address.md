@@ -13,7 +13,7 @@ With the same restarts at the old addresses, or with the name server updated whi
 **The promise.** docs/deploying.md: a node may be listed by a host name, which is looked up again, and three nodes "serve on with one node down". docs/client.md: the library keeps the nodes that last served it,
 and needs new credentials only if their addresses are given up "while the vehicle is off".
 
-**Cause,** from reading. There are two.
+**Cause.** There are two.
 
 - `wire::route_digest` covers the members' ids and not their addresses, and `Door::steering` sends nothing to a client whose digest is current. So a leader that has learned a member's new address never tells the vehicles.
   Only a restart makes it steer them again, through `reintroduce_vehicles`.
@@ -22,3 +22,10 @@ and needs new credentials only if their addresses are given up "while the vehicl
 
 **To repeat it.** Put three nodes in network namespaces, with their names in a private `/etc/hosts`, and start the six clients. For n2 and then n1: change the namespace's address and the file, wait 6 s, run
 `status --wait 40`, and wait 10 s. Kill n0, wait 30 s, and count each client's scenes.
+
+**Fix.** The digest covers the members' addresses. Each node looks every name up in turn, its own too, ten names every 5 s, and keeps an address for as long as the name still has it. The library stores a contact again when
+only its address has changed.
+
+**Cost.** Two look-ups a second from each node, if nodes are listed by name. Each answer to a vehicle takes three more reads of a table.
+
+**Tests.** `test_a_vehicle_is_steered_again_when_only_an_address_changes` and `test_peers_learn_a_new_address_though_no_link_has_failed` in `tests/live/test_names.py`. Each fails without its part of the fix.

@@ -15,3 +15,5 @@ Left over from [H3](bug-H3-E2-last-copy-erased-unseen.md).
 - **Cost:** one more small write on each member when a region comes to rest. A flag or a decision takes one more sync and round trip, which a sole member is spared.
 - **Tests:** `LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm`, `EachMemberThatCommittedAChangeNoticesItsLoss...` and `EachMemberWritesTheLastCommitDownOnce` in tests/replica/old_copies_test.cpp.
   `AMemberNoticesTheLossOfALastStepOfTrust...` there is expected to fail. It was not shown on real nodes.
+- **A second reader** found no way round that. The cross-check of [CR3](bug-CR3-a-lost-home-still-frees-a-confirmed-liar.md) does not help, since the last commit's flag is on record only in the region that lost it.
+  Merging a returning member's unfinished write into the dossiers would lose nothing and need no alarm. It was not built: the register would have to hand a state that it has rejected to the region, for one step of trust after four bad disks.

@@ -13,3 +13,7 @@ Left over from [E1](bug-E1-a-cut-off-node-answers-for-ever.md).
   just what the operator's word settles. Marking there until both are replaced would mark every rightful vouch for days, and leave the quorum's scenes as wrong. A revoked node that hears nobody is the same case.
 - **Cost:** scenes are marked truncated for 8 s after a vouch, and in a cluster of two until the other node is started or replaced. `status` says so.
 - **Tests:** `test_scenes_are_marked_while_the_other_member_answers_beyond_a_cut` in tests/live/test_lone_nodes.py, and the two tests of members that `AVouchPassedOver` in tests/replica/old_copies_test.cpp.
+- **A second reader's verdict:** the argument holds for a whole cut, and for the quorum's side it is a proof. For the vouched side it is a choice, and a sound one, since marks there would not mend the other side's scenes.
+  Vehicles that reach both sides could carry the news, but a liar could then mark any region for ever. It does not hold for a partial cut: a node that the operator reaches may hear a member that the vouched one does not,
+  and the command never looked. It now refuses such a vouch, and names the three nodes. That needs the member to have been heard in the last 250 ms, so an idle cluster may not show it.
+  `AVouchIsAcrossACutIf...` in tests/admin/survey_test.cpp tests the rule. It was not tried on real nodes.

@@ -42,3 +42,13 @@ disk's image, and would stop a node whose folder was only moved. **This part is 
 
 **Tests.** `test_a_whole_backup_of_the_first_node_gives_no_liar_its_weight` and `test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others` in
 `tests/live/test_old_disks.py`, and `ASoleMemberStopsLeadingOnceItLearnsThatItsClusterFileWasOld` in `tests/replica/old_copies_test.cpp`.
+
+**A second reader's verdict.** The argument holds. These ways round it were considered, and none was built.
+
+| way | why it fails |
+| --- | --- |
+| the time since the store's last write | An image looks just like a machine that was off since it was taken |
+| a new key for the first node when the cluster grows | It stops only vehicles that have heard of the change, and those are refused already |
+| a cross-check with other regions, as for [CR3](bug-CR3-a-lost-home-still-frees-a-confirmed-liar.md) | Every region is in the same image, and they agree |
+| peers that call the node | They do, since it is their member. The case needs them all down or cut off |
+| a counter in the machine's hardware | A virtual machine's goes back with its image, and a new machine has none |

@@ -26,5 +26,8 @@ The leader acts as soon as it has the file, and `nodes replace` and `revoke --no
 **What is open.** A restart while that command runs, or of a member that was down already, still needs a `vouch`. No design that allows for an old disk can help it. The restarted member and the revoked one may have
 committed without the third, and the restarted disk may be an old one that lacks this. The two that are left would see just the same as after a plain restart, and the revoked one can't be asked.
 
+A second reader agrees, once the member is revoked. For one that is still running, the command could take its seat first and revoke it afterwards. That was not built: it needs a new standing in the cluster file, delays the revocation
+of a stolen key, and saves only a `vouch`.
+
 **Tests.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` and `test_a_restart_before_the_heir_runs_stops_no_region` in `tests/live/test_after_operators.py`. In `tests/replica/old_copies_test.cpp`,
 `ARevokedMemberGivesUpItsSeatAtOnce...`, `ThreeMembersSurviveARestartBeforeTheHeir...`, and `ThreeMembersSurviveARestartAtTheMoment...`, which is expected to fail.

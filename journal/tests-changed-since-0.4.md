@@ -36,6 +36,7 @@ A second reader, who wrote none of them, checked these.
 | 9cf62e2 | Stricter. Five expected failures became plain tests with the same bodies and limits |
 | **1ee6e90 removed `test_a_car_that_one_calls_a_truck_may_be_hidden_by_cars`** | **Looser.** Nothing took its place, the rule is still documented, and the test passes. It is back. The commit's other changes are stricter: 3 s under a bridge for all, and one expected failure fewer |
 | test_new_fleet.py expects seven enrolments, not six (0c57cc6) | Right, since the audit now has `drive`'s. Stricter, since it also names all seven |
+| L9's expected failure became `FramesDoNotGoBackAfterARunThatLeftNoTrace` (320bb79) | Right, and as strict. The frames and the assertion are the same, and it offers the old frame for a whole lease, not for 0.3 s. It tells the client of the boot, which the old test only assumed. It and the live test fail with the fix taken out. No test checks the date that is read from `/dev/shm`, since the live one has two nodes |
 | 3adb366 | It changes no test |
 | 3fd73a0 | Stricter. Two expected failures became plain tests with the same bodies. The part of G19 that is left has a new one |
 
