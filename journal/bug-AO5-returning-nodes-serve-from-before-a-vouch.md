@@ -22,13 +22,14 @@ without a quorum (`Replica::probe`), so they elect first, and learn of the newer
 **Fix.** A quorum of restarted disks that lacks a member asks the other preferred nodes before it elects, and gives a silent one 100 ms. A replica also asks each node that a newer cluster file brings, at once, even if it leads.
 And a copy notes since when its record has been unchanged, so takeovers and changes of membership that a vouch passed over raise no alarm. A wait of 400 ms was tried, and broke the limits of two tests of a restart.
 
-**Second fix.** An answer that took over 100 ms came too late, as a first link over a real network may. A silent node now has 1 s, unless the link to it has failed. And if the old file listed no running node that knew of the vouch,
-nothing ever told the old members, since no node dialled a drained one: they served until an operator's next command. Three nodes now call each drained one every second. Making every quorum that lacks a member wait 400 ms
-for such a call was tried, and failed four tests of recovery.
+**Second fix.** An answer that took over 100 ms came too late, as a first link over a real network may. A silent node now has 1 s, unless the link to it has failed.
 
-**What is open.** If the old members' cluster file lists no running node that knows of the vouch, they serve until one calls them, which takes up to a second or two. If none can, their disks and input are those of four nodes after a power cut,
+**Tried and dropped.** Three nodes called each drained one every second, to bring it the newer cluster file. It changed nothing, since a node refuses a link from any key that its own file lacks. Admitting strangers would
+open the links to anyone. Making every quorum that lacks a member wait 400 ms, so that such a call could come first, failed four tests of recovery.
+
+**What is open.** If the old members' cluster file lists no running node that knows of the vouch, they serve until an operator's command or such a node reaches them. Their disks and input are those of four nodes after a power cut,
 with the fifth dead, and those must serve. If they changed any record meanwhile, the alarm is raised, rightly. Replacing the lost nodes, as the runbook says, or wiping their `data`, prevents it.
 
-**Cost.** A restart that lacks both a member and a spare takes 100 ms more, or 1 s if the spare is silent. Each drained node is dialled three times a second while it is down.
+**Cost.** A restart that lacks both a member and a spare takes 100 ms more, or 1 s if the spare is silent.
 
-**Tests.** The three tests of nodes that return after a vouch in `tests/live/test_after_operators.py`. The last is expected to fail, and stops every node that knows of the vouch, since a call could otherwise come before the election. `AQuorumThatAVouchLeftBehind...` and `SuchAQuorum...` in `tests/replica/old_copies_test.cpp`.
+**Tests.** The two tests of nodes that return after a vouch in `tests/live/test_after_operators.py`, of which the second is expected to fail. `AQuorumThatAVouchLeftBehind...` and `SuchAQuorum...` in `tests/replica/old_copies_test.cpp`.

@@ -148,25 +148,12 @@ def test_nodes_that_return_after_a_vouch_lead_nothing_if_any_node_can_tell_them(
         assert (takeovers(cluster, lost), is_alarmed(cluster)) == (before, False)
 
 
-def test_nodes_that_return_after_a_vouch_are_told_by_nodes_that_they_never_heard_of(tmp_path, city):
-    with Machines(tmp_path, city, nodes=5) as cluster:
-        lost = vouch_and_move_on(cluster, ["x", "y", "z"])
-        cluster.stop("n0")
-        logs = [cluster.machine(node) / "log" for node in lost]
-        for log in logs:
-            log.unlink()
-        cluster.start(*lost)
-        # Any command would tell them too.
-        eventually(lambda: all("so this copy" in log.read_text() for log in logs), timeout=30)
-        assert not is_alarmed(cluster)
-
-
-@with_control("AO5: no node that knows of the vouch is running")
-def test_nodes_that_return_after_a_vouch_lead_nothing_though_the_others_are_off(tmp_path, city, trigger):
+@with_control("AO5: their cluster file lists no running node that knows of the vouch")
+def test_nodes_that_return_after_a_vouch_lead_nothing_though_the_vouched_one_is_off(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=5) as cluster:
         lost = vouch_and_move_on(cluster, ["x", "y", "z"])
         if trigger:
-            cluster.stop("n0", "x", "y", "z")
+            cluster.stop("n0")
         before = takeovers(cluster, lost)
         cluster.start(*lost)
         time.sleep(3)

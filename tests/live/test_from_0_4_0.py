@@ -52,8 +52,8 @@ def test_an_operator_who_was_revoked_before_the_upgrade_rolls_no_region_back(tmp
         cluster.start(absent)
 
         def vouched():
-            vouch = harborline("vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "stuck", check=False)
-            return "served again" in vouch.stdout
+            vouch = ["vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "it looks stuck"]
+            return "served again" in harborline(*vouch, check=False).stdout
 
         eventually(vouched, timeout=30)
         cluster.start(*others)

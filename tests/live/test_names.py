@@ -13,7 +13,8 @@ from client_kit import kit, next_scene
 from rig import BASE_PORT, PROGRAM, Cluster, eventually
 
 APART = ["unshare", "--map-root-user", "--mount"]
-needs_namespace = pytest.mark.skipif(subprocess.run([*APART, "true"]).returncode != 0, reason="needs a mount namespace")
+needs_namespace = pytest.mark.skipif(subprocess.run([*APART, "true"]).returncode != 0,
+                                     reason="needs a mount namespace")
 
 
 @needs_namespace
@@ -62,7 +63,8 @@ class Cabinets(ExitStack):
         subprocess.run(self.command(*arguments), check=True)
 
     def start(self, name, threads):
-        node = self.enter_context(subprocess.Popen(self.command("node", "--name", name, "--threads", threads)))
+        command = self.command("node", "--name", name, "--threads", threads)
+        node = self.enter_context(subprocess.Popen(command))
         self.callback(node.kill)
         return node
 

@@ -10,8 +10,6 @@ namespace {
 
 // The least time between dials that fail. Less hears a restarted peer sooner, and costs CPU while it is dead.
 constexpr Duration kRedialInterval = 50ms;
-// More reach a drained node while more of them are down, and keep more links to it.
-constexpr std::size_t kCallersOfTheDrained = 3;
 
 }  // namespace
 
@@ -59,20 +57,7 @@ void Mesh::link(NodeId to) {
   if (peer.sender() == nullptr && !peer.dial) dial(to, peer);
 }
 
-// Nothing else dials them. Several that return with an old file, after a vouch gave them up, would serve
-// their old regions among themselves.
-void Mesh::call_drained_nodes(NodeId self) {
-  const std::vector<NodeId> active = file_.cluster->active_nodes();
-  for (const cluster::Node& node : file_.cluster->nodes) {
-    if (node.standing != cluster::Standing::kDrained) continue;
-    for (std::size_t caller = 0; caller < std::min(kCallersOfTheDrained, active.size()); ++caller) {
-      if (active[(raw(node.id) + caller) % active.size()] == self) link(node.id);
-    }
-  }
-}
-
 void Mesh::stay_in_touch(NodeId self) {
-  call_drained_nodes(self);
   const cluster::Cluster& cluster = *file_.cluster;
   std::vector<NodeId> callees =
       cluster.members_of(static_cast<RegionId>(raw(self) % cluster.placement.size()));

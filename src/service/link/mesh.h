@@ -84,7 +84,6 @@ class Mesh {
                 const Agreement& agreement);
   void on_closed(NodeId id, const Connection& connection, const std::string& cause);
   void report_lost(NodeId id, const std::string& cause);
-  void call_drained_nodes(NodeId self);
   bool may_link(NodeId id) const;
   void announce_or_dismiss(NodeId id, const Link& link);
 
