@@ -11,4 +11,4 @@ Found by a tester of the clients and connectors.
 
 **Fix.** A side that is too long for its byte is sent and saved in steps of 0.4 m, up to 102 m. A view's row is still 20 bytes, and saved tracks list the few such boxes in a new field.
 
-**Tests.** `ViewCodec.KeepsBoxesOfEverySizeThatAReportMayGive` and `TrackerTest.AVeryLargeBoxIsRestoredWhole`.
+**Tests.** `ViewCodec.KeepsBoxesOfEverySizeThatAReportMayGive` and `TrackerTest.AVeryLargeBoxIsRestoredWhole`. Both fail with the coarse steps taken out.

@@ -11,3 +11,4 @@ Found by a tester of the clients and connectors.
 **Fix.** The farthest standing sightings that a view has no room for lose their votes, and stay in scenes until they are due.
 
 **Test.** `test_a_thinned_sender_of_more_objects_than_a_view_holds` in `tests/live/test_thinned_senders.py`.
+It fails when the farthest sightings are only cut off.

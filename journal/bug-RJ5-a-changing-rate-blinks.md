@@ -20,3 +20,5 @@ unless two witnesses see the place empty (`await_next_report`). **The cost** is 
 `test_what_a_sender_sees_outlasts_its_first_slowdown` shows both.
 
 **Tests.** `SlowSender.ThoughItsRateChanges`, and `test_what_a_sender_of_changing_rate_sees_stays_in_the_scene` in tests/live/test_thinned_senders.py.
+With both parts of the fix taken out, all three fail, though `ThoughItsRateChanges` only for a whole list. Without `await_next_report` alone, the test of the first slowdown fails.
+Without the longest gap alone, none does, since the other part keeps the object in scenes too.
