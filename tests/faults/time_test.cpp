@@ -245,6 +245,25 @@ TEST_P(TwoRestarts, NorIfTheFirstOutageIsAsLongAsTheDelay) {
   play(stop_for_long, 0);
 }
 
+// Its sightings lie where the truck was to be a moment later, and it may be the first that a new leader
+// hears.
+class SlowVehicleClock : public testing::TestWithParam<int> {};
+
+TEST_P(SlowVehicleClock, TakesNoBeliefFromItsObjectAtARestart) {
+  static const Town town;
+  for (std::uint64_t seed = 20 * GetParam(), end = seed + 20; seed < end; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, false);
+    Testbed testbed(world, town, Map::kPickets, Convoy::kTopSpeedMps);
+    world.run_for(world.between(500ms, 1500ms));
+    testbed.vehicles[world.below(Convoy::kCars)].set_clock_error(-world.between(200ms, 450ms));
+    world.run_for(world.between(Duration{}, 200ms));
+    for (Machine& machine : testbed.machines)
+      machine.crash(Machine::Crash::kKill, world.between(50ms, 150ms));
+    EXPECT_NO_THROW(world.run_for(600ms));
+  }
+}
+
 // Two groups are too few to move a clock.
 class TimeOfASmallFleet : public Time {
  protected:
@@ -286,6 +305,7 @@ TEST_P(TimeOfASmallFleet, FastNodesThatNobodyCanCorrectGiveStaleScenes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOfASmallFleet, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowVehicleClock, testing::Range(0, 16));
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRestarts, testing::Range(0, 25));
 INSTANTIATE_TEST_SUITE_P(Seeds, Time, testing::Range(0, 32));
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOnTheMove, testing::Range(0, 32));

@@ -242,6 +242,21 @@ TEST_F(TrackerTest, ATrackThatMayBeLongOutOfDateIsNotShownUntilItIsSeenAgain) {
   EXPECT_TRUE(shows(tracks[slot], now));
 }
 
+// The first to find it has a clock that is 0.35 s slow.
+TEST_F(TrackerTest, ARestoredBeliefIsLeftToOneFinderOnlyOnceTwoWitnessesSeeItThere) {
+  for (const int finders : {1, 2}) {
+    tracker.restore(without_tracks({}), 0ms, now);
+    tracks[add(car({20, 0}, {12, 0}))].belief.working = {.affirmed = kExistenceMemory};
+    Bytes saved;
+    save_tracks(tracks, now, saved);
+    ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+    const Slot believed = tracks.in_id_order().front();
+    for (int finder = 1; finder <= finders; ++finder)
+      ASSERT_EQ(send(finder, {car({24.2F, 0}, {12, 0})})[0], believed);
+    EXPECT_EQ(send(3, {car({20, 0}, {12, 0})})[0] == believed, finders == 1);
+  }
+}
+
 // A newcomer's one report stands for over a second, since it may be a slow sender.
 TEST_F(TrackerTest, AnOverdueSightingDoesNotTakeACarFromTheVehicleThatFollowsItRoundABend) {
   const auto car_at = [start = now](Instant time) {

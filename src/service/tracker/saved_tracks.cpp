@@ -64,7 +64,7 @@ void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant
   // What may be long out of date is not shown until it is seen again.
   track.seen = saved - row.age * kAgeStep - (plausible ? 0s : kBelievedLinger + kAgeStep);
   track.withheld = !plausible;
-  track.restored = track.shared = true;
+  track.restored = track.shared = track.unsettled = true;
   track.misdated = misdated || !plausible;
   track.rounds = kRoundsToBeHeard;
   // Votes kept it in the scenes however late its sightings came, and they are not saved.
@@ -94,6 +94,14 @@ bool is_restored_and_moving(Slot slot, const Tracks& tracks) {
   return tracks[slot].restored && norm_squared(tracks.velocity(slot)) > square(kVelocitySigmaMps);
 }
 
+// Whoever found it first may have a slow clock, and have put it where its object has yet to come.
+bool may_be_misplaced(Slot slot, const Tracks& tracks) {
+  const Track& track = tracks[slot];
+  return track.unsettled && track.tally.reporters > 0 && track.tally.ballot.seen < 2 &&
+         track.belief.committed > kVerifiedAbove &&
+         norm_squared(tracks.velocity(slot)) > square(kVelocitySigmaMps);
+}
+
 std::optional<Estimate> estimate(const Claim& claim, Instant instant, float misdated_s, Slot slot,
                                  const Tracks& tracks) {
   const Vec2 velocity = tracks.velocity(slot);
@@ -102,7 +110,7 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, float misd
   const bool alike = claim.kind == ObjectClass::kUnknown || family_of(claim.kind) == tracks[slot].family;
   // It may have braked or sped up, and one that has braked to a stop has gone half as far.
   const float lost_s = std::max(in_seconds(instant - tracks[slot].seen), 0.0F);
-  const float leeway_s = (tracks[slot].misdated ? kMostMisdatedS : misdated_s) +
+  const float leeway_s = (tracks[slot].needs_dating() ? kMostMisdatedS : misdated_s) +
                          lost_s / 2 * std::min(kManoeuvreMps2 * lost_s / norm(velocity), 1.0F);
   if (std::abs(more_s) > std::min(leeway_s, kMostMisdatedS) || !alike) return {};
   const float unseen_s =
@@ -249,15 +257,17 @@ Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, 
   float most = 0;
   float more_s = 0;
   for (const Slot slot : tracks.in_id_order()) {
-    if (!is_restored_and_moving(slot, tracks) || matches.claim_on(slot) >= 0) continue;
-    const std::optional<Estimate> found = estimate(claim, instant, misdated_s, slot, tracks);
+    const bool contested = may_be_misplaced(slot, tracks);
+    if ((!contested && !is_restored_and_moving(slot, tracks)) || matches.claim_on(slot) >= 0) continue;
+    const std::optional<Estimate> found =
+        estimate(claim, instant, contested ? kMostLagS : misdated_s, slot, tracks);
     // Of a track and its duplicate, the one with the evidence matters.
     const float worth =
         found ? found->likeness * (1 + tracks[slot].belief.working.evidence()) / (1 + std::abs(found->more_s))
               : 0;
     if (worth > most) std::tie(best, most, more_s) = std::tuple(slot, worth, found->more_s);
   }
-  if (best == kNoSlot) return best;
+  if (best == kNoSlot || !tracks[best].restored) return best;
   tracks[best].seen -= from_seconds(std::max(more_s, 0.0F));
   tracks.place(best, claim.position, claim.has_velocity ? claim.velocity : tracks.velocity(best), instant);
   return best;

@@ -19,7 +19,8 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
 
 // For a claim in no gate: the unclaimed restored track on whose path it lies best, moved there, or kNoSlot.
 // The claim may be misdated by `misdated_s`, since no witnesses are there to align it, and a track that needs
-// dating by more.
+// dating by more. It may also be a believed one that was found before, unless two witnesses have seen it
+// there. Its votes then place it.
 Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, const Associator& matches,
                          Tracks& tracks);
 

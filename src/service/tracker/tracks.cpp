@@ -60,6 +60,7 @@ void age(Track& track, Instant now) {
   if (long_gone) track.seen_by_three = kLongAgo;
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
+  track.unsettled &= seen < 2;
   if (seen >= 3 && seen > ballot.covered) {
     track.seen_by_three = now;
     count_up(track.rounds_corroborated);
