@@ -19,3 +19,18 @@ At 1 Hz it is used only if the three are the only first sightings in their lane.
 missing them there. A track with no velocity whose place has grown unsure by 1.5 m is now no evidence against those that no longer list it there (`may_have_moved_on`). The tests are in `tests/live/test_motion.py`.
 
 **What no tracker can fix.** Cars 20 m apart that are listed once a second give the same reports at 14 and at 34 m/s (`tests/live/test_identical_recordings.py`). Such a platoon is still shown standing.
+
+**Not verified, though.** A second reader found that the argument excuses a wrong speed, and not a wrong status. Three first sightings at one instant made a standing car that was verified for a second, while the real one drove on.
+A vehicle is now not verified while its velocity is unsure by over 1 m/s and no two witnesses bear one out. Four senders watched platoons at 14 m/s, in six runs for each row. These are the verified objects that were over 4 m/s wrong:
+
+| rate, and spacing | before | after |
+| --- | --- | --- |
+| 2 Hz, 11 m | 1,718 of 5,050 | 0 of 3,332 |
+| 2 Hz, 20 or 33 m | 432 of 5,595 | 0 of 5,163 |
+| 1 Hz, 20 or 33 m | 2,055 of 2,055 | 0 of 0 |
+| 1 Hz, 11 m | 4,728 of 4,728 | 4,426 of 4,426 |
+
+**The cost** is that a standing vehicle that all list with no velocity is verified one report later.
+
+**Still open.** In the last row each car comes to 3 m past where the one ahead was, so the platoon's middle is a queue at 3 m/s. At a spacing of 14 m it is a row of parked cars, and those must be verified.
+`test_a_car_of_a_platoon_is_verified_only_at_its_own_speed` and `test_a_platoon_with_no_ids_is_shown_moving` in tests/live/test_motion.py each have a case that is expected to fail.

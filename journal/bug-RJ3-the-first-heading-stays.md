@@ -22,5 +22,8 @@ that the heading is not known.
 **Still open** while the one giver stays. An honest giver and a liar then send the same reports, so no heading is right for both, and a scene can't say that a heading is unknown.
 `tests/live/test_identical_recordings.py` has the two recordings.
 
+A second reader agreed, and weighed two ways to say less. Leaving the bus unverified while one giver disputes its heading lets any one liar unverify a bus that four others see. It also leaves the same guess verified
+where nobody gives a heading. A larger `sigma` would say that the place is unsure, which it is not. Neither was built. The cure is a scene that can say that a heading is unknown, which is a change of the wire format.
+
 **Tests.** `test_a_liar_that_speaks_first_cannot_turn_a_verified_bus` in tests/live/test_open_judge_fixes.py. There,
 `test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so` is expected to fail.

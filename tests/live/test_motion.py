@@ -2,12 +2,13 @@
 
 import math
 import random
+import statistics
 from dataclasses import replace
 
 import pytest
 from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, lying
-from street import VELOCITY, Box, Car, Street, accused, cars
+from street import VELOCITY, Box, Car, Street, accused, cars, statuses
 
 RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
 PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
@@ -44,6 +45,42 @@ def test_a_platoon_with_no_ids_is_not_verified_at_a_false_speed(tmp_path, every,
     log = Street(senders, passers, seconds=12).replay(tmp_path)
     speeds = [one["v_east"] for one in shown(log, 0) if one["status"] == "verified"]
     assert not accused(log) and all(-4 < speed < 18 for speed in speeds)
+
+
+def watched(folder, things, every):
+    """Four cars list these in every so many rounds, with neither velocities nor ids."""
+    senders = cars((0, 0), (9, 24), (18, -2), (27, 26), omits=VELOCITY)
+    senders = [replace(one, sends=lambda second: tick(second) % every == 0) for one in senders]
+    return Street(senders, things, seconds=12).replay(folder)
+
+
+def platoon(front_m, apart_m):
+    return [Box("car", (front_m - apart_m * index, 12), (14, 0)) for index in range(20)]
+
+
+def in_lane(log, since):
+    return [one for one in shown(log, since) if abs(log.ground.place(one)[1] - 12) < 3]
+
+
+@pytest.mark.parametrize("front_m", [-70, 70])
+@pytest.mark.parametrize("every, apart_m", [
+    (5, 11), (5, 33), (10, 20), (10, 33),
+    pytest.param(10, 11, marks=open_bug("J53: each car comes to 3 m past the last place of the one ahead")),
+])
+def test_a_car_of_a_platoon_is_verified_only_at_its_own_speed(tmp_path, every, apart_m, front_m):
+    lane = in_lane(watched(tmp_path, platoon(front_m, apart_m), every), 0)
+    assert lane and all(abs(one["v_east"] - 14) < 4 for one in lane if one["status"] == "verified")
+
+
+@pytest.mark.parametrize("every", [2, pytest.param(10, marks=open_bug("J53: its places fit several speeds"))])
+def test_a_platoon_with_no_ids_is_shown_moving(tmp_path, every):
+    speeds = [one["v_east"] for one in in_lane(watched(tmp_path, platoon(-70, 20), every), 8)]
+    assert abs(statistics.median(speeds) - 14) < 2
+
+
+def test_a_parked_car_with_no_velocity_is_verified_once_it_is_listed_again(tmp_path):
+    parked = Box("car", (14, 12))
+    assert statuses(watched(tmp_path, [parked], 10), parked, 1.5) == {"verified"}
 
 
 @pytest.mark.parametrize("speed", [8, 14, 25])

@@ -253,6 +253,9 @@ inline constexpr float kVerifiedAbove = 0.65F;
 inline constexpr float kRefutedBelow = 0.4F;
 // What is faster than this on one vehicle's word is not verified, since that word carries the others' votes.
 inline constexpr float kUnprovedMps = 0.4F;
+// Nor is what has a velocity less sure than this, until two bear it out. A vehicle that each witness has seen
+// once, with no velocity, may be far away by their next reports. A pedestrian's is never so unsure.
+inline constexpr float kUnknownVelocityMps = 1;
 // How surprising it must be that all who miss a real object do so. More refutes fewer real people.
 inline constexpr float kRefutingNats = 4.5F;
 // By this many rounds from its birth, each vehicle in view has had a report in which to deny a track. What

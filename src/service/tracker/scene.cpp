@@ -47,7 +47,8 @@ Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
           microseconds(now - track.seen),
           microseconds(now - track.seen_by_three),
           track.belief.is_committed,
-          !tally.ballot.bears_out(kVelocity) && norm_squared(velocity) > square(kUnprovedMps),
+          !tally.ballot.bears_out(kVelocity) && (norm_squared(velocity) > square(kUnprovedMps) ||
+                                                 track.covariance.velocity > square(kUnknownVelocityMps)),
           track.belief.committed,
           track.belief.working.affirmed,
           std::max(track.covariance.position, square(track.stated_sigma / kStatedSigmaStepsPerM)),
