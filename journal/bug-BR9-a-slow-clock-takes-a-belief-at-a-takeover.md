@@ -1,6 +1,6 @@
 # BR9: a vehicle with a slow clock takes a belief away from its object at a takeover
 
-Found by fresh seeds of the fault simulator, as 70008034 and 70014950 on 7015ad8. They were the only failures in about 20,000.
+Found by fresh seeds of the fault simulator, as 70008034 and 70014950 on 7015ad8. They were the only failures in about 15,000.
 
 **How it showed.** One vehicle's clock is about 0.3 s slow, and it is the first that a new leader hears. The truck is then shown at the prior, and its believed track 3.5 m ahead. The scenes were stale and truncated.
 A script of just that, a slow clock and a restart of every node, lost the belief in 31 of 2,000 runs.
