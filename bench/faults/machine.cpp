@@ -74,7 +74,7 @@ void Machine::start() {
         std::make_unique<host::Host>(cluster_, static_cast<NodeId>(number_), Town::machine_key(number_),
                                      share, std::move(stored), lane, clocks_.read(ties_.world));
   }
-  ask({.body = host::Subscribe{}});
+  ask({.body = host::Subscribe{.stored_since = WallTime{}}});
 }
 
 void Machine::crash(Crash crash, std::optional<Duration> downtime) {
