@@ -7,7 +7,7 @@
 namespace harborline::drive {
 namespace {
 
-// One answer is noted in each of these.
+// One answer is noted for each of these that a segment is served.
 constexpr Duration kStep = 50ms;
 // Answers that span no longer may all lie between two of the feed's scenes.
 constexpr Duration kNoHole = region::kFeedGap + kStep;
@@ -23,15 +23,22 @@ void FeedGaps::Losses::add_hole(Duration hole) {
   longest_hole = std::max(longest_hole, hole);
 }
 
-// The time between two leaders is no part of it, since nobody made scenes then.
-Duration FeedGaps::Segment::hole_before(FrameNumber frame) const {
-  Duration hole{};
-  for (std::size_t next = 1; next < unheard.size() && unheard[next].frame < frame; ++next) {
-    const Answer& last = unheard[next - 1];
-    if (have_one_maker(last.frame, unheard[next].frame))
-      hole += std::min(unheard[next].time - last.time, kLongestQuiet);
+// The time between two leaders is no service, since nobody made scenes then. Nor is a leader's stall, which
+// shows as an answer that was held up, and whose frame closely follows the last.
+void FeedGaps::Segment::serve(FrameNumber frame, WallTime time, bool was_held_up) {
+  if (have_one_maker(frame, answered) && time > answered_at) {
+    Duration service = std::min(time - answered_at, kLongestQuiet);
+    const auto frames = static_cast<Duration::rep>(raw(frame) - raw(answered));
+    if (was_held_up) service = std::min(service, frames * region::kFeedGap);
+    served += service;
   }
-  return hole;
+  answered = frame;
+  answered_at = std::max(answered_at, time);
+}
+
+Duration FeedGaps::Segment::hole_before(FrameNumber frame) const {
+  const auto end = std::ranges::lower_bound(unheard, frame, {}, &Answer::frame);
+  return end == unheard.begin() ? Duration{} : std::prev(end)->served - unheard.front().served;
 }
 
 void FeedGaps::on_scene(const SceneRecord& record) {
@@ -52,10 +59,13 @@ void FeedGaps::on_delivery(const DeliveryRecord& delivery) {
   // A follower that answers alone has no feed.
   if (!delivery.latency || delivery.degraded) return;
   Segment& known = segments_[delivery.segment];
-  const WallTime answered = delivery.time + delivery.delay + *delivery.latency;
-  if (delivery.frame <= known.heard || answered < known.noted + kStep) return;
-  known.noted = answered;
-  known.unheard.push_back({delivery.frame, answered});
+  least_latency_ = std::min(least_latency_, *delivery.latency);
+  if (delivery.frame <= known.answered) return;
+  known.serve(delivery.frame, delivery.time + delivery.delay + *delivery.latency,
+              *delivery.latency > least_latency_ + region::kFeedGap);
+  if (delivery.frame <= known.heard) return;
+  if (known.unheard.empty() || known.served >= known.unheard.back().served + kStep)
+    known.unheard.push_back({delivery.frame, known.served});
 }
 
 FeedGaps::Losses FeedGaps::losses() const {

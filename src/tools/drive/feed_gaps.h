@@ -35,20 +35,24 @@ class FeedGaps {
  private:
   struct Answer {
     FrameNumber frame{};
-    WallTime time;
+    Duration served{};  // The segment's, by then.
   };
 
   struct Segment {
     FrameNumber heard{};
     std::uint32_t serial = 0;
-    WallTime noted = WallTime::min();
+    FrameNumber answered{};
+    WallTime answered_at;
+    Duration served{};  // In all, as far as the answers show.
     std::deque<Answer> unheard;
 
+    void serve(FrameNumber frame, WallTime time, bool was_held_up);
     Duration hole_before(FrameNumber frame) const;
   };
 
   std::map<SegmentId, Segment> segments_;
   Losses losses_;
+  Duration least_latency_ = Duration::max();
 };
 
 }  // namespace harborline::drive

@@ -1,0 +1,1 @@
+harborline_test(drive hl_drive)
