@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "sight/reach.h"
+#include "trust/last_list.h"
 #include "trust/pair.h"
 
 namespace harborline::trust {
@@ -84,9 +85,9 @@ struct Dossier {
   std::vector<Pair> pairs;
   Bearings bearings;
   sight::Precedent precedent;
-  float forgotten_s =
-      0;            // Left of the time after a takeover in which any miss may be new. It needs no storing.
-  WallTime judged;  // The last judged report's own time.
+  LastList last_list;
+  float forgotten_s = 0;  // Left of the time after a takeover in which that is the last. It needs no storing.
+  WallTime judged;        // The last judged report's own time.
   Duration
       counted_beyond{};  // From that to the node's time of day up to which its reports have been counted.
   std::optional<Duration>

@@ -159,12 +159,14 @@ float apartness(std::span<const Look> looks, const Look& look, const Figure& fig
 
 const Findings& Finder::find(const Examination& examination, const MakeModel& model, const Rates& rates,
                              bool sampling, Dossier& dossier) {
-  // A new leader doesn't know what the vehicle listed last. A miss with no pair is then taken to be a new
-  // one.
+  // A new leader has only the dossier's word for what the vehicle listed last, and keeps to it until
+  // witnesses are back.
   const bool forgotten = !examination.looks.empty() && examination.looks.front().before == Before::kUnknown;
   if (forgotten && dossier.precedent.listed > 0 && examination.elapsed_s < kLongestRecallS)
     dossier.forgotten_s = kForgottenS;
-  forgotten_ = dossier.forgotten_s > 0;
+  findings_.forgotten = dossier.forgotten_s > 0;
+  dossier.last_list.age_s += examination.moved_s;
+  last_list_ = &dossier.last_list;
   survey_.run(examination, model, rates, sampling, dossier);
   weigh_votes(examination);
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
@@ -194,7 +196,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     }
   }
   // A thinned list's misses show only once they are due.
-  if (findings_.agreeing > 0 && !(forgotten_ && std::ranges::any_of(looks, &Look::may_stand)))
+  if (findings_.agreeing > 0 && !(findings_.forgotten && std::ranges::any_of(looks, &Look::may_stand)))
     dossier.forgotten_s = std::max(dossier.forgotten_s - std::min(examination.elapsed_s, kReportS), 0.0F);
   find_moves(examination, rates, dossier.pairs);
   for (const std::uint16_t index : missed_) {
@@ -214,6 +216,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_phantom(examination, looks[index]);
     find_overlap(examination, looks[index], rates);
   }
+  if (dossier.forgotten_s == 0) dossier.last_list.note(examination);
   return findings_;
 }
 
@@ -233,8 +236,9 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       // What it had been listing long before the jump is another object, and so is its own body then.
       const Pair* jump = jump_of(look, pairs, examination.moved_s);
       const bool went_on = jump != nullptr && lone.tracked_s < 2 * jump->length_s + kPairMemoryS;
-      const bool stepped =
-          vanished(look) && (forgotten_ || lone.before != Before::kListed) && has_stepped(lone.claim, look);
+      const bool stepped = vanished(look) &&
+                           (findings_.forgotten ? !last_list_->has(lone) : lone.before != Before::kListed) &&
+                           has_stepped(lone.claim, look);
       // The rest of its list shows that it is not lost, so it knows where it is.
       const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
                                  examination.fit.close >= 2 * kLeastAstray;

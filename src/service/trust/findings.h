@@ -32,6 +32,8 @@ struct Findings {
   // It misses much, and another vehicle says that something stands over its sensor. It may be blind.
   bool smothered = false;
   float agreeing = 0;  // The objects that it lists as two witnesses do.
+  bool forgotten =
+      false;  // The report is compared with the dossier's last list, since no later one is known here.
 };
 
 // Compares looks with their references. It keeps only buffers from one report to the next.
@@ -55,10 +57,12 @@ class Finder {
   float find_alterations(const Examination& examination, const Look& look, const Look& listed,
                          const Rates& rates, Tallies* tallies, bool jumped);
 
-  bool vanished(const Look& look) const { return forgotten_ || look.before == Before::kListed; }
+  bool vanished(const Look& look) const {
+    return look.before == Before::kListed || (findings_.forgotten && last_list_->has(look));
+  }
 
   Survey survey_;
-  bool forgotten_ = false;
+  const LastList* last_list_ = nullptr;
   Findings findings_;
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.

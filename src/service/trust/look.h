@@ -109,6 +109,12 @@ inline bool claims(const Look& look) {
   return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
 }
 
+// A thinned list's earlier sightings still stand.
+inline bool lists(const Look& look) {
+  return look.listing == Listing::kListed ||
+         (look.listing == Listing::kExcused && look.claim.position != Vec2{});
+}
+
 // How a whole report fitted the witnesses' objects, after alignment.
 struct Fit {
   int close = 0;   // Sightings that lie on an object that witnesses see.

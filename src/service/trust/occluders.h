@@ -6,12 +6,6 @@
 
 namespace harborline::trust {
 
-// A thinned list's earlier sightings still stand.
-inline bool lists(const Look& look) {
-  return look.listing == Listing::kListed ||
-         (look.listing == Listing::kExcused && look.claim.position != Vec2{});
-}
-
 // Whether two witnesses see it, and nothing of its box is one vehicle's word.
 inline bool is_agreed(const Look& look) {
   const Hearsay& hearsay = look.hearsay;

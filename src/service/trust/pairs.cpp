@@ -90,6 +90,7 @@ class Update {
         thinned_(examination.sender.thinned) {}
 
   std::vector<Charge> run(const Findings& findings) {
+    forgotten_ = findings.forgotten;
     for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
     for (const Finding& finding : findings.against) {
       const int index = pair_for(finding);
@@ -272,8 +273,8 @@ class Update {
     // sighting.
     float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
     // So do the true reports that a flood puts between false ones, and the first after a takeover.
-    if (pair.lie != Lie::kPhantom && !begins && finding.sudden)
-      span_s += std::min(pair.quiet_s, kLongestBlipS);
+    const bool resumes = finding.sudden || (forgotten_ && pair.lie == Lie::kHidden);
+    if (pair.lie != Lie::kPhantom && !begins && resumes) span_s += std::min(pair.quiet_s, kLongestBlipS);
     if (pair.lie == Lie::kPhantom && begins && finding.ago_s == 0)
       span_s = std::max(span_s + kReportS, finding.unanswered_s);
     if (pair.lie == Lie::kPhantom && !begins) {
@@ -292,7 +293,7 @@ class Update {
     pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
     span_s *= finding.pace;
-    if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !finding.sudden)
+    if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
     if (must_wait(pair, finding)) {
       witnessed_[index] = false;
@@ -487,6 +488,7 @@ class Update {
   bool resuming_;
   bool returned_;  // This is its first judged report after an outage or a silence.
   bool thinned_;
+  bool forgotten_ = false;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};

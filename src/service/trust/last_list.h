@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+// Where the nearby objects were that a vehicle listed in its last judged report, or dropped in it. It is for
+// a leader that never heard that report, and goes by place because an outage may renumber the tracks.
+struct LastList {
+  void note(const Examination& examination);
+  bool has(const Look& look) const;
+
+  // Every round stores these, so each is two bytes: east and north in half metres, repeating every 128 m.
+  std::string places;
+  float age_s = 0;  // From the instant that they describe to that of the last judged report.
+};
+
+}  // namespace harborline::trust

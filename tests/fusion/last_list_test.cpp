@@ -1,0 +1,61 @@
+// A new leader takes nothing for a change in a vehicle's list that was so before it came.
+#include <gtest/gtest.h>
+
+#include "tests/fusion/junction.h"
+
+namespace harborline::fusion {
+namespace {
+
+// The parameter says whether the vehicle falls silent for 3 s, or else its leader changes.
+class LastList : public testing::TestWithParam<bool>, protected Junction {
+ protected:
+  void lose_its_last_report() {
+    if (!GetParam()) return fail_over();
+    liar().every = 1000;
+    run(3s);
+    liar().every = 1;
+  }
+};
+
+TEST_P(LastList, ACarThatItNeverSawHasNotJumpedToANeighbourThatOnlyItSees) {
+  const Vec2 neighbour = kEmptyPlace + Vec2{0, -3.2F};
+  things.push_back({ObjectClass::kCar, kEmptyPlace});
+  things.push_back({ObjectClass::kCar, neighbour});
+  // Each of the two is behind something for those that miss it.
+  things.push_back({ObjectClass::kCar, (liar().place + kEmptyPlace) * 0.5F});
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  for (const char* name : {"a", "b", "c"}) {
+    drivers.at(name).tamper = [this, name, neighbour](Report& report, int) {
+      const Vec2 offset = neighbour - drivers.at(name).place;
+      std::erase_if(report.objects, [&](const Detection& one) { return norm(one.offset - offset) < 1; });
+    };
+  }
+  run(8s);
+  ASSERT_TRUE(flags.empty());
+  lose_its_last_report();
+  run(8s);
+  EXPECT_TRUE(flags.empty());
+}
+
+TEST_P(LastList, APersonThatItNeverListedHasNotVanished) {
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace});
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  things.push_back({ObjectClass::kCar, (liar().place + kEmptyPlace) * 0.5F + Vec2{0, 2}});
+  run(3s);
+  lose_its_last_report();
+  run(500ms);
+  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &trust::Pair::sudden));
+}
+
+TEST_P(LastList, OneThatItDropsMeanwhileHas) {
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace});
+  run(3s);
+  lose_its_last_report();
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  EXPECT_TRUE(time_to_catch(3100ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(OrAfterASilence, LastList, testing::Bool());
+
+}  // namespace
+}  // namespace harborline::fusion
