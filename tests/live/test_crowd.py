@@ -3,6 +3,7 @@
 import os
 import re
 import time
+from contextlib import suppress
 
 from rig import DIRECT, Cluster, eventually
 from trial import Trial, end, pause, simulated
@@ -22,7 +23,8 @@ class OneCoreCluster(Cluster):
             os.sched_setaffinity(0, cores)
         for node in self.names:
             for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
-                os.sched_setaffinity(int(thread), cores)
+                with suppress(ProcessLookupError):  # It was drawing the areas.
+                    os.sched_setaffinity(int(thread), cores)
         return result
 
 
