@@ -9,18 +9,26 @@ namespace harborline::trust {
 namespace {
 
 // Of the box that a car in doubt casts besides its likeliest. Zero if there is no doubt.
-float height_in_doubt(bool witnesses_give_it, bool the_vehicle_does) {
+float height_in_doubt(bool witnesses_give_it, bool the_vehicle_does, float lost_behind_cars = 0) {
   const Figure car{.position = {8, 0}, .axis = {0, 1}, .size = {4.5F, 1.8F, 1.5F}, .kind = ObjectClass::kCar};
   Look look{.listing = Listing::kListed, .others = {.seen = 3, .sized = 3}, .reference = car, .claim = car};
   look.reference.has_height = witnesses_give_it;
   look.claim.has_height = the_vehicle_does;
   const Identity sender;
   const Report report;
-  const auto box = largest_box({sender, report, {}, {1, 0}, kReportS, {}, {&look, 1}}, look);
+  Rates learnt{};
+  learnt[kMissBehindLower] = lost_behind_cars;
+  const auto box =
+      largest_box({sender, report, {}, {1, 0}, kReportS, {}, {&look, 1}}, look, van_height_m(learnt));
   return box ? box->size.height : 0;
 }
 
 TEST(Height, ThatNobodyGivesMayBeAVans) { EXPECT_GT(height_in_doubt(false, false), 1.8F); }
+
+TEST(Height, ThatNobodyGivesIsALowVansOnlyIfTheMakeSeldomLosesObjectsBehindCars) {
+  EXPECT_FLOAT_EQ(height_in_doubt(false, false, 0.003F), 1.7F);
+  EXPECT_FLOAT_EQ(height_in_doubt(false, false, 0.03F), 1.9F);
+}
 
 TEST(Height, ThatOnlyTheVehicleLeavesOutIsNoExcuse) { EXPECT_EQ(height_in_doubt(true, false), 0); }
 

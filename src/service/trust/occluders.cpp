@@ -4,6 +4,7 @@
 
 #include "base/lanes.h"
 #include "base/masks.h"
+#include "base/ramp.h"
 #include "base/vectorised.h"
 #include "trust/survey.h"
 
@@ -18,9 +19,11 @@ constexpr ByFamily<Size> kLargest{{{8, 2, 2.2F}, {3, 1.3F, 2.2F}, {7, 2.4F, 3}, 
 // What an object may be that nobody is known to have measured. More refutes and catches less behind it.
 constexpr ByFamily<Size> kLargestUnmeasured{
     {{0.6F, 0.6F, 1.7F}, {2.1F, 0.8F, 1.7F}, {5.3F, 2, 1.5F}, {19, 2.6F, 4}}};
-// How high one may be whose height no two witnesses give. A car may be a van, which stands above a car's
-// sensor. At 2.25 m, one hider of a truck in seven would no longer be caught in time.
-constexpr ByFamily<float> kUnmeasuredHeightM{0, 0, 1.9F, 4};
+// A car whose height no two witnesses give may be a van, which stands above a car's sensor. It is a low one
+// for a make that loses so few objects behind cars, and a higher one from the second rate. Higher blames
+// fewer for a truck behind a van, and catches fewer who hide one behind a car.
+constexpr float kVanHeightM[]{1.7F, 1.9F};
+constexpr float kLostBehindCars[]{0.008F, 0.02F};
 // A box that may lie any way hides no more than the angle with this sine on each side.
 constexpr float kWidestSine = 0.97F;
 // How far an unmeasured object may reach beyond its class's usual box.
@@ -241,7 +244,13 @@ bool is_listed_over_the_sensor(const Examination& examination, const Look& look)
                  .holds_sensor != 0;
 }
 
-std::optional<sight::Box> largest_box(const Examination& examination, const Look& look) {
+float van_height_m(const Rates& learnt) {
+  const float lost = learnt[kMissBehindLower];
+  return std::lerp(kVanHeightM[0], kVanHeightM[1],
+                   lost > 0 ? ramp(lost, kLostBehindCars[0], kLostBehindCars[1]) : 1);
+}
+
+std::optional<sight::Box> largest_box(const Examination& examination, const Look& look, float van_m) {
   const Ballot& others = look.others;
   const Figure& reference = look.reference;
   const bool sized = others.sized >= 2 && !is_too_low(reference.size, reference.kind);
@@ -254,7 +263,9 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
   const Figure likeliest = look.likeliest();
   const Family family = largest_family(look, likeliest, own);
   Size size = largest_size(look, likeliest, own, family);
-  if (!has_height) size.height = std::max(size.height, kUnmeasuredHeightM[raw(family)]);
+  if (!has_height && !is_small(family))
+    size.height =
+        std::max(size.height, family == Family::kCar ? van_m : kLargestUnmeasured[raw(family)].height);
   if (size.length < kShortestCarM) return std::nullopt;
   const Matter matter = is_small(family) ? Matter::kPerson : Matter::kVehicle;
   const Vec2 centre = likeliest.position - examination.position;

@@ -3,6 +3,7 @@
 
 #include "sight/shadows.h"
 #include "trust/look.h"
+#include "trust/rates.h"
 
 namespace harborline::trust {
 
@@ -20,9 +21,12 @@ void add_occluders(const Examination& examination, sight::Shadows& shadows,
 
 bool is_listed_over_the_sensor(const Examination& examination, const Look& look);
 
+// How high a car may be whose height no two witnesses give, for a make with these learnt rates.
+float van_height_m(const Rates& learnt);
+
 // Doubt never counts against a vehicle, so an object whose size or heading is in doubt casts the largest
 // shadow that it may have. Nothing if its likeliest box does that, or if no two vehicles see it, since a
 // vehicle must not write its own excuse.
-std::optional<sight::Box> largest_box(const Examination& examination, const Look& look);
+std::optional<sight::Box> largest_box(const Examination& examination, const Look& look, float van_m);
 
 }  // namespace harborline::trust

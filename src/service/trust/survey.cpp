@@ -146,6 +146,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
                 : typical_size(ObjectClass::kCar).height;
   // A person beside a vehicle is hard to refute, and would be a free excuse for a truck.
   const bool people_hide = optics_.people_hide && dossier.make_rates[kMissBehindPeople] > 0;
+  const float van_m = van_height_m(dossier.make_rates);
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
@@ -154,7 +155,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
       shadows_.remove_matter(index);
     } else if (!people_hide && is_its_own_word(look)) {
       shadows_.make_lone(index);
-    } else if (const std::optional<sight::Box> box = largest_box(examination, look)) {
+    } else if (const std::optional<sight::Box> box = largest_box(examination, look, van_m)) {
       twins_[index] = shadows_.count();
       shadows_.add(*box);
     }
