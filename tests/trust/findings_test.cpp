@@ -151,5 +151,25 @@ TEST(Findings, APoorSightingOfATruckSaysNothingOfTheCyclistBesideIt) {
   }
 }
 
+TEST(Findings, WhatAnEnrolledVehicleClaimsNotToSeeExcusesNoTruckThere) {
+  const auto is_flagged = [](const Report& report, const SensorProfile& profile) {
+    Bench bench;
+    bench.sender.profile = profile;
+    for (int turn = 0; turn < 30; ++turn) {
+      std::vector looks{hidden(agreed(ObjectClass::kTruck, {-20, 0}, 100)),
+                        agreed(ObjectClass::kCar, {9, 4}, 1), agreed(ObjectClass::kCar, {12, -4}, 2)};
+      for (const Vec2 place : {Vec2{-8, 14}, {-16, -12}, {-18, 12}})
+        looks.push_back(hidden(agreed(ObjectClass::kCar, place, looks.size())));
+      for (Look& look : looks) look.before = claims(look) ? Before::kListed : Before::kUnlisted;
+      bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {2, 0}, looks}, bench.dossier);
+    }
+    return !bench.dossier.open_flags.empty();
+  };
+  for (const Report& report : {Report{.fov_deg = 120}, Report{.range_m = 14}}) {
+    EXPECT_TRUE(is_flagged(report, {.min_range_m = 80, .min_fov_deg = 360}));
+    EXPECT_FALSE(is_flagged(report, {}));
+  }
+}
+
 }  // namespace
 }  // namespace harborline::trust

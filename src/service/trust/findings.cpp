@@ -43,6 +43,17 @@ bool is_own_double(const Examination& examination, const Look& missed) {
          !is_small(missed.reference) && ground_of(*body).distance_to(missed.reference.position) == 0;
 }
 
+// Whether the report claims not to see a place, and its sender is enrolled to see more than it claims. That
+// explains a miss there, so the miss is no sign that something unknown is in the way.
+bool is_disowned(const Examination& examination, Vec2 place) {
+  const Report& report = examination.report;
+  const SensorProfile& profile = examination.sender.profile;
+  const Vec2 offset = place - examination.position;
+  return (report.range_m < profile.min_range_m && norm(offset) > report.range_m) ||
+         (report.fov_deg < profile.min_fov_deg &&
+          dot(offset, examination.ahead) < norm(offset) * direction_of(report.fov_deg / 2).y);
+}
+
 // The strength with which the others say that nothing is there.
 float refusal_of(const Look& look) {
   const Ballot& others = look.others;
@@ -208,7 +219,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     if (jump != nullptr && (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
-  count_other_misses();
+  count_other_misses(examination);
   const auto misses = static_cast<float>(std::ranges::count(findings_.against, Lie::kHidden, &Finding::lie));
   findings_.smothered = misses > 1 && misses >= kGrossShare * (misses + findings_.agreeing) &&
                         is_said_to_be_covered(examination);
@@ -301,9 +312,10 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   finding.pace = is_witnessed(look.others) && outvoted && nats >= kLeastVoteNats ? 1 : 0;
 }
 
-void Finder::count_other_misses() {
-  const auto is_clear = [](const Finding& finding) {
-    return finding.lie == Lie::kHidden && finding.pace > 0 && finding.cues[kEvidence] >= kOtherMissNats;
+void Finder::count_other_misses(const Examination& examination) {
+  const auto is_clear = [&](const Finding& finding) {
+    return finding.lie == Lie::kHidden && finding.pace > 0 && finding.cues[kEvidence] >= kOtherMissNats &&
+           !is_disowned(examination, finding.position);
   };
   const auto clear = static_cast<float>(std::ranges::count_if(findings_.against, is_clear));
   for (Finding& finding : findings_.against) {

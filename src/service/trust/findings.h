@@ -50,7 +50,7 @@ class Finder {
  private:
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
-  void count_other_misses();
+  void count_other_misses(const Examination& examination);
   void find_overlap(const Examination& examination, const Look& lone, const Rates& rates);
   void find_phantom(const Examination& examination, const Look& look);
   // Returns the strongest difference, even if that is no finding since the two may be on different levels.
