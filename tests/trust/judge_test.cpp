@@ -379,7 +379,7 @@ TEST(Judge, ComesToTheSameTrustThroughTakeoversAtAnyReports) {
     std::mt19937 random(seed);
     Bench calm;
     auto faulty = std::make_unique<Bench>();
-    std::vector<Look> looks;
+    std::vector looks{truck()};
     for (int report = 0; report < 200; ++report) {
       if (random() % 12 == 0)
         looks = {random() % 2 == 0 ? hidden() : truck(), random() % 2 == 0 ? phantom({-9, 12}) : truck()};
