@@ -20,4 +20,4 @@ adds the report's 0.5 s to `quiet_s`, which is over `kLongestBlipS`, and ends th
 
 **Fix.** The outage is no longer a pause, as AC3 describes. While witnesses are coming back, a run is carried until two of them give the field that it is about (`can_show` in trust/pairs.cpp), and not just the object.
 
-**Tests.** `Outage.GivesALiarNoTrustAndLittleTime` in tests/fusion/outage_test.cpp, for sizes, velocities and classes.
+**Tests.** `Outage.GivesALiarNoTrustAndLittleTime` in tests/fusion/outage_test.cpp, for sizes, velocities and classes. All three fail on the source from before dd5bb73.

@@ -13,4 +13,4 @@ Those lies are now caught within 4 s, of which the first may pass before the obj
 **Cost.** A thinned sender now answers for a lasting error as any other does. In 32 hours of honest thinned driving in `town.toml` the flags went from 5 to 7, and with a tenth of the reports lost from 7 to 8.
 One in each is a ghost cyclist that is flagged with whole lists too.
 
-**Tests.** `ThinnedList.StandsByALieUntilItListsTheObjectAgain` in tests/fusion/outage_test.cpp.
+**Tests.** `ThinnedList.StandsByALieUntilItListsTheObjectAgain` in tests/fusion/outage_test.cpp. It fails on the source from before dd5bb73.
