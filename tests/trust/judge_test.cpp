@@ -13,6 +13,23 @@ Look altered(auto change) {
   return look;
 }
 
+// For a make that slips at this rate, and a vehicle that has slipped so many times itself.
+double seconds_to_catch_after(float makes_slips, int own_slips, const Look& lie) {
+  Bench bench;
+  bench.dossier.make_rates[kSlips] = makes_slips;
+  for (int slip = 0; slip < own_slips; ++slip)
+    bench.play(0.1, {phantom({5 * static_cast<float>(slip), -15})});
+  bench.play(5);
+  return bench.seconds_to_catch(always(lie));
+}
+
+// Cars that the vehicle lists as witnesses do, in an arc behind it.
+void add_far_cars(std::uint32_t count, float apart_deg, std::vector<Look>& looks) {
+  for (std::uint32_t car = 0; car < count; ++car)
+    looks.push_back(
+        agreed(ObjectClass::kCar, direction_of(90 + apart_deg * static_cast<float>(car)) * 45, car + 1));
+}
+
 TEST(Judge, CatchesEachHarmfulLieInThreeSecondsAtAnyRate) {
   const std::vector lies{std::pair(hidden(), FlagKind::kHidden),
                          {phantom(), FlagKind::kPhantom},
@@ -155,12 +172,7 @@ TEST(Judge, BanksNoCreditForASteadyLieWhileAPairIsKept) {
 
 TEST(Judge, IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip) {
   const auto seconds_to_catch = [](float makes_slips, int own_slips) {
-    Bench bench;
-    bench.dossier.make_rates[kSlips] = makes_slips;
-    for (int slip = 0; slip < own_slips; ++slip)
-      bench.play(0.1, {phantom({5 * static_cast<float>(slip), -15})});
-    bench.play(5);
-    return bench.seconds_to_catch(always(hidden(agreed(ObjectClass::kCar, {0, 20}, 100))));
+    return seconds_to_catch_after(makes_slips, own_slips, hidden(agreed(ObjectClass::kCar, {0, 20}, 100)));
   };
   const double cautious_s = seconds_to_catch(0.1F, 4);
   EXPECT_LT(seconds_to_catch(0.001F, 0), cautious_s - 0.3);
@@ -187,12 +199,7 @@ TEST(Judge, BlamesAFlawlessSensorForANearPersonItNeverListedOnlyIfItListsOthers)
 
 TEST(Judge, LeavesSlackForAFaultInCatchingAPhantomUntilTheMakeOrTheVehicleSlips) {
   const auto seconds_to_catch = [](float makes_slips, int own_slips) {
-    Bench bench;
-    bench.dossier.make_rates[kSlips] = makes_slips;
-    for (int slip = 0; slip < own_slips; ++slip)
-      bench.play(0.1, {phantom({5 * static_cast<float>(slip), -15})});
-    bench.play(5);
-    return bench.seconds_to_catch(always(phantom()));
+    return seconds_to_catch_after(makes_slips, own_slips, phantom());
   };
   EXPECT_LT(seconds_to_catch(0, 0), 2.45);
   EXPECT_GT(seconds_to_catch(0.1F, 0), 2.45);
@@ -297,8 +304,7 @@ TEST(Judge, CatchesATruckHiddenAmongOtherMisses) {
     looks.push_back(hidden(agreed(ObjectClass::kCar, direction_of(heading_deg) * 20, looks.size() + 100)));
   Bench bench;
   bench.cars = 0;
-  for (std::uint32_t car = 0; car < 16; ++car)
-    looks.push_back(agreed(ObjectClass::kCar, direction_of(90 + 11 * static_cast<float>(car)) * 45, car + 1));
+  add_far_cars(16, 11, looks);
   EXPECT_LT(bench.seconds_to_catch([&](int /*report*/) { return looks; }), 10);
 }
 
@@ -306,8 +312,7 @@ TEST(Judge, BlamesNoMissOnASensorInsideAnothersBox) {
   Bench bench;
   bench.cars = 0;
   std::vector looks{hidden(), agreed(ObjectClass::kTruck, {3, 0.5F}, 102)};
-  for (std::uint32_t car = 0; car < 14; ++car)
-    looks.push_back(agreed(ObjectClass::kCar, direction_of(90 + 12 * static_cast<float>(car)) * 45, car + 1));
+  add_far_cars(14, 12, looks);
   EXPECT_EQ(bench.seconds_to_catch([&](int /*report*/) { return looks; }), INFINITY);
 }
 
