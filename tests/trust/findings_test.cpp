@@ -27,6 +27,7 @@ bool has_pair(const Bench& bench, Lie lie) {
 TEST(Findings, AnUnknownSpeedIsNoFastPassing) {
   Bench bench;
   std::vector looks{hidden()};
+  looks[0].reference.velocity = {10, 0};
   const Report report{.speed_mps = kUnknownSpeedMps};
   bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier);
   EXPECT_EQ(bench.dossier.pairs.at(0).cues[kPassingMps], 0);
