@@ -14,3 +14,5 @@ at odds of 3 nats. The first of those is restated for today's sweep. Three cases
 - `test_an_inventor_cannot_write_its_own_excuse` with an unknown class. Such a phantom is like the clutter that only some makes list, which other tests demand be left alone.
 
 **Test.** `PlainLiars.AreNearlyAllCaughtWithinThreeSeconds` in `tests/scripted_liars/scripted_liars_test.cpp`, and those above.
+
+**Whether the newer tests bite.** Each of 18 rules of the judge and of `calibrate` was switched off in turn, and a test failed each time. `AnUnknownSpeedIsNoFastPassing` first had to be given a truck that moves.

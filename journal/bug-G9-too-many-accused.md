@@ -52,3 +52,5 @@ On flatland 0.4.0 caught 92% of phantom pedestrians. Without the largest shadows
 
 **On fresh seeds, with the refitted run trees and the later fixes.** `--seed 5300000` accuses 21, 20, 32 and 46 on the simulator, validation, flatland and raycast, where 0.4.0 accuses 26, 34, 28 and 55.
 Flatland also catches fewer: 68% of hidden trucks against 72%, and 88% of phantoms against 94%. The phantoms have been 4 to 6 points down on every seed set since the fixes of ranks 2 and 3. Six of its accused were down-weighted with no flag.
+
+**Since.** [Ghosts and phantoms](ghosts-and-phantoms.md) cut the accusations for what a vehicle lists by a third, and won flatland's phantoms back. Its tests are `phantoms_test.cpp` and `close_quarters_test.cpp` in `tests/trust`.

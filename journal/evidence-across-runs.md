@@ -42,7 +42,7 @@ We had hoped to fold the slow sum and the rule for a phantom's flashes into the 
 
 ## 2. The witnesses' flicker
 
-Offline, we fitted trees to runs of missed trucks, with cross-validation by make, at 0.7% of false flags in all. We did not score 0.3.0's own rules on the same runs.
+Offline, we fitted trees to runs of missed trucks, with cross-validation by make, at 0.7% of false flags in all. [Ghosts and phantoms](ghosts-and-phantoms.md) scores 0.3.0 itself on the same runs, for the other lies.
 
 | features | trucks in 3 s, % |
 | --- | --- |

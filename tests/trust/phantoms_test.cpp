@@ -106,5 +106,16 @@ TEST(PhantomLimits, GrowWithFarMissesOnlyIfTheMakeOftenSlipsToo) {
   EXPECT_GT(seconds_to_catch(0.4F), 6);
 }
 
+// A dim sensor that seldom slips still misplaces what it sees for seconds.
+TEST(PhantomLimits, AreTheOnlyOnesThatWaitForSlips) {
+  Bench bench;
+  bench.dossier.make_rates[kSlips] = 0.12F;
+  bench.dossier.make_rates[kMissFar] = 0.1F;
+  bench.dossier.make_rates[kMissFarSmall] = 0.8F;
+  Look moved = agreed(ObjectClass::kCar, {0, 20}, 100);
+  moved.claim.position.y += 3.2F;
+  EXPECT_GT(bench.seconds_to_catch(always(moved)), 6);
+}
+
 }  // namespace
 }  // namespace harborline::trust

@@ -245,7 +245,7 @@ inline constexpr float kPriorGroups =
 
 inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far misses. Every limit then grows,
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
-// A jam blocks far views too. So limits for what a vehicle lists grow only as its make slips this often.
+// A jam blocks far views too. So a phantom's limit grows only as the make slips this often.
 inline constexpr float kDimSlips[]{0.2F, 0.28F};
 inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
 

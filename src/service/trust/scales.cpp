@@ -66,7 +66,7 @@ float Scales::limit_s(Lie lie, Family family) const {
   const float times_least = rates[rate] / model.least[rate];
   // Most lapses are of smaller objects, and say less about trucks.
   const bool truck = lie == Lie::kHidden && family == Family::kLarge;
-  const float dim = lie == Lie::kHidden ? 1 : ramp(rates[kSlips], kDimSlips[0], kDimSlips[1]);
+  const float dim = lie == Lie::kPhantom ? ramp(rates[kSlips], kDimSlips[0], kDimSlips[1]) : 1;
   const float stretch = std::lerp(1.0F, dim_stretch(), dim) * (truck ? std::sqrt(times_least) : times_least);
   const float limit_s = model.limits_s[raw(lie)][raw(family)];
   // A limit that a model has lengthened stands, and so does that of a heading, which exact sensors guess too.
