@@ -63,7 +63,7 @@ Its own program replayed the same recordings of seed 8100000: 70 runs of lies, a
 Flagging when either does would gain 2.7 points of phantoms and 3.6 of moved cars, and take the accused from 15 to 34. Asking both would leave 8, and lose 2.9 and 1.7 points. Neither was built.
 This judge now has two of 0.3.0's rules for phantoms: a refutation that stands, and more doubt of what is old. It catches as many with two fifths fewer accused.
 
-**0.3.0 still catches 2 points more moved cars.** About half of those are its limit of 1.8 s. Of the others that we read, the moved box had mostly landed on a truck or bus, and was taken for a part of it.
+**0.3.0 still catches 2 points more moved cars.** About half of those are its limit of 1.8 s. Of the others that we read, the moved box had often landed on a truck or bus, and was taken for a part of it.
 
 ## Wrong guesses
 
