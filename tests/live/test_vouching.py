@@ -58,3 +58,11 @@ def test_a_region_with_no_copy_left_begins_again_under_an_alarm(trio):
     trio.run("vouch", "--all-stuck", "--reason", "the loss is accepted")
     trio.settle()
     convoy.catch_liars(trio)
+
+
+def test_a_vouch_that_could_not_put_flags_back_says_so_and_fails(trio):
+    trio.kill("n1", "n2")
+    vouch = trio.run("vouch", "--region", "r0", "--reason", "two cabinets burnt out", check=False)
+    assert "r0: served again" in vouch.stdout and "may still lack their flags" in vouch.stdout
+    assert vouch.returncode == 1
+    trio.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out")
