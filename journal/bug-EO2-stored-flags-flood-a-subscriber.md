@@ -17,6 +17,11 @@ the console uses the stored records. Below the limit they still hold up the feed
 Limit each node's cable with `tc qdisc add dev cable root tbf rate 1gbit burst 256k latency 5ms`. Run one client, then `record --seconds 10`, then `console`, and read `/api/overview`.
 
 **Fix.** A subscription names the time from which it wants stored flags and events, at once and from each new leader. `drive` and `fleet` name their own start, since they left out older ones anyway. `record` and the console want none.
-The console still hears of each new flag, and reads the whole list every 5 s.
+The console still hears of each new flag.
+
+**A second cause.** At 100 Mbit/s the overview still called serving regions `down`. The console read the whole list, 85 MB, every 5 s, on the links that carried its status questions, which get 1 s.
+Now the list comes on links of its own. Each question also names the revisions that the console has, and a node leaves out a region that is unchanged. A revision is a hash of what the region keeps,
+since a count of changes would repeat after a restore. A region that changes is still sent whole. It costs one more connection to each node.
 
 **Tests.** `Subscription` in tests/host/subscription_test.cpp. Both failed without the fix.
+For the second cause, `AskFlags.BringsAListAgainOnlyIfItDiffers` there, and tests/live/test_long_history.py.

@@ -94,7 +94,7 @@ class Host : private replica::Environment {
   // host_operators.cpp
   std::vector<Rollback> rollbacks(WallTime now) const;
   void report_status(const Asker& asker, Now now);
-  void report_flags(const Asker& asker, Instant now);
+  void report_flags(const Asker& asker, const AskFlags& question, Instant now);
   void report_evidence(const Asker& asker, const AskEvidence& question);
   void inquire(const Asker& asker, VehicleId vehicle, const std::optional<FlagEvent>& order,
                const trust::Seen& seen, Now now);

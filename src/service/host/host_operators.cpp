@@ -1,4 +1,7 @@
 // A Host's answers to operators.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "host/host.h"
@@ -26,6 +29,24 @@ void greet_quiet_members(Context& context, const StatusReply& status) {
   }
 }
 
+// A flag or an event never changes, so what names it stands for all of it. A count of changes would repeat
+// after a restore.
+std::uint64_t revision_of(const region::Archive& archive) {
+  std::uint64_t revision = 0;
+  const auto add = [&](auto... parts) {
+    const std::array words{static_cast<std::uint64_t>(parts)...};
+    revision = XXH3_64bits_withSeed(words.data(), sizeof(words), revision);
+  };
+  for (const FlagRecord& flag : archive.flags())
+    add(flag.vehicle, flag.serial, flag.time.time_since_epoch().count());
+  for (const FlagEvent& event : archive.events())
+    add(event.vehicle, event.serial, event.time.time_since_epoch().count(), event.kind);
+  for (const auto& [vehicle, outcomes] : archive.outcomes()) {
+    for (const FlagOutcome& outcome : outcomes) add(vehicle, outcome.serial, outcome.kind, outcome.hold);
+  }
+  return revision;
+}
+
 }  // namespace
 
 void Host::on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
@@ -44,7 +65,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                    feed_.mark(session, vitals_.uptime(now.mono), now.mono);
                    report_status(asker, now);
                  },
-                 [&](const AskFlags&) { report_flags(asker, now.mono); },
+                 [&](const AskFlags& question) { report_flags(asker, question, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, {}, now); },
                  [&](const ClearFlags& order) {
@@ -100,15 +121,19 @@ void Host::report_status(const Asker& asker, Now now) {
   feed_.reply(asker, std::move(status));
 }
 
-void Host::report_flags(const Asker& asker, Instant now) {
+void Host::report_flags(const Asker& asker, const AskFlags& question, Instant now) {
   FlagsReply reply;
   for (const auto& [region, leadership] : leaderships_) {
     const region::Archive& archive = leadership->region().archive();
     RegionFlags& flags =
-        reply.regions.emplace_back(RegionFlags{region,
-                                               {archive.flags().begin(), archive.flags().end()},
-                                               {archive.events().begin(), archive.events().end()}});
-    flags.outcomes = archive.outcomes();
+        reply.regions.emplace_back(RegionFlags{.region = region, .revision = revision_of(archive)});
+    const auto known = question.known.find(region);
+    flags.unchanged = known != question.known.end() && known->second == flags.revision;
+    if (!flags.unchanged) {
+      flags.flags.assign(archive.flags().begin(), archive.flags().end());
+      flags.events.assign(archive.events().begin(), archive.events().end());
+      flags.outcomes = archive.outcomes();
+    }
     flags.in_doubt = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});

@@ -144,11 +144,24 @@ StatusReply status_in(const operators::Status& message) {
   return status;
 }
 
+void put(const AskFlags& question, operators::AskFlags* out) {
+  for (const auto& [region, revision] : question.known) (*out->mutable_known())[raw(region)] = revision;
+}
+
+AskFlags question_in(const operators::AskFlags& message) {
+  AskFlags question;
+  for (const auto& [region, revision] : message.known())
+    question.known[static_cast<RegionId>(region)] = revision;
+  return question;
+}
+
 void put(const FlagsReply& reply, operators::Flags* out) {
   for (const RegionFlags& stored : reply.regions) {
     operators::RegionFlags* region = out->add_regions();
     region->set_region(raw(stored.region));
     region->set_in_doubt(stored.in_doubt);
+    region->set_revision(stored.revision);
+    region->set_unchanged(stored.unchanged);
     for (const FlagRecord& flag : stored.flags) *region->add_flags() = schema::to_message(flag);
     for (const FlagEvent& event : stored.events) *region->add_events() = schema::to_message(event);
     for (const Bytes& vouch : stored.vouches) region->add_vouches(field_of(vouch));
@@ -163,8 +176,10 @@ void put(const FlagsReply& reply, operators::Flags* out) {
 std::optional<FlagsReply> flags_in(const operators::Flags& message) {
   FlagsReply reply;
   for (const operators::RegionFlags& region : message.regions()) {
-    RegionFlags& stored =
-        reply.regions.emplace_back(RegionFlags{.region = region_in(region), .in_doubt = region.in_doubt()});
+    RegionFlags& stored = reply.regions.emplace_back(RegionFlags{.region = region_in(region),
+                                                                 .in_doubt = region.in_doubt(),
+                                                                 .revision = region.revision(),
+                                                                 .unchanged = region.unchanged()});
     for (const auto& flag : region.flags()) stored.flags.push_back(schema::from_message(flag));
     for (const auto& event : region.events()) stored.events.push_back(schema::from_message(event));
     for (const std::string& vouch : region.vouches()) stored.vouches.emplace_back(vouch.begin(), vouch.end());
@@ -221,7 +236,7 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
     case operators::Request::kAskStatus:
       return AskStatus{};
     case operators::Request::kAskFlags:
-      return AskFlags{};
+      return question_in(message.ask_flags());
     case operators::Request::kAskEvidence:
       return AskEvidence{region_in(message.ask_evidence()), VehicleId{message.ask_evidence().vehicle()},
                          message.ask_evidence().serial()};
@@ -282,7 +297,7 @@ Bytes serialize_request(const OperatorRequest& request) {
   std::visit(Overloaded{
                  [&](const Subscribe& wanted) { put(wanted, out.mutable_subscribe()); },
                  [&](const AskStatus&) { out.mutable_ask_status(); },
-                 [&](const AskFlags&) { out.mutable_ask_flags(); },
+                 [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },
                  [&](const AskEvidence& ask) {
                    put({ask.region, ask.vehicle, ask.serial}, out.mutable_ask_evidence());
                  },

@@ -29,7 +29,9 @@ struct Subscribe {
 struct AskStatus {};
 
 // For the regions that the node leads.
-struct AskFlags {};
+struct AskFlags {
+  std::map<RegionId, std::uint64_t> known;  // The revisions that the asker has already.
+};
 
 struct AskEvidence {
   RegionId region{};
@@ -102,6 +104,8 @@ struct RegionFlags {
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
   bool in_doubt = false;       // Its leader has lost its majority, so another may know more.
   FlagOutcomes outcomes;       // Of the events that are no longer kept.
+  std::uint64_t revision = 0;  // Of the flags, events and outcomes.
+  bool unchanged = false;      // The asker has that revision, so those three are left out.
 };
 
 struct FlagsReply {

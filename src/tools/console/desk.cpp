@@ -33,7 +33,9 @@ Desk::Desk(const cluster::Directory& directory, Duration patience, Duration to_s
       to_send_flags_(std::max(to_send_flags, kAttempt)),
       key_(directory.operator_key().secret.public_key()),
       registry_(directory),
-      client_(directory) {}
+      client_(directory) {
+  if (to_send_flags > 0s) own_flag_client_.emplace(directory);
+}
 
 cluster::Registry& Desk::registry() {
   const auto cluster = client_.cluster();
@@ -62,16 +64,37 @@ std::optional<FlagId> Desk::flag_named(std::string_view id) {
   return FlagId{vehicle_named(id.substr(0, dash)), *serial};
 }
 
+host::AskFlags Desk::question_for(NodeId node) {
+  const std::scoped_lock lock(mutex_);
+  host::AskFlags question;
+  for (const auto& [region, flags] : last_sure_) {
+    if (leaders_.at(region) == node) question.known[region] = flags.revision;
+  }
+  return question;
+}
+
+// Puts back what a node left out as unchanged. False if another thread has replaced that meanwhile.
+bool Desk::fill_in(host::RegionFlags& flags) const {
+  for (auto [kept, end] = last_sure_.equal_range(flags.region); kept != end; ++kept) {
+    if (kept->second.revision != flags.revision) continue;
+    flags.flags = kept->second.flags;
+    flags.events = kept->second.events;
+    flags.outcomes = kept->second.outcomes;
+    return true;
+  }
+  return false;
+}
+
 Desk::Answered Desk::ask_for_flags(Instant deadline) {
   // A short question first tells a node that is silent from one whose long answer is on its way.
   const auto ask = [&](NodeId node) {
-    if (client_.ask(node, host::AskStatus{}, kAttempt).empty()) return std::vector<link::Reply>{};
-    return client_.ask(node, host::AskFlags{},
-                       std::max<Duration>(deadline - read_clocks().mono, to_send_flags_),
-                       link::OperatorClient::Stall::kGiveUp);
+    if (flag_client().ask(node, host::AskStatus{}, kAttempt).empty()) return std::vector<link::Reply>{};
+    return flag_client().ask(node, question_for(node),
+                             std::max<Duration>(deadline - read_clocks().mono, to_send_flags_),
+                             link::OperatorClient::Stall::kGiveUp);
   };
   std::map<NodeId, std::future<std::vector<link::Reply>>> asked;
-  const auto cluster = client_.cluster();
+  const auto cluster = flag_client().cluster();
   for (const cluster::Node& node : cluster->nodes) {
     if (!node.is_revoked()) asked[node.id] = std::async(std::launch::async, ask, node.id);
   }
@@ -83,6 +106,7 @@ Desk::Answered Desk::ask_for_flags(Instant deadline) {
       if (lane == nullptr) continue;
       const std::scoped_lock lock(mutex_);
       for (host::RegionFlags& flags : lane->regions) {
+        if (flags.unchanged && !fill_in(flags)) continue;
         const RegionId region = flags.region;
         if (!flags.in_doubt || !sure.contains(region)) leaders_[region] = node;
         if (!flags.in_doubt) sure.insert(region);
@@ -119,7 +143,7 @@ Ledger Desk::ledger(Wait wait) {
   answered.merge(last_sure_);
   std::ranges::copy_if(answered, std::inserter(last_sure_, last_sure_.end()),
                        [](const auto& item) { return !item.second.in_doubt; });
-  return join(answered, std::move(silent), client_.cluster()->hold_all_flags);
+  return join(answered, std::move(silent), flag_client().cluster()->hold_all_flags);
 }
 
 std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {

@@ -30,7 +30,8 @@ class Desk {
     using Error::Error;
   };
 
-  // A node that is sending its flags is given `to_send_flags`, if that is longer than what is left.
+  // A node that is sending its flags is given `to_send_flags`, if that is longer than what is left. With it,
+  // flags come on links of their own, so that a long list holds up no other answer.
   Desk(const cluster::Directory& directory, Duration patience, Duration to_send_flags = {});
 
   link::OperatorClient& client() { return client_; }
@@ -58,6 +59,9 @@ class Desk {
  private:
   using Answered = std::multimap<RegionId, host::RegionFlags>;
 
+  link::OperatorClient& flag_client() { return own_flag_client_ ? *own_flag_client_ : client_; }
+  host::AskFlags question_for(NodeId node);
+  bool fill_in(host::RegionFlags& flags) const;
   Answered ask_for_flags(Instant deadline);
   std::optional<HeldDossier> inquire(VehicleId vehicle, const link::Question& question,
                                      std::string_view if_unanswered);
@@ -67,6 +71,7 @@ class Desk {
   const wire::PublicKey key_;
   cluster::Registry registry_;
   link::OperatorClient client_;
+  std::optional<link::OperatorClient> own_flag_client_;
   std::mutex mutex_;
   std::uint64_t adopted_version_ = 0;
   Answered last_sure_;
