@@ -12,3 +12,10 @@ known issues make an exception for a slow sender, though BP1 mentions 7 s.
 **Cause.** A report stands for at most 0.5 s, so at 1 Hz a run grows at half speed. `time_to_catch_s` always tells its lie at 10 Hz, whatever the make's rate is.
 
 **To repeat.** EV3's junction with `sensors.seed = 2` and `sensors.rate_hz = 1`. Calibrate on `--seed 7 --duration 120`, and score seeds 50 to 53, of 25 s, with four liars of each kind.
+
+**Fix in `calibrate`.** It measures each vehicle's median interval, and the time that the judge let such a report stand for. It tells its lies at the pace of the make's slowest tenth, prints that rate, and
+warns if the make reports too seldom. Driving time is the time between reports, up to 6 s. Mean intervals failed: gaps made a 10 Hz make one of 8.6 Hz, and earned it a warning.
+
+**A lead, not followed.** A recording holds no enrolled sensor profile, so `calibrate` and `replay` give every vehicle the default one. No wrong model has been shown to come of it.
+
+**Tests of that.** `Calibration.TimesASlowMakeAtItsOwnRateAndCountsAllItsDriving` and `Pace` in tests/calibrate/calibrate_test.cpp.

@@ -141,6 +141,33 @@ Calibration of_mixed_town(double duration_s) {
   });
 }
 
+TEST(Calibration, TimesASlowMakeAtItsOwnRateAndCountsAllItsDriving) {
+  const sim::Scenario scenario{.duration_s = 60,
+                               .grid = {.spacing_m = 520, .segment_m = 130, .lanes = 3},
+                               .traffic = {.connected = 90, .unconnected = 25},
+                               .sensors = {.rate_hz = 0.5F}};
+  const sim::World town(scenario);
+  const Calibration calibration = calibrate(town.city(), [&](const auto& take) {
+    sim::World world(scenario);
+    for (sim::Step step; world.advance(step);) std::ranges::for_each(step.reports, take);
+  });
+  EXPECT_GT(calibration.driven_s.begin()->second, 0.6 * 90 * 60);
+  EXPECT_THAT(summary_of(calibration), testing::HasSubstr("At 0.5 Hz"));
+  EXPECT_THAT(summary_of(calibration), testing::ContainsRegex("warning: .*too seldom.*a moved car"));
+}
+
+TEST(Pace, IsThatOfASlowFifthButNotOfOneStragglerOrOfLostReports) {
+  MakeRecord record;
+  for (std::uint64_t vehicle = 0; vehicle < 20; ++vehicle)
+    record.paces[VehicleId{vehicle}] = {{{10, 10}, 500}, {{50, 50}, 20}};
+  record.paces[VehicleId{0}] = {{{200, 50}, 30}};
+  EXPECT_FLOAT_EQ(slow_pace_of(record).interval_s, 0.1F);
+  for (std::uint64_t vehicle = 1; vehicle < 4; ++vehicle)
+    record.paces[VehicleId{vehicle}] = {{{200, 50}, 30}};
+  EXPECT_FLOAT_EQ(slow_pace_of(record).interval_s, 2);
+  EXPECT_FLOAT_EQ(slow_pace_of(record).step_s, 0.5F);
+}
+
 TEST(Calibration, IsCautiousWithAPoorMakeAndStaysQuickOnAGoodOneAmongLiars) {
   const Calibration calibration = of_mixed_town(30);
   const trust::MakeModel& good = calibration.model.of(make_id("good"));

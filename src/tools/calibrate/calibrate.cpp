@@ -62,7 +62,7 @@ MakeModel fit_views(MakeRecord& record, int threads) {
   model.name = record.name;
   trust::Rates rates{};
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
-    rates[rate] = static_cast<float>(std::round(record.rate_seconds[rate] / record.driven_s * 1e4) / 1e4);
+    rates[rate] = static_cast<float>(std::round(record.rate_seconds[rate] / record.judged_s * 1e4) / 1e4);
   suit_to_rates(rates, model);
   for (std::size_t family = 0; family < kFamilyCount; ++family)
     bound_influence(record.samples, static_cast<Family>(family), model.forest);
@@ -96,6 +96,7 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
     longest_s = std::max(longest_s, record.witnessed_s);
     if (record.witnessed_s < kLeastDrivenS) continue;
     MakeModel model = fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1);
+    calibration.paces[make] = slow_pace_of(record);
     open_nats[make] = open_view_nats(record.samples, model.forest);
     calibration.model.put(std::move(model));
   }

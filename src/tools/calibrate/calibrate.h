@@ -15,6 +15,7 @@ struct Calibration {
   std::map<std::string, double>
       driven_s;  // Among witnesses. By make, those with too little for a model included.
   std::map<MakeId, trust::ByFamily<float>> open_nats;  // The odds of seeing that a make's open views reach.
+  std::map<MakeId, Pace> paces;
 };
 
 // It reads the source twice: to fit the trees, and to measure the runs that they leave. The pool may be null.

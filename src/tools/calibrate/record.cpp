@@ -15,12 +15,24 @@ using trust::Listing;
 using trust::Look;
 
 constexpr float kBlindS = 1;
+// A longer wait between two reports is a stop or an outage, and no driving.
+constexpr float kLongestIntervalS = 6;
+constexpr double kSlowShare = 0.1;
 // A sighting this near an object is of that object, whichever track it went to.
 constexpr float kSameObjectM = 2 * trust::kCrowdM;
 // One in this many is kept of the samples that the model gives these odds.
 constexpr std::uint32_t kThinning = 8;
 constexpr float kUnsurprisingNats = 2;
 constexpr std::size_t kMostSamples = 400'000;  // For a make in one region. Each is 128 bytes.
+
+Pace median_of(const Paces& paces, std::size_t reports) {
+  std::size_t quicker = 0;
+  for (const auto& [pace, count] : paces) {
+    if (2 * (quicker += count) > reports)
+      return {static_cast<float>(pace.first) / 100, static_cast<float>(pace.second) / 100};
+  }
+  return {};
+}
 
 class Recorder : public trust::Observer {
  public:
@@ -41,9 +53,13 @@ class Recorder : public trust::Observer {
     const Identity& sender = examination.sender;
     std::erase_if(waiting_[sender.vehicle], [&](Waiting& waiting) { return settle(examination, waiting); });
     MakeRecord& make = makes_[sender.make];
-    make.driven_s += scales.step_s;
+    make.judged_s += scales.step_s;
+    const bool is_driving = examination.elapsed_s <= kLongestIntervalS;
+    if (is_driving)
+      ++make.paces[sender.vehicle]
+                  [{std::lround(examination.elapsed_s * 100), std::lround(scales.step_s * 100)}];
     if (std::ranges::any_of(examination.looks, [](const Look& look) { return look.others.seen >= 2; }))
-      make.witnessed_s += scales.step_s;
+      make.witnessed_s += is_driving ? examination.elapsed_s : scales.step_s;
     for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
       make.rate_seconds[rate] += scales.rates[rate] * scales.step_s;
   }
@@ -113,7 +129,10 @@ void play(const Source& source, replay::Replay&& replay) {
 }
 
 void add(MakeRecord&& part, MakeRecord& whole) {
-  whole.driven_s += part.driven_s;
+  whole.judged_s += part.judged_s;
+  for (const auto& [vehicle, paces] : part.paces) {
+    for (const auto& [pace, count] : paces) whole.paces[vehicle][pace] += count;
+  }
   whole.witnessed_s += part.witnessed_s;
   whole.samples.insert(whole.samples.end(), part.samples.begin(), part.samples.end());
   part.samples = {};
@@ -122,6 +141,23 @@ void add(MakeRecord&& part, MakeRecord& whole) {
 }
 
 }  // namespace
+
+Pace slow_pace_of(const MakeRecord& record) {
+  std::vector<std::pair<Pace, double>> vehicles;
+  double all_s = 0;
+  for (const auto& [vehicle, paces] : record.paces) {
+    std::size_t reports = 0;
+    for (const auto& [pace, count] : paces) reports += count;
+    const Pace usual = median_of(paces, reports);
+    all_s += vehicles.emplace_back(usual, static_cast<double>(reports) * usual.interval_s).second;
+  }
+  std::ranges::stable_sort(vehicles, std::greater{}, [](const auto& each) { return each.first.interval_s; });
+  double slower_s = 0;
+  for (const auto& [pace, driven_s] : vehicles) {
+    if ((slower_s += driven_s) > kSlowShare * all_s) return pace;
+  }
+  return {};
+}
 
 void thin_out(std::vector<Sample>& samples, std::size_t most) {
   // Each pass lets one sample stand for two of the lightest.

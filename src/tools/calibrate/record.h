@@ -23,13 +23,26 @@ struct Sample {
   float weight = 1;    // The samples that it stands for. Unsurprising ones are thinned out.
 };
 
+// How often a sender reports.
+struct Pace {
+  float interval_s = kReportS;
+  float step_s = kReportS;  // Of that, what the judge lets one report stand for.
+};
+
+// One vehicle's reports, counted by their pace in hundredths of a second.
+using Paces = std::map<std::pair<long, long>, std::size_t>;
+
 struct MakeRecord {
   std::string name;
-  double driven_s = 0;
-  double witnessed_s = 0;  // Of that, with an object in range that two other groups saw.
+  double judged_s = 0;     // That its reports stood for.
+  double witnessed_s = 0;  // Driven with an object in range that two other groups saw.
   std::vector<Sample> samples;
-  std::array<double, trust::kRateCount> rate_seconds{};  // Each live rate, summed over the time driven.
+  std::array<double, trust::kRateCount> rate_seconds{};  // Each live rate, summed over `judged_s`.
+  std::map<VehicleId, Paces> paces;
 };
+
+// That of the make's slower vehicles: nine tenths of its driving is at this pace or a quicker one.
+Pace slow_pace_of(const MakeRecord& record);
 
 // Replays the recording with nobody blamed. The pool may be null.
 std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,

@@ -11,21 +11,28 @@ namespace {
 using trust::Lie;
 
 constexpr float kPromisedS = 3;
+constexpr float kSeldomS = 0.4F;  // Longer between reports adds much to the time of a catch.
 constexpr float kEncounterS = 15;
 constexpr float kNever = std::numeric_limits<float>::infinity();
-constexpr int kMostReports = 1200;
+constexpr float kLongestLieS = 120;
 
 std::string label_of(const std::string& make) { return make.empty() ? "the default make" : make; }
 
+Pace pace_of(const Calibration& calibration, const std::string& make) {
+  const auto found = calibration.paces.find(make_id(make));
+  return found == calibration.paces.end() ? Pace{} : found->second;
+}
+
 float time_to_catch_s(const Calibration& calibration, const std::string& make, Lie lie, Family family) {
   const MakeId id = make_id(make);
-  return calibrate::time_to_catch_s(calibration.model.of(id), calibration.open_nats.at(id), lie, family);
+  return calibrate::time_to_catch_s(calibration.model.of(id), calibration.open_nats.at(id), lie, family,
+                                    pace_of(calibration, make));
 }
 
 std::string table_of(const Calibration& calibration, const std::string& make) {
   std::string text =
-      fmt::format("In the open, before two witnesses, a lie is caught after:\n  {:<14}{:>12}\n", "",
-                  fmt::join(trust::kFamilyNames, ""));
+      fmt::format("At {:.1f} Hz, in the open, before two witnesses, a lie is caught after:\n  {:<14}{:>12}\n",
+                  1 / pace_of(calibration, make).interval_s, "", fmt::join(trust::kFamilyNames, ""));
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     text += fmt::format("  {:<14}", trust::kLieNames[lie]);
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
@@ -44,18 +51,20 @@ std::string warning_of(const Calibration& calibration, const std::string& make) 
     if (time_to_catch_s(calibration, make, lie, family) > kPromisedS) slow.push_back(name);
   }
   if (slow.empty()) return {};
+  const Pace pace = pace_of(calibration, make);
+  const bool is_seldom = pace.interval_s > kSeldomS;
   return fmt::format(
-      "warning: {} errs too much for these to be caught within the promised {} s: {}. `harborline diagnose` "
-      "may "
-      "find the cause.\n",
-      label_of(make), kPromisedS, fmt::join(slow, ", "));
+      "warning: {} {} for these to be caught within the promised {} s: {}. `harborline diagnose` may find "
+      "the cause.\n",
+      label_of(make), is_seldom ? "reports too seldom, or errs too much," : "errs too much", kPromisedS,
+      fmt::join(slow, ", "));
 }
 
 }  // namespace
 
 // The lie is told to the judge's own pairs, so that the figure can't drift from what they do.
 float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, Lie lie,
-                      Family family) {
+                      Family family, Pace pace) {
   if ((lie == Lie::kResized || lie == Lie::kTurned) && is_small(family)) return kNever;
   const trust::Cues cues =
       lie == Lie::kHidden ? trust::open_view(open_nats[raw(family)]) : trust::Cues{trust::kStrongestError};
@@ -63,12 +72,13 @@ float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float
   const Identity sender;
   const Report report;
   trust::Dossier dossier;
-  for (int reports = 1; reports <= kMostReports; ++reports) {
-    if (!trust::update_pairs({.sender = sender, .report = report, .elapsed_s = kReportS}, findings,
-                             {kReportS, model, model.usual}, dossier)
-             .empty())
-      return std::round(static_cast<float>(reports + 1) * kReportS * 10) /
-             10;  // With the round that commits it.
+  for (int earlier = 0; static_cast<float>(earlier) * pace.interval_s < kLongestLieS; ++earlier) {
+    const auto charges =
+        trust::update_pairs({.sender = sender, .report = report, .elapsed_s = pace.interval_s}, findings,
+                            {pace.step_s, model, model.usual}, dossier);
+    // With the round that judges the last report, and the one that commits the flag.
+    if (!charges.empty())
+      return std::round((static_cast<float>(earlier) * pace.interval_s + 2 * kReportS) * 10) / 10;
   }
   return kNever;
 }
