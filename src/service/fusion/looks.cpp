@@ -245,12 +245,9 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
-  const Onlooker onlooker{tracker,
-                          view.instant(),
-                          now,
-                          view.standpoint,
-                          tracks.forecast(view.instant()),
-                          has_last ? trust::Before::kUnlisted : trust::Before::kUnknown};
+  const Instant instant = view.instant();
+  const trust::Before unlisted = has_last ? trust::Before::kUnlisted : trust::Before::kUnknown;
+  const Onlooker onlooker{tracker, instant, now, view.standpoint, tracks.forecast(instant), unlisted};
   tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, [&](tracker::Marks& marks) {
     for (const Claim& claim : view.claims) {
       if (claim.slot != tracker::kNoSlot) marks[claim.slot] = 0;
