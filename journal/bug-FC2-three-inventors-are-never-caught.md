@@ -12,3 +12,10 @@ None of the 18 was flagged in 20 s, in any run, with a boundary between them or 
 They keep their weight, and so can use every moment in which the honest votes are missing, as in [FC1](bug-FC1-a-stall-and-distant-doubt-flag-an-honest-witness.md). The rule is in no document and no known issue.
 
 **To repeat.** Use FC1's vehicles with no stall and no slow link, and read `flags list`.
+
+**Fix.** It is one if the deniers outnumber all who list it, and their misses together pass a bar that rises with each seconder. What three had upheld for over 1.5 s is exempt until 4 s after, since
+most of a real object's witnesses may lose it at once. Among nine honest vehicles, three to six liars are now flagged in 2.3 to 2.6 s.
+
+**Limit.** The deniers' votes must count, so slow senders beyond a link of 70 ms or more convict later, or not at all. The phantom is not verified there either.
+
+**Tests.** `ThreeLiarsAreCaughtByFiveDeniers` and the test after it, in tests/region/hearing_test.cpp.

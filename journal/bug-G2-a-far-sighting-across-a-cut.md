@@ -29,4 +29,6 @@ The far scenes still lack the object, as they lack any report that was not accep
 **Cost.** Such a vehicle gets no scenes while that region is out of touch, or over a link of 90 ms or more, and may lose its first one. On five real nodes it had 0 scenes in a cut, 30 of 30 after it, and 39 of 40 from its start with no cut.
 Enrolling its range avoids all of that.
 
+No wrong answer is left. Within 300 m, or an enrolled range, the far scene has the object or is marked. Beyond that the report is not accepted, and its sender is told so.
+
 **Tests.** `tests/region/reach_test.cpp`. The test that was expected to fail asked for a mark that no node could know to give. Its successor demands that each report is refused, or shown or marked at the far road.

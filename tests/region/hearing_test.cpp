@@ -202,6 +202,26 @@ TEST(HearingTest, ManyLiarsVerifyNoPhantomBeforeMoreDeniers) {
   }
 }
 
+TEST(HearingTest, ThreeLiarsAreCaughtByFiveDeniers) {
+  for (const auto& [east_m, every] : {std::pair(-3.0F, 1), {-3.0F, 10}, {3.0F, 1}, {3.0F, 10}}) {
+    Crossing street(east_m, every, 40ms, 0);
+    street.lie(true);
+    street.play((every - 1) * 100ms + 3s);
+    for (const Cast::Car& liar : std::span(street.cars).first(3))
+      EXPECT_LT(street.trust_of(liar), kDownWeightedBelow) << east_m << " " << every;
+  }
+}
+
+TEST(HearingTest, ThreeThatGoOnSeeingWhatFiveHaveJustLostAreNot) {
+  Crossing street(-3, 1, 0ms, 0);
+  street.things = {{ObjectClass::kPedestrian, kPlace}};
+  street.play(3s);
+  street.things.clear();
+  street.lie(true);
+  street.play(5s);
+  EXPECT_GE(street.trust_of(street.cars[0]), kDownWeightedBelow);
+}
+
 TEST(HearingTest, WaitingForSlowVehiclesCostsTheCatchOfAHiderNothing) {
   Crossing street(-3, 10, 0ms, 1);
   street.things = {{ObjectClass::kTruck, {-35, 8}}};

@@ -1,4 +1,5 @@
 // What a quorum's confirmation renews while a commit waits for the disks.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -38,6 +39,22 @@ TEST_F(SlowCommits, AFlagEndsTheOldWeightInTimeThoughItIsNotCommitted) {
   ASSERT_TRUE(has_flag());
   play_confirmed(200ms, true);
   EXPECT_FALSE(sites[0].region->trusted(now.mono));
+}
+
+// Expected to fail: journal/bug-EH3-slow-disks-lengthen-rounds.md.
+TEST_F(SlowCommits, ACrashLosesAboutOneRoundOfEvidence) {
+  const auto lied_s = [this] {
+    return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.pairs.at(0).length_s;
+  };
+  gather(-250, 2s);
+  gather(-250, 1s, true);
+  sites[0].stalled = true;
+  play_confirmed(500ms, true);
+  const float before_s = lied_s();
+  apply_changes(sites[0].pending.value(), sites[0].committed);  // The followers had all that was sent.
+  fail_over(0);
+  const float lost_s = before_s - lied_s();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost_s, 0.15F), "lost_s");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Doubt that comes and goes, as among starved nodes, costs a catch no more than it must.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -70,6 +71,22 @@ TEST_F(Starved, OneThatLackedItsDossierAndNowVotesFromNextDoorIsNotMissing) {
   cut(false);
   cars[0].tamper = invent;
   for (int turn = 0; turn < 30; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
+  EXPECT_TRUE(is_caught());
+}
+
+// Expected to fail: journal/bug-BK2-a-late-catch-in-overload.md.
+TEST_F(Starved, ALieIsCaughtInThreeSecondsIfTheNeighbourIsBackByThen) {
+  cars.push_back({"idler", {300, 0}});
+  play(4s);
+  sites[1].stalled = true;
+  play(400ms);
+  cars[0].tamper = invent;
+  play(2500ms);
+  sites[1].stalled = false;
+  play(500ms);
+  const bool caught = is_caught();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  play(500ms);
   EXPECT_TRUE(is_caught());
 }
 

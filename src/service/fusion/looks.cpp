@@ -23,6 +23,8 @@ constexpr float kKnownVelocityMps = 1.5F;
 constexpr float kKnownPlaceM = 1.5F;  // And a place, likewise.
 // A track that nobody lists still gets a look for this long after two witnesses had it.
 constexpr Duration kWitnessedGoneAfter = 500ms;
+// Until the slowest deniers have been heard, liars may seem to be most of the witnesses.
+constexpr int kRoundsOfHearing = 15;
 // A far sighting may be off by this share of its range, up to the second, besides its object's gate.
 constexpr float kMisplacedShare = 0.06F;
 constexpr float kMostMisplacedM = 10;
@@ -113,6 +115,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.tracked_s = static_cast<float>(track.rounds) * kReportS;
   look.awaited = track.denied;
   look.yet_to_speak = track.yet_to_speak;
+  look.upheld = track.rounds_corroborated > kRoundsOfHearing;
   look.reported = track.tally.reporters > 0;
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =

@@ -54,9 +54,20 @@ bool is_disowned(const Examination& examination, Vec2 place) {
           dot(offset, examination.ahead) < norm(offset) * direction_of(report.fov_deg / 2).y);
 }
 
+// Three that list one object may be colluding. Only a majority, with all its misses together, can say so.
+float refusal_of_several(const Look& look) {
+  const Ballot& others = look.others;
+  if (!claims(look) || look.upheld || others.missed <= others.seen + 1 || !is_refuted(others)) return 0;
+  const float needed_nats =
+      kRefusalNats[raw(family_of(look.claim).value_or(Family::kCar))] + kSeconderNats * others.seen;
+  const float strength = (others.miss_nats - kSharedNats * others.missed) / needed_nats;
+  return strength < 1 ? 0 : std::min(strength, kStrongestRefusal);
+}
+
 // The strength with which the others say that nothing is there.
 float refusal_of(const Look& look) {
   const Ballot& others = look.others;
+  if (others.seen >= 2) return refusal_of_several(look);
   if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
   // With the vehicle itself, as many may see it as miss it.
   if (!is_refuted(others) || others.missed == others.seen + 1) return kLoneRefusal;

@@ -75,7 +75,8 @@ struct Look {
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.
-  bool reported = false;          // Another vehicle's current report lists it, with weight or without.
+  bool upheld = false;    // Three witnesses and most of the votes were for it lately, and not only at first.
+  bool reported = false;  // Another vehicle's current report lists it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
   float since_seconded_s = INFINITY;  // The same, counting this vehicle.
@@ -142,6 +143,7 @@ struct Examination {
   const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
+  float interval_s = 0;   // Between its reports, of late.
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.

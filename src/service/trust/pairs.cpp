@@ -262,6 +262,17 @@ class Update {
                          : doubt_->covers(pair.lie, pair.position, kFarthestMoveM, needed);
   }
 
+  // A run's first look counts in full, so a flood can't shorten it. But a slow sender's error may have begun
+  // at any time in its interval.
+  float first_span_s(const Finding& finding) const {
+    const float step_s = std::max(scales_.step_s, kReportS);
+    const float own_s = thinned_ ? step_s : std::min(step_s, kLongestStepS);
+    if (finding.lie != Lie::kPhantom || finding.ago_s > 0) return own_s;
+    // A ghost is as old as its first sighting, which was the report before.
+    const bool seldom = own_s < step_s && (scales_.flawless || scales_.spotless);
+    return std::max(own_s + (seldom ? step_s : kReportS), finding.unanswered_s);
+  }
+
   void disagree(int index, const Finding& finding) {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
@@ -269,14 +280,10 @@ class Update {
     pair.relisted = false;
     const bool begins = pair.length_s == 0;
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
-    // A run's first look counts in full, so a flood can't shorten it. A ghost is as old as its first
-    // sighting.
-    float span_s = begins ? std::max(scales_.step_s, kReportS) : scales_.step_s;
-    // So do the true reports that a flood puts between false ones, and the first after a takeover.
+    float span_s = begins ? first_span_s(finding) : scales_.step_s;
+    // The true reports that a flood puts between false ones count too, and the first after a takeover.
     const bool resumes = finding.sudden || (forgotten_ && pair.lie == Lie::kHidden);
     if (pair.lie != Lie::kPhantom && !begins && resumes) span_s += std::min(pair.quiet_s, kLongestBlipS);
-    if (pair.lie == Lie::kPhantom && begins && finding.ago_s == 0)
-      span_s = std::max(span_s + kReportS, finding.unanswered_s);
     if (pair.lie == Lie::kPhantom && !begins) {
       // Ghosts at random places seldom come back so exactly.
       const bool flashes = pair.length_s <= 2 * kReportS && pair.quiet_s > kFlashS &&

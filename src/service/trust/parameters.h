@@ -27,7 +27,7 @@ inline constexpr float kLongestStepS =
 // A sender this slow would miss the promise's 3 s by a report, so a phantom person's limit is this much less.
 inline constexpr float kSlowStepS[]{0.3F, 0.45F};
 inline constexpr float kSlowSenderLeadS = 0.2F;
-inline constexpr float kThinnedStepS = 1;  // The same for a thinned list.
+inline constexpr float kThinnedStepS = 1;  // The same for a thinned list, or a sender that is always so slow.
 
 // Sight.
 inline constexpr float kJudgedRangeM = 50.2F;        // Nobody answers for what is farther off.

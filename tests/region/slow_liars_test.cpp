@@ -1,0 +1,70 @@
+// A liar gains no time by reporting seldom.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "tests/region/cast.h"
+
+namespace harborline::region {
+namespace {
+
+constexpr Vec2 kPlace{-250, 1};
+
+// The parameter is the rounds between the first car's reports.
+class SlowLiar : public testing::TestWithParam<int>, protected Cast {
+ protected:
+  SlowLiar() {
+    cars = {{"slow", {-265, -6}, 45, GetParam()},
+            {"a", {-235, -6}},
+            {"b", {-265, 8}},
+            {"c", {-235, 8}},
+            {"d", {-250, 22}}};
+  }
+
+  // It begins with one of its reports.
+  bool is_down_weighted_after(Duration span, const std::function<void(std::vector<Thing>&)>& lie) {
+    play(GetParam() * 1s);
+    cars[0].tamper = lie;
+    play(span);
+    return sites[0].region->holdings().all().at(vehicle_id("slow")).dossier.stamp().down_weighted();
+  }
+  static void invent(std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); }
+  static void hide(std::vector<Thing>& seen) { seen.erase(seen.begin()); }
+};
+
+TEST_P(SlowLiar, HidesATruckForUnderThreeSeconds) {
+  things = {{ObjectClass::kTruck, kPlace}};
+  EXPECT_TRUE(is_down_weighted_after(3s, hide));
+}
+
+TEST_P(SlowLiar, InventsAPersonForUnderThreeSeconds) { EXPECT_TRUE(is_down_weighted_after(3s, invent)); }
+
+TEST_P(SlowLiar, MovesACarForUnderThreeSeconds) {
+  things = {{ObjectClass::kCar, kPlace}};
+  EXPECT_TRUE(is_down_weighted_after(3s, [](std::vector<Thing>& seen) { seen[0].place.y += 4; }));
+}
+
+TEST_P(SlowLiar, TwoMissesInARowAreNoLie) {
+  things = {{ObjectClass::kTruck, kPlace}};
+  EXPECT_FALSE(is_down_weighted_after(GetParam() * 200ms, hide));
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, SlowLiar, testing::Values(5, 7, 8, 9, 10));
+
+class SlowestLiar : public SlowLiar {};
+
+// Expected to fail: journal/bug-EC4-a-slow-liar-is-caught-late.md.
+TEST_P(SlowestLiar, InventsAPersonForUnderThreeSecondsThoughItsSensorSlips) {
+  things = {{ObjectClass::kCar, kPlace + Vec2{0, -12}}};
+  for (int slip = 0; slip < 4; ++slip) {
+    ASSERT_FALSE(is_down_weighted_after(1s, hide));
+    cars[0].tamper = {};
+  }
+  const bool caught = is_down_weighted_after(3s, invent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_TRUE(is_down_weighted_after(100ms, invent));
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, SlowestLiar, testing::Values(10));
+
+}  // namespace
+}  // namespace harborline::region
