@@ -204,11 +204,15 @@ TEST(HearingTest, ManyLiarsVerifyNoPhantomBeforeMoreDeniers) {
 
 TEST(HearingTest, ThreeLiarsAreCaughtByFiveDeniers) {
   for (const auto& [east_m, every] : {std::pair(-3.0F, 1), {-3.0F, 10}, {3.0F, 1}, {3.0F, 10}}) {
-    Crossing street(east_m, every, 40ms, 0);
-    street.lie(true);
-    street.play((every - 1) * 100ms + 3s);
-    for (const Cast::Car& liar : std::span(street.cars).first(3))
-      EXPECT_LT(street.trust_of(liar), kDownWeightedBelow) << east_m << " " << every;
+    for (const ObjectClass kind : {ObjectClass::kPedestrian, ObjectClass::kCar, ObjectClass::kTruck}) {
+      Crossing street(east_m, every, 40ms, 0);
+      street.phantom = kind;
+      street.lie(true);
+      street.play((every - 1) * 100ms + 3s);
+      for (const Cast::Car& liar : std::span(street.cars).first(3))
+        EXPECT_LT(street.trust_of(liar), kDownWeightedBelow)
+            << east_m << " " << every << " " << int{raw(kind)};
+    }
   }
 }
 
