@@ -16,6 +16,8 @@ They keep their weight, and so can use every moment in which the honest votes ar
 **Fix.** It is one if the deniers outnumber all who list it, and their misses together pass a bar that rises with each seconder. What three had upheld for over 1.5 s is exempt until 4 s after, since
 most of a real object's witnesses may lose it at once. Among nine honest vehicles, three to six liars are now flagged in 2.3 to 2.6 s.
 
-**Limit.** The deniers' votes must count, so slow senders beyond a link of 70 ms or more convict later, or not at all. The phantom is not verified there either.
+The first deniers also taught their make that it misses such objects, which weakened every later vote. A sample now waits for those that have yet to speak.
+
+**Limit.** A few poor views do not pass that bar. The deniers' votes must count, so slow senders beyond a link of 70 ms or more convict later, or not at all. The phantom is not verified there either.
 
 **Tests.** `ThreeLiarsAreCaughtByFiveDeniers` and the test after it, in tests/region/hearing_test.cpp.

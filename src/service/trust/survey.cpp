@@ -364,7 +364,9 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
     const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, dossier.pairs));
     // What two liars invent must not teach that honest sensors miss such things.
-    if (sampled && pure && !is_refuted(look.others))
+    const bool undecided =
+        look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
+    if (sampled && pure && !undecided && !is_refuted(look.others))
       dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
