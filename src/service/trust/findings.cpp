@@ -316,52 +316,6 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   cues[kPlaceSigmaM] = look.sigma_m;
   cues[kOthersMissing] = static_cast<float>(std::max(look.others.missed - 1, 0)) /
                          (kEasyObjectVotes + static_cast<float>(look.others.seen + look.others.missed));
-  {
-    float* x = &cues[kX];
-    x[0] = x[1] = x[2] = 1;
-    if (vanished(look) && family == Family::kLarge) {
-      const sight::Exposure e = survey_.earlier(examination, index);
-      x[0] = e.expected;
-      x[1] = e.shares[sight::kFlatWide];
-      x[2] = e.shares[sight::kMiddle];
-    }
-    x[3] = std::min<int>(look.others.seen, 12);
-    x[10] = 45;
-    x[22] = 50;
-    const Vec2 off = object.position - examination.position;
-    const float range = norm(off), half = miss.span_deg / 2 * kRadiansPerDegree;
-    for (std::size_t j = 0; j < examination.looks.size(); ++j) {
-      const Look& o = examination.looks[j];
-      const Vec2 w = o.reference.position - examination.position;
-      if (j == index || o.listing == Listing::kOwnBody || dot(w, off) <= 0) continue;
-      const float ang = std::atan2(std::abs(cross(off, w)), dot(off, w)), rr = norm(w);
-      const bool li = lists(o) && o.others.seen >= 1,
-                 mi = o.listing == Listing::kNone && is_witnessed(o.others);
-      if (li && rr > range - 3) x[10] = std::min(x[10], ang / kRadiansPerDegree);
-      if (ang < half && rr > range) x[4] += li, x[5] += mi && rr < kJudgedRangeM;
-      if (ang < half && rr <= range && rr > range / 2) x[6] += li, x[7] += mi;
-      if (ang < half + 0.2F) x[8] += li && rr > range * 0.7F, x[9] += mi && survey_.miss(j).nats >= 2.5F;
-      const Figure g = o.likeliest();
-      const Size z = size_or_typical(g.size, g.kind);
-      if (rr < range && ang < half + (z.width / 2 + 0.3F) / rr && (lists(o) || o.others.seen > 0) &&
-          !is_small(g)) {
-        x[20] = std::max(x[20], z.length);
-        x[21] = std::max<float>(x[21], !o.reference.has_height || g.size.length == 0);
-        x[22] = std::min(x[22], rr);
-        x[23] = std::max<float>(x[23], o.others.seen < 2);
-      }
-    }
-    x[11] = std::min(examination.fit.close, 30);
-    x[12] = object.size.length > 0;
-    x[13] = miss.span_deg;
-    x[14] = miss.in_list;
-    x[15] = miss.flat;
-    x[16] = miss.top;
-    x[17] = miss.people;
-    x[18] = miss.doubtful;
-    x[19] = size_or_typical(object.size, object.kind).length;
-    x[24] = nats;
-  }
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
   finding.sudden = vanished(look);
   const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.

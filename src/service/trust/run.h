@@ -43,8 +43,7 @@ enum Cue : std::uint8_t {
   kUncountedS,  // Since the vanishing, spent in poor views or without witnesses.
   kFirstDistanceM,
   kOthersMissing,  // The share of those with a view that miss it too, less one who may be an accomplice.
-  kX,
-  kCueCount = kX + 25
+  kCueCount
 };
 
 inline constexpr float kOverhangRangeM = 1;
@@ -90,31 +89,6 @@ inline constexpr std::array<CueTraits, kCueCount> kCueTraits{{
     {{"uncounted_s", -1}, 0, Keeping::kApart},
     {{"first_distance_m", -1}, 20, Keeping::kFirst, kDistanceM},
     {{"others_missing", -1}, 0},
-    {{"earlier_shown", -1}, 0, Keeping::kFirst},
-    {{"earlier_flat", -1}, 0, Keeping::kFirst},
-    {{"earlier_middle", -1}, 0, Keeping::kFirst},
-    {{"witnesses", 1}, 0},
-    {{"listed_beyond", 1}, 0},
-    {{"missed_beyond", -1}, 0},
-    {{"listed_near", 1}, 0},
-    {{"missed_near", -1}, 0},
-    {{"listed_sector", 1}, 0},
-    {{"missed_sector", -1}, 0},
-    {{"gap_deg", -1}, 0},
-    {{"confirmed", 1}, 0},
-    {{"measured", 0}, 0},
-    {{"span_deg", 0}, 0},
-    {{"inside_list", 1}, 0},
-    {{"shown_flat", 1}, 0},
-    {{"shown_top", 1}, 0},
-    {{"shown_people", 1}, 0},
-    {{"shown_sure", 1}, 0},
-    {{"length_m", 0}, 0},
-    {{"longest_m", -1}, 0},
-    {{"unsure_height", 0}, 0},
-    {{"nearest_m", 0}, 0},
-    {{"weak_in_way", -1}, 0},
-    {{"first_evidence", 1}, 0, Keeping::kFirst},
 }};
 
 // A miss in the open, at these odds of seeing.
@@ -132,8 +106,8 @@ enum RunFeature : std::uint8_t {
   kFirstRate
 };
 
-inline constexpr std::array kRunRates{kMissOpen,   kMissOpenSmall,  kMissFarSmall,     kMissBehindLower,
-                                      kMissInPart, kMissBesideLong, kMissBehindPeople, kMissOverLower};
+inline constexpr std::array kRunRates{kMissOpen,   kMissOpenSmall,  kMissFarSmall,    kMissBehindLower,
+                                      kMissInPart, kMissBesideLong, kMissBehindPeople};
 
 using RunFeatures = std::array<float, kFirstRate + kRunRates.size()>;
 

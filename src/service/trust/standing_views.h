@@ -17,8 +17,7 @@ inline constexpr std::array kShownCues{kShown,         kShownWider,     kShownAt
 struct Miss {
   float nats = 0;  // The odds that an honest sensor would have seen it. Zero if they are poor.
   std::array<std::uint8_t, kShownCues.size()> shown_percent{};
-  float tallest_m = 0;
-  float span_deg = 0, in_list = 0, flat = 0, top = 0, people = 0, doubtful = 0;
+  float tallest_m = 0;  // Of the vehicles that may be in the way.
 };
 
 struct StandingView {

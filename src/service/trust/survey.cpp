@@ -60,13 +60,7 @@ Miss miss_of(const sight::View& view, float tallest_m, float nats) {
           {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
            percent(view[kPeopleCentre]), percent(view[kMiddleWider]), percent(view[kRound]), percent(plainly),
            percent(view[kMiddle]), percent(view[kTallWider]), percent(view[kIfTaller])},
-          tallest_m,
-          view[kSpanDeg],
-          view[kInsideListM] + 10,
-          view[kFlat],
-          view[kTop],
-          view[kPeople],
-          view[kDoubtful]};
+          tallest_m};
 }
 
 bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
@@ -171,37 +165,6 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   for (const Wall& wall : walls.near(city_, examination.position, kJudgedRangeM, levels_.value_or(kGround)))
     shadows_.add_wall(wall.from - examination.position, wall.to - examination.position, wall.height_m);
   shadows_.project();
-}
-
-sight::Exposure Survey::earlier(const Examination& examination, std::size_t index) {
-  constexpr float kBack = 1.3F;
-  if (!std::exchange(rewound_, true)) {
-    const auto back = [](Vec2 velocity) { return norm(velocity) > kCreepMps ? velocity * -kBack : Vec2{}; };
-    static thread_local std::vector<Look> looks;
-    looks.assign(examination.looks.begin(), examination.looks.end());
-    for (Look& look : looks) {
-      look.claim.position += back(look.reference.velocity);
-      look.reference.position += back(look.reference.velocity);
-    }
-    Examination then{examination.sender,
-                     examination.report,
-                     examination.position + back(velocity_of(examination).value_or(Vec2{})),
-                     examination.ahead,
-                     0,
-                     {},
-                     looks};
-    std::vector<std::uint32_t> holders;
-    past_.stand(sensor_m_);
-    add_occluders(then, past_, holders);
-    StandingWalls unkept;
-    StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
-    for (const Wall& wall : walls.near(city_, examination.position, kJudgedRangeM, levels_.value_or(kGround)))
-      past_.add_wall(wall.from - then.position, wall.to - then.position, wall.height_m);
-    past_.project();
-  }
-  sight::Exposure exposure;
-  past_.expose(index, optics_, exposure);
-  return exposure;
 }
 
 Levels Survey::levels_of(const Figure& figure) const {
@@ -354,7 +317,6 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
                  Dossier& dossier) {
-  rewound_ = false;
   // Each rule holds as far as views that test it are missed more often than open ones.
   const auto holds = [&](Rate rate) {
     return ramp(rates[rate] - rates[kMissOpen] / 2, kRuleHolds[0], kRuleHolds[1]);

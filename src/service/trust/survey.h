@@ -42,9 +42,6 @@ class Survey {
   // The height of the sensor, and of the vehicle as two witnesses see it, if they do.
   float sensor_m() const { return sensor_m_; }
   float body_m() const { return body_m_; }
-  sight::Exposure earlier(const Examination& examination, std::size_t index);
-  bool rewound_ = false;
-  static inline thread_local sight::Shadows past_;
   bool blinded() const { return blinding_.blinded; }
   bool entangled() const { return blinding_.entangled; }
 
