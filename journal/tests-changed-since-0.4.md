@@ -62,3 +62,8 @@ They were repeated on two or three cores that other clusters shared, at a load o
 | a crowd's fronts, `blanked` | 2 of 17 | Starvation: six one-core nodes shared two cores with three other clusters. Every promise held, and the share of fresh scenes fell short. In the run that was traced, each stale scene was truly late, and as many came after the fault had ended |
 | a crowd's random faults | 0 of 28, over ten seeds | The lost belief did not come again. It may have been [G8](bug-G8-fresh-seeds-fail.md), whose fix came during these runs |
 | `half_the_processor` | 2 of 20 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is mended in part |
+
+## The judge's tests for misses, without their fixes
+
+Each rule for misses that gained a unit test after d552675 was taken out, or made to hold always, one at a time. Twelve of thirteen such changes failed the test that is named for the rule.
+Nothing failed when the trees were allowed to slow a truck in plain view, so `TakesNoLongerOverAStandingTruckThatWasNeverListedIfTheMakeSlips` was added for that.
