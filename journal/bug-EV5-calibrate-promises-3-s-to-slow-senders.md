@@ -16,6 +16,9 @@ known issues make an exception for a slow sender, though BP1 mentions 7 s.
 **Fix in `calibrate`.** It measures each vehicle's median interval, and the time that the judge let such a report stand for. It tells its lies at the pace of the make's slowest tenth, prints that rate, and
 warns if the make reports too seldom. Driving time is the time between reports, up to 6 s. Mean intervals failed: gaps made a 10 Hz make one of 8.6 Hz, and earned it a warning.
 
+With the judge's fix for slow senders (EC4), the tester's fleet is told 2.2 s for a hidden truck and a moved car, and the medians are 2.1 s. A phantom takes 3.1 s, and was first printed as 2.2 s,
+since slow witnesses need one more interval to deny it. That wait is now counted, so it is printed as 3.1 s, with a warning. Only 4 of 11 such phantoms are caught within 3 s.
+
 **A lead, not followed.** A recording holds no enrolled sensor profile, so `calibrate` and `replay` give every vehicle the default one. No wrong model has been shown to come of it.
 
 **Tests of that.** `Calibration.TimesASlowMakeAtItsOwnRateAndCountsAllItsDriving` and `Pace` in tests/calibrate/calibrate_test.cpp.

@@ -114,6 +114,12 @@ TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
   EXPECT_TRUE(std::isinf(time_s(3)));
 }
 
+TEST(Summary, WaitsForSlowWitnessesToDenyAPhantom) {
+  trust::MakeModel model = trust::built_in_model();
+  model.limits_s[raw(Lie::kPhantom)][raw(Family::kPedestrian)] = 2.4F;
+  EXPECT_GT(time_to_catch_s(model, kGoodViews, Lie::kPhantom, Family::kPedestrian, {1, 1}), 3);
+}
+
 TEST(Boosting, LearnsWhichViewsAreBlind) {
   std::vector<Sample> samples(20000);
   for (std::size_t index = 0; index < samples.size(); ++index) {

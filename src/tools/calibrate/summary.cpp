@@ -72,13 +72,16 @@ float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float
   const Identity sender;
   const Report report;
   trust::Dossier dossier;
+  // Nothing is denied until the witnesses, who are taken to be as slow, have reported again.
+  const float undenied_s = lie == Lie::kPhantom ? std::max(pace.interval_s - kReportS, 0.0F) : 0;
   for (int earlier = 0; static_cast<float>(earlier) * pace.interval_s < kLongestLieS; ++earlier) {
     const auto charges =
         trust::update_pairs({.sender = sender, .report = report, .elapsed_s = pace.interval_s}, findings,
                             {pace.step_s, model, model.usual}, dossier);
     // With the round that judges the last report, and the one that commits the flag.
     if (!charges.empty())
-      return std::round((static_cast<float>(earlier) * pace.interval_s + 2 * kReportS) * 10) / 10;
+      return std::round((undenied_s + static_cast<float>(earlier) * pace.interval_s + 2 * kReportS) * 10) /
+             10;
   }
   return kNever;
 }
