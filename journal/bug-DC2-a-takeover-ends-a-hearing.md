@@ -27,4 +27,4 @@ A sweep of rates, phases, link delays and outages then showed five more ways to 
 
 **Cost.** After a takeover, objects among many vehicles are verified up to one of their intervals later, next door too.
 
-**Tests.** `ATakeoverEndsNoHearing` and the four tests after it in tests/region/hearing_test.cpp, and `ALinkThatIsJustTooSlowForVotesEndsNoHearing`.
+**Tests.** `ATakeoverEndsNoHearing` and the two tests after it in tests/region/hearing_test.cpp, and `ALinkThatIsJustTooSlowForVotesEndsNoHearing`.

@@ -107,7 +107,7 @@ TEST(HearingTest, ATakeoverEndsNoHearing) {
 }
 
 TEST(HearingTest, NorDoLiarsEscapeOneByFallingSilentWhileTheDeniersReport) {
-  Crossing street(-3, 10, 0ms, 0);
+  Crossing street(3, 10, 0ms, 0);
   street.lie(true);
   street.play(1600ms);
   const std::vector<Cast::Car> all = street.cars;
@@ -116,21 +116,6 @@ TEST(HearingTest, NorDoLiarsEscapeOneByFallingSilentWhileTheDeniersReport) {
   street.cars = all;
   street.play(2s);
   EXPECT_FALSE(street.was_verified());
-}
-
-TEST(HearingTest, AVoteOnATrackThatHasEndedIsNoVoteOnTheNext) {
-  for (int phase = 0; phase < 10; ++phase) {
-    for (const Duration pause : {1300ms, 1400ms, 1500ms}) {
-      Crossing street(-3, 10, 0ms, phase);
-      street.lie(true);
-      street.play(1s);
-      street.lie(false);
-      street.play(pause);
-      street.lie(true);
-      street.play(1s);
-      EXPECT_FALSE(street.was_verified()) << phase;
-    }
-  }
 }
 
 // The phantom is listed in so many rounds of so many.

@@ -191,8 +191,9 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
     if (claim.slot != kNoSlot) {
       Track& track = tracks_[claim.slot];
       if (track.restored) note_found(claim.slot);
-      if (track.tally.reporters == 0 && now - track.seen >= kGoneAfter &&
-          (had_lapsed || associator_.last_vote(claim.slot) == nullptr))
+      // The votes of others that fell silent with it may just have been recalled.
+      if (now - track.seen >= kGoneAfter &&
+          (had_lapsed || (track.tally.reporters == 0 && associator_.last_vote(claim.slot) == nullptr)))
         hearings_.open(claim.slot, track, now);
       track.shared |= track.tally.reporters > 0;
       // Keeping tracks alive by turns takes as much of a share as starting them.
