@@ -9,7 +9,7 @@ A cell that stalls does the same to real vehicles.
 standing still for 1.2 s, and an inventor's strength falling from 1.8 to 0.8, while scenes between the bunches gave them and their witnesses weight. A liar that is first in every bunch was never caught.
 
 **Fix.** `Voters::prepare_for`. A report that is over 50 ms late, and the rest of its bunch, is also judged by the votes that expired since its sender was last heard, if they are no older than a slow sender's may be.
-They are out again before any scene or commit. A neighbour's votes are left out while any neighbour is late, since their senders may have been flagged meanwhile.
+They are out again before any scene or commit. A late neighbour's votes are left out, since their senders may have been flagged meanwhile.
 
 Two other designs were set aside on paper. Letting votes stand for as long as arrivals are apart keeps old evidence in scenes. Crediting the unwitnessed time later needs one witnessed report, which the first in each bunch never has.
 

@@ -21,3 +21,7 @@ Any absentee or lost neighbour should do as the slow link does. A vote that is l
 
 **To repeat.** Regions meet at x = 640 and x = 1,400. Liars stand at (664, 0), (661, 22) and (670, 11), the honest vehicle at (658, -9), and the others at (625, 0), (620, 18), (628, 28), (630, -12) and (612, 9).
 All list each other, with a range of 48 m. The phantom is at (644, 11). Stall the uplink with a relay that keeps the order, and read `flags list` after 17 s.
+
+**Fix.** A recall leaves out only the witnesses of a neighbour that is itself missing, and that ground is in doubt. Leaving out those who stand in any doubt was tried first, and failed the test: a region's own stalled vehicles put their surroundings in doubt.
+
+**Test.** `Bunches.DoubtFarAwayKeepsNoWitnessOut` in tests/region/bunches_test.cpp. Two cases failed without the fix.

@@ -19,3 +19,9 @@ Those with whole lists keep 0.9.
 EC2's excuse applies only to `Refusal::kOverloaded`. A hider can make its own reports late, so the same excuse would need a sign that others' were held up too.
 
 **To repeat.** Set up the above with a relay that keeps the order, and read `flags list` after 40 s.
+
+**Fix.** Late reports from three groups within 600 ms count as EC2's drops do. A sender that stalls alone still sends the same reports as a hider that lists its truck only in late ones, which is [J51](bug-J51-thinned-list-on-a-lossy-link.md).
+
+**Cost.** Three groups that send late reports can stop the runs of misses of a region's thinned senders.
+
+**Test.** `ThinnedInAStall` in tests/region/thinned_overload_test.cpp, which failed without the fix.

@@ -19,3 +19,8 @@ It exits with 0, and says that most replicas of the east have yet to store the f
 
 **To repeat.** `west` runs from x = -3,000 to -2,600, `east` from 2,000 to 2,400, and three more regions lie far off. Cut the east's replicas and its vehicles from the rest, and publish `link`, from -2,600 to 1,970.
 Report from (1968, 0) with a pedestrian at (2004, 9), and read the scenes of a vehicle at (2200, 0).
+
+**Fix.** `publish` refuses a map with other roads unless every region is served within its reach, or no node runs. `test_new_roads_are_refused_while_a_region_is_out_of_reach` in tests/live/test_membership.py.
+
+**Left.** A cut that begins after that check and before the region has the file does the same, and so does a start of stopped nodes across one. `NewMap.OneThatACutKeepsFromANeighbourLetsNoMinorityThereVerifyAPhantom` is expected to fail.
+Refusing reports on new ground until its neighbours show the same digest would end that. It needs each region to store which neighbours have, or else any takeover beside a dead region would refuse vehicles. That has not been built.

@@ -6,6 +6,7 @@ import signal
 import convoy
 import pytest
 from rig import PROGRAM, Cluster, harborline
+from trial import paused
 
 
 def holders(cluster):
@@ -110,6 +111,19 @@ def test_a_new_map_is_served_with_rising_frames_and_the_same_flags(trio, city):
     after = convoy.drive_honestly(trio).finish()
     assert convoy.flagged_in(after) == {"hider", "inventor"}
     assert min(frames(after, "road-1")) > max(frames(before, "road-1"))
+
+
+def test_new_roads_are_refused_while_a_region_is_out_of_reach(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=7) as cluster:
+        cluster.settle()
+        streets = json.loads(city.read_text())
+        streets["features"][5]["geometry"]["coordinates"][-1][1] += 0.001
+        city.write_text(json.dumps(streets))
+        with paused(cluster, *cluster.status()["regions"][0]["replicas"]):
+            refused = cluster.run("publish", "--city", city, check=False)
+        assert refused.returncode != 0 and "regions are served within reach" in refused.stderr
+        cluster.settle()
+        cluster.run("publish", "--city", city)
 
 
 def test_a_drive_logs_a_segment_that_a_new_map_adds_while_it_plays(trio, city):

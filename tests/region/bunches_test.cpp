@@ -66,6 +66,20 @@ TEST_P(Bunches, ExpiredVotesVerifyNothingInScenes) {
     EXPECT_EQ(object_at(record, kPlace).value().status, Status::kUnverified);
 }
 
+TEST_P(Bunches, DoubtFarAwayKeepsNoWitnessOut) {
+  things = {{ObjectClass::kTruck, kPlace}};
+  cars.push_back({"far", {-480, 0}});
+  play(4s);
+  // It falls silent in a fault, and so is missing.
+  cars.pop_back();
+  sites[0].region->note_rival(now.mono);
+  play(400ms);
+  cars[0].tamper = [](std::vector<Thing>& seen) { seen.erase(seen.begin()); };
+  play_in_bunches(2900ms);
+  wait(100ms);
+  EXPECT_TRUE(is_down_weighted("first"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Stalls, Bunches, testing::Combine(testing::Values(200, 300, 400), testing::Bool()));
 
 }  // namespace

@@ -20,7 +20,8 @@ class Cast : public Street {
     int every = 1;  // It reports once in so many rounds.
     bool thinned = false;
     std::function<void(std::vector<Thing>&)> tamper;
-    std::function<bool()> is_shed;  // Whether its node drops this report, in overload.
+    std::function<bool()> is_shed;    // Whether its node drops this report, in overload.
+    std::function<Duration()> delay;  // How old this report is when it comes.
   };
 
   void play(Duration span) {
@@ -62,6 +63,7 @@ class Cast : public Street {
     std::erase_if(seen, [&](const Thing& thing) { return norm(thing.place - car.place) > car.range_m; });
     if (car.tamper) car.tamper(seen);
     Report sent = report_at(car.place);
+    if (car.delay) sent.measured -= car.delay();
     sent.range_m = car.range_m;
     for (const Thing& thing : seen)
       sent.objects.push_back({.kind = thing.kind, .offset = thing.place - car.place, .velocity = Vec2{}});

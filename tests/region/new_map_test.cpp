@@ -1,4 +1,5 @@
 // A new map reaches two leaders at different times, and no scene that passes as whole lacks an object.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -17,7 +18,7 @@ class NewMap : public testing::Test, protected Cast {
   }
 
   // The eastern region gains a road whose scenes take in the person, whom only a western vehicle sees.
-  void publish_to(std::size_t site) { add_road(site, {"link", {{20, 80}, {-200, 80}}}); }
+  void publish_to(std::size_t site) { add_road(site, {"link", {{20, 80}, {-200, 80}}, region_of(1)}); }
   // Of the new road's scenes that were not marked, how many had the person and how many did not.
   std::pair<int, int> whole_scenes() const {
     std::pair<int, int> counts;
@@ -47,6 +48,21 @@ TEST_F(NewMap, AndUntilItsSlowSendersHaveListedEverythingAgain) {
   play(3s);
   EXPECT_GT(whole_scenes().first, 0);
   EXPECT_EQ(whole_scenes().second, 0);
+}
+
+// Expected to fail: journal/bug-FC4-a-map-published-across-a-cut.md.
+TEST_F(NewMap, OneThatACutKeepsFromANeighbourLetsNoMinorityThereVerifyAPhantom) {
+  constexpr Vec2 kPlace{400, 12};
+  cars = {{"a", {385, 0}}, {"b", {400, -6}}, {"c", {415, 0}}};
+  things.clear();
+  play(3s);
+  cut();
+  add_road(0, {"link", {{0, 30}, {420, 30}}, region_of(0)});
+  // Any number of the west's vehicles may now stand on that road, and deny it.
+  things = {{ObjectClass::kPedestrian, kPlace}};
+  play(2s);
+  const bool verified = object_at(sites[1].scenes.back(), kPlace).value().status == Status::kVerified;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(verified), "verified");
 }
 
 }  // namespace

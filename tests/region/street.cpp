@@ -27,7 +27,7 @@ void Street::fail_over(std::size_t index) {
 
 void Street::add_road(std::size_t site, const Segment& road) {
   CityPlan plan = city_.plan();
-  plan.segments.push_back({road.name, road.line, ids_[1]});
+  plan.segments.push_back(road);
   sites[site].city.emplace(std::move(plan));
   fail_over(site);
 }

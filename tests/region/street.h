@@ -59,7 +59,7 @@ class Street {
 
   // A new leader takes over from what was committed.
   void fail_over(std::size_t site);
-  // The same, on a map on which the eastern region has this road too.
+  // The same, on a map that has this road too.
   void add_road(std::size_t site, const Segment& road);
   // The same, after a power cut has taken the working state.
   void cut_power(std::size_t site);

@@ -62,6 +62,22 @@ TEST_P(ThinnedInOverload, AHidersRunWaitsForItToEnd) {
   EXPECT_TRUE(sites[0].stamp_of("thin").value().down_weighted());
 }
 
+using ThinnedInAStall = ThinnedInOverload;
+
+TEST_F(ThinnedInAStall, IsNotBlamedForListingsThatCameTooLate) {
+  for (int second = 0; second < 30; ++second) {
+    play_held_up(800ms);
+    play(200ms);
+  }
+  EXPECT_TRUE(sites[0].flags.empty());
+}
+
+TEST_F(ThinnedInAStall, ButOneThatIsLateAloneIs) {
+  cars[0].delay = [this] { return round % 10 == 0 ? 600ms : 0ms; };
+  play(10s);
+  EXPECT_FALSE(sites[0].flags.empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Dropping, ThinnedInOverload, testing::Values(30, 50, 70, 85));
 
 }  // namespace

@@ -137,8 +137,11 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
-  // While a neighbour is late, one of its witnesses may have been flagged since it was last heard.
-  const tracker::Recall recall = doubt_.any() ? tracker::Recall::kHeldHere : tracker::Recall::kAll;
+  // A late neighbour's witness may have been flagged since it was heard. What it could say is in doubt
+  // instead.
+  const auto recall = [this](const tracker::Voter& voter) {
+    return voter.judged_here || !doubt_.lacks_region_at(voter.standpoint);
+  };
   const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now,
                                            from_seconds(elapsed_s), recall);
   held.denials.begin(view, now);

@@ -110,7 +110,8 @@ class Engine {
   Load end_round(Instant now);
   // The vehicles may be reporting to another node, so their silence says nothing of the tracks.
   void note_outage(Instant now) { tracker_.tracks().note_outage(now); }
-  // A report was dropped in overload, and a thinned list does not answer for what may have been in it.
+  // A report was dropped in overload or a stall, and a thinned list does not answer for what may have been in
+  // it.
   void note_drop(Instant now) { tracker_.note_drop(now); }
 
   // Sets aside the existence beliefs for the next commit. At most one commit is pending, and commits may come

@@ -23,6 +23,9 @@ constexpr Duration kMostOvertakenDebt = 6 * kOvertakenCost;
 // Longer than kOldestReport, so a repeat is late by the time it is forgotten.
 constexpr Duration kMemory = 600ms;
 
+// So many can excuse a thinned list among them by sending late. More overlooks a stall where few drive.
+constexpr std::size_t kGroupsInAStall = 3;
+
 }  // namespace
 
 // A date further back than any timely report's comes from a clock that was set back, which must not cost its
@@ -85,6 +88,13 @@ Verdict Visitor::admit(const Candidate& candidate, Instant now) {
 void Visitor::note_backdating(Instant now) {
   const Instant paid_off = std::max(overtaken_paid_off_, now) + kOvertakenCost;
   overtaken_paid_off_ = std::min(paid_off, now + kMostOvertakenDebt + kOvertakenCost);
+}
+
+bool Admission::is_late_with_others(GroupId group, Instant now) {
+  std::erase_if(late_, [&](const auto& last) { return last.first == group || now - last.second > kMemory; });
+  if (late_.size() == kGroupsInAStall) late_.erase(late_.begin());
+  late_.emplace_back(group, now);
+  return late_.size() == kGroupsInAStall;
 }
 
 void Admission::forget_absent(Instant now) {

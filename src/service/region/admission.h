@@ -90,8 +90,12 @@ class Admission {
     if (const auto found = visitors_.find(vehicle); found != visitors_.end()) hint(found->second);
   }
   void forget_absent(Instant now);
+  // Notes a report that was too late. True if several groups' just were, which no one vehicle can bring
+  // about.
+  bool is_late_with_others(GroupId group, Instant now);
 
  private:
+  std::vector<std::pair<GroupId, Instant>> late_;  // The last few groups, the latest last.
   absl::flat_hash_map<VehicleId, Visitor> visitors_;
 };
 

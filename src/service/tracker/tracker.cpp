@@ -42,14 +42,14 @@ float stands_for_s(const Claim& thinned) {
 Tracker::Tracker(RegionId region, std::size_t regions)
     : region_(region), regions_(regions), tracks_(region, regions) {}
 
-void Tracker::begin(const View& view, Recall recall, Instant now) {
+void Tracker::begin(const View& view, const Recall& recall, Instant now) {
   voters_.prepare_for(view.sender.vehicle, recall, now);
   voter_ = &voters_.enter(view.sender, now);
   if (views_to_date_ > 0 && some_are_misdated_ && now < dating_until_)
     views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
 }
 
-Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last, Recall recall) {
+Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last, const Recall& recall) {
   begin(view, recall, now);
   Voter& voter = *voter_;
   tracks_.expect_search();
@@ -94,7 +94,7 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {
-  begin(view, Recall::kNobody, now);
+  begin(view, {}, now);
   voters_.withdraw(*voter_);
   voter_->judged_here = false;
   for (const Claim& claim : view.claims) tracks_.ids().hear(claim.object);
@@ -299,7 +299,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
 }
 
 bool Tracker::show(View& view, Instant now) {
-  begin(view, Recall::kNobody, now);
+  begin(view, {}, now);
   associator_.begin(*voter_, now);
   associator_.match(view);
   const bool has_unvoted = std::ranges::any_of(view.claims, [&](const Claim& claim) {

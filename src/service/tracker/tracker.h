@@ -16,8 +16,7 @@ class Tracker {
 
   // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
   // `since_last` is the time since its last report anywhere, if that is known.
-  Fit locate(View& view, bool searching, Instant now, Duration since_last = {},
-             Recall recall = Recall::kNobody);
+  Fit locate(View& view, bool searching, Instant now, Duration since_last = {}, const Recall& recall = {});
   // The same for a view that its holder has aligned, whose misses also find their tracks.
   void locate_aligned(View& view, Instant now);
   // Makes the view its sender's votes. With no stamp, or a down-weighted one, they have no weight.
@@ -42,7 +41,7 @@ class Tracker {
 
   Tracks& tracks() { return tracks_; }
   const Tracks& tracks() const { return tracks_; }
-  // Some vehicle's report was dropped in overload. Whose is often not known.
+  // Some vehicle's report was dropped in overload or a stall. Whose is often not known.
   void note_drop(Instant now) { dropped_ = now; }
   Voters& voters() { return voters_; }
   const Voters& voters() const { return voters_; }
@@ -65,7 +64,7 @@ class Tracker {
     std::array<ObjectId, 2> ids{};
   };
 
-  void begin(const View& view, Recall recall, Instant now);
+  void begin(const View& view, const Recall& recall, Instant now);
   void add_standing_sightings(View& view);
   void spawn_unmatched(View& view, Instant now);
   void note_found(Slot slot);

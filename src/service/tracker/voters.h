@@ -1,6 +1,8 @@
 // Each vehicle's current votes, and the rules on who counts as an independent witness.
 #pragma once
 
+#include <functional>
+
 #include "model/records.h"
 #include "tracker/cadence.h"
 #include "tracker/unheard.h"
@@ -55,8 +57,8 @@ struct Voter {
   bool may_have_been_dropped(Instant date) const { return in_seconds(date - after_drop) < kThinnedVehicleS; }
 };
 
-// Whose expired votes may judge a report that was held up.
-enum class Recall : std::uint8_t { kNobody, kHeldHere, kAll };
+// Whether a voter's expired votes may judge a report that was held up. If it is empty, nobody's may.
+using Recall = std::function<bool(const Voter&)>;
 
 class Voters {
  public:
@@ -90,7 +92,7 @@ class Voters {
   void expire(Instant now);
   // The same before a vehicle's report, unless that was held up. Others' may have been too, so the votes that
   // expired while it was awaited are then counted, until the next expire().
-  void prepare_for(VehicleId vehicle, Recall recall, Instant now);
+  void prepare_for(VehicleId vehicle, const Recall& recall, Instant now);
   // Forgets the vehicles that have long been silent.
   void end_round(Instant now);
   // The tallies must be retimed alike.

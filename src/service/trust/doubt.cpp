@@ -102,6 +102,12 @@ bool Doubt::unheard_cover(Lie lie, Vec2 place, float within_m, int needed) const
   return are_in_reach(needed, place, within_m, lie == Lie::kHidden ? kLookRangeM : kAnyRangeM);
 }
 
+bool Doubt::lacks_region_at(Vec2 place) const {
+  return std::ranges::any_of(missing_, [&](const Absence& absent) {
+    return !absent.only && city_.served_area(absent.region).contains(place);
+  });
+}
+
 bool Doubt::bears_on(Vec2 place, float within_m) const {
   return may_be_seen(place, within_m) || std::ranges::any_of(late_, [&](const LateWitness& one) {
            return norm(place - one.standpoint) <= kLookRangeM + within_m;

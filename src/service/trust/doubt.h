@@ -71,6 +71,8 @@ class Doubt {
   int late_seconders(Lie lie, const Dispute& dispute) const;
   // Whether so many could side with it, of those that are not heard at all.
   bool unheard_cover(Lie lie, Vec2 place, float within_m, int needed) const;
+  // Whether a region that serves this place is missing as a whole.
+  bool lacks_region_at(Vec2 place) const;
   // Whether any could say anything of that ground.
   bool bears_on(Vec2 place, float within_m) const;
 

@@ -188,6 +188,22 @@ void Publication::leave_with_stopped_nodes() {
   }
 }
 
+void Publication::require_all_served() {
+  constexpr Duration kTakeoversEndWithin = 5s;
+  const auto is_safe = [](const Survey& survey) {
+    return survey.all_served() ||
+           std::ranges::none_of(survey.nodes, [](const NodeView& node) { return node.status.has_value(); });
+  };
+  if (is_safe(before_)) return;
+  const Survey survey = survey_until(client_, kTakeoversEndWithin, is_safe);
+  if (is_safe(survey)) return;
+  throw Error(
+      "only {} of {} regions are served within reach, and one beyond a cut would not learn that the roads "
+      "have changed. "
+      "Publish the map once `status` shows them all served",
+      survey.regions_served(), survey.regions.size());
+}
+
 void Publication::require_newest() const {
   if (before_.shut_out) throw Error("{}", link::kShutOut);
   if (starts_from_newest()) return;

@@ -26,6 +26,7 @@ int run(Options& options) {
   }
   if (!options.city.empty()) {
     const auto city = std::make_shared<const City>(remap(*draft.city, read_city(options.city)));
+    if (city->roads_digest() != draft.city->roads_digest()) next.require_all_served();
     if (city->plan() != draft.city->plan()) ++draft.map_generation;
     draft.city = city;
     changes.push_back("map " + options.city.filename().string());
