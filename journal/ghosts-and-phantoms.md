@@ -70,3 +70,5 @@ This judge now has two of 0.3.0's rules for phantoms: a refutation that stands, 
 - We took a box over the sensor for no moved car. That spared one honest vehicle, and lost a point of catches: a car in the next lane is often moved onto its liar.
 - We let a dim make's limits for alterations wait for its slips too. Research-grade raycast then had 34 accused of alterations in 16 drives, where it had 21. Only phantoms wait now.
 - Raising the limit also raised every stretched one. Clones teach a region long ghosts, and 67% of them were caught in time where 85% had been. The rate from which limits stretch rose by as much.
+- The longer limit also slowed phantoms in pieces. One that is listed once a second was caught in 3 s for 26% of liars, and had been for 63%. A person's flash and its share of the slow sum grew to match, which gave 66%.
+  Two scripts are still worse, of about 40 lies each: in 10 s, a hopping phantom is caught for 91% where it was for 100%, and one that is listed a quarter of the time for 76% where it was for 92%. We did not trace those.

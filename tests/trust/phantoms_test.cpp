@@ -36,6 +36,15 @@ TEST_F(Phantoms, ASenderOfTwoReportsASecondIsCaughtByItsLastOneInTime) {
   EXPECT_LE(seconds_to_catch(always(phantom())) + step_s, 3);
 }
 
+TEST_F(Phantoms, APersonWhoIsListedOnceASecondConvictsAtTheThirdTime) {
+  const auto looks_at = [](int report) {
+    Look answered = hidden(phantom());
+    answered.age_s = kReportS;
+    return std::vector<Look>(report % 10 == 1 ? 1 : 0, answered);
+  };
+  EXPECT_LT(seconds_to_catch(looks_at), 3);
+}
+
 TEST_F(Phantoms, TheClockStartsBeforeWitnessesFirstLook) {
   EXPECT_LE(seconds_to_catch(refuted_between(6, 100, {})), 3);
 }

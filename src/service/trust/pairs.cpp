@@ -25,6 +25,10 @@ constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's sep
 // How often a thinned list gives an object that stands, by ETSI's rules.
 constexpr float kRelistedSmallS = 0.5F;
 constexpr float kRelistedVehicleS = 1;
+// A phantom person's limit is long only to spare one lasting ghost. Ghosts seldom flash or hop, so a person's
+// flash counts for this long, and its run for so much more in the slow sum.
+constexpr float kPersonFlashS = 0.7F;
+constexpr float kPersonFolding = 1.08F;
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 bool is_alteration(Lie lie) { return lie != Lie::kHidden && lie != Lie::kPhantom; }
@@ -289,8 +293,9 @@ class Update {
       const bool flashes = pair.length_s <= 2 * kReportS && pair.quiet_s > kFlashS &&
                            distance(pair, finding.position, finding.ago_s) < square(kFlashGateShare);
       const float pause_s = std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
+      const float flash_s = finding.family == Family::kPedestrian ? kPersonFlashS : kFlashS;
       span_s +=
-          std::lerp(std::min(pause_s, kLongestBlipS), pause_s + (flashes ? kFlashS : 0), finding.isolation);
+          std::lerp(std::min(pause_s, kLongestBlipS), pause_s + (flashes ? flash_s : 0), finding.isolation);
     }
     pair.object = finding.object;
     pair.family = finding.family;
@@ -466,8 +471,10 @@ class Update {
     // known.
     const bool usual =
         pair.lie == Lie::kPhantom && !is_small(pair.family) && scales_.learnt[kLongGhosts] == 0;
+    const bool person = pair.lie == Lie::kPhantom && pair.family == Family::kPedestrian;
     const float share =
-        ramp(pair.strength, counted[0], counted[1]) * pair.limits() - (usual ? kUnknownFreeShare : 0);
+        ramp(pair.strength, counted[0], counted[1]) * pair.limits() * (person ? kPersonFolding : 1) -
+        (usual ? kUnknownFreeShare : 0);
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
                : std::clamp(share - kFreeShare, 0.0F, kMostFolded);
