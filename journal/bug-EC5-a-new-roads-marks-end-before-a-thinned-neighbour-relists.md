@@ -11,3 +11,5 @@ After `publish --city`, scenes of `link` are marked for 0.3 s. They are then fre
 `Neighbours::account_for` notes no gap when the first leader that it hears is new too and has sent no views yet. And `Region::attest` attests again after `kIncompleteFor`, without waiting for `relisted_by_`.
 
 **To repeat.** Set up the above, publish the map with the road and without it by turns, and read the scenes of a vehicle at 620 m.
+
+**Fix and test.** [EC1](bug-EC1-two-maps-at-once.md)'s mark for a neighbour's slow senders ends this too. The tester's script no longer shows it.

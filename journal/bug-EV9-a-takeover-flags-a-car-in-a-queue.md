@@ -17,3 +17,13 @@ In traffic, the evidence also showed runs that went on with no sighting at all, 
 
 **To repeat.** The vehicle stands at (0, 0), and witnesses at (9, -14), (16, -16) and (21, -20), all heading east. Cars stand at (6, 0), (-15, -8) and (35, -9), with B at (12, 0) and A at (12, 3.2).
 The vehicle lists all but B, which is behind the car in front. The witnesses list all but A, which is behind B. After 6 s, restart the leader, and read `flags list` 5 s later.
+
+**Fix.** The guess is replaced by a record. The dossier keeps the places of the nearby objects that the vehicle listed in its last judged report (`LastList`). A new leader takes a miss for a vanishing, and a sighting for a new one, only by that.
+The tester's scripts then flag nobody in the queue, live or after a gap in `replay`. One more script still flags a vehicle that never lists a car 35 m ahead with nothing in the way, which is what a hider does.
+
+**Tried.** Keeping the tracks' ids failed `Judge.ComesToTheSameTrustThroughTakeoversAtAnyReports`, since an outage may renumber tracks. Without the guess, a run under way also lost its first report at each new leader, so that is now counted by itself.
+
+**Cost.** Two bytes in a dossier for each object within 56 m, in every round. An object that is hidden during a long outage, and has left its course by then, counts as never listed.
+
+**Tests.** `LastList` in tests/fusion/last_list_test.cpp. The two cases of the queue failed without the fix, and the rest guard what it could break.
+The takeover test above began with empty lists, and then gave looks that claimed to have been listed just before. It now begins with that truck listed.
