@@ -37,6 +37,9 @@ TEST(Bearings, AVehicleThatOwnsToAPoorPositionIsLostWhateverItIsEnrolledFor) {
 TEST(Bearings, AVehicleIsLostThoughAnotherSharesItsErrorOnlyIfOneShiftMendsIt) {
   EXPECT_TRUE(is_lost(misplaced(std::vector(4, Vec2{0, 4}), 1)));
   EXPECT_FALSE(is_lost(misplaced(std::vector<Vec2>{{0, 4}, {4, 0}, {0, -4}, {-4, 0}}, 1)));
+  std::vector<Vec2> by_chance(4, Vec2{0, 4});
+  by_chance.resize(7, Vec2{-12, 0});
+  EXPECT_FALSE(is_lost(misplaced(by_chance, 1)));
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ constexpr float kFitsM = 1;        // A sighting this near an object lies on it.
 constexpr float kOwnedSigmas = 3;  // The farthest that a position is out, by its own sigma.
 constexpr float kPoorSigmaM = 1;   // A greater one owns to a poor position, whatever the profile allows.
 constexpr float kFarthestSharedErrorM = 10;
+constexpr float kMendedShare =
+    0.7F;  // Of its sightings. More overlooks a shared error where few are witnessed.
 constexpr int kMostShiftsTried = 24;  // More finds a shift among more objects, and costs more.
 
 void count_lost(float lost_s, Dossier& dossier) {
@@ -69,7 +71,10 @@ bool shares_a_misfit(const Examination& examination) {
                return claims(claimed) && claimed.others.seen < 2 && lies_on(claimed, shift, real);
              });
     });
-    return mended >= kLeastAstray;
+    // One car's length along a queue mends some sightings by chance.
+    return mended >= kLeastAstray &&
+           static_cast<float>(mended) >=
+               kMendedShare * static_cast<float>(std::ranges::count_if(looks, claims));
   });
 }
 
