@@ -6,7 +6,7 @@ Found as a lead in a review of the judge, and repeated with `replay`.
 
 **Cause.** A position is lost when four sightings lie on nothing. Each of the two seconded the other's, so none did.
 
-**Fix.** A report with under four sightings on witnessed objects is also lost if witnesses see a vehicle within 10 m that it lacks, and the shift from its own place to that one puts sightings on four objects that it lacks. Those must be 70% of its sightings, since a queue gives four by chance.
+**Fix.** A report with under four sightings on witnessed objects is also lost if witnesses see a vehicle within 10 m that it lacks, and the shift from its own place to that one puts sightings on four objects that it lacks. Those must be 70% of its sightings, since a queue gives four by chance. A vehicle that another says is covered is exempt: three in one heap on flatland were otherwise down-weighted as lost.
 
 **Tried first.** Any shift that put most of its seconded sightings on witnessed objects. Queues are regular, and vehicles in a heap list one object many times. On 80 drives of flatland 13 honest vehicles were down-weighted as lost.
 

@@ -1,5 +1,6 @@
 #include "trust/bearings.h"
 
+#include "trust/blinding.h"
 #include "trust/pose.h"
 
 namespace harborline::trust {
@@ -60,7 +61,8 @@ bool owns_to_a_misfit(const Examination& examination) {
 // shift to where witnesses see the vehicle itself puts its sightings on what it lacks.
 bool shares_a_misfit(const Examination& examination) {
   const Look* body = examination.fit.close < kLeastAstray ? own_body(examination) : nullptr;
-  if (body == nullptr || body->others.seen >= 2) return false;
+  // Witnesses take a heap of vehicles for one.
+  if (body == nullptr || body->others.seen >= 2 || is_said_to_be_covered(examination)) return false;
   const std::span<const Look> looks = examination.looks;
   const auto is_lacking = [](const Look& look) { return !claims(look) && look.others.seen >= 2; };
   return std::ranges::any_of(looks, [&](const Look& seen_as) {
