@@ -73,3 +73,15 @@ The trees were fitted on two thirds of those 1,800 recordings and scored on the 
 - **Telling the trees each make's true optics** gained about 3 points. So better live rates have little to give.
 - For cars and people a refit only tied, and caught fewer people.
 - The view trees were not refitted. Every vote on a phantom rests on them too.
+
+## On the confirming seeds
+
+These are at seed 6200000, with the simulator first. The last row also has [the changes for phantoms](bug-G9-too-many-accused.md).
+
+| judge | accused of hiding | accused of anything, % | trucks in 3 s, % |
+| --- | --- | --- | --- |
+| 0.4.0 | 13 / 16 / 20 / 54 | 1.4 / 2.6 / 4.9 / 3.7 | 93 / 67 / 54 / 54 |
+| before (7015ad8) | 15 / 11 / 13 / 15 | 1.4 / 2.8 / 3.6 / 1.1 | 97 / 61 / 50 / 55 |
+| after | 14 / 11 / 10 / 22 | 1.1 / 2.1 / 2.9 / 1.5 | 97 / 66 / 49 / 57 |
+
+So the fall in false flags for hiding on seed 9700000 hardly carried over, and the validation set has seven more. Raycast still catches fewer trucks than 0.4.0.

@@ -82,8 +82,7 @@ float refusal_of(const Look& look) {
       std::max(kSeconderNats * (static_cast<float>(seconders) + (once_witnessed ? 2.5F : 0.0F)),
                look.tracked_s > kLongTrackedS ? kLongTrackedNats : 0);
   // Two witnesses suffice. More add nothing, since what hides an object from two may hide it from all.
-  const float surest_nats = std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
-  return std::max((surest_nats - 2 * kSharedNats) / needed_nats, kLoneRefusal);
+  return std::max((two_surest_nats(others) - 2 * kSharedNats) / needed_nats, kLoneRefusal);
 }
 
 float strongest_refusal(const Look& look, Family family, bool isolated) {

@@ -79,8 +79,8 @@ bool is_disproved(const Look& look) {
   const bool seconded = others.seen > 0 || look.since_witnessed_s < kOnceWitnessedS;
   // What stands above the traffic is seldom hidden from everyone else.
   if (!seconded && size_or_typical(look.claim.size, look.claim.kind).height > kAboveTrafficM) return true;
-  const float surest_nats = std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
-  return others.missed > others.seen + 1 && surest_nats >= 2 * kCoveredNats + (seconded ? kSeconderNats : 0);
+  return others.missed > others.seen + 1 &&
+         two_surest_nats(others) >= 2 * kCoveredNats + (seconded ? kSeconderNats : 0);
 }
 
 void copy_look(const Look& look, std::size_t lane, Figures& figures) {

@@ -25,6 +25,11 @@ inline bool is_refuted(const Ballot& others) {
          (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
 }
 
+// Of the two surest misses together. There must be a miss.
+inline float two_surest_nats(const Ballot& others) {
+  return std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
+}
+
 class Survey {
  public:
   Survey(const City& city, Observer* observer) : city_(city), observer_(observer) {}
