@@ -257,6 +257,16 @@ TEST_F(TrackerTest, ARestoredBeliefIsLeftToOneFinderOnlyOnceTwoWitnessesSeeItThe
   }
 }
 
+TEST_F(TrackerTest, ABeliefThatIsFoundLongAfterItWasRestoredIsOneThatTheNextLeaderMightMiss) {
+  tracks[add(car({0, 0}, {10, 0}))].belief.working = {.affirmed = kExistenceMemory};
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 1900ms, now, true));
+  now += 2100ms;
+  EXPECT_GT(tracks[send(1, {car({40, 0}, {10, 0})}).at(0)].belief.committed, 0.9F);
+  EXPECT_EQ(tracker.hard_finds(), 1);
+}
+
 // A newcomer's one report stands for over a second, since it may be a slow sender.
 TEST_F(TrackerTest, AnOverdueSightingDoesNotTakeACarFromTheVehicleThatFollowsItRoundABend) {
   const auto car_at = [start = now](Instant time) {

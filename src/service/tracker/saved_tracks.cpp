@@ -273,9 +273,9 @@ Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, 
   return best;
 }
 
-bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant restored) {
+bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant now) {
   return is_restored_and_moving(slot, tracks) && tracks[slot].belief.committed > kVerifiedAbove &&
-         in_seconds(restored - tracks[slot].seen) > kLongestManoeuvreS - kNextTakeoverS;
+         in_seconds(now - tracks[slot].seen) > kLongestManoeuvreS - kNextTakeoverS;
 }
 
 }  // namespace harborline::tracker

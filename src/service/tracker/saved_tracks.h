@@ -24,8 +24,8 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
 Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, const Associator& matches,
                          Tracks& tracks);
 
-// Whether this is a believed track that had been lost for so long, when it was restored, that a later leader
+// Whether this is a believed track that has been lost for so long that a later leader
 // might not find it from the same save.
-bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant restored);
+bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant now);
 
 }  // namespace harborline::tracker

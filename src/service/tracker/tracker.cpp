@@ -190,7 +190,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       claim.slot = kNoSlot;
     if (claim.slot != kNoSlot) {
       Track& track = tracks_[claim.slot];
-      if (track.restored) note_found(claim.slot);
+      if (track.restored) note_found(claim.slot, now);
       // The votes of others that fell silent with it may just have been recalled.
       if (now - track.seen >= kGoneAfter &&
           (had_lapsed || (track.tally.reporters == 0 && associator_.last_vote(claim.slot) == nullptr)))
@@ -203,7 +203,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       if (now < dating_until_)
         claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
       if (claim.slot != kNoSlot) {
-        note_found(claim.slot);
+        note_found(claim.slot, now);
         tracks_[claim.slot].seen = view.instant();
       } else {
         claim.slot = spawn(claim, view.ahead, view.instant(), voter_, now);
@@ -213,9 +213,9 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
   }
 }
 
-void Tracker::note_found(Slot slot) {
+void Tracker::note_found(Slot slot, Instant now) {
   const bool next_would_find = save_is_fresh_ && !tracks_[slot].misdated;
-  hard_finds_ += !next_would_find && was_hard_to_find(slot, tracks_, dating_until_ - kOutageLifetime) ? 1 : 0;
+  hard_finds_ += !next_would_find && was_hard_to_find(slot, tracks_, now) ? 1 : 0;
 }
 
 // Distance can't tell two objects from two tracks of one, but a report that lists both can.

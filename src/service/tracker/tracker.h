@@ -67,7 +67,7 @@ class Tracker {
   void begin(const View& view, const Recall& recall, Instant now);
   void add_standing_sightings(View& view);
   void spawn_unmatched(View& view, Instant now);
-  void note_found(Slot slot);
+  void note_found(Slot slot, Instant now);
   Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
   void note_rivals(const View& view);
   void locate_misses(View& view);
