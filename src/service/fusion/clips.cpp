@@ -1,5 +1,7 @@
 #include "fusion/clips.h"
 
+#include <ranges>
+
 #include "base/contains.h"
 
 namespace harborline::fusion {
@@ -95,6 +97,19 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
   return sample;
 }
 
+// Those who last contradicted the suspect. A refutation outlasts its witnesses' view by a moment.
+std::vector<VehicleId> latest_witnesses(auto&& samples, FlagKind kind) {
+  std::vector<VehicleId> witnesses;
+  for (const EvidenceSample& sample : samples | std::views::reverse) {
+    for (const Testimony& testimony : sample.witnesses) {
+      if (testimony.saw == (kind != FlagKind::kPhantom) && !contains(witnesses, testimony.vehicle))
+        witnesses.push_back(testimony.vehicle);
+    }
+    if (witnesses.size() >= 2) break;
+  }
+  return witnesses;
+}
+
 }  // namespace
 
 std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracker::Sender& suspect,
@@ -132,6 +147,15 @@ std::vector<Clips::Clip>::iterator Clips::find(Vec2 position, FlagKind kind) {
   };
   const auto best = std::ranges::min_element(clips_, {}, distance_m);
   return best != clips_.end() && distance_m(*best) < kSamePlaceM ? best : clips_.end();
+}
+
+void Clips::lapse_unnamed_refutations(std::span<trust::Pair> pairs) {
+  for (trust::Pair& pair : pairs) {
+    if (pair.lie != trust::Lie::kPhantom || pair.serial != 0 || !pair.second_tier()) continue;
+    const auto clip = find(pair.position, pair.kind());
+    if (clip == clips_.end() || latest_witnesses(clip->samples | std::views::values, pair.kind()).size() < 2)
+      pair.uncontradicted_s = INFINITY;
+  }
 }
 
 std::vector<FlagEvidence> Clips::record(const Moment& moment) {
@@ -177,16 +201,7 @@ FlagEvidence Clips::evidence(const Moment& moment, const trust::Conviction& conv
   }
   if (evidence.samples.empty() || evidence.samples.back().before_flag > 0s)
     evidence.samples.push_back(sample_of(moment, conviction.position, conviction.kind));
-  // A refutation outlasts its witnesses' view by a moment.
-  std::vector<VehicleId>& witnessed_by = evidence.flag.witnessed_by;
-  for (auto sample = evidence.samples.rbegin(); sample != evidence.samples.rend() && witnessed_by.size() < 2;
-       ++sample) {
-    for (const Testimony& testimony : sample->witnesses) {
-      if (testimony.saw == (conviction.kind != FlagKind::kPhantom) &&
-          !contains(witnessed_by, testimony.vehicle))
-        witnessed_by.push_back(testimony.vehicle);
-    }
-  }
+  evidence.flag.witnessed_by = latest_witnesses(evidence.samples, conviction.kind);
   return evidence;
 }
 

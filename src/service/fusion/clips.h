@@ -28,6 +28,9 @@ std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracke
 // One vehicle's clips.
 class Clips {
  public:
+  // Before a report is judged. A refutation may convict later only while its clip names two witnesses, and a
+  // silence takes the clip.
+  void lapse_unnamed_refutations(std::span<trust::Pair> pairs);
   // Adds a sample for each second-tier pair, and forgets the other clips. Returns the verdict's flags.
   std::vector<FlagEvidence> record(const Moment& moment);
 

@@ -172,6 +172,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
     return witness_levels(city_, tracker_, look);
   };
   examination.clutter = &held.clutter;
+  held.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =
       verdict.lost ? trust::Alignment{}
