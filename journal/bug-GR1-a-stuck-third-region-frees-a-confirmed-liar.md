@@ -1,0 +1,22 @@
+# GR1: while any region is stuck, accepting a home's loss frees a confirmed liar
+
+Found by a tester of the fixes to records. It is a gap in the fix of [CR3](bug-CR3-a-lost-home-still-frees-a-confirmed-liar.md).
+
+**Promise.** "A flag whose dossier was lost is put back from the region that raised it, before its vehicle gets weight again" (CHANGELOG.md). docs/custody.md limits that only "until the region with its flag has answered".
+
+**How it showed.** A flag is raised and confirmed in r0, which stays up throughout. The vehicle parks, and its home r4 loses all five disks. That leaves r2, r9 and r10 stuck too.
+The operator runs `vouch --region r4` twice, as the runbook says for a region that has lost every copy. Both exit with 1, and say that r2 did not answer, but both take effect.
+Eight seconds later the vehicle starts up, and has trust 0.9 and no flag in every scene for 10 s, while `flags list` says confirmed (2 runs of 2).
+
+**Control.** With `--all-stuck` for both vouches, so that no region stays stuck, it has 0.2 and a held flag.
+
+**Cause.** Three steps each wait for every region, and the one that gives weight does not.
+
+- `put_back_lost_flags` does nothing if any region is silent.
+- `admin::vouch` accepts the loss all the same, though its comment says that the flags must be back first.
+- The accepted loss skips the dossier's serials, and `region::has_lost` counts a skipped serial only if `is_whole`. So r0's answer, with an open and confirmed flag, is passed over.
+
+Taking the dossier to be behind on a partial answer would err on the safe side: a silent region may have the flag's clearing, but then an operator can restore it.
+
+**To repeat.** Found twelve nodes on twelve regions, and take a vehicle whose home shares no node with r0. Have it flagged in r0, confirm that, and wait 13 s for it to park. Kill the home's five nodes, remove their `data`,
+and start them. Vouch twice for the home alone, and play the vehicle there among four honest ones.
