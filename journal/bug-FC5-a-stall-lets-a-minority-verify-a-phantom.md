@@ -18,3 +18,13 @@ for 300 to 450 ms at a time. Fresh eastern scenes then show the phantom as verif
 are punctual, so nothing is in doubt. A neighbour's witnesses whose votes have just lapsed could count as yet to speak.
 
 **To repeat.** As FC1, with no third region and 35 ms on each link between nodes. Read the eastern honest vehicles' scenes.
+
+**Fix.** A trace on the two-region rig showed a second cause: a neighbour's misses lose their weight up to 45 ms before the liars' own sightings do.
+
+- A witness whose votes lapsed within the last second has yet to speak, and so has one whose miss may lapse before the next count.
+- A track that nobody has listed for as long as a vote stands is heard anew when a sender returns to it.
+- A hearing stays open while three list the object and as many deny it. Without that, 900 stalls in a row still verified it a few times.
+
+**Cost.** A new object near vehicles that have just stopped reporting waits up to a second for them, if they are enough to level the votes.
+
+**Test.** `ARadioThatStallsEndsNoHearing` in tests/region/hearing_test.cpp. It fails without the fix.

@@ -211,6 +211,20 @@ TEST(HearingTest, ThreeThatGoOnSeeingWhatFiveHaveJustLostAreNot) {
   EXPECT_GE(street.trust_of(street.cars[0]), kDownWeightedBelow);
 }
 
+TEST_P(Hearing, ARadioThatStallsEndsNoHearing) {
+  for (const auto& [listed, period] : {std::pair(1, 1), {5, 9}, {2, 5}}) {
+    Crossing street = crossing(0);
+    for (int turn = 0; turn < 900; ++turn) {
+      street.lie(turn % period < listed);
+      street.play_held_up((3 + turn % 7 % 3) * 100ms);
+      street.wait(turn * turn % 19 * 5ms);
+    }
+    EXPECT_FALSE(street.was_verified()) << period;
+    for (const Cast::Car& car : std::span(street.cars).subspan(3))
+      EXPECT_GE(street.trust_of(car), kDownWeightedBelow) << car.name << " " << period;
+  }
+}
+
 TEST(HearingTest, WaitingForSlowVehiclesCostsTheCatchOfAHiderNothing) {
   Crossing street(-3, 10, 0ms, 1);
   street.things = {{ObjectClass::kTruck, {-35, 8}}};

@@ -9,6 +9,12 @@ Instant knew_until(const Voter& voter) {
   return voter.measured - (voter.heard - voter.measured) - kViewWait;
 }
 
+// Its votes have lapsed so lately that its reports may only be waiting for a radio that has stalled.
+bool is_held_up(const Voter& voter, Instant now) {
+  return voter.weighed_by && !voter.weighed_by->down_weighted() && now > voter.overdue &&
+         now <= voter.overdue + kLongestInterval;
+}
+
 }  // namespace
 
 void Hearings::open(Slot slot, Track& track, Instant now) {
@@ -32,8 +38,12 @@ void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
   for (const Voter& voter : voters.all()) {
     // On a slow link, a neighbour's vehicle has weight in some rounds and not in others.
     const bool may_weigh = voter.trust > 0 || (!voter.judged_here && !voter.stamp);
-    if (voter.counted && may_weigh && !voter.displaced && !voter.sender.on_trial)
+    if (voter.displaced || voter.sender.on_trial) continue;
+    if (is_held_up(voter, now)) {
+      listeners_.push_back({kLongAgo, &voter});
+    } else if (voter.counted && may_weigh) {
       listeners_.push_back({knew_until(voter), &voter});
+    }
   }
   std::ranges::sort(listeners_, {}, &Listener::knew_until);
   absl::erase_if(open_, [&](const auto& entry) {
@@ -46,15 +56,20 @@ void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
     bool all_knew = true;
     int waiting = 0;
     for (const auto& [knew, voter] : listeners_) {
-      if (knew > hearing.opened) break;
-      if (norm_squared(voter->standpoint - place) > square(kDeniedWithinM)) continue;
-      all_knew = false;
-      // A miss from before the track was taken up again may be gone before the next count.
-      waiting += voter->heard < hearing.opened ? std::ranges::none_of(voter->sightings, is_on_it)
-                                               : std::ranges::none_of(voter->subjects, is_on_it);
+      const bool lapses = voter->expires <= now + kShortestInterval;
+      if (knew > hearing.opened) {
+        waiting += lapses && std::ranges::any_of(voter->misses, is_on_it);
+      } else if (norm_squared(voter->standpoint - place) <= square(kDeniedWithinM)) {
+        all_knew = false;
+        // A miss may be gone before the next count, if it is older than the hearing or about to lapse.
+        waiting += lapses || voter->heard < hearing.opened ? std::ranges::none_of(voter->sightings, is_on_it)
+                                                           : std::ranges::none_of(voter->subjects, is_on_it);
+      }
     }
     tracks[slot].yet_to_speak = static_cast<std::uint8_t>(std::min(waiting, UINT8_MAX - 1));
-    return all_knew;
+    // What three list stays unverified only for as long as its deniers' votes stand.
+    const Ballot& ballot = tracks[slot].tally.ballot;
+    return all_knew && (ballot.seen < 3 || ballot.seen > ballot.missed + waiting);
   });
 }
 

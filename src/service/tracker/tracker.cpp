@@ -192,8 +192,9 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       Track& track = tracks_[claim.slot];
       if (track.restored) note_found(claim.slot, now);
       // The votes of others that fell silent with it may just have been recalled.
-      if (now - track.seen >= kGoneAfter &&
-          (had_lapsed || (track.tally.reporters == 0 && associator_.last_vote(claim.slot) == nullptr)))
+      const bool is_new_to_it = track.tally.reporters == 0 && associator_.last_vote(claim.slot) == nullptr;
+      if (had_lapsed ? now - track.seen > kShortestInterval + kVoteGrace
+                     : is_new_to_it && now - track.seen >= kGoneAfter)
         hearings_.open(claim.slot, track, now);
       track.shared |= track.tally.reporters > 0;
       // Keeping tracks alive by turns takes as much of a share as starting them.
