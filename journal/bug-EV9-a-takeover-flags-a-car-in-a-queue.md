@@ -23,7 +23,7 @@ The tester's scripts then flag nobody in the queue, live or after a gap in `repl
 
 **Tried.** Keeping the tracks' ids failed `Judge.ComesToTheSameTrustThroughTakeoversAtAnyReports`, since an outage may renumber tracks. Without the guess, a run under way also lost its first report at each new leader, so that is now counted by itself.
 
-**Cost.** Two bytes in a dossier for each object within 56 m, in every round. An object that is hidden during a long outage, and has left its course by then, counts as never listed.
+**Cost.** Two bytes in a dossier for each object within 56 m, in every round.
 
 **Tests.** `LastList` in tests/fusion/last_list_test.cpp. The two cases of the queue failed without the fix, and the rest guard what it could break.
 The takeover test above began with empty lists, and then gave looks that claimed to have been listed just before. It now begins with that truck listed.

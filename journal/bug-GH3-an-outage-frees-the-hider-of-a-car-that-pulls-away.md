@@ -20,3 +20,7 @@ It did not show in one run with only the leader killed, nor in one with the node
 which is 5 m after 2 s, and the gate is under 3.5 m. So the miss is no vanishing, and a car that was never listed is hardly judged. `cast_adrift` allows 3 m/s² for the same question.
 
 **To repeat.** The liar is at (0, 0), witnesses at (-15, 0), (20, 0) and (8, 25), the car at (4, -14), and other cars at (-25, 12) and (30, 14). All speed up eastwards together for 4 s, from 10 s into the recording. Play it with `drive`, and kill the nodes then.
+
+**Fix.** Each object that the report lists takes its own place out of the last list. A missed object has also vanished if it could have come from a place that is left, at up to 3 m/s². Widening the gate alone would take a car in a queue for its listed neighbour, which is EV9 again.
+
+**Test.** `LongOutage.FreesNoHiderOfACarThatPullsAwayInIt` in tests/fusion/last_list_test.cpp, which failed without the fix.

@@ -13,3 +13,7 @@ Nobody is flagged if the witnesses reach the person.
 A make is known to lose things behind people only once it has samples of that. The exception could hold where the person's angles really cover the truck and no witness has a view of the person's place.
 
 **To repeat.** With tests/live/sketch.py, put the car at (0, 0), the person at (3.2, 0) and the truck at (35, 0), and four vehicles with a `range` of 30 m at 14 m from the truck, at ±0.6 and ±1.3 rad.
+
+**Fix.** A lone person also hides a taller thing when she covers three quarters of its width, to above half its height. An invented one who stands so excuses a hider too, since the reports are then the same as an honest vehicle's.
+
+**Test.** `LonePerson.StillHidesATruckThatSheWhollyCovers` in tests/trust/occluders_test.cpp, which failed without the fix.

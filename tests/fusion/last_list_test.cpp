@@ -55,6 +55,20 @@ TEST_P(LastList, OneThatItDropsMeanwhileHas) {
   EXPECT_TRUE(time_to_catch(3100ms));
 }
 
+using LongOutage = LastList;
+
+TEST_F(LongOutage, FreesNoHiderOfACarThatPullsAwayInIt) {
+  things.push_back({ObjectClass::kCar, kEmptyPlace});
+  run(3s);
+  // It stands for a second of the outage, and then speeds up.
+  fail_over(2s);
+  things.back().place.x -= 2;
+  things.back().velocity = {-3, 0};
+  liar().tamper = [this](Report& report, int) { hide(report, things.back().place); };
+  run(300ms);
+  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
+}
+
 INSTANTIATE_TEST_SUITE_P(OrAfterASilence, LastList, testing::Bool());
 
 }  // namespace

@@ -73,6 +73,18 @@ TEST(LonePerson, HidesATruckOnlyIfTheMakeIsKnownToLoseThingsBehindPeople) {
   EXPECT_FALSE(is_blamed(0, ObjectClass::kCar));
 }
 
+TEST(LonePerson, StillHidesATruckThatSheWhollyCovers) {
+  Look person = agreed(ObjectClass::kPedestrian, {0, 3.2F}, 102);
+  person.others = {};
+  person.since_witnessed_s = 100;
+  person.claim.size = person.reference.size = {0.6F, 0.6F, 1.8F};
+  Look truck = hidden(agreed(ObjectClass::kTruck, {0, 35}, 100));
+  truck.reference.axis = {0, 1};
+  Bench bench;
+  bench.play(4, {person, truck});
+  EXPECT_TRUE(bench.dossier.open_flags.empty());
+}
+
 TEST(OwnBody, IsNotMissedWhereWitnessesHaveASecondTrackOfIt) {
   for (const float aside_m : {0.0F, 3.5F}) {
     Look body = agreed(ObjectClass::kTruck, {}, 102);

@@ -183,10 +183,12 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
     // Of two long boxes side by side, a small error decides which is in front.
     const Rays wider =
         across(block.wider[lane]) & solid & (in_front | (nearer & tall & is(Matter::kVehicle)));
+    const Rays covers = only_if(level > kMiddleRow) & only_if((within(to) - within(from)) * kRayCount >=
+                                                              target.span * (kRayCount - kLeastOpenRays));
     const Rays person =
         widened(block.wide[lane]) &
         (is(Matter::kPerson) |
-         (is(Matter::kLonePerson) & only_if(block.height_m[lane] > kTallShare * target.height_m)));
+         (is(Matter::kLonePerson) & (only_if(block.height_m[lane] > kTallShare * target.height_m) | covers)));
     const int centre = from + block.centre[lane];
     const Rays disc = rays_between(std::min(centre - block.round[lane], from),
                                    std::max(centre + block.round[lane], to), target.rays_per_bearing) &

@@ -12,7 +12,7 @@ namespace harborline::sight {
 
 // What casts a shadow. A doubtful object is one that neither the sensor nor two witnesses have. A sweep
 // is all that a vehicle with no heading could fill, whichever way it lies. A lone person hides nothing that
-// is much taller.
+// is much taller, unless she stands so near that she covers most of it.
 enum class Matter : std::uint8_t { kNone, kDoubtful, kPerson, kVehicle, kWall, kSweep, kLonePerson };
 
 struct Box {

@@ -58,11 +58,13 @@ class Finder {
                          const Rates& rates, Tallies* tallies, bool jumped);
 
   bool vanished(const Look& look) const {
-    return look.before == Before::kListed || (findings_.forgotten && last_list_->has(look));
+    return look.before == Before::kListed ||
+           (findings_.forgotten && (last_list_->has(look) || dropped_.is_in_reach_of(look)));
   }
 
   Survey survey_;
   const LastList* last_list_ = nullptr;
+  LastList dropped_;  // From that, by this report.
   Findings findings_;
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.

@@ -11,6 +11,10 @@ namespace harborline::trust {
 struct LastList {
   void note(const Examination& examination);
   bool has(const Look& look) const;
+  // Its places that no object which the report lists can account for.
+  LastList without_listed(std::span<const Look> looks) const;
+  // Whether the object could have come from one of them, by braking or speeding up.
+  bool is_in_reach_of(const Look& look) const;
 
   // Every round stores these, so each is two bytes: east and north in half metres, repeating every 128 m.
   std::string places;

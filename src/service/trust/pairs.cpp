@@ -20,7 +20,6 @@ constexpr float kSumWorthS = 0.2F;
 // An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
 // this.
 constexpr float kUnsureAbsenceS = 0.4F;
-constexpr float kManoeuvreMps2 = 3;
 constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
 // How often a thinned list gives an object that stands, by ETSI's rules.
 constexpr float kRelistedSmallS = 0.5F;

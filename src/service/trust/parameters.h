@@ -60,6 +60,7 @@ inline constexpr float kFarthestMoveM =
 inline constexpr float kHorizon = 1.27F;  // In limits. More lets weaker looks convict, later.
 inline constexpr float kForgottenS =
     0.25F;  // Of witnessed reports after a takeover, that are compared with the list before it.
+inline constexpr float kManoeuvreMps2 = 3;    // By which an object may leave its course while nobody sees it.
 inline constexpr float kLongestRecallS = 4;   // Not after a longer outage.
 inline constexpr float kClearNats = 6;        // At which a miss is a clear disagreement, to the screen.
 inline constexpr float kOtherMissNats = 4;    // From which it counts among a vehicle's other misses,
