@@ -19,3 +19,7 @@ so `Update::follow` takes the phantom for seconded, and annuls any run of up to 
 
 **To repeat.** Park the liar at (0, 0), and witnesses at (-15, 0), (20, 0), (8, 25) and (-3, -24). All list each other, and objects at (-8, -12), (2, -12), (12, -12) and (0, 12). The phantoms walk out to these in turn.
 Add about 100 honest vehicles elsewhere if several liars run at once, or their make learns that such ghosts are usual. Play it with `drive`, and read the flags.
+
+**Fix.** A run is annulled only if the seconded object is of the phantom's class, and its track is at most 1.5 s older than the run. In `replay` both liars are flagged again, after 4.2 and 4.4 s.
+
+**Test.** `HearingTest.APhantomThatWalksUpToAnOldObjectIsNotSeconded` in tests/region/hearing_test.cpp.

@@ -12,6 +12,7 @@ class Cast : public Street {
   struct Thing {
     ObjectClass kind{};
     Vec2 place;
+    Vec2 velocity{};
   };
   struct Car {
     std::string name;
@@ -66,7 +67,8 @@ class Cast : public Street {
     if (car.delay) sent.measured -= car.delay();
     sent.range_m = car.range_m;
     for (const Thing& thing : seen)
-      sent.objects.push_back({.kind = thing.kind, .offset = thing.place - car.place, .velocity = Vec2{}});
+      sent.objects.push_back(
+          {.kind = thing.kind, .offset = thing.place - car.place, .velocity = thing.velocity});
     Identity sender{vehicle_id(car.name), group_id("", car.name)};
     sender.thinned = car.thinned;
     deliver(site, sender, sent);

@@ -225,6 +225,24 @@ TEST_P(Hearing, ARadioThatStallsEndsNoHearing) {
   }
 }
 
+TEST(HearingTest, APhantomThatWalksUpToAnOldObjectIsNotSeconded) {
+  Cast street;
+  street.cars = {
+      {"liar", {-250, 0}}, {"a", {-265, 0}}, {"b", {-230, 0}}, {"c", {-242, 20}}, {"d", {-253, -24}}};
+  for (const Vec2 place : {Vec2{-258, -12}, {-248, -12}, {-238, -12}, {-250, 12}})
+    street.things.push_back({ObjectClass::kCar, place});
+  street.play(4s);
+  for (std::size_t turn = 0; turn < 120; ++turn, street.play(100ms)) {
+    const Vec2 goal = street.things[turn / 12 % 4].place;
+    const Vec2 velocity{0, goal.y < 0 ? -1.5F : 1.5F};
+    const float left_s = 3.1F - static_cast<float>(turn % 12) / 10;
+    street.cars[0].tamper = [=](std::vector<Cast::Thing>& seen) {
+      seen.push_back({ObjectClass::kPedestrian, goal - velocity * left_s, velocity});
+    };
+  }
+  EXPECT_TRUE(street.sites[0].stamp_of("liar").value().down_weighted());
+}
+
 TEST(HearingTest, WaitingForSlowVehiclesCostsTheCatchOfAHiderNothing) {
   Crossing street(-3, 10, 0ms, 1);
   street.things = {{ObjectClass::kTruck, {-35, 8}}};

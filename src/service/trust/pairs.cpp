@@ -64,6 +64,12 @@ void carry(Pair& pair, float span_s) {
   pair.length_s += span_s;
 }
 
+// Whether the pair's phantom was this object, which is new, and which slow witnesses have now seconded.
+bool was_first_to_see(const Pair& pair, const Look& look) {
+  return look.others.seen >= 2 && look.claim.kind == pair.object && pair.length_s <= kSecondedWithinS &&
+         look.tracked_s <= pair.length_s + kSecondedWithinS;
+}
+
 // The run then leaves nothing behind when it ends.
 void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = 0; }
 
@@ -438,8 +444,7 @@ class Update {
     if (pair.quiet_s > patience_s) {
       // A miss that was never seen to end may be a matter of sight.
       if (!listed && !phantom) pair.piece = 0;
-      // Slow witnesses may need this long to second a new object.
-      if (listed && phantom && nearest->others.seen >= 2 && pair.length_s <= kSecondedWithinS) annul(pair);
+      if (listed && phantom && was_first_to_see(pair, *nearest)) annul(pair);
       end_run(pair);
     }
     if (pair.length_s > 0) return;
