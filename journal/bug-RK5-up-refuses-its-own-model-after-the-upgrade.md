@@ -16,7 +16,7 @@ no node. It showed in every run. `up` without the option should still work.
 src/tools/admin/publication.cpp). `require_same` (src/tools/cli/up.cpp) compares the models' text, and finds no act that changed the model.
 
 **Fix.** `up` gives both models the enrolled spelling before it compares them. The fault came back when some built-in limits changed, since 0.4.0 had stored the
-model with its own in every gap. So `up` also reads the file with those.
+model with its own in every gap. So `up` also reads the file with those. It came back once more when the usual rate of long ghosts changed, and the test caught that.
 
 **Test.** `test_the_founding_command_restarts_a_cluster_whose_make_is_spelled_otherwise` in `tests/live/test_kept_cluster_files.py`, and
 `test_the_founding_command_restarts_an_upgraded_cluster` in `tests/live/test_from_0_4_0.py`, which needs the program of 0.4.0.

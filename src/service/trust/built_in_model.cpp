@@ -31,6 +31,7 @@ MakeModel built_in_model_of_0_4_0() {
                      {3.2F, 3.2F, 2.8F, 2.8F},
                      {2.8F, 2.8F, 2.6F, 2.6F},
                      {8, 8, 8, 8}}};
+  model.usual[kLongGhosts] = model.least[kLongGhosts] = 0.007F;
   return model;
 }
 
