@@ -39,6 +39,16 @@ A second reader, who wrote none of them, checked these.
 | L9's expected failure became `FramesDoNotGoBackAfterARunThatLeftNoTrace` (320bb79) | Right, and as strict. The frames and the assertion are the same, and it offers the old frame for a whole lease, not for 0.3 s. It tells the client of the boot, which the old test only assumed. It and the live test fail with the fix taken out. No test checks the date that is read from `/dev/shm`, since the live one has two nodes |
 | 3adb366 | It changes no test |
 | 3fd73a0 | Stricter. Two expected failures became plain tests with the same bodies. The part of G19 that is left has a new one |
+| `IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip` takes a slipping vehicle of a slipping make for its cautious case (7633642) | Right, and stricter. That is the same 2.7 s, and the three old assertions stand. The unknown make is quicker on purpose, and is pinned both ways |
+| `AnUnknownSpeedIsNoFastPassing` has a truck that moves (95eb1d2) | Stricter. It fails if the pose takes the unknown speed for a real one |
+| **`ComesToTheSameTrustThroughTakeoversAtAnyReports` begins with the truck listed (ecb84a4)** | **Looser.** The old looks did contradict themselves, but no run now has a truck that is first listed near a takeover. With truthful looks from an empty start, seed 44 fails, which is [GT4](bug-GT4-two-takeovers-lose-a-vanishing.md) |
+| The pinned seeds 6594 and 3132 became two tests of the tracker (BR7, BR8) | Right, since the new mix of stories makes them other runs. Narrower: each tests the cause and no whole run. The referee's two rules are unchanged |
+| `LoneFastClock` replaces DC1's expected failure | Stricter: exactly one truck, within 1 m, at three rates and three steps, and delays too. The truck is slower, at 20 m/s for 25, but the old body also passes |
+| The simulator asks for a commit within 250 ms unless something was held up | Stricter than 750 ms throughout. A wait of 10 ms on any machine restores that, so it bites only in calm stretches. The marks after a takeover and the dating by sending are new demands |
+| Storms are 51% of seeds, not 56%, beside two new stories | As strict, since `ctest` runs 1,400 seeds, with about 714 storms for 672. Two planted bugs take out more than before, and `region_test` keeps their old forms |
+| DC2's and DC3's expected failures in hearing_test.cpp | Stricter. The old cases are among the new, trust is checked every round and against 0.9, and the old bodies pass |
+| CR3's and CJ3's expected failures became plain tests | As strict or stricter. CR3's now asks for the alarm, no weight, and the flag after one vouch |
+| Shared set-ups in old_copies_test.cpp, test_old_disks.py, test_names.py, test_lone_sightings.py and status_test.cpp, and FL1's threads that end | As strict. The steps and assertions are the same, and the vouched quorum's test gains slow answers |
 
 ## Tests that could pass on nothing
 

@@ -1,0 +1,20 @@
+# GT2: a tram tunnel puts a whole street on another level than its junction, and a hider there goes free
+
+Found by a tester of the tools, in trying to break [EV2](bug-EV2-sumo-tramways-and-footbridges.md)'s fix.
+
+**How it showed.** A SUMO network has a flat junction of four 200 m arms, 30 m above the sea. A tram tunnel passes 10 m under the west arm, 150 m from the junction. The import puts that arm on level 1, and the other three on the ground.
+A car on it, 20 m from the junction, hides a truck 38 m ahead that five others list. It is not flagged in the 10 s that it lies.
+
+| network | 0.4.0 | 7015ad8 | b353df3 |
+| --- | --- | --- | --- |
+| the junction alone | 2.2 s | 2.2 s | 2.2 s |
+| with the tram tunnel | 2.2 s | 2.2 s | never |
+| at -6 m, with a footbridge at 0 m in that place | 2.2 s | 2.2 s | never |
+| with a road tunnel | 2.2 s | never | never |
+
+**Promise.** A vehicle that hides one truck is down-weighted within 3 s (B9).
+
+**Cause.** `level_by_heights` gives a level to a whole edge, and none to the edges that it joins at the same height. It lifts the upper way whenever both lie above zero. Tramways and footbridges now set that off too.
+
+**To repeat.** Give `netconvert --proj.utm` the arms, each way with two lanes, and an edge with `allow="tram"` from (-150, -100, 20) to (-150, 100, 20). Senders stand at (-20, -1.6), (-28, 4.8), (40, 4.8), (30, -4.8), (1.6, -20) and (-1.6, 20),
+each facing along its arm, and the truck at (18, 1.6). The first drops it after 4 s. Replay 14 s.
