@@ -1,0 +1,14 @@
+# GJ5: three honest vehicles that share a drift are flagged for phantoms, and held
+
+Found by a tester of the judge. It is a regression, and what [GH1](bug-GH1-two-vehicles-drift-together.md)'s fix leaves.
+
+**The promise.** A vehicle whose position is lost loses its weight and is not accused. GH1 made that hold for two that drift together.
+
+**How it showed.** Twelve cars with exact sensors stand on a ring of 25 m, round six other cars. From 5 s, three neighbours' positions drift 8 m north in 10 s.
+In both of two runs on three nodes, two of them were flagged for phantoms 9 s into the drift, and held. With four that drift, two or three were flagged, one of them for hiding.
+7015ad8 flags nobody in those runs, and neither judge does if one car drifts. `replay` flags one of three, among eight cars or twelve, and also for 6 m, or over 20 s. 7015ad8 flagged some other such drifts, mostly later.
+
+**Cause,** from reading. Each of the three has two seconders for its shifted sightings. `shares_a_misfit` gives up if two others see the vehicle's body where it claims to be, and `fitting` takes two for witnesses, so
+they are not lost. [FC2](bug-FC2-three-inventors-are-never-caught.md)'s `refusal_of_several` now lets the majority convict them of each shifted car. The test of a fit should not count what a majority denies.
+
+**To repeat.** With tests/live/sketch.py, put `ring(12, (0, 0), 25)` and cars at (12 cos 1.1j, 10 sin 1.1j) for j from 0 to 5. Add the drift to the `lat` of the reports of v0 to v2.
