@@ -12,4 +12,6 @@ The first guesses were wrong: no node answered before `drive` had subscribed, an
 **Fix.** The time before an answer that was held up counts only as far as the leader cut frames in it, at 90 ms for each. A watched leader cuts at least that often, so a real hole keeps its length.
 Bounding every answer so was set aside: a leader that has lost its subscriber cuts only for vehicles, and with one that reports each second, a hole would have shrunk to a tenth.
 
+**Left.** A starved node can also die with scenes that its lane had made and its main thread had yet to send. That loss is real. In 139 runs after the fix, the longest hole was 0.3 s.
+
 **Tests.** `FeedGapsTest` in tests/drive/feed_gaps_test.cpp. Two fail without the fix, and four ask that real holes are measured as before. The live test is unchanged.
