@@ -1,6 +1,6 @@
 #include "fusion/clips.h"
 
-#include <ranges>
+#include <functional>
 
 #include "base/contains.h"
 
@@ -98,14 +98,13 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
 }
 
 // Those who last contradicted the suspect. A refutation outlasts its witnesses' view by a moment.
-std::vector<VehicleId> latest_witnesses(auto&& samples, FlagKind kind) {
+std::vector<VehicleId> latest_witnesses(const auto& samples, FlagKind kind, auto sample_in) {
   std::vector<VehicleId> witnesses;
-  for (const EvidenceSample& sample : samples | std::views::reverse) {
-    for (const Testimony& testimony : sample.witnesses) {
+  for (auto one = samples.rbegin(); one != samples.rend() && witnesses.size() < 2; ++one) {
+    for (const Testimony& testimony : sample_in(*one).witnesses) {
       if (testimony.saw == (kind != FlagKind::kPhantom) && !contains(witnesses, testimony.vehicle))
         witnesses.push_back(testimony.vehicle);
     }
-    if (witnesses.size() >= 2) break;
   }
   return witnesses;
 }
@@ -150,10 +149,11 @@ std::vector<Clips::Clip>::iterator Clips::find(Vec2 position, FlagKind kind) {
 }
 
 void Clips::lapse_unnamed_refutations(std::span<trust::Pair> pairs) {
+  const auto sample_in = [](const auto& timed) -> const EvidenceSample& { return timed.second; };
   for (trust::Pair& pair : pairs) {
     if (pair.lie != trust::Lie::kPhantom || pair.serial != 0 || !pair.second_tier()) continue;
     const auto clip = find(pair.position, pair.kind());
-    if (clip == clips_.end() || latest_witnesses(clip->samples | std::views::values, pair.kind()).size() < 2)
+    if (clip == clips_.end() || latest_witnesses(clip->samples, pair.kind(), sample_in).size() < 2)
       pair.uncontradicted_s = INFINITY;
   }
 }
@@ -201,7 +201,7 @@ FlagEvidence Clips::evidence(const Moment& moment, const trust::Conviction& conv
   }
   if (evidence.samples.empty() || evidence.samples.back().before_flag > 0s)
     evidence.samples.push_back(sample_of(moment, conviction.position, conviction.kind));
-  evidence.flag.witnessed_by = latest_witnesses(evidence.samples, conviction.kind);
+  evidence.flag.witnessed_by = latest_witnesses(evidence.samples, conviction.kind, std::identity{});
   return evidence;
 }
 
