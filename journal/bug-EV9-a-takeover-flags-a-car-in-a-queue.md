@@ -26,4 +26,4 @@ The tester's scripts then flag nobody in the queue, live or after a gap in `repl
 **Cost.** Two bytes in a dossier for each object within 56 m, in every round.
 
 **Tests.** `LastList` in tests/fusion/last_list_test.cpp. The two cases of the queue failed without the fix, and the rest guard what it could break.
-The takeover test above began with empty lists, and then gave looks that claimed to have been listed just before. It now begins with that truck listed.
+The takeover test above began with empty lists, and then gave looks that claimed to have been listed just before. Its looks now claim that only once the truck has been listed. A first change, which began with the truck listed, hid GT4.

@@ -11,3 +11,7 @@ It is never flagged, and keeps a trust of 0.9 through 13 s of lying, in four run
 
 **To repeat.** The hider stands at (0, 0), the person at (29, 2), and four witnesses at 10 Hz at (20, -14), (36, -10), (30, 16) and (42, 6). All list each other and three parked cars. Kill the leader at 6.25 s, add the person at 6.4 s, and at 7.5 s kill the next and begin hiding.
 `Judge.ComesToTheSameTrustThroughTakeoversAtAnyReports` shows it at seed 44, if it begins with empty lists and gives the truck `Before::kUnlisted` until it is first listed.
+
+**Fix.** While the last list is kept for a new leader, what the vehicle newly lists and another sees is added to it.
+
+**Tests.** `TwoTakeovers.FreeNoHiderOfAPersonWhoCameBetweenThem` in tests/fusion/last_list_test.cpp, and the takeover test, which begins with empty lists again. Both failed without the fix.

@@ -69,6 +69,20 @@ TEST_F(LongOutage, FreesNoHiderOfACarThatPullsAwayInIt) {
   EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
 }
 
+using TwoTakeovers = LastList;
+
+TEST_F(TwoTakeovers, FreeNoHiderOfAPersonWhoCameBetweenThem) {
+  liar().every = 10;
+  run(3s);
+  fail_over();
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace});
+  run(1500ms);
+  fail_over();
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  run(1500ms);
+  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
+}
+
 INSTANTIATE_TEST_SUITE_P(OrAfterASilence, LastList, testing::Bool());
 
 }  // namespace

@@ -384,11 +384,16 @@ TEST(Judge, ComesToTheSameTrustThroughTakeoversAtAnyReports) {
     std::mt19937 random(seed);
     Bench calm;
     auto faulty = std::make_unique<Bench>();
-    std::vector looks{truck()};
+    std::vector<Look> looks;
+    bool truck_was_listed = false;
     for (int report = 0; report < 200; ++report) {
       if (random() % 12 == 0)
         looks = {random() % 2 == 0 ? hidden() : truck(), random() % 2 == 0 ? phantom({-9, 12}) : truck()};
       if (!looks.empty() && looks.back().object == truck().object) looks.resize(1);
+      if (!looks.empty()) {
+        looks.front().before = truck_was_listed ? Before::kListed : Before::kUnlisted;
+        truck_was_listed |= claims(looks.front());
+      }
       calm.judge_one(looks, 0.1F);
       std::vector<Look> renumbered = looks;
       if (random() % 4 == 0) {

@@ -238,7 +238,11 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_phantom(examination, looks[index]);
     find_overlap(examination, looks[index], rates);
   }
-  if (dossier.forgotten_s == 0) dossier.last_list.note(examination);
+  if (dossier.forgotten_s == 0) {
+    dossier.last_list.note(examination);
+  } else {
+    dossier.last_list.extend(examination);
+  }
   return findings_;
 }
 

@@ -10,6 +10,8 @@ namespace harborline::trust {
 // a leader that never heard that report, and goes by place because an outage may renumber the tracks.
 struct LastList {
   void note(const Examination& examination);
+  // Adds what the report lists and another vehicle sees, and keeps the rest.
+  void extend(const Examination& examination);
   bool has(const Look& look) const;
   // Its places that no object which the report lists can account for.
   LastList without_listed(std::span<const Look> looks) const;
