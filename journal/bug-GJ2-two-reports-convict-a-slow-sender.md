@@ -12,3 +12,7 @@ Nobody is flagged if it reports at 2 or 10 Hz, or if it alone has the ghost.
 began the track, witnesses have voted already, and the run begins at the first sighting itself. That counts 0.5 + 1 s, and the next report makes 2.5 s. The interval should count only if `look.before` is `kListed`.
 
 **To repeat.** With tests/live/sketch.py, put `ring(5, (0, 0), 22)`, and two vehicles at (10, 10) and (-10, -10) that add a pedestrian at (0, 0) from 7.8 to 9.2 s. Keep every tenth report of the second.
+
+**Fix.** The interval counts only if the sender's last report listed the object.
+
+**Test.** `SlowestLiar.TwoSightingsOfAGhostThatAnotherHadFirstAreNoLie` in tests/region/slow_liars_test.cpp.

@@ -25,6 +25,9 @@ class SlowLiar : public testing::TestWithParam<int>, protected Cast {
     play(GetParam() * 1s);
     cars[0].tamper = lie;
     play(span);
+    return is_down_weighted();
+  }
+  bool is_down_weighted() const {
     return sites[0].region->holdings().all().at(vehicle_id("slow")).dossier.stamp().down_weighted();
   }
   static void invent(std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); }
@@ -50,7 +53,14 @@ TEST_P(SlowLiar, TwoMissesInARowAreNoLie) {
 
 INSTANTIATE_TEST_SUITE_P(Every, SlowLiar, testing::Values(5, 7, 8, 9, 10));
 
-class SlowestLiar : public SlowLiar {};
+class SlowestLiar : public SlowLiar {
+ protected:
+  // It reports in the first two rounds of each second.
+  void play_in_pairs(Duration span) {
+    for (const Instant end = now.mono + span; now.mono < end; play(100ms))
+      cars[0].every = round % 10 == 1 ? 1 : 10;
+  }
+};
 
 // Expected to fail: journal/bug-EC4-a-slow-liar-is-caught-late.md.
 TEST_P(SlowestLiar, InventsAPersonForUnderThreeSecondsThoughItsSensorSlips) {
@@ -62,6 +72,32 @@ TEST_P(SlowestLiar, InventsAPersonForUnderThreeSecondsThoughItsSensorSlips) {
   const bool caught = is_down_weighted_after(3s, invent);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
   EXPECT_TRUE(is_down_weighted_after(100ms, invent));
+}
+
+TEST_P(SlowestLiar, TwoSightingsOfAGhostThatAnotherHadFirstAreNoLie) {
+  play(9800ms);
+  cars[0].tamper = cars[1].tamper = invent;
+  play(1400ms);
+  EXPECT_FALSE(is_down_weighted());
+}
+
+TEST_P(SlowestLiar, GainsNoTimeToHideByReportingInPairs) {
+  things = {{ObjectClass::kTruck, kPlace}};
+  play_in_pairs(10s);
+  cars[0].tamper = hide;
+  play_in_pairs(3s);
+  EXPECT_TRUE(is_down_weighted());
+}
+
+// Expected to fail: journal/bug-GJ3-a-slow-liar-that-sends-in-pairs.md.
+TEST_P(SlowestLiar, NorToInvent) {
+  play_in_pairs(10s);
+  cars[0].tamper = invent;
+  play_in_pairs(3s);
+  const bool caught = is_down_weighted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  play_in_pairs(100ms);
+  EXPECT_TRUE(is_down_weighted());
 }
 
 INSTANTIATE_TEST_SUITE_P(Every, SlowestLiar, testing::Values(10));

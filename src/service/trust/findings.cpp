@@ -391,7 +391,8 @@ void Finder::find_phantom(const Examination& examination, const Look& look) {
        .isolation = isolation,
        .unanswered_s = !late && look.before == Before::kListed && look.others.seen == 0
                            ? std::min(look.tracked_s, kMostUnansweredS)
-                           : 0});
+                           : 0,
+       .listed_before = look.before == Before::kListed});
 }
 
 float Finder::find_alterations(const Examination& examination, const Look& look, const Look& listed,

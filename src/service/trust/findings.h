@@ -22,6 +22,7 @@ struct Finding {
   // Of a miss: by how many votes it loses, if all who have yet to speak miss the object too.
   int margin = 1;
   float unanswered_s = 0;          // For which a phantom may have been listed before any witness looked.
+  bool listed_before = false;      // Of a phantom: it was in the last report too.
   std::optional<Dispute> dispute;  // If it gives a false account of an object that witnesses see.
 
   float strength() const { return strength_of(lie, cues); }

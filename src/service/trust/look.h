@@ -143,7 +143,7 @@ struct Examination {
   const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
-  float interval_s = 0;   // Between its reports, of late.
+  float interval_s = 0;   // A gap between its reports that is usual of late.
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.

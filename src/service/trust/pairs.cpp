@@ -277,8 +277,8 @@ class Update {
     const float step_s = std::max(scales_.step_s, kReportS);
     const float own_s = thinned_ ? step_s : std::min(step_s, kLongestStepS);
     if (finding.lie != Lie::kPhantom || finding.ago_s > 0) return own_s;
-    // A ghost is as old as its first sighting, which was the report before.
-    const bool seldom = own_s < step_s && (scales_.flawless || scales_.spotless);
+    // A ghost is as old as its first sighting.
+    const bool seldom = finding.listed_before && own_s < step_s && (scales_.flawless || scales_.spotless);
     return std::max(own_s + (seldom ? step_s : kReportS), finding.unanswered_s);
   }
 
