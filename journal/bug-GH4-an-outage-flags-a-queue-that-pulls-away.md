@@ -12,3 +12,7 @@ Nobody was flagged with no fault, with only the leader killed, with a restart af
 B, which was never listed, then lies on the car in front of the vehicle, and seems to have vanished. A lies on nothing, and seems new. A wider gate would take more unlisted cars for their neighbours.
 
 **To repeat.** Use EV9's scene with A at (12, 5). Let everything speed up eastwards for 3 s, from 10 s into the recording. Play it with `drive`, kill the nodes then, and read the flags.
+
+**Fix.** A miss is a vanishing only if a place is left over once every listed object has taken its own, so the car in front accounts for the place on which B falls.
+
+**Test.** `LongOutage.TakesNoCarInAMovingQueueForTheOneBehindIt` in tests/fusion/last_list_test.cpp, which failed without the fix.

@@ -69,6 +69,21 @@ TEST_F(LongOutage, FreesNoHiderOfACarThatPullsAwayInIt) {
   EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
 }
 
+TEST_F(LongOutage, TakesNoCarInAMovingQueueForTheOneBehindIt) {
+  const Vec2 ahead = kEmptyPlace - Vec2{6, 0};
+  things.push_back({ObjectClass::kCar, kEmptyPlace});
+  things.push_back({ObjectClass::kCar, ahead});
+  liar().tamper = [this](Report& report, int) { hide(report, things.back().place); };
+  run(500ms);
+  // Both pull away late in the outage. At its new speed, the unlisted one would have come from the other's
+  // place.
+  fail_over(2s);
+  for (Thing& car : std::span(things).last(2)) car = {car.kind, car.place - Vec2{2, 0}, {-4, 0}};
+  liar().dossier.pairs.clear();
+  run(300ms);
+  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &trust::Pair::sudden));
+}
+
 using TwoTakeovers = LastList;
 
 TEST_F(TwoTakeovers, FreeNoHiderOfAPersonWhoCameBetweenThem) {

@@ -59,8 +59,7 @@ class Finder {
                          const Rates& rates, Tallies* tallies, bool jumped);
 
   bool vanished(const Look& look) const {
-    return look.before == Before::kListed ||
-           (findings_.forgotten && (last_list_->has(look) || dropped_.is_in_reach_of(look)));
+    return look.before == Before::kListed || (findings_.forgotten && dropped_.is_in_reach_of(look));
   }
 
   Survey survey_;
