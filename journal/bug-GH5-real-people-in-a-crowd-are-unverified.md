@@ -19,3 +19,7 @@ Live runs with restarts differ by as much. About 9,000 more unverified objects a
 **Cause.** `matters` now has everybody vote on a person until those that see it lead by five. Probably, in a crowd, many vehicles that can't quite see a person then cast weak misses, which keep the lead under five and the vote open.
 
 **To repeat.** `simulate --scenario scenarios/intersection.toml --duration 30 --set traffic.connected=110 --set traffic.unconnected=100 --seed 3`, then `drive` or `replay`, and count the scenes' pedestrians by status.
+
+**Fix.** Against a person or a car that five see, and that the vehicle had not been listing, only a clear view casts a vote. In that `replay`, unverified pedestrians fall from 31,536 to 21,366, and five to eight liars still verify no phantom.
+
+**Test.** `HearingTest.ManyPoorViewsDoNotOutvoteFiveThatSeeAPerson` in tests/region/hearing_test.cpp.

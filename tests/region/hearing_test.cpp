@@ -243,6 +243,24 @@ TEST(HearingTest, APhantomThatWalksUpToAnOldObjectIsNotSeconded) {
   EXPECT_TRUE(street.sites[0].stamp_of("liar").value().down_weighted());
 }
 
+TEST(HearingTest, ManyPoorViewsDoNotOutvoteFiveThatSeeAPerson) {
+  constexpr Vec2 kPerson{-250, 0};
+  Cast street;
+  for (int seat = 0; seat < 13; ++seat) {
+    const Vec2 way = direction_of(360 * static_cast<float>(seat * 5 % 13) / 13);
+    Cast::Car& car =
+        street.cars.emplace_back(Cast::Car{std::to_string(seat), kPerson + way * (seat < 5 ? 12 : 46), 50});
+    if (seat < 5) continue;
+    car.tamper = [](std::vector<Cast::Thing>& seen) {
+      std::erase_if(seen, [](const Cast::Thing& thing) { return thing.kind == ObjectClass::kPedestrian; });
+    };
+  }
+  street.play(4s);
+  street.things = {{ObjectClass::kPedestrian, kPerson}};
+  street.play(1s);
+  EXPECT_EQ(Cast::object_at(street.sites[0].scenes.back(), kPerson).value().status, Status::kVerified);
+}
+
 TEST(HearingTest, WaitingForSlowVehiclesCostsTheCatchOfAHiderNothing) {
   Crossing street(-3, 10, 0ms, 1);
   street.things = {{ObjectClass::kTruck, {-35, 8}}};

@@ -329,7 +329,11 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {
   for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
     const Look& look = unlisted_[index];
-    if (look.miss_nats > 0)
+    // In a crowd, many have a poor view of each person, and would outnumber all who see it.
+    const bool idle = !look.covered && look.others.seen >= trust::kManyWitnesses &&
+                      look.before == trust::Before::kUnlisted &&
+                      family_of(look.reference.kind) != Family::kLarge;
+    if (look.miss_nats > 0 && !idle)
       out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
   }
 }
