@@ -14,5 +14,8 @@ B, which was never listed, then lies on the car in front of the vehicle, and see
 **To repeat.** Use EV9's scene with A at (12, 5). Let everything speed up eastwards for 3 s, from 10 s into the recording. Play it with `drive`, kill the nodes then, and read the flags.
 
 **Fix.** A miss is a vanishing only if a place is left over once every listed object has taken its own, so the car in front accounts for the place on which B falls.
+Giving each object its nearest place still flagged two or three layouts, so `Reckoning` finds a largest matching. That flagged twelve, until GT4's fix stopped adding a second place for each object that had left its course.
 
 **Test.** `LongOutage.TakesNoCarInAMovingQueueForTheOneBehindIt` in tests/fusion/last_list_test.cpp, which failed without the fix.
+
+In one live run of the 54 layouts after that, none was flagged for an altered car. One, which brakes at 3 m/s² as A comes into view, was flagged for a phantom. The machine was fully loaded, and that was not traced.

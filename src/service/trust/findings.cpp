@@ -188,7 +188,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   findings_.forgotten = dossier.forgotten_s > 0;
   dossier.last_list.age_s += examination.moved_s;
   last_list_ = &dossier.last_list;
-  if (findings_.forgotten) dropped_ = dossier.last_list.without_listed(examination.looks);
+  if (findings_.forgotten) reckoning_.emplace(dossier.last_list, examination.looks);
   survey_.run(examination, model, rates, sampling, dossier);
   weigh_votes(examination);
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;

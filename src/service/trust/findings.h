@@ -59,12 +59,12 @@ class Finder {
                          const Rates& rates, Tallies* tallies, bool jumped);
 
   bool vanished(const Look& look) const {
-    return look.before == Before::kListed || (findings_.forgotten && dropped_.is_in_reach_of(look));
+    return look.before == Before::kListed || (findings_.forgotten && reckoning_->has_room_for(look));
   }
 
   Survey survey_;
   const LastList* last_list_ = nullptr;
-  LastList dropped_;  // From that, by this report.
+  std::optional<Reckoning> reckoning_;  // Of this report with that.
   Findings findings_;
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.

@@ -21,20 +21,14 @@ char step_of(float metres) { return static_cast<char>(std::lrint(metres / kStepM
 
 float metres_between(char one, char other) { return static_cast<std::int8_t>(one - other) * kStepM; }
 
-// Where in the list the object's likeliest place is, if any is within its reach.
-std::optional<std::size_t> nearest(const LastList& list, const Look& look, float manoeuvre_mps2) {
+bool could_have_been_at(const LastList& list, std::size_t place, const Look& look, float manoeuvre_mps2) {
   const Figure& object = look.reference;
   const Vec2 then = object.position - object.velocity * list.age_s;
   const float age_s = std::abs(list.age_s);
-  float least_m2 = square(
-      kCrowdM + (kStraysMps + kStraysShare * norm(object.velocity) + manoeuvre_mps2 * age_s / 2) * age_s);
-  std::optional<std::size_t> found;
-  for (std::size_t at = 0; at + 1 < list.places.size(); at += 2) {
-    const float apart_m2 = norm_squared({metres_between(list.places[at], step_of(then.x)),
-                                         metres_between(list.places[at + 1], step_of(then.y))});
-    if (apart_m2 < least_m2) std::tie(found, least_m2) = std::pair(at, apart_m2);
-  }
-  return found;
+  const float strays_mps = kStraysMps + kStraysShare * norm(object.velocity) + manoeuvre_mps2 * age_s / 2;
+  const Vec2 apart{metres_between(list.places[2 * place], step_of(then.x)),
+                   metres_between(list.places[2 * place + 1], step_of(then.y))};
+  return norm_squared(apart) < square(kCrowdM + strays_mps * age_s);
 }
 
 }  // namespace
@@ -50,33 +44,48 @@ void LastList::note(const Examination& examination) {
 }
 
 void LastList::extend(const Examination& examination) {
+  const Reckoning reckoning(*this, examination.looks);
   for (const Look& look : examination.looks) {
     const Vec2 then = look.reference.position - look.reference.velocity * age_s;
     if (lists(look) && look.others.seen > 0 && is_near(examination, look) &&
-        places.size() < 2 * kMostPlaces && !has(look))
+        places.size() < 2 * kMostPlaces && !reckoning.has_seated(look))
       places += {step_of(then.x), step_of(then.y)};
   }
 }
 
-bool LastList::has(const Look& look) const { return nearest(*this, look, 0).has_value(); }
-
-bool LastList::is_in_reach_of(const Look& look) const {
-  return nearest(*this, look, kManoeuvreMps2).has_value();
+bool LastList::has(const Look& look) const {
+  for (std::size_t place = 0; place < places.size() / 2; ++place) {
+    if (could_have_been_at(*this, place, look, 0)) return true;
+  }
+  return false;
 }
 
-LastList LastList::without_listed(std::span<const Look> looks) const {
-  LastList rest = *this;
-  std::vector<const Look*> strays;
-  const auto take = [&](const Look& look, float manoeuvre_mps2) {
-    const auto at = nearest(rest, look, manoeuvre_mps2);
-    if (at) rest.places.erase(*at, 2);
-    return at.has_value();
-  };
+Reckoning::Reckoning(const LastList& list, std::span<const Look> looks)
+    : list_(&list), seated_(list.places.size() / 2) {
   for (const Look& look : looks) {
-    if (lists(look) && !take(look, 0)) strays.push_back(&look);
+    if (lists(look) || claims(look)) seat(look);
   }
-  for (const Look* look : strays) take(*look, kManoeuvreMps2);
-  return rest;
+}
+
+bool Reckoning::seat(const Look& look) {
+  std::vector<bool> tried(seated_.size());
+  return seat(look, tried);
+}
+
+// It takes a free place, or one whose object can move to another.
+bool Reckoning::seat(const Look& look, std::vector<bool>& tried) {
+  for (const bool displacing : {false, true}) {
+    for (std::size_t place = 0; place < seated_.size(); ++place) {
+      if (tried[place] || (seated_[place] != nullptr) != displacing ||
+          !could_have_been_at(*list_, place, look, kManoeuvreMps2))
+        continue;
+      tried[place] = true;
+      if (displacing && !seat(*seated_[place], tried)) continue;
+      seated_[place] = &look;
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace harborline::trust
