@@ -17,3 +17,5 @@ cost the earlier city, audit, summary or effort file in the same way, so those u
 **Cost.** Replacing such a file needs the right to write in its folder, and room for both.
 
 **Tests.** The two `…survives_a_failed_…` tests in tests/live/test_inputs_kept.py.
+
+**Since.** The rename caused [GT1](bug-GT1-replacing-an-output-changes-the-file.md). The file is now written in place once its room is reserved, and that cost is gone.

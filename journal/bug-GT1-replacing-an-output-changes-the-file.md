@@ -20,3 +20,9 @@ Symbolic links, dangling ones, pipes, `/dev/null`, `-`, modes and names of 255 b
 **Cause.** `write_whole_output` renames over whatever the path resolves to, and never writes in place instead. Its one `chown` sets user and group, and fails as a whole for anyone but root.
 
 **To repeat.** As root, make a folder of group 4242 and mode 0775, and in it a file of 4243:4242 and mode 0660. Import over it with `setpriv --reuid 65534 --regid 65534 --groups 4242`.
+
+**Fix.** An existing file is written in place. First its growth is reserved and synced, and the limit on file sizes is checked. If either fails, the file is as it was.
+
+**Cost.** The write is not atomic. A crash during it can leave a mix of old and new, and so can a full file system that copies on write, such as Btrfs or ZFS. 0.4.0 emptied the file first.
+
+**Test.** `test_an_output_that_is_replaced_is_still_the_same_file` in tests/live/test_inputs_kept.py, beside EV6's two.

@@ -101,3 +101,16 @@ def test_an_earlier_city_survives_a_failed_import(tmp_path, city):
     before = city.read_bytes()
     with_little_room("city", "import", network, "--origin", "53,9", "--out", city)
     assert city.read_bytes() == before
+
+
+def test_an_output_that_is_replaced_is_still_the_same_file(tmp_path):
+    network, fresh, out, link = (tmp_path / name for name in ("a.net.xml", "fresh", "out", "link"))
+    network.write_text('<net><edge id="quay" shape="0,0 200,0"><lane/></edge></net>')
+    command = ["city", "import", network, "--origin", "53,9", "--out"]
+    harborline(*command, fresh)
+    out.touch()
+    link.hardlink_to(out)
+    for earlier in ("short", "long" * 10000):
+        out.write_text(earlier)
+        harborline(*command, out)
+        assert out.samefile(link) and link.read_bytes() == fresh.read_bytes()

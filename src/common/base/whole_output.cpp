@@ -1,25 +1,56 @@
 #include "base/whole_output.h"
 
+#include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <cstring>
 #include <tuple>
 
+#include "base/error.h"
 #include "base/file.h"
-#include "base/replace_file.h"
 
 namespace harborline {
+namespace {
+
+// Returns an error number, or zero. A network's file system may say only now that it is full.
+int sync_error(int file) { return fsync(file) == 0 || errno == EINVAL ? 0 : errno; }
+
+// Makes room for the file to grow, or returns an error number and leaves it as it was.
+int reserve(int file, off_t old_size, off_t size) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && static_cast<rlim_t>(size) > limit.rlim_cur) return EFBIG;
+  if (size <= old_size) return 0;
+  int error = posix_fallocate(file, old_size, size - old_size);
+  if (error == 0) error = sync_error(file);
+  if (error != 0) std::ignore = ftruncate(file, old_size);
+  return error;
+}
+
+// In place, so that the file keeps its owner, its other names and its mounts. Returns an error number, or
+// zero.
+int overwrite(int file, off_t old_size, std::string_view text) {
+  const off_t size = std::ssize(text);
+  if (const int error = reserve(file, old_size, size)) return error;
+  while (!text.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(file, text.data(), text.size()));
+    if (count < 0) return errno;
+    text.remove_prefix(static_cast<std::size_t>(count));
+  }
+  return ftruncate(file, size) == 0 ? sync_error(file) : errno;
+}
+
+}  // namespace
 
 void write_whole_output(const std::filesystem::path& path, std::string_view text) {
-  std::error_code ignored;
-  const std::filesystem::path target = std::filesystem::canonical(path, ignored);
   struct stat old {};
-  if (path != "-" && stat(target.c_str(), &old) == 0 && S_ISREG(old.st_mode) && old.st_size > 0 &&
-      access(target.c_str(), W_OK) == 0) {
-    replace_file(target, Bytes(text.begin(), text.end()), Readers::kOwner);
-    // Not every user may give a file away, and not every file system has modes.
-    std::ignore = chown(target.c_str(), old.st_uid, old.st_gid);
-    std::ignore = chmod(target.c_str(), old.st_mode & ACCESSPERMS);
+  if (path != "-" && stat(path.c_str(), &old) == 0 && S_ISREG(old.st_mode) && old.st_size > 0) {
+    const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC);
+    const int error = file < 0 ? errno : overwrite(file, old.st_size, text);
+    if (file >= 0) close(file);
+    if (error != 0) throw Error("{}: {}", path.string(), std::strerror(error));
     return;
   }
   OutputFile file(path);

@@ -5,8 +5,8 @@
 
 namespace harborline {
 
-// Writes all of an output that a user names, as OutputFile does. If that fails, a file that was there is as
-// it was. Throws Error.
+// Writes all of an output that a user names, as OutputFile does. If there is no room for it, a file that
+// was there is as it was. Throws Error.
 void write_whole_output(const std::filesystem::path& path, std::string_view text);
 
 }  // namespace harborline
