@@ -18,3 +18,10 @@ A car on it, 20 m from the junction, hides a truck 38 m ahead that five others l
 
 **To repeat.** Give `netconvert --proj.utm` the arms, each way with two lanes, and an edge with `allow="tram"` from (-150, -100, 20) to (-150, 100, 20). Senders stand at (-20, -1.6), (-28, 4.8), (40, 4.8), (30, -4.8), (1.6, -20) and (-1.6, 20),
 each facing along its arm, and the truck at (18, 1.6). The first drops it after 4 s. Replay 14 s.
+
+**Fix.** Zero was taken for the ground. `is_lower_sunk` now asks the roads within 200 m that cross nothing, and follows them if they agree by over three to one. Failing that, a road stays on the ground
+rather than a path or a tramway, unless it passes over a tramway at zero. Of two roads, one at zero is on the ground, as before.
+
+**Still so.** A level belongs to a whole edge. Where two roads cross with no clear evidence around them, the one nearer to zero is taken for the ground.
+
+**Tests.** `SumoLevels.AStreetStaysOnTheGroundThatTheRoadsAroundItAreOn` and the three after it.

@@ -10,3 +10,7 @@ Also, a network in exact UTM whose projection has `+vunits=m` is refused as "not
 **Cause.** `kMendNetwork` leaves the types out, and `fits_wgs84` doesn't know that word.
 
 **To repeat.** Run `netconvert --osm-files FILE --proj "+proj=tmerc +lon_0=9 +ellps=GRS80"`, import the result, and do as it says.
+
+**Fix.** The second command has `--ignore-errors.edge-type`, and `+vunits=m` is accepted.
+
+**Tests.** `Sumo.TheAdvisedConversionNeedsNoEdgeTypes` and `Sumo.UtmMaySayThatItsHeightsAreInMetres`.

@@ -156,6 +156,17 @@ TEST(Sumo, AnOriginDoesNotStandInForAProjection) {
   }
 }
 
+TEST(Sumo, TheAdvisedConversionNeedsNoEdgeTypes) {
+  EXPECT_THAT([] { import_city(network("+proj=tmerc +lon_0=9")); },
+              ThrowsMessage<Error>(HasSubstr("plain.edg.xml --ignore-errors.edge-type")));
+}
+
+TEST(Sumo, UtmMaySayThatItsHeightsAreInMetres) {
+  EXPECT_EQ(import_city(network("+proj=utm +zone=32 +vunits=m")).plan(),
+            import_city(network("+proj=utm +zone=32")).plan());
+  EXPECT_THROW(import_city(network("+proj=utm +zone=32 +vunits=ft")), Error);
+}
+
 TEST(Sumo, AnOriginMustAgreeWithUtmAndThenChangesNothing) {
   const SourceText utm = network("+proj=utm +zone=32");
   EXPECT_EQ(import_city(utm, {.sumo_origin = LatLon{45.00001, 9}}).plan(), import_city(utm).plan());

@@ -110,5 +110,48 @@ TEST(SumoLevels, AFootTunnelOrARailwayLeavesAStreetOnAHillOnTheGround) {
   }
 }
 
+// Along y = 0, in two edges. The second passes over or under nothing.
+std::string street_at(float height_m, float joint_x = 50) {
+  return fmt::format(
+      "<edge id='a' from='w' to='c' shape='-200,0,{0} {1},0,{0}'><lane/></edge>"
+      "<edge id='b' from='c' to='e' shape='{1},0,{0} 900,0,{0}'><lane/></edge>",
+      height_m, joint_x);
+}
+
+void expect_only_it_leaves_the_ground(const Northward& way, const std::string& street, int level) {
+  SCOPED_TRACE(way.xml() + street);
+  const City city = city_of(way.xml(), street);
+  EXPECT_EQ(levels_at(city, {40, 0}, kEast), kGround);
+  EXPECT_EQ(levels_at(city, {way.lane_x(0), 0}), Levels::only(level));
+}
+
+TEST(SumoLevels, AStreetStaysOnTheGroundThatTheRoadsAroundItAreOn) {
+  for (const float ground_m : {-30.0F, 30.0F}) {
+    for (const char* allow : {"tram", "all"}) {
+      expect_only_it_leaves_the_ground({.height_m = ground_m - 10, .allow = allow}, street_at(ground_m), -1);
+      expect_only_it_leaves_the_ground({.height_m = ground_m + 10, .allow = allow}, street_at(ground_m), 1);
+    }
+  }
+  expect_only_it_leaves_the_ground({.height_m = 0, .allow = "pedestrian"}, street_at(-6), 1);
+}
+
+TEST(SumoLevels, ALoneRoadStaysOnTheGroundRatherThanATramwayOrAPath) {
+  expect_only_it_leaves_the_ground({.height_m = 20, .allow = "tram"}, street_at(30, 800), -1);
+  expect_only_it_leaves_the_ground({.height_m = 0, .allow = "pedestrian"}, street_at(-6, 800), 1);
+}
+
+TEST(SumoLevels, APavementStaysWithItsStreetOverATunnel) {
+  const City city = city_of(Northward{.height_m = -8}.xml() + std::string(kStreet),
+                            "<edge id='p' shape='-200,3 200,3'><lane allow='pedestrian'/></edge>");
+  EXPECT_EQ(levels_at(city, {40, 2}, kEast), kGround);
+  EXPECT_EQ(levels_at(city, {2, 0}), Levels::only(-1));
+}
+
+TEST(SumoLevels, ALongViaductLeavesAStreetAtZeroOnTheGround) {
+  const City city = city_of(Northward{.height_m = 0}.xml(), street_at(8));
+  EXPECT_EQ(levels_at(city, {2, 0}), kGround);
+  EXPECT_EQ(levels_at(city, {2, 0}, kEast), Levels::only(1));
+}
+
 }  // namespace
 }  // namespace harborline::importer

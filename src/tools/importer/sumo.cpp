@@ -25,7 +25,7 @@ constexpr float kSameOriginM = 10;
 
 constexpr std::string_view kMendNetwork =
     "Convert it: netconvert -s FILE --proj.plain-geo -p plain && netconvert -n plain.nod.xml -e "
-    "plain.edg.xml "
+    "plain.edg.xml --ignore-errors.edge-type "
     "--proj.utm -o utm.net.xml. Make any polygon file anew for that network";
 constexpr std::string_view kMendPolygons = "Make it anew, with the network as polyconvert's --net-file";
 
@@ -85,7 +85,7 @@ bool fits_wgs84(const std::string& word) {
   const std::pair<std::string, std::string> part = absl::StrSplit(word, '=');
   const auto& [key, value] = part;
   if (key == "+ellps" || key == "+datum") return value == "WGS84" || value == "GRS80" || value == "NAD83";
-  if (key == "+units") return value == "m";
+  if (key == "+units" || key == "+vunits") return value == "m";
   if (key == "+proj") return value == "utm";
   if (key != "+towgs84")
     return contains(std::array{"+zone", "+north", "+south", "+no_defs", "+type", "+wktext"}, key);
@@ -181,9 +181,6 @@ bool carries(pugi::xml_node edge, std::initializer_list<const char*> kinds) {
   return std::any_of(lanes.begin(), lanes.end(), allows);
 }
 
-// Only a road is a segment, but those on a track or a path may be seen or may report.
-enum class Use : std::uint8_t { kNone, kRoad, kTrack, kPath };
-
 Use use_of(pugi::xml_node edge) {
   // Edges with a function are the insides of junctions, crossings and the like.
   if (std::string_view(edge.attribute("function").as_string("normal")) != "normal") return Use::kNone;
@@ -248,7 +245,7 @@ std::vector<Way> ways_of(std::span<const Edge> edges, const XmlFile& file, const
                          const Plane& plane) {
   std::vector<Way> ways;
   std::vector<std::vector<float>> heights_m;
-  std::vector<bool> is_path;
+  std::vector<Use> uses;
   for (const Edge& edge : edges) {
     std::vector<Lane> lanes;
     for (const pugi::xml_node lane : edge.node.children("lane")) {
@@ -259,15 +256,15 @@ std::vector<Way> ways_of(std::span<const Edge> edges, const XmlFile& file, const
     append_ways(edge.feature, plane, ways);
     lay_over(lanes, ways.back());
     heights_m.push_back(edge.heights_m);
-    is_path.push_back(edge.use == Use::kPath);
+    uses.push_back(edge.use);
   }
-  level_by_heights(ways, heights_m, is_path);
+  level_by_heights(ways, heights_m, uses);
 
   // As in OpenStreetMap, a path counts only as a footbridge. The edges' own lines show which ways join.
   std::vector<Way> kept;
   std::vector<Way> joined;
   for (std::size_t index = 0; index < edges.size(); ++index) {
-    if (is_path[index] && ways[index].level <= 0) continue;
+    if (uses[index] == Use::kPath && ways[index].level <= 0) continue;
     joined.push_back(
         {.line = on_plane(edges[index].feature.lines.front(), plane), .level = ways[index].level});
     kept.push_back(std::move(ways[index]));
