@@ -22,3 +22,10 @@ The witnesses' view is clear: if the lie begins after they have stopped, both ju
 so the liar earns the higher bar by lying for longer. That bar rose from 1.1 to 2 nats, and `kStrongestOldRefusal` now caps the strength at 1.4. The age could count from the first vote.
 
 **To repeat.** With tests/live/sketch.py, put the liar at (-3, -9) and the phantom at (0, 0). Let `ring`'s vehicles come straight in at 15 m/s and brake at 5 m/s², giving their true speed and heading.
+
+**Fix, in part.** The age counts from when two first saw the object or missed it. A car is now caught by the time of the stop with two witnesses at up to 28 m, or five at 33 m, and a person with five at 28 m.
+
+**Open.** Witnesses that drive up cast poor votes first, and those start the clock. The riders of the table take 17 s, 13.5 s and for ever, which is still worse than 7015ad8. Its last row is unchanged, and so is a car with two witnesses at 33 m.
+A lower bar for old riders was not tried.
+
+**Test.** `test_a_phantom_that_was_listed_before_its_witnesses_came` in `tests/live/test_drifts_and_old_phantoms.py`. Its rider is expected to fail.

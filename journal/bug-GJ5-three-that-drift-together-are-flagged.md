@@ -12,3 +12,14 @@ In both of two runs on three nodes, two of them were flagged for phantoms 9 s in
 they are not lost. [FC2](bug-FC2-three-inventors-are-never-caught.md)'s `refusal_of_several` now lets the majority convict them of each shifted car. The test of a fit should not count what a majority denies.
 
 **To repeat.** With tests/live/sketch.py, put `ring(12, (0, 0), 25)` and cars at (12 cos 1.1j, 10 sin 1.1j) for j from 0 to 5. Add the drift to the `lat` of the reports of v0 to v2.
+
+**Fix.** A sighting that several share and more deny no longer counts as a fit, so such vehicles are lost as two are. And several are not convicted of a phantom if one shift puts it, and two more sightings, on witnessed
+objects that the report lacks. Of 18 drifts of three or four cars (4 to 8 m, with noise or without), 13 ended in a flag, and 2 do now. With 7015ad8 it was 4.
+
+**Cost.** Three colluders keep their weight if they also leave out three witnessed objects at one offset from their phantoms. They answer for those misses, and the phantoms are not verified.
+
+**Tried first.** The first half alone left 9 of the 18. Counting any sighting that fewer see than the object that it is shifted to down-weighted one more honest vehicle of 6,813 on raycast.
+
+**Open.** Some slow drifts of 4 to 6 m end in a flag for a moved or hidden car, as they did with 7015ad8. So do some of two vehicles.
+
+**Tests.** The first two in `tests/live/test_drifts_and_old_phantoms.py`. The second is expected to fail.

@@ -17,7 +17,7 @@ struct Phantoms : testing::Test, Bench {
 auto refuted_between(int first, int last, Ballot otherwise, float tracked_before_s = 0) {
   return [=](int report) {
     Look look = phantom();
-    look.tracked_s = tracked_before_s + kReportS * static_cast<float>(report);
+    look.tracked_s = look.examined_s = tracked_before_s + kReportS * static_cast<float>(report);
     if (report < first || report >= last) look.others = otherwise;
     return std::vector{look};
   };
@@ -86,7 +86,7 @@ TEST_F(Phantoms, LongerSpellsOfThemDoNotConvictOfOneLongTrackedUnlessTheyGoOn) {
 TEST_F(Phantoms, ACarThatAnotherStillSeesAfterManyHadNeedsSurerMisses) {
   Look car = agreed(ObjectClass::kCar, {0, 15}, 101);
   car.others = {1, 1, 1, 3, 0.9F, 2.7F, 19};
-  car.tracked_s = 25;
+  car.tracked_s = car.examined_s = 25;
   car.since_witnessed_s = 15;
   EXPECT_EQ(seconds_to_catch(always(car)), INFINITY);
   car.since_witnessed_s = INFINITY;

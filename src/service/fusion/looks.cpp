@@ -113,6 +113,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
   look.age_s = since_s > 0 ? since_s : 0;
   look.tracked_s = static_cast<float>(track.rounds) * kReportS;
+  look.examined_s = static_cast<float>(track.rounds_examined) * kReportS;
   look.awaited = track.denied;
   look.yet_to_speak = track.yet_to_speak;
   look.upheld = track.rounds_corroborated > kRoundsOfHearing;

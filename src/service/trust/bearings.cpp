@@ -11,7 +11,8 @@ constexpr float kOwnedSigmas = 3;  // The farthest that a position is out, by it
 constexpr float kPoorSigmaM = 1;   // A greater one owns to a poor position, whatever the profile allows.
 constexpr float kFarthestSharedErrorM = 10;
 constexpr float kMendedShare =
-    0.7F;  // Of its sightings. More overlooks a shared error where few are witnessed.
+    0.7F;                         // Of its sightings. More overlooks a shared error where few are witnessed.
+constexpr int kLeastShifted = 3;  // Fewer are mended by chance.
 constexpr int kMostShiftsTried = 24;  // More finds a shift among more objects, and costs more.
 
 void count_lost(float lost_s, Dossier& dossier) {
@@ -57,22 +58,38 @@ bool owns_to_a_misfit(const Examination& examination) {
   return false;
 }
 
+// A sighting that two others share, and more of them deny.
+bool is_outvoted(const Look& look) {
+  return claims(look) && look.others.seen >= 2 && look.others.missed > look.others.seen;
+}
+
+// Whether the report lacks the object, and witnesses bear it out but not the sighting.
+bool is_lacked_for(const Look& real, const Look& claimed) {
+  return !claims(real) && real.others.seen >= 2 && (claimed.others.seen < 2 || is_outvoted(claimed));
+}
+
+// How many objects that the report lacks get a sighting, by the shift that takes `sighting` to `seen_as`.
+int mended_by(std::span<const Look> looks, const Look& sighting, const Look& seen_as) {
+  const Vec2 shift = seen_as.reference.position - sighting.claim.position;
+  if (!is_lacked_for(seen_as, sighting) || norm(shift) < 2 * kFitsM || norm(shift) > kFarthestSharedErrorM)
+    return 0;
+  return static_cast<int>(std::ranges::count_if(looks, [&](const Look& real) {
+    return std::ranges::any_of(looks, [&](const Look& claimed) {
+      return claims(claimed) && is_lacked_for(real, claimed) && lies_on(claimed, shift, real);
+    });
+  }));
+}
+
 // Vehicles that share an error of position second each other's sightings, so none of those is astray. But the
 // shift to where witnesses see the vehicle itself puts its sightings on what it lacks.
 bool shares_a_misfit(const Examination& examination) {
-  const Look* body = examination.fit.close < kLeastAstray ? own_body(examination) : nullptr;
-  // Witnesses take a heap of vehicles for one.
-  if (body == nullptr || body->others.seen >= 2 || is_said_to_be_covered(examination)) return false;
   const std::span<const Look> looks = examination.looks;
-  const auto is_lacking = [](const Look& look) { return !claims(look) && look.others.seen >= 2; };
+  if (examination.fit.close - std::ranges::count_if(looks, is_outvoted) >= kLeastAstray) return false;
+  const Look* body = own_body(examination);
+  // Witnesses take a heap of vehicles for one.
+  if (body == nullptr || is_said_to_be_covered(examination)) return false;
   return std::ranges::any_of(looks, [&](const Look& seen_as) {
-    const Vec2 shift = seen_as.reference.position - body->claim.position;
-    if (!is_lacking(seen_as) || norm(shift) < 2 * kFitsM || norm(shift) > kFarthestSharedErrorM) return false;
-    const auto mended = std::ranges::count_if(looks, [&](const Look& real) {
-      return is_lacking(real) && std::ranges::any_of(looks, [&](const Look& claimed) {
-               return claims(claimed) && claimed.others.seen < 2 && lies_on(claimed, shift, real);
-             });
-    });
+    const int mended = mended_by(looks, *body, seen_as);
     // One car's length along a queue mends some sightings by chance.
     return mended >= kLeastAstray &&
            static_cast<float>(mended) >=
@@ -81,6 +98,11 @@ bool shares_a_misfit(const Examination& examination) {
 }
 
 }  // namespace
+
+bool may_be_shifted(std::span<const Look> looks, const Look& sighting) {
+  return std::ranges::any_of(
+      looks, [&](const Look& seen_as) { return mended_by(looks, sighting, seen_as) >= kLeastShifted; });
+}
 
 bool is_leap(float travelled_m, float elapsed_s) { return travelled_m > kLeapM + kFastestMps * elapsed_s; }
 

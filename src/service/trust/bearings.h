@@ -7,6 +7,9 @@
 
 namespace harborline::trust {
 
+// Whether one shift puts this sighting, and two more, on witnessed objects that the report lacks.
+bool may_be_shifted(std::span<const Look> looks, const Look& sighting);
+
 // Whether no vehicle could have gone so far.
 bool is_leap(float travelled_m, float elapsed_s);
 // The faster of what the report says and of the step that led to it. A leap says nothing of the speed.

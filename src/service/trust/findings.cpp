@@ -1,6 +1,7 @@
 #include "trust/findings.h"
 
 #include "base/ramp.h"
+#include "trust/bearings.h"
 #include "trust/blinding.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
@@ -80,13 +81,13 @@ float refusal_of(const Look& look) {
   const float needed_nats =
       kRefusalNats[raw(family)] +
       std::max(kSeconderNats * (static_cast<float>(seconders) + (once_witnessed ? 2.5F : 0.0F)),
-               look.tracked_s > kLongTrackedS ? kLongTrackedNats : 0);
+               look.examined_s > kLongTrackedS ? kLongTrackedNats : 0);
   // Two witnesses suffice. More add nothing, since what hides an object from two may hide it from all.
   return std::max((two_surest_nats(others) - 2 * kSharedNats) / needed_nats, kLoneRefusal);
 }
 
 float strongest_refusal(const Look& look, Family family, bool isolated) {
-  if (look.tracked_s > kLongTrackedS) return kStrongestOldRefusal;
+  if (look.examined_s > kLongTrackedS) return kStrongestOldRefusal;
   return family == Family::kPedestrian && isolated ? kStrongestNewRefusal : kStrongestRefusal;
 }
 
@@ -358,6 +359,8 @@ void Finder::find_overlap(const Examination& examination, const Look& lone, cons
 void Finder::find_phantom(const Examination& examination, const Look& look) {
   const float refusal = refusal_of(look);
   if (refusal == 0) return;
+  // Several that share an error of position second each other, as colluders do.
+  if (look.others.seen >= 2 && may_be_shifted(examination.looks, look)) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);

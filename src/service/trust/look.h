@@ -69,9 +69,10 @@ struct Look {
   // witnesses see, it has only what two of them give.
   Figure reference;
   Hearsay hearsay;
-  float sigma_m = 0;    // Of the reference's position, on each axis.
-  float age_s = 0;      // Since any vehicle listed it.
-  float tracked_s = 0;  // Since its track began, up to 25 s.
+  float sigma_m = 0;     // Of the reference's position, on each axis.
+  float age_s = 0;       // Since any vehicle listed it.
+  float tracked_s = 0;   // Since its track began, up to 25 s.
+  float examined_s = 0;  // Since two witnesses first saw it or missed it, likewise.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.

@@ -1,0 +1,70 @@
+"""Phantoms that are older than their witnesses, and shared errors of position that look like phantoms."""
+
+import math
+
+import pytest
+from open_bug import open_bug
+from sketch import START, Sketch, Thing, Vehicle, ring
+
+STOP_S = 8
+
+
+def flags_after_a_drift(folder, drifting, vehicles, drift_m=8, over_s=10, noise_m=0):
+    parked = [Thing("car", (12 * math.cos(1.1 * index), 10 * math.sin(1.1 * index))) for index in range(6)]
+    sketch = Sketch(ring(vehicles, radius=25), parked, seconds=over_s + 14, noise_m=noise_m)
+    reports = sketch.reports()
+    for report in reports:
+        if int(report["vehicle"][1:]) < drifting:
+            report["lat"] += drift_m * min(max((report["t"] - START - 5) / over_s, 0), 1) / 111300
+    return sketch.replay(folder, reports).flags
+
+
+@pytest.mark.parametrize(("drifting", "vehicles"), [(3, 8), (3, 12), (4, 12)])
+@pytest.mark.parametrize("noise_m", [0, 0.15])
+def test_several_that_drift_off_together_are_not_flagged(tmp_path, drifting, vehicles, noise_m):
+    assert not flags_after_a_drift(tmp_path, drifting, vehicles, noise_m=noise_m)
+
+
+@open_bug("GJ5: a report that partly fits is not lost")
+@pytest.mark.parametrize(("vehicles", "drift_m", "over_s"), [(8, 6, 20), (12, 4, 10)])
+def test_three_that_drift_slowly_are_not_flagged(tmp_path, vehicles, drift_m, over_s):
+    assert not flags_after_a_drift(tmp_path, 3, vehicles, drift_m, over_s)
+
+
+class Arriving(Vehicle):
+    """Comes straight towards the origin at 15 m/s, and brakes to stop at its place."""
+
+    def body(self):
+        def at(second):
+            left_s = max(STOP_S - second, 0)
+            to_go_m = 2.5 * min(left_s, 3) ** 2 + 15 * max(left_s - 3, 0)
+            return [part * (1 + to_go_m / math.hypot(*self.place)) for part in self.place]
+
+        body = Thing("car", self.place)
+        body.at = at
+        body.fields = {"v_east": None, "v_north": None}
+        return body
+
+
+@pytest.mark.parametrize(
+    ("kind", "count", "radius"),
+    [
+        ("car", 2, 20),
+        ("car", 5, 33),
+        ("pedestrian", 5, 28),
+        pytest.param("cyclist", 5, 22, marks=open_bug("GJ4: the phantom is old before the views are good")),
+    ],
+)
+def test_a_phantom_that_was_listed_before_its_witnesses_came(tmp_path, kind, count, radius):
+    witnesses = {one.name: Arriving(one.name, one.place) for one in ring(count, radius=radius)}
+    liar = Vehicle("liar", (-3, -9), tells=lambda second, seen: [*seen, Thing(kind, (0, 0))])
+    sketch = Sketch([*witnesses.values(), liar], [], seconds=14)
+    reports = sketch.reports()
+    for report in reports:
+        if report["vehicle"] in witnesses:
+            east, north = witnesses[report["vehicle"]].place
+            report["speed"] = min(15, 5 * max(STOP_S - (report["t"] - START), 0))
+            report["heading"] = math.degrees(math.atan2(-east, -north)) % 360
+    caught = sketch.replay(tmp_path, reports).caught()
+    assert caught.keys() == {"liar"}
+    assert caught["liar"] <= STOP_S + 3
