@@ -41,7 +41,7 @@ A second reader, who wrote none of them, checked these.
 | 3fd73a0 | Stricter. Two expected failures became plain tests with the same bodies. The part of G19 that is left has a new one |
 | `IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip` takes a slipping vehicle of a slipping make for its cautious case (7633642) | Right, and stricter. That is the same 2.7 s, and the three old assertions stand. The unknown make is quicker on purpose, and is pinned both ways |
 | `AnUnknownSpeedIsNoFastPassing` has a truck that moves (95eb1d2) | Stricter. It fails if the pose takes the unknown speed for a real one |
-| **`ComesToTheSameTrustThroughTakeoversAtAnyReports` begins with the truck listed (ecb84a4)** | **Looser.** The old looks did contradict themselves, but no run now has a truck that is first listed near a takeover. With truthful looks from an empty start, seed 44 fails, which is [GT4](bug-GT4-two-takeovers-lose-a-vanishing.md) |
+| **`ComesToTheSameTrustThroughTakeoversAtAnyReports` begins with the truck listed (ecb84a4)** | **Looser.** The old looks did contradict themselves, but no run now has a truck that is first listed near a takeover. With truthful looks from an empty start, seed 44 fails, which is [GT4](bug-GT4-two-takeovers-lose-a-vanishing.md). The test now has that reader's form, and GT4 is fixed |
 | The pinned seeds 6594 and 3132 became two tests of the tracker (BR7, BR8) | Right, since the new mix of stories makes them other runs. Narrower: each tests the cause and no whole run. The referee's two rules are unchanged |
 | `LoneFastClock` replaces DC1's expected failure | Stricter: exactly one truck, within 1 m, at three rates and three steps, and delays too. The truck is slower, at 20 m/s for 25, but the old body also passes |
 | The simulator asks for a commit within 250 ms unless something was held up | Stricter than 750 ms throughout. A wait of 10 ms on any machine restores that, so it bites only in calm stretches. The marks after a takeover and the dating by sending are new demands |
