@@ -20,3 +20,20 @@ Taking the dossier to be behind on a partial answer would err on the safe side: 
 
 **To repeat.** Found twelve nodes on twelve regions, and take a vehicle whose home shares no node with r0. Have it flagged in r0, confirm that, and wait 13 s for it to park. Kill the home's five nodes, remove their `data`,
 and start them. Vouch twice for the home alone, and play the vehicle there among four honest ones.
+
+**Fix.** In the cross-check that follows an accepted loss, the home stops waiting once each region that has not answered has been asked four times, which takes about 2 s. The open flags in the answers that it has then count,
+and so do those in any later answer. It goes on asking the rest.
+
+| option | verdict |
+| --- | --- |
+| count each answer at once | Not built. A flag that was raised in one region and cleared in another would cost its vehicle its weight whenever the answers came in that order |
+| stop waiting after a plain restart too | Not built. The same would happen at every power cut after which a region is slow to return |
+| refuse to accept a loss while a region is silent | Not built. One stuck region would keep weight from all of the home's vehicles |
+
+The case above now has no weight in 113 scenes of 113, and its control is as before.
+
+**Cost.** A vehicle whose flag was closed in the silent region has no weight until an operator restores it.
+
+**Limits.** The liar has a newcomer's weight for those 2 s. If the home restarts on disks in doubt before it has found the loss, it waits for every region again.
+
+**Tests.** `SkippedFlagTest` in `tests/region/cross_check_test.cpp`. Its test of stuck regions was seen to fail with the fix taken out.

@@ -20,3 +20,13 @@ so they take the two for one, and nothing notices that two regions have each rai
 
 **To repeat.** Found twelve nodes on twelve regions, and take a vehicle whose home shares no node with r0. Copy the home's `data` folders while its nodes are paused. Have the vehicle flagged in r0, confirm that, and wait 13 s.
 Kill the home's nodes and three of r0's, and start the home's from the copies. Have the vehicle flagged there, by witnesses whose homes are served, and clear that flag. Start r0's nodes, and run `flags list`.
+
+**Still open.** These designs were checked against the code, and none was built.
+
+| option | verdict |
+| --- | --- |
+| skip serials while a cross-check is open | A home can't tell a restore from a plain restart, so any restart with a region off would give long ids, and change parked records. Nor is it enough: `is_closed` takes a clearing to close every lower serial, so clearing the long id would still close the confirmed flag |
+| refuse to clear a flag while a region is silent | One stuck region would keep every false flag in the city in force. The two flags would still share an id and a confirmation |
+| know a flag by its serial and the time of its raising, and have a clearing name the flags that it took | This removes the cause. It changes the stored dossier, events, outcomes and the ledger, and needs a rule for the clearings that 0.4.0 stored |
+
+**Test.** `AFlagThatIsRaisedBeforeALateAnswerHasAnIdOfItsOwn` in `tests/region/cross_check_test.cpp` is a strict expected failure.

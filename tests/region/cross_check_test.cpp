@@ -1,10 +1,12 @@
 // A home whose disks have all gone back learns from other regions what it has lost.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "base/codec.h"
 #include "region/keys.h"
+#include "schema/message.h"
 #include "tests/region/street.h"
 #include "trust/decisions.h"
 
@@ -174,6 +176,75 @@ TEST_F(CrossCheckTest, SoundRestartsRaiseNoAlarmAndOneAtRestChangesNoRecord) {
   EXPECT_TRUE(home.region->asleep() && away.region->asleep());
   EXPECT_EQ(decode<Epoch>(value_of(home.committed, kCrossCheckedKey)), home.restart.epoch);
   EXPECT_FALSE(is_alarmed());
+}
+
+// GR2, a known issue. It passes only for as long as its inner check fails.
+TEST_F(CrossCheckTest, AFlagThatIsRaisedBeforeALateAnswerHasAnIdOfItsOwn) {
+  gather(-away_m, 2s);
+  const State backup = home.committed;
+  catch_liar();
+  park();
+  away.cut_off = true;
+  restore_home(backup);
+  gather(-away_m, 20s);
+  gather(-away_m, 3500ms, true);
+  ASSERT_EQ(away.flags.size(), 1U);
+  ASSERT_EQ(home.flags.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(home.flags[0].serial, away.flags[0].serial), "serial");
+}
+
+// A home of four regions, whose dossier has skipped the serial of a flag that region 1 raised.
+class SkippedFlagTest : public testing::Test {
+ protected:
+  SkippedFlagTest() { dossier.skip_serials(from_unix_seconds(1799150000)); }
+
+  void begin(bool loss_is_accepted) {
+    State state;
+    if (loss_is_accepted) state[{Table::kVouch, 3}] = {};
+    check = {RegionId{0}, 4, {Epoch{2}, false}, state};
+    answer(RegionId{1}, FlagEventKind::kHeld);
+  }
+  void answer(RegionId from, FlagEventKind kind) {
+    pb::CrossCheckAnswer message;
+    message.add_vehicles()->set_outcomes(schema::field_of(encode(std::vector<FlagOutcome>{{1, kind}})));
+    check.take_answer(from, message);
+  }
+  bool is_found_lost_within(Duration span) {
+    bool is_lost = false;
+    for (const Instant end = now + span; now < end; now += kRound) {
+      check.regions_to_ask(now);
+      for (const pb::ForHolder& comparison : check.comparisons_due(now)) {
+        is_lost |= has_lost(dossier, comparison.on_record());
+        check.settle(VehicleId{comparison.vehicle()}, comparison.on_record());
+      }
+    }
+    return is_lost;
+  }
+
+  trust::Dossier dossier;
+  CrossCheck check;
+  Instant now{1h};
+};
+
+TEST_F(SkippedFlagTest, StuckRegionsDoNotKeepAnOpenFlagFromCountingAfterAnAcceptedLoss) {
+  begin(true);
+  EXPECT_TRUE(is_found_lost_within(2500ms));
+  EXPECT_FALSE(check.is_finished());
+}
+
+TEST_F(SkippedFlagTest, AClearingThatComesASecondLaterIsWaitedFor) {
+  begin(true);
+  EXPECT_FALSE(is_found_lost_within(1s));
+  answer(RegionId{2}, FlagEventKind::kCleared);
+  EXPECT_FALSE(is_found_lost_within(20s));
+}
+
+TEST_F(SkippedFlagTest, APlainRestartWaitsForEveryRegion) {
+  begin(false);
+  EXPECT_FALSE(is_found_lost_within(20s));
+  check.take_answer(RegionId{2}, {});
+  check.take_answer(RegionId{3}, {});
+  EXPECT_TRUE(is_found_lost_within(1s));
 }
 
 TEST(CrossCheck, ALargeNewCityAsksNobodyWithoutASignOfAPastAndSilentRegionsHoldUpNoOther) {

@@ -20,6 +20,9 @@ constexpr std::size_t kSmallCity = 16;
 // more often.
 constexpr Duration kFirstGap = 250ms;
 constexpr Duration kLongestGap = 4s;
+// A region is silent once its gap has grown to this. Longer leaves a liar its weight for longer after an
+// accepted loss. Shorter takes weight from more vehicles whose flag a slow region has cleared.
+constexpr Duration kGapOfSilence = 2s;
 
 std::vector<FlagOutcome> outcomes_in(const std::string& packed) {
   return decode<std::vector<FlagOutcome>>(schema::bytes_in(packed)).value_or(std::vector<FlagOutcome>{});
@@ -93,7 +96,16 @@ std::vector<Id> CrossCheck::take_due(absl::btree_map<Id, Retry>& retries, std::s
 }
 
 std::vector<RegionId> CrossCheck::regions_to_ask(Instant now) {
+  // An accepted loss has given weight again, so a stuck region must not keep the others' flags from counting.
+  const auto is_silent = [](const auto& entry) { return entry.second.gap >= kGapOfSilence; };
+  if (loss_is_accepted_ && is_open_ && !has_stopped_waiting_ && std::ranges::all_of(awaited_, is_silent))
+    stop_waiting();
   return take_due(awaited_, kAskedPerRound, now);
+}
+
+void CrossCheck::stop_waiting() {
+  has_stopped_waiting_ = true;
+  for (const auto& [vehicle, outcomes] : known_) unsettled_[vehicle] = {};
 }
 
 void CrossCheck::heard_from(RegionId region, Instant now) {
@@ -108,14 +120,13 @@ void CrossCheck::take_answer(RegionId from, const pb::CrossCheckAnswer& answer) 
     std::ranges::copy(outcomes_in(entry.outcomes()), std::back_inserter(known_[vehicle]));
     unsettled_[vehicle] = {};
   }
-  if (!awaited_.empty()) return;
-  for (const auto& [vehicle, outcomes] : known_) unsettled_[vehicle] = {};
+  if (awaited_.empty()) stop_waiting();
 }
 
 pb::OnRecord CrossCheck::on_record(VehicleId vehicle) const {
   pb::OnRecord message;
   message.set_outcomes(schema::field_of(encode(known_.at(vehicle))));
-  message.set_is_whole(awaited_.empty());
+  message.set_is_whole(has_stopped_waiting_);
   return message;
 }
 

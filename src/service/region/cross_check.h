@@ -51,6 +51,7 @@ class CrossCheck {
 
   template <class Id>
   static std::vector<Id> take_due(absl::btree_map<Id, Retry>& retries, std::size_t most, Instant now);
+  void stop_waiting();
   pb::OnRecord on_record(VehicleId vehicle) const;
 
   RegionId self_{};
@@ -59,6 +60,7 @@ class CrossCheck {
   bool is_due_ = false;
   bool is_open_ = false;
   bool loss_is_accepted_ = false;
+  bool has_stopped_waiting_ = false;
   absl::btree_map<RegionId, Retry> awaited_;
   FlagOutcomes known_;
   absl::btree_map<VehicleId, Retry> unsettled_;
