@@ -233,6 +233,21 @@ def beliefs_survive(record):
             if item["class"] == "truck" and item["existence"] > least and item["age"] < 0.15
         ]
 
+    def is_only_an_old_ghost(truck, last, scene):
+        """The limit on age may part two tracks that were both inherited, and seen at about one time."""
+        known = {item["id"]: item["existence"] for item in last["objects"]}
+        near = [
+            item
+            for item in scene["objects"]
+            if item["class"] == "truck" and abs(record.place(item) - truck) < 15
+        ]
+        kept = [item for item in near if item["existence"] > 0.6 and known.get(item["id"], 0) > 0.9]
+        return all(
+            known.get(item["id"], 1) <= 0.6 and any(one["age"] < item["age"] + 0.05 for one in kept)
+            for item in near
+            if item["age"] < 0.15
+        )
+
     trusted = (scene for scene in record.scenes if not scene["degraded"])
     for scenes in grouped(trusted, lambda scene: scene["segment"]).values():
         for index in range(7, len(scenes)):
@@ -244,7 +259,8 @@ def beliefs_survive(record):
                 def near(one, least, truck=truck):
                     return any(abs(place - truck) < 15 for place in trucks(one, least))
 
-                if all(near(one, 0.9) for one in before) and near(scene, 0) and not near(scene, 0.6):
+                is_lost = all(near(one, 0.9) for one in before) and near(scene, 0) and not near(scene, 0.6)
+                if is_lost and not is_only_an_old_ghost(truck, last, scene):
                     yield f"{scene['segment']} forgot its truck at {scene['t']}"
 
 

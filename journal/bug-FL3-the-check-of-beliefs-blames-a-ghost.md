@@ -1,0 +1,11 @@
+# FL3: the check of beliefs takes an inherited ghost for a forgotten truck
+
+Found by CI, once, in `test_the_crowd_is_served_while_its_fronts_are[cut from the nodes]` on a busy machine. The product was right.
+
+**How it showed.** `beliefs_survive` said that a new leader had forgotten two trucks. Its first scene had both, with their ids and beliefs of 0.97, at an age of 0.169 s. A ghost beside them, with a belief of 0.16 before and 0.19 after, was 0.149 s old.
+
+**Cause.** The check looks only at tracks under 0.15 s old, so it saw the ghost and not the trucks.
+
+**Fix.** It excuses a weak track only if that id was already weak before the takeover, and a believed truck beside it has kept its id and belief, and was last seen within 50 ms of it or later. A new track at the prior, a lost truck and a truck that lingers unseen are still breaches.
+
+**Test.** The failing record passes the changed check. It is too large to keep.
