@@ -9,3 +9,5 @@ Found by CI, once, in `test_the_crowd_is_served_while_its_fronts_are[cut from th
 **Fix.** It excuses a weak track only if that id was already weak before the takeover, and a believed truck beside it has kept its id and belief, and was last seen within 50 ms of it or later. A new track at the prior, a lost truck and a truck that lingers unseen are still breaches.
 
 **Test.** The failing record passes the changed check. It is too large to keep.
+
+**Second reading.** The old check was wrong. A first change let a believed neighbour stand in for the truck, so the truck's own id is now asked for. One loss still passes that the old check caught: a truck that lingers within 50 ms of the age of a ghost that took its sightings. One scene can't tell that from the record above.

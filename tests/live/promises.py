@@ -241,7 +241,8 @@ def beliefs_survive(record):
             for item in scene["objects"]
             if item["class"] == "truck" and abs(record.place(item) - truck) < 15
         ]
-        kept = [item for item in near if item["existence"] > 0.6 and known.get(item["id"], 0) > 0.9]
+        own = {item["id"] for item in last["objects"] if record.place(item) == truck}
+        kept = [item for item in near if item["existence"] > 0.6 and item["id"] in own]
         return all(
             known.get(item["id"], 1) <= 0.6 and any(one["age"] < item["age"] + 0.05 for one in kept)
             for item in near
