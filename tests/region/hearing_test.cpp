@@ -132,7 +132,8 @@ void expect_no_harm(Crossing& street, int listed, int period, std::optional<std:
 
 TEST_P(Hearing, TakeoversLetNoMinorityDiscreditTheDeniers) {
   for (const auto& [listed, period] : {std::pair(18, 33), {7, 14}, {1, 1}}) {
-    Crossing street = crossing(0);
+    Crossing calm = crossing(0), street = crossing(0);
+    expect_no_harm(calm, listed, period, std::nullopt);
     expect_no_harm(street, listed, period, street.cars.back().place.x < 0 ? 0 : 1);
   }
 }
