@@ -1,0 +1,24 @@
+# KO1: after a vouch or a restore, a clear lands on the home's old copy of a dossier
+
+Found by a tester of the operator's tools.
+
+**Promise.** Exactly one region holds a dossier, and the holder checks each decision. A clear that exits with 0 gives the vehicle a newcomer's trust (docs/runbook.md, docs/console.md).
+
+**How it showed.** On twelve nodes, a vehicle is flagged in its home r2 and drives on to r5. Three of r2's nodes burn out just then, and the operator runs `vouch --all-stuck`, which exits with 0.
+`dossier` now names r2 as the holder, though the vehicle is being judged in r5. `flags clear bus0-1` exits with 0.
+
+Half a minute later the vehicle still has its flag and 0.2, in scenes and in `dossier`. The list and the audit say cleared, `flags list --open` says "No flags", and `status` does not name it.
+So nothing leads an operator to it, and a held flag stays for good. It showed in 2 runs of 2, and in 2 of 2 with the home's five disks restored from a backup. A random test of restores met it first, with two confirmed flags.
+
+In that test `status` also named vehicles as having no weight while `dossier --restore` said "it needs no restoring". The two may have looked at different copies.
+
+**Control.** If no command asks about the vehicle for 13 s after the vouch, the old copy has parked, and the clear gives 0.9.
+
+**Cause.** The home comes back holding the dossier at an old hop. The real holder's notice has a higher one, so `Custody::on_notice` in `custody/home.cpp` points to it. But nothing tells the home's own copy that it is superseded,
+as `on_homes_word` does for any other region's. Every inquiry starts at the home, where `Region::pass_to_holder` finds that copy before it looks at the pointer. Each inquiry also sets `last_report`, so the copy stays for as long as
+commands come under 10 s apart, and `vouch` itself asks about every flagged vehicle. When it does park it loses the merge, which takes on open flags but no clearing.
+
+A home could let go of its own copy, or pass inquiries on, once its pointer has a higher hop.
+
+**To repeat.** Found twelve nodes on twelve regions. Have a vehicle flagged in its home, and play it in a region that is not a neighbour. Once `dossier` names that holder, kill the first three of the home's `replicas`.
+Vouch, clear the flag within 10 s, and compare `dossier` with `flags list` half a minute later.
