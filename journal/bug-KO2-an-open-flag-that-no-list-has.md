@@ -1,0 +1,19 @@
+# KO2: a vehicle keeps an open flag that no list has
+
+Found by a tester of the operator's tools.
+
+**Promise.** `flags list --held` lists the flags that wait for an operator, and a flag's id is found with `flags list --vehicle` (docs/runbook.md). "`dossier` shows a vehicle's open flags however old they are" (docs/console.md).
+
+**How it showed.** A vehicle is flagged in r3 and drives to r2, where the flag is confirmed. Then r3's disks go back to a backup from before the flag, and the operator runs `vouch --all-stuck`.
+The dossier lost nothing, so the vehicle keeps 0.2 and its flag. But `flags list --vehicle` says "No flags", `flags show` says that there is no such flag, and `flags clear --vehicle` matches nothing and exits with 0.
+The alarm names no vehicle. `dossier` gives a count of flags and no id, and the console decides only listed flags. It showed in 2 runs of 2.
+
+A random test of restores met it with a dossier that was also behind. `dossier --restore` then says "it has open flags. Clearing them restores it too", while the list has none, so the alarm goes on naming it.
+An id can be guessed, unless it is a long one, or read from the audit if the flag has an event elsewhere.
+
+**Control.** With r3's disks left alone, the flag is listed as confirmed.
+
+**Cause.** The ledger is made of the archives' flag records alone, and `Presenter::dossier` prints no serials. Flags are put back from an archive into a dossier, and never the other way.
+Printing the ids of a dossier's open flags would let an operator decide them.
+
+**To repeat.** Found twelve nodes on twelve regions. Copy the `data` of a region's five nodes while they are paused, and have a vehicle of another home flagged there. Play it in its home, restore the copies, and list its flags.
