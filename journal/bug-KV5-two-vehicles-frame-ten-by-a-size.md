@@ -6,6 +6,7 @@ Found by a tester of the clients and connectors.
 - **How it shows:** two standing cars list a 10 m truck as 32.8 by 8.2 by 11.5 m. A second or more later, ten others begin to report, with sensors good to 0.1 m, and list it truly.
   After 2.2 s all ten are flagged as `altered`, and then held. The two keep a trust of 0.9, and scenes show a truck of 33 m. Each flag's `witnessed_by` names honest vehicles that gave the same size as the accused.
   `replay` and a live cluster both show it, with 4, 6 or 10 honest vehicles. A factor of 2.5 on all three sides is enough, and so is 3.3 on the length alone.
+  In `replay`, a car or truck that the two give as a cube of 0.5 m gets all the honest flagged too. If the two also call it a pedestrian, they are flagged along with most of the honest. A height of 30 m stays in scenes as verified.
   If the two give every object in feet, as one wrong firmware would, either all the rest are flagged or cars of 15 m are verified. `diagnose` says "No faults found".
 - **Control:** with true sizes nobody is flagged. If only one vehicle gives feet, it alone is flagged. If honest vehicles list the truck first, the two are flagged.
 - **Cause,** from reading alone: `weights_of` in src/service/tracker/update.cpp weighs a size by its agreement with the track's weighted mean, so ten far-off votes together weigh less than the first two, and the mean stays.
