@@ -5,7 +5,7 @@ Found by a tester of the judge's last fixes. It is what the fix of [GJ5](bug-GJ5
 **The promise.** A vehicle whose position is lost loses its weight and is not accused.
 
 **How it showed.** Three of eight exact cars drift 12 m in 3 s, and stay there. All three were flagged for phantoms, twice each, in two runs on three nodes. With 8 m nobody is. 0.4.0 flagged two, for altered objects.
-In `replay`, drifts of 12 or 15 m by three or four cars ended in flags in 7 of 24 cases, and on 0.4.0 in 9. In three of the seven, 0.4.0 flags nobody. A sudden jump flags nobody.
+In `replay`, drifts of 12 or 15 m by three or four cars ended in flags in 6 of 24 cases, and on 0.4.0 in 9. In three of the six, 0.4.0 flags nobody. A sudden jump flags nobody.
 
 **Cause,** from reading. `mended_by` looks for no shift over `kFarthestSharedErrorM`. The three second each other, so nothing is astray, and `refusal_of_several` convicts them.
 
