@@ -233,19 +233,31 @@ def beliefs_survive(record):
             if item["class"] == "truck" and item["existence"] > least and item["age"] < 0.15
         ]
 
-    def is_only_an_old_ghost(truck, last, scene):
-        """The limit on age may part two tracks that were both inherited, and seen at about one time."""
-        known = {item["id"]: item["existence"] for item in last["objects"]}
-        near = [
+    def beside(truck, scene):
+        return [
             item
             for item in scene["objects"]
             if item["class"] == "truck" and abs(record.place(item) - truck) < 15
         ]
+
+    def is_seen_next(truck, own, following):
+        """Whether its own track takes the next sightings, no later than a weak one beside it does."""
+        for scene in following:
+            seen = [item for item in beside(truck, scene) if item["age"] < 0.15]
+            if any(item["id"] in own and item["existence"] > 0.6 for item in seen):
+                return True
+            if any(item["existence"] <= 0.6 for item in seen):
+                break
+        return False
+
+    def is_only_an_old_ghost(truck, last, scene, *following):
+        """The limit on age may part two tracks that were both inherited, and seen at about one time."""
+        known = {item["id"]: item["existence"] for item in last["objects"]}
         own = {item["id"] for item in last["objects"] if record.place(item) == truck}
-        kept = [item for item in near if item["existence"] > 0.6 and item["id"] in own]
-        return all(
+        kept = [item for item in beside(truck, scene) if item["existence"] > 0.6 and item["id"] in own]
+        return is_seen_next(truck, own, following) and all(
             known.get(item["id"], 1) <= 0.6 and any(one["age"] < item["age"] + 0.05 for one in kept)
-            for item in near
+            for item in beside(truck, scene)
             if item["age"] < 0.15
         )
 
@@ -261,7 +273,7 @@ def beliefs_survive(record):
                     return any(abs(place - truck) < 15 for place in trucks(one, least))
 
                 is_lost = all(near(one, 0.9) for one in before) and near(scene, 0) and not near(scene, 0.6)
-                if is_lost and not is_only_an_old_ghost(truck, last, scene):
+                if is_lost and not is_only_an_old_ghost(truck, last, *scenes[index:index + 7]):
                     yield f"{scene['segment']} forgot its truck at {scene['t']}"
 
 

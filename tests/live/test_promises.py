@@ -1,6 +1,7 @@
 """A run with no faults keeps every promise, and the checker notices each way of spoiling its record."""
 
 import copy
+from types import SimpleNamespace
 
 import promises
 import pytest
@@ -117,3 +118,54 @@ def test_under_faults_the_catch_clock_needs_two_who_can_see_the_phantom(trial, w
     for vehicle in {"hider0", "w10", "w20", "w30", "w40"} - witnesses:
         restamp(record, vehicle, 0, trust=None)
     assert any(promises.liars_are_caught(record, trial.traffic.lies)) == noticed
+
+
+def takeover(*after):
+    """A truck and a ghost beside it. Each of the new leader's scenes gives its tracks' beliefs and ages."""
+    east = {"truck": 0, "ghost": 3, "new": 1, "neighbour": 12}
+
+    def scene(index, tracks):
+        objects = [
+            {"id": name, "class": "truck", "east": east[name], "existence": existence, "age": age}
+            for name, (existence, age) in tracks.items()
+        ]
+        frame = index + (index >= 7) * 2**28
+        return {"segment": "road", "t": 0.09 * index, "frame": frame, "degraded": False, "objects": objects}
+
+    before = [{"truck": (0.97, 0.02), "ghost": (0.16, 0.1)}] * 7
+    return SimpleNamespace(
+        scenes=[scene(*one) for one in enumerate([*before, *after])], place=lambda item: item["east"]
+    )
+
+
+PARTED = {"truck": (0.97, 0.169), "ghost": (0.19, 0.149)}
+UNSEEN = {"truck": (0.97, 0.259), "ghost": (0.19, 0.239)}
+SEEN = {"truck": (0.97, 0.02), "ghost": (0.19, 0.239)}
+SOUND_TAKEOVERS = {
+    "the truck is seen next": [PARTED, SEEN],
+    "both are seen next": [PARTED, SEEN | {"ghost": (0.19, 0.01)}],
+    "the reports come late": [PARTED, UNSEEN, SEEN],
+    "a neighbour is seen first": [PARTED, UNSEEN | {"neighbour": (0.97, 0.02)}, SEEN],
+}
+LOSSES = {
+    "the ghost takes its sightings": [PARTED, UNSEEN | {"ghost": (0.5, 0.02)}],
+    "the ghost takes them for a while": [PARTED, UNSEEN | {"ghost": (0.5, 0.02)}, SEEN],
+    "the ghost takes them and is believed": [PARTED, UNSEEN | {"ghost": (0.95, 0.02)}],
+    "a new track takes them": [PARTED, UNSEEN | {"new": (0.5, 0.02)}, SEEN],
+    "it is never seen again": [PARTED, UNSEEN],
+    "it is seen and has lost its belief": [PARTED, SEEN | {"truck": (0.5, 0.02)}],
+    "it is back at the prior": [PARTED | {"truck": (0.5, 0.02)}, SEEN],
+    "it is gone": [{"ghost": (0.19, 0.149)}, SEEN],
+    "it lingers beside a new track": [{"truck": (0.97, 0.169), "new": (0.5, 0.149)}, SEEN],
+    "it lingers long after the ghost is seen": [PARTED | {"ghost": (0.19, 0.02)}, SEEN],
+}
+
+
+@pytest.mark.parametrize("case", SOUND_TAKEOVERS)
+def test_an_inherited_ghost_is_not_a_forgotten_truck(case):
+    assert not list(promises.beliefs_survive(takeover(*SOUND_TAKEOVERS[case])))
+
+
+@pytest.mark.parametrize("case", LOSSES)
+def test_a_ghost_does_not_excuse_a_forgotten_truck(case):
+    assert list(promises.beliefs_survive(takeover(*LOSSES[case])))
