@@ -11,6 +11,7 @@ import convoy
 import pytest
 from machines import Machines
 from network import VEHICLES, WiredCluster, shell
+from open_bug import open_bug
 from recordings import read, write
 from rig import PROGRAM, harborline, read_log
 from test_client_clock import SHIFTED_CLOCK, preloadable
@@ -201,3 +202,19 @@ def test_drive_owns_up_to_a_second_of_scenes_that_died_with_their_leader(wired, 
         wired.kill(leader)
     said = drive.process.communicate()[1]
     assert (drive.process.returncode, "The log lacks" in said) == (int(trigger), trigger), said
+
+
+CAN_LIMIT_BACKOFF = os.path.exists("/proc/sys/net/ipv4/tcp_rto_max_ms")
+ON_OLD_KERNELS = [] if CAN_LIMIT_BACKOFF else [open_bug("FL4: before Linux 6.15, TCP's backoff has no limit")]
+
+
+@pytest.mark.parametrize("cut_s", [pytest.param(3.4, marks=ON_OLD_KERNELS)])
+def test_the_feed_resumes_whole_after_a_cut_that_took_four_retransmissions(wired, tmp_path, cut_s):
+    """Left to double its wait, TCP would not try a fifth time before the link was given up."""
+    leader = wired.segment("road-0")["leader"]
+    drive = wired.drive(write(tmp_path / "reports", standing(4, 50, seconds=8)), tmp_path / "log")
+    drive.wait_until(1)
+    with wired.without_tcp(VEHICLES, [leader]):
+        time.sleep(cut_s)
+    times = [one["t"] for one in drive.finish()["scene"] if one["segment"] == "road-0"]
+    assert times[-1] - times[0] > 7 and max(later - earlier for earlier, later in zip(times, times[1:])) < 1

@@ -7,6 +7,11 @@ namespace {
 
 // An end that only listens learns this soon that its peer lost power. Less costs packets on quiet links.
 constexpr int kProbeAfterS = 1;
+// TCP doubles its wait after each lost retransmission, so a link would stay silent long after a cut had
+// healed. This is the lowest limit that Linux takes. More spares a congested path.
+constexpr int kMostRetransmitWaitMs = 1000;
+// TCP_RTO_MAX_MS, which older headers lack. Kernels before 6.15 refuse it, and go on doubling.
+constexpr int kTcpRtoMaxMs = 44;
 
 void set_tcp_option(Socket& socket, int option, int value) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
@@ -25,6 +30,7 @@ void tune(Socket& socket, Duration patience) {
   socket.non_blocking(true, ignored);
   set_tcp_option(socket, TCP_NODELAY, 1);
   set_tcp_option(socket, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
+  set_tcp_option(socket, kTcpRtoMaxMs, kMostRetransmitWaitMs);
 }
 
 void probe_when_quiet(Socket& socket) {
