@@ -7,6 +7,8 @@ Found by a tester of the clients and connectors.
   All eight have `null` trust for 16 s, and then 0.3. The two keep 0.9. Every object is shown twice, nothing is verified, and a hider among the eight is never flagged.
   If the two then leave, the eight still have 0.3 eleven minutes later, since no witness is left to agree with them. `replay` and a live cluster both show it.
   In `replay` so do twelve honest cars, traffic at 8 m/s, errors of 5 to 20 m, and a pair that owns to a `sigma` of 3 m. So does a gap of 2 s in the honest cars' reports, where they had come first and had 0.9.
+- **A node's fault does it too.** The honest cars came first, and the two were lost. All three nodes were then paused three times, for about 2 s each. In 3 live runs of 12, the two ended at 0.9 and the eight at 0.3.
+  With no fault it is the other way round, so the fault raised the trust of the two, against promise 2. Two runs that killed the nodes did not show it.
 - **Control:** with no error everyone has 0.9. If there is only one such car, or the honest ones come first, only the displaced lose their weight. An error of 2 m is aligned away.
 - **Cause,** from reading alone: `Aligner::fit_of` in src/service/tracker/align.cpp calls a sighting astray if a track that two witnesses see is near it, and no witness sees its own. A lost vehicle has no weight, so it seconds nobody.
   Each honest newcomer is thus alone against the same two, however many agree with it. `count_lost` in src/service/trust/bearings.cpp then charges them all.
