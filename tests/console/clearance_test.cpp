@@ -22,16 +22,16 @@ class ClearanceTest : public testing::Test {
     ledger = {.flags = {{.record = {kBus, 1}, .state = listed}, {.record = {kBus, 2}}}};
   }
   // Why the command or the holder refuses.
-  std::string clear(std::map<std::uint32_t, Firmness> chosen, bool takes_earlier) const try {
+  std::string clear(std::map<FlagKey, Firmness> chosen, bool takes_earlier) const try {
     trust::Dossier held = dossier;
     const trust::Seen seen = terms_of({kBus, "bus", std::move(chosen), takes_earlier}, dossier, ledger);
     return trust::carry_out({.vehicle = kBus, .serial = 2}, seen, held).refusal;
   } catch (const Error& error) {
     return error.what();
   }
-  std::string clear_latest() const { return clear({{2, Firmness::kConfirmed}}, true); }
+  std::string clear_latest() const { return clear({{FlagKey{2}, Firmness::kConfirmed}}, true); }
   std::string clear_as_listed(Firmness first) const {
-    return clear({{1, first}, {2, Firmness::kOpen}}, false);
+    return clear({{FlagKey{1}, first}, {FlagKey{2}, Firmness::kOpen}}, false);
   }
 
   trust::Dossier dossier;
@@ -44,6 +44,12 @@ TEST_F(ClearanceTest, AConfirmedFlagIsSparedThoughTheLedgerLacksIt) {
   ledger.flags.clear();
   EXPECT_THAT(clear_latest(), HasSubstr("bus-1 was not chosen though it is confirmed"));
   EXPECT_EQ(clear_as_listed(Firmness::kConfirmed), "");
+}
+
+TEST_F(ClearanceTest, AFlagIsNotTakenUnnamedWithAnotherOfTheSameSerial) {
+  dossier = {.flags_raised = 2, .open_flags = {{.serial = 2}, {.serial = 2, .mark = FlagMark{7}}}};
+  EXPECT_THAT(clear_latest(), HasSubstr("bus-2.00000007 was not chosen"));
+  EXPECT_EQ(clear({{FlagKey{2}, Firmness::kOpen}, {FlagKey{2, FlagMark{7}}, Firmness::kOpen}}, true), "");
 }
 
 TEST_F(ClearanceTest, AFlagThatWasHeldSinceItWasListedIsSpared) {

@@ -15,7 +15,7 @@ FlagRecord flag(VehicleId vehicle, std::uint32_t serial, Duration time) {
 }
 
 std::string cleared_for(const Ledger& ledger, VehicleId vehicle, std::uint32_t serial) {
-  const LedgerFlag& found = *ledger.find(vehicle, serial);
+  const LedgerFlag& found = *ledger.find(vehicle, {serial});
   return found.state == FlagState::kCleared ? found.history.back().reason : "still open";
 }
 
@@ -52,9 +52,9 @@ TEST(Ledger, TheSettingHoldsAFlagOnlyWhileItIsOn) {
                    {.vehicle = kLiar, .serial = 3, .kind = FlagEventKind::kWorkedOff, .first_serial = 3}};
   for (const bool is_on : {false, true}) {
     const Ledger ledger = join({{RegionId{0}, stored}}, {}, is_on);
-    EXPECT_EQ(ledger.find(kLiar, 1)->state, is_on ? FlagState::kHeld : FlagState::kOpen);
-    EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
-    EXPECT_EQ(ledger.find(kLiar, 3)->state, FlagState::kWorkedOff);
+    EXPECT_EQ(ledger.find(kLiar, {1})->state, is_on ? FlagState::kHeld : FlagState::kOpen);
+    EXPECT_EQ(ledger.find(kLiar, {2})->state, FlagState::kHeld);
+    EXPECT_EQ(ledger.find(kLiar, {3})->state, FlagState::kWorkedOff);
   }
 }
 
@@ -70,11 +70,11 @@ TEST(Ledger, AnEventChangesOnlyTheFlagsThatItCoversAndThatAreStillOpen) {
                         flag(kOther, 1, 1s)},
               .events = {event(kHeld, 1, 3, 7s), event(kWorkedOff, 1, 1, 2s), event(kConfirmed, 3, 3, 5s)}}}},
            {});
-  EXPECT_EQ(ledger.find(kLiar, 1)->state, FlagState::kWorkedOff);
-  EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
-  EXPECT_EQ(ledger.find(kLiar, 3)->state, FlagState::kConfirmed);
-  EXPECT_EQ(ledger.find(kLiar, 4)->state, FlagState::kOpen);
-  EXPECT_EQ(ledger.find(kOther, 1)->state, FlagState::kOpen);
+  EXPECT_EQ(ledger.find(kLiar, {1})->state, FlagState::kWorkedOff);
+  EXPECT_EQ(ledger.find(kLiar, {2})->state, FlagState::kHeld);
+  EXPECT_EQ(ledger.find(kLiar, {3})->state, FlagState::kConfirmed);
+  EXPECT_EQ(ledger.find(kLiar, {4})->state, FlagState::kOpen);
+  EXPECT_EQ(ledger.find(kOther, {1})->state, FlagState::kOpen);
   EXPECT_EQ(ledger.open_count(), 4);
 }
 
@@ -85,8 +85,8 @@ TEST(Ledger, AHeldFlagIsNotShownAsWorkedOffWithItsNeighbours) {
       {{RegionId{0},
         {.flags = {flag(kLiar, 1, 1s), held}, .events = {event(FlagEventKind::kWorkedOff, 1, 2, 700s)}}}},
       {});
-  EXPECT_EQ(ledger.find(kLiar, 1)->state, FlagState::kWorkedOff);
-  EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kHeld);
+  EXPECT_EQ(ledger.find(kLiar, {1})->state, FlagState::kWorkedOff);
+  EXPECT_EQ(ledger.find(kLiar, {2})->state, FlagState::kHeld);
 }
 
 TEST(Ledger, AFlagKeepsItsStateWhenAnotherRegionDropsItsEvents) {
@@ -100,10 +100,10 @@ TEST(Ledger, AFlagKeepsItsStateWhenAnotherRegionDropsItsEvents) {
                                FlagState::kCleared,   FlagState::kHeld,      FlagState::kConfirmed,
                                FlagState::kOpen};
   for (std::uint32_t serial = 1; serial <= 7; ++serial)
-    EXPECT_EQ(ledger.find(kLiar, serial)->state, kStates.at(serial - 1)) << serial;
-  EXPECT_EQ(ledger.find(kLiar, 3)->closing(), nullptr) << "a later clear is not taken for its own";
-  EXPECT_NE(ledger.find(kLiar, 4)->closing(), nullptr);
-  EXPECT_EQ(ledger.find(kLiar, 5)->hold, HoldCause::kDuration);
+    EXPECT_EQ(ledger.find(kLiar, {serial})->state, kStates.at(serial - 1)) << serial;
+  EXPECT_EQ(ledger.find(kLiar, {3})->closing(), nullptr) << "a later clear is not taken for its own";
+  EXPECT_NE(ledger.find(kLiar, {4})->closing(), nullptr);
+  EXPECT_EQ(ledger.find(kLiar, {5})->hold, HoldCause::kDuration);
   EXPECT_EQ(ledger.events.size(), 2);
 }
 
@@ -114,9 +114,9 @@ TEST(Ledger, AClearThatASlowClockDatedStillEndsAFlagsHistory) {
         {.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s)},
          .events = {event(kCleared, 1, 2, 3s), event(kWorkedOff, 1, 1, 4s), event(kConfirmed, 2, 2, 5s)}}}},
       {});
-  EXPECT_EQ(ledger.find(kLiar, 1)->state, FlagState::kWorkedOff);
-  EXPECT_EQ(ledger.find(kLiar, 2)->state, FlagState::kCleared);
-  EXPECT_EQ(ledger.find(kLiar, 2)->history.size(), 2);
+  EXPECT_EQ(ledger.find(kLiar, {1})->state, FlagState::kWorkedOff);
+  EXPECT_EQ(ledger.find(kLiar, {2})->state, FlagState::kCleared);
+  EXPECT_EQ(ledger.find(kLiar, {2})->history.size(), 2);
 }
 
 TEST(Ledger, TwoOperatorsDecisionsOfOneMomentAreBothOnTheRecord) {
@@ -136,6 +136,30 @@ TEST(Ledger, TwoLeadersOfOneRegionGiveEachRecordOnceAndTheNewestFlagFirst) {
   EXPECT_EQ(ledger.flags.front().record.vehicle, kOther);
   ASSERT_EQ(ledger.vouches.size(), 1);
   EXPECT_EQ(ledger.vouches.front().second.by, "ann");
+}
+
+TEST(Ledger, AClearTakesOnlyTheFlagsThatItNamesOrElseThoseWithoutAMark) {
+  const std::vector<FlagKey> keys{{1}, {1, FlagMark{7}}, {1, FlagMark{8}}, {5000, FlagMark{9}}};
+  host::RegionFlags raised;
+  for (const FlagKey key : keys)
+    raised.flags.push_back({.vehicle = kLiar, .serial = key.serial, .mark = key.mark});
+  const auto closed_by = [&](const FlagEvent& clear, bool is_dropped) {
+    host::RegionFlags decided{.events = {clear}};
+    if (is_dropped) decided = {.outcomes = {{kLiar, outcomes_of(clear)}}};
+    const Ledger ledger = join({{RegionId{0}, raised}, {RegionId{1}, decided}}, {});
+    std::vector<FlagKey> closed;
+    for (const FlagKey key : keys) {
+      EXPECT_EQ(ledger.find(kLiar, key)->shares_serial, key.serial == 1);
+      if (ledger.find(kLiar, key)->is_closed()) closed.push_back(key);
+    }
+    return closed;
+  };
+  for (const bool is_dropped : {false, true}) {
+    EXPECT_EQ(closed_by({.vehicle = kLiar, .serial = 5000}, is_dropped), std::vector{keys[0]});
+    for (const FlagKey key : keys)
+      EXPECT_EQ(closed_by({.vehicle = kLiar, .serial = key.serial, .flags = {key}}, is_dropped),
+                std::vector{key});
+  }
 }
 
 }  // namespace

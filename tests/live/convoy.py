@@ -38,13 +38,13 @@ def centre(second):
     return 420 + SPEED * second if second < 60 else 2600 + SPEED * (second - 90)
 
 
-def write_city(path):
+def write_city(path, road_count=6):
     def line(index):
         ends = [lat_lon(SEGMENT_M * end, 0)[::-1] for end in (index, index + 1)]
         geometry = {"type": "LineString", "coordinates": ends}
         return {"type": "Feature", "properties": {"id": f"road-{index}"}, "geometry": geometry}
 
-    roads = [line(index) for index in range(6)]
+    roads = [line(index) for index in range(road_count)]
     path.write_text(json.dumps({"type": "FeatureCollection", "features": roads}))
     return path
 

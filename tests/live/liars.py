@@ -15,12 +15,12 @@ def hides_and_then_invents(truck, second):
     return [truck, phantom] if second >= 7 else hides(truck, second)
 
 
-def catch(cluster, names, lie=hides, seconds=6.5):
+def catch(cluster, names, lie=hides, seconds=6.5, east=100, witnesses=4):
     """`lie` says what each lists in place of the truck that it stands by."""
     sketch = Sketch([], seconds=seconds, stagger_s=0.001)
     for index, name in enumerate(names):
-        truck = Thing("truck", (100 + 200 * index, 0))
-        liar, *honest = ring(5, truck.place)
+        truck = Thing("truck", (east + 200 * index, 0))
+        liar, *honest = ring(1 + witnesses, truck.place)
 
         def tells(second, seen, truck=truck):
             return [thing for thing in seen if thing is not truck] + lie(truck, second)

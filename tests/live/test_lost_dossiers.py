@@ -1,15 +1,16 @@
 """A flag that another region has on record outlives the loss of its dossier."""
 
+import json
 import shutil
 import time
 
 import convoy
 import pytest
-from liars import states
+from liars import catch, states
 from recordings import write
 from rig import Cluster, eventually
 from test_after_operators import dossier, is_alarmed
-from trial import copy_disk, end, swap_disk
+from trial import copy_disk, end, paused, swap_disk
 
 
 def members_of(cluster, region):
@@ -91,3 +92,38 @@ def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city):
         cluster.settle()
         cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
         assert dossier(cluster, "hider")["flags"] == 1
+
+
+def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_path):
+    with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), nodes=12) as cluster:
+        cluster.settle()
+        home, away = members_of(cluster, "r4"), members_of(cluster, "r0")
+        assert not set(home) & set(away)
+        with paused(cluster, *home):
+            backups = {node: copy_disk(cluster, node) for node in home}
+        cluster.settle()
+        catch(cluster, ["bus35"])
+        cluster.run("flags confirm", "bus35-1", "--reason", "on camera")
+        time.sleep(14)  # It is parked.
+        assert dossier(cluster, "bus35")["holder"] == "r4"
+        end(cluster, *home)
+        for node, backup in backups.items():
+            swap_disk(cluster, node, backup)
+        with paused(cluster, *away[:3]):
+            cluster.run("up", "--timeout", 3, check=False)
+            catch(cluster, ["bus35"], east=2250, witnesses=7)
+            cluster.run("flags clear", "bus35-1", "--reason", "a false flag")
+        cluster.settle()
+
+        eventually(lambda: dossier(cluster, "bus35")["behind"])
+        ids = {state: name for name, state in states(cluster).items()}
+        assert set(ids) == {"confirmed", "cleared"}
+        for state, region in (("confirmed", "r0"), ("cleared", "r4")):
+            assert json.loads(cluster.run("flags show", ids[state], "--json").stdout)["region"] == region
+        assert ids["confirmed"] in cluster.run("flags clear", "bus35-1", "--reason", "which?", check=False).stderr
+        cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
+        cluster.run("flags clear", ids["cleared"], "--reason", "a false flag")
+        assert (dossier(cluster, "bus35")["flags"], states(cluster)[ids["confirmed"]]) == (1, "confirmed")
+        cluster.run("flags clear", ids["confirmed"], "--reason", "its sensor was replaced")
+        assert set(states(cluster).values()) == {"cleared"}
+        assert not dossier(cluster, "bus35")["behind"]

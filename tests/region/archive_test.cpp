@@ -104,5 +104,18 @@ TEST(Holdings, ShowAFlagClosedOnlyByADossierThatKnewOfItAndIsBelieved) {
   EXPECT_FALSE(shows_closed(1));
 }
 
+TEST_F(FullArchive, KeepsBothFlagsThatShareASerial) {
+  for (const FlagMark mark : {FlagMark{7}, FlagMark{8}})
+    archive.add(FlagEvidence{.flag = {.vehicle = VehicleId{1}, .serial = 1, .mark = mark}});
+  sync();
+  EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(1, 1));
+}
+
+TEST(Archive, ReadsOutcomesThatWereStoredWithoutMarks) {
+  const Bytes stored{0x0a, 4, 1, 3, raw(FlagEventKind::kCleared), 0};
+  const Archive archive(State{{{Table::kOutcomes, raw(kCrowd)}, stored}});
+  EXPECT_THAT(archive.outcomes().at(kCrowd), ElementsAre(FlagOutcome{3, FlagEventKind::kCleared}));
+}
+
 }  // namespace
 }  // namespace harborline::region

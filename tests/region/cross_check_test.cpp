@@ -1,5 +1,4 @@
 // A home whose disks have all gone back learns from other regions what it has lost.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -7,6 +6,7 @@
 #include "base/codec.h"
 #include "region/keys.h"
 #include "schema/message.h"
+#include "schema/stored_flags.h"
 #include "tests/region/street.h"
 #include "trust/decisions.h"
 
@@ -31,6 +31,20 @@ class CrossCheckTest : public testing::Test, protected Street {
     home.committed = backup;
     restart(home_site);
   }
+  void park_and_restore_home(const State& backup, Duration then_wait = 500ms) {
+    park();
+    restore_home(backup);
+    wait(then_wait);
+  }
+  // The liar is then driving at its home.
+  void lose_flag_of_silent_region() {
+    const State backup = home.committed;
+    catch_liar();
+    park();
+    away.cut_off = true;
+    restore_home(backup);
+    gather(-away_m, 20s);
+  }
   // The liar is driving away from its home meanwhile.
   void order(FlagEventKind kind) {
     gather(away_m, 1s);
@@ -46,7 +60,8 @@ class CrossCheckTest : public testing::Test, protected Street {
   }
   bool is_alarmed() const { return home.region->rollback_seen() || away.region->rollback_seen(); }
   // As two vouches leave a region that has lost every disk.
-  void accept_loss_of_home() {
+  void park_and_accept_loss_of_home() {
+    park();
     restore_home({});
     home.committed[{Table::kAcceptedLoss}] = encode(now.wall);
     home.committed[{Table::kVouch, home.epoch + 1}] = {};
@@ -65,9 +80,7 @@ TEST_F(CrossCheckTest, AVehicleWhoseFlagItsHomeHasLostGetsNoWeightAndNoOtherSuff
   park();
   const State backup = home.committed;
   catch_liar();
-  park();
-  restore_home(backup);
-  wait(500ms);
+  park_and_restore_home(backup);
   EXPECT_TRUE(home.region->rollback_seen());
   EXPECT_FALSE(has_weight("liar"));
   for (const char* honest : {"a", "b", "c"}) EXPECT_TRUE(has_weight(honest));
@@ -77,9 +90,7 @@ TEST_F(CrossCheckTest, NorDoesOneThatItsHomeHasForgottenAndItsNextFlagHasAnIdOfI
   const State backup = home.committed;
   catch_liar();
   order(FlagEventKind::kCleared);
-  park();
-  restore_home(backup);
-  wait(500ms);
+  park_and_restore_home(backup);
   EXPECT_FALSE(has_weight("liar"));
   order(FlagEventKind::kCleared);
   catch_liar();
@@ -88,12 +99,7 @@ TEST_F(CrossCheckTest, NorDoesOneThatItsHomeHasForgottenAndItsNextFlagHasAnIdOfI
 }
 
 TEST_F(CrossCheckTest, ALateAnswerFindsTheDossierAfterATakeoverAndAHandoff) {
-  const State backup = home.committed;
-  catch_liar();
-  park();
-  away.cut_off = true;
-  restore_home(backup);
-  gather(-away_m, 20s);
+  lose_flag_of_silent_region();
   EXPECT_TRUE(home.stamp_of("liar")) << "a silent region keeps weight from nobody";
   fail_over(home_site);
   away.cut_off = false;
@@ -107,18 +113,14 @@ TEST_F(CrossCheckTest, ALostConfirmationIsNoticed) {
   park();
   const State backup = home.committed;
   order(FlagEventKind::kConfirmed);
-  park();
-  restore_home(backup);
-  wait(500ms);
+  park_and_restore_home(backup);
   EXPECT_FALSE(has_weight("liar"));
 }
 
 TEST_F(CrossCheckTest, ForgottenTransfersRaiseTheAlarmOnceThoughNoFlagIsLost) {
   const State backup = home.committed;
   gather(away_m, 2s);
-  park();
-  restore_home(backup);
-  wait(1s);
+  park_and_restore_home(backup, 1s);
   const auto seen = home.region->rollback_seen();
   EXPECT_TRUE(seen);
   restart(home_site);
@@ -139,8 +141,7 @@ TEST_F(CrossCheckTest, AHolderThatHasGoneBackLearnsThatItsDossierHasMovedOn) {
 
 TEST_F(CrossCheckTest, AnAcceptedLossFreesNoVehicleWithAnOpenFlag) {
   catch_liar();
-  park();
-  accept_loss_of_home();
+  park_and_accept_loss_of_home();
   wait(500ms);
   EXPECT_FALSE(has_weight("liar"));
 }
@@ -148,8 +149,7 @@ TEST_F(CrossCheckTest, AnAcceptedLossFreesNoVehicleWithAnOpenFlag) {
 TEST_F(CrossCheckTest, AnAcceptedLossOfAClosedFlagRaisesNoAlarmAtAnyRestart) {
   catch_liar();
   order(FlagEventKind::kCleared);
-  park();
-  accept_loss_of_home();
+  park_and_accept_loss_of_home();
   for (int restarts = 0; restarts < 2; ++restarts) {
     wait(1s);
     EXPECT_TRUE(has_weight("liar"));
@@ -178,19 +178,72 @@ TEST_F(CrossCheckTest, SoundRestartsRaiseNoAlarmAndOneAtRestChangesNoRecord) {
   EXPECT_FALSE(is_alarmed());
 }
 
-// GR2, a known issue. It passes only for as long as its inner check fails.
-TEST_F(CrossCheckTest, AFlagThatIsRaisedBeforeALateAnswerHasAnIdOfItsOwn) {
-  gather(-away_m, 2s);
-  const State backup = home.committed;
-  catch_liar();
-  park();
-  away.cut_off = true;
-  restore_home(backup);
-  gather(-away_m, 20s);
-  gather(-away_m, 3500ms, true);
-  ASSERT_EQ(away.flags.size(), 1U);
-  ASSERT_EQ(home.flags.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(home.flags[0].serial, away.flags[0].serial), "serial");
+// The liar is flagged again at its restored home, while the region with its first flag is cut off.
+class ReusedSerialTest : public CrossCheckTest {
+ protected:
+  void SetUp() override {
+    gather(-away_m, 2s);
+    lose_flag_of_silent_region();
+    gather(-away_m, 3500ms, true);
+    ASSERT_EQ(away.flags.size(), 1U);
+    ASSERT_EQ(home.flags.size(), 1U);
+  }
+  void hear_late_answer() {
+    away.cut_off = false;
+    gather(-away_m, 6s);
+  }
+  void order_at_home(FlagEventKind kind, const trust::Seen& seen) {
+    home.region->receive(RegionId{},
+                         inquiry(liar, {}, FlagEvent{liar, 1, now.wall, "ada", "why", kind}, seen), now);
+    gather(-away_m, 1s);
+  }
+  void put_first_back() {
+    order_at_home(FlagEventKind::kHeld,
+                  {.flags = {{away.flags[0].key()}}, .lost = trust::LostFlag{.confirmed = true}});
+  }
+  const trust::Dossier& dossier() const { return home.region->holdings().all().at(liar).dossier; }
+};
+
+TEST_F(ReusedSerialTest, AFlagThatIsRaisedBeforeALateAnswerHasAnIdOfItsOwn) {
+  EXPECT_NE(home.flags[0].key(), away.flags[0].key());
+  hear_late_answer();
+  EXPECT_TRUE(dossier().behind);
+  const trust::Seen before = trust::seen_in(dossier());
+  put_first_back();
+  EXPECT_EQ(dossier().open_flags.size(), 2U);
+  order_at_home(FlagEventKind::kCleared, {dossier().decisions.count, before.flags});
+  EXPECT_EQ(dossier().open_flags.size(), 2U) << "a clear of the second alone is refused";
+}
+
+TEST_F(ReusedSerialTest, ClearingTheNewFlagLeavesTheOldToBeFoundPutBackAndCleared) {
+  order_at_home(FlagEventKind::kCleared, trust::seen_in(dossier()));
+  EXPECT_TRUE(home.events.back().covers(home.flags[0].key()));
+  EXPECT_FALSE(home.events.back().covers(away.flags[0].key()));
+  fail_over(home_site);
+  hear_late_answer();
+  EXPECT_FALSE(home.stamp_of("liar"));
+  put_first_back();
+  ASSERT_EQ(dossier().open_flags.size(), 1U);
+  EXPECT_EQ(dossier().open_flags[0].confirmed, trust::Confirmed::kYes);
+  order_at_home(FlagEventKind::kCleared, trust::seen_in(dossier()));
+  EXPECT_TRUE(home.events.back().covers(away.flags[0].key()));
+  put_first_back();
+  restart(home_site);
+  hear_late_answer();
+  EXPECT_TRUE(dossier().open_flags.empty() && !dossier().behind);
+}
+
+TEST_F(ReusedSerialTest, AnOldFlagThatWasClosedCostsOneRestoringAndNoMore) {
+  order_at_home(FlagEventKind::kCleared, trust::seen_in(dossier()));
+  const FlagEvent clear{.vehicle = liar, .serial = 1, .flags = {away.flags[0].key()}};
+  away.committed[{Table::kClearance, raw(liar), 1}] = schema::stored(clear);
+  fail_over(1 - home_site);
+  hear_late_answer();
+  EXPECT_TRUE(dossier().behind);
+  order_at_home(FlagEventKind::kCleared, trust::seen_in(dossier()));
+  restart(home_site);
+  hear_late_answer();
+  EXPECT_FALSE(dossier().behind);
 }
 
 // A home of four regions, whose dossier has skipped the serial of a flag that region 1 raised.

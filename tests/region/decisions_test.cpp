@@ -133,9 +133,11 @@ TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
   const Archive successor(state);
   EXPECT_EQ(successor.events().size(), 8192U);
   using testing::ElementsAre, testing::FieldsAre, testing::Pair;
-  EXPECT_THAT(successor.outcomes(),
-              ElementsAre(Pair(VehicleId{1}, ElementsAre(FieldsAre(1, kConfirmed, HoldCause::kNone))),
-                          Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone)))));
+  EXPECT_THAT(
+      successor.outcomes(),
+      ElementsAre(
+          Pair(VehicleId{1}, ElementsAre(FieldsAre(1, kConfirmed, HoldCause::kNone, FlagMark::kNone))),
+          Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone, FlagMark::kNone)))));
 }
 
 TEST(LostFlags, ALostConfirmationIsPutBackOnce) {

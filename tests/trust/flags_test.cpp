@@ -175,5 +175,23 @@ TEST(StoredDossier, DamagedBytesGiveASoundDossierOrNone) {
   }
 }
 
+TEST(Flags, ADossierTellsItsLatestFlagsFromALostCopysAndTakesOlderOnesAsItsOwn) {
+  Dossier dossier;
+  for (std::size_t count = 0; count <= kFlagsRemembered; ++count) {
+    dossier.mark({raise_flag({}, 1, false, dossier)->serial, FlagMark{7}});
+    dossier.clear_flags();
+  }
+  dossier = read_dossier(stored(dossier)).value();
+  EXPECT_TRUE(dossier.knows_of({1, FlagMark{7}}) && dossier.knows_of({2, FlagMark{7}}));
+  EXPECT_FALSE(dossier.knows_of({2, FlagMark{8}}) || dossier.knows_of({2}));
+
+  const FlagKey lost{kFlagsRemembered, FlagMark{8}};
+  dossier.merge_flags(
+      {.flags_raised = lost.serial, .open_flags = {{.serial = lost.serial, .mark = lost.mark}}});
+  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::mark, lost.mark)));
+  EXPECT_TRUE(dossier.knows_of(lost) && dossier.knows_of({lost.serial, FlagMark{7}}));
+  EXPECT_EQ(dossier.latest_flags.size(), kFlagsRemembered);
+}
+
 }  // namespace
 }  // namespace harborline::trust

@@ -7,15 +7,29 @@
 
 namespace harborline {
 
-// What a FlagEvent did, without who, when and why. It outlives the event, in three bytes or so, because the
-// flag may be kept by another region, for however long.
+// What a FlagEvent did to one flag, without who, when and why. It outlives the event, in seven bytes or so,
+// because the flag may be kept by another region, for however long.
 struct FlagOutcome {
-  std::uint32_t serial = 0;  // A clear also took those before it that were open.
+  std::uint32_t serial = 0;  // With no mark, a clear also took the open flags before it that have none.
   FlagEventKind kind{};
   HoldCause hold = HoldCause::kNone;
+  FlagMark mark{};
 
-  void fields(auto& io) { io(Varint{serial}, kind, hold); }
+  FlagKey key() const { return {serial, mark}; }
+  bool covers(FlagKey flag) const {
+    const bool takes_earlier = kind == FlagEventKind::kCleared && mark == FlagMark::kNone;
+    return flag.mark == mark && (takes_earlier ? flag.serial <= serial : flag.serial == serial);
+  }
+  bool operator==(const FlagOutcome&) const = default;
+  void fields(auto& io) { io(Varint{serial}, kind, hold, mark); }
 };
+
+inline std::vector<FlagOutcome> outcomes_of(const FlagEvent& event) {
+  std::vector<FlagOutcome> outcomes;
+  for (const FlagKey flag : event.flags) outcomes.push_back({flag.serial, event.kind, event.hold, flag.mark});
+  if (outcomes.empty()) outcomes.push_back({event.serial, event.kind, event.hold});
+  return outcomes;
+}
 
 // Each vehicle's are in the order of their events.
 using FlagOutcomes = std::map<VehicleId, std::vector<FlagOutcome>>;

@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "base/contains.h"
 #include "model/scene.h"
 
 namespace harborline {
@@ -69,6 +70,22 @@ constexpr std::string_view name_of(HoldCause cause) {
   return kNames[raw(cause)];
 }
 
+// Taken from the time at which a flag was raised. Flags that releases up to 0.4.0 raised have none.
+enum class FlagMark : std::uint32_t { kNone };
+
+inline FlagMark mark_at(WallTime raised) {
+  return static_cast<FlagMark>(static_cast<std::uint64_t>(raised.time_since_epoch() / 1us) % UINT32_MAX + 1);
+}
+
+// One of a vehicle's flags. A dossier that has gone back gives a serial again, but with another mark.
+struct FlagKey {
+  std::uint32_t serial = 0;
+  FlagMark mark{};
+
+  auto operator<=>(const FlagKey&) const = default;
+  void fields(auto& io) { io(serial, mark); }
+};
+
 // A flag as it was raised. What happened to it later is in FlagEvents.
 struct FlagRecord {
   VehicleId vehicle{};
@@ -83,10 +100,12 @@ struct FlagRecord {
   MakeId make = kDefaultMake;
   GroupId group{};      // Zero if not known.
   std::string segment;  // Its name on the map of that time. Empty if not known.
+  FlagMark mark{};
 
+  FlagKey key() const { return {serial, mark}; }
   bool held() const { return hold != HoldCause::kNone; }
   void fields(auto& io) {
-    io(vehicle, serial, time, kind, object, position, witnessed_by, hold, make, group, segment);
+    io(vehicle, serial, time, kind, object, position, witnessed_by, hold, make, group, segment, mark);
   }
 };
 
@@ -98,8 +117,8 @@ constexpr std::string_view name_of(FlagEventKind kind) {
   return kNames[raw(kind)];
 }
 
-// What an operator or a rule did to those of a vehicle's flags, from `first_serial` to `serial`, that were
-// still open.
+// What an operator or a rule did to a vehicle's open flags, whose serials are from `first_serial` to
+// `serial`.
 struct FlagEvent {
   VehicleId vehicle{};
   std::uint32_t serial = 0;
@@ -109,10 +128,15 @@ struct FlagEvent {
   FlagEventKind kind = FlagEventKind::kCleared;
   HoldCause hold = HoldCause::kNone;  // For kHeld and kConfirmed.
   std::uint32_t first_serial = 1;
+  std::vector<FlagKey> flags;  // Those that it took. If it names none, it took those that have no mark.
 
+  bool covers(FlagKey flag) const {
+    if (!flags.empty()) return contains(flags, flag);
+    return flag.mark == FlagMark::kNone && first_serial <= flag.serial && flag.serial <= serial;
+  }
   bool closes() const { return kind == FlagEventKind::kCleared || kind == FlagEventKind::kWorkedOff; }
   bool operator==(const FlagEvent&) const = default;
-  void fields(auto& io) { io(vehicle, serial, time, by, reason, kind, hold, first_serial); }
+  void fields(auto& io) { io(vehicle, serial, time, by, reason, kind, hold, first_serial, flags); }
 };
 
 // One second of one region.

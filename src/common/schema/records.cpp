@@ -133,6 +133,7 @@ pb::Flag to_message(const FlagRecord& flag) {
   out.set_make(raw(flag.make));
   out.set_group(raw(flag.group));
   out.set_segment(flag.segment);
+  out.set_mark(raw(flag.mark));
   return out;
 }
 
@@ -146,7 +147,8 @@ FlagRecord from_message(const pb::Flag& message) {
                   .hold = enum_of(message.hold(), HoldCause::kUpgrade),
                   .make = MakeId{message.make()},
                   .group = GroupId{message.group()},
-                  .segment = message.segment()};
+                  .segment = message.segment(),
+                  .mark = FlagMark{message.mark()}};
   for (const std::uint64_t witness : message.witnessed_by()) flag.witnessed_by.push_back(VehicleId{witness});
   return flag;
 }
@@ -161,11 +163,18 @@ pb::FlagEvent to_message(const FlagEvent& event) {
   out.set_hold(raw(event.hold));
   out.set_by(event.by);
   out.set_reason(event.reason);
+  for (const FlagKey flag : event.flags) {
+    pb::FlagKey& named = *out.add_flags();
+    named.set_serial(flag.serial);
+    named.set_mark(raw(flag.mark));
+  }
   return out;
 }
 
 // An event of an unknown kind must not close a flag.
 FlagEvent from_message(const pb::FlagEvent& message) {
+  std::vector<FlagKey> flags;
+  for (const pb::FlagKey& named : message.flags()) flags.push_back({named.serial(), FlagMark{named.mark()}});
   return {.vehicle = VehicleId{message.vehicle()},
           .serial = message.serial(),
           .time = time_of(message.time_us()),
@@ -173,7 +182,8 @@ FlagEvent from_message(const pb::FlagEvent& message) {
           .reason = message.reason(),
           .kind = enum_of(message.kind(), FlagEventKind::kHeld),
           .hold = enum_of(message.hold(), HoldCause::kUpgrade),
-          .first_serial = message.first_serial()};
+          .first_serial = message.first_serial(),
+          .flags = std::move(flags)};
 }
 
 pb::FlagEvidence to_message(const FlagEvidence& evidence) {

@@ -42,7 +42,8 @@ std::uint64_t revision_of(const region::Archive& archive) {
   for (const FlagEvent& event : archive.events())
     add(event.vehicle, event.serial, event.time.time_since_epoch().count(), event.kind);
   for (const auto& [vehicle, outcomes] : archive.outcomes()) {
-    for (const FlagOutcome& outcome : outcomes) add(vehicle, outcome.serial, outcome.kind, outcome.hold);
+    for (const FlagOutcome& outcome : outcomes)
+      add(vehicle, outcome.serial, outcome.kind, outcome.hold, outcome.mark);
   }
   return revision;
 }
@@ -151,10 +152,10 @@ void Host::report_evidence(const Asker& asker, const AskEvidence& question) {
   // The register's state includes what is pending, and the archive says what is committed.
   const auto& flags = leadership->region().archive().flags();
   const bool committed = std::any_of(flags.begin(), flags.end(), [&](const FlagRecord& flag) {
-    return flag.vehicle == question.vehicle && flag.serial == question.serial;
+    return flag.vehicle == question.vehicle && flag.key() == question.flag;
   });
   const State& state = registers_.state(question.region);
-  const auto stored = state.find(region::Archive::flag_key(question.vehicle, question.serial));
+  const auto stored = state.find(region::Archive::flag_key(question.vehicle, question.flag));
   auto evidence =
       committed && stored != state.end() ? schema::read_flag(stored->first, stored->second) : std::nullopt;
   feed_.reply(asker,

@@ -50,6 +50,7 @@ struct Subject {
   std::uint32_t serial = 0;
   std::string reason;
   trust::Seen seen;
+  FlagMark mark{};
 };
 
 void put(const Subject& subject, operators::Subject* out) {
@@ -58,6 +59,7 @@ void put(const Subject& subject, operators::Subject* out) {
   out->set_serial(subject.serial);
   out->set_reason(subject.reason);
   out->set_seen(field_of(encode(subject.seen)));
+  out->set_mark(raw(subject.mark));
 }
 
 template <class Order>
@@ -238,8 +240,9 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
     case operators::Request::kAskFlags:
       return question_in(message.ask_flags());
     case operators::Request::kAskEvidence:
-      return AskEvidence{region_in(message.ask_evidence()), VehicleId{message.ask_evidence().vehicle()},
-                         message.ask_evidence().serial()};
+      return AskEvidence{region_in(message.ask_evidence()),
+                         VehicleId{message.ask_evidence().vehicle()},
+                         {message.ask_evidence().serial(), FlagMark{message.ask_evidence().mark()}}};
     case operators::Request::kAskDossier:
       return AskDossier{VehicleId{message.ask_dossier().vehicle()}};
     case operators::Request::kClearFlags:
@@ -299,7 +302,11 @@ Bytes serialize_request(const OperatorRequest& request) {
                  [&](const AskStatus&) { out.mutable_ask_status(); },
                  [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },
                  [&](const AskEvidence& ask) {
-                   put({ask.region, ask.vehicle, ask.serial}, out.mutable_ask_evidence());
+                   put({.region = ask.region,
+                        .vehicle = ask.vehicle,
+                        .serial = ask.flag.serial,
+                        .mark = ask.flag.mark},
+                       out.mutable_ask_evidence());
                  },
                  [&](const AskDossier& ask) { put({.vehicle = ask.vehicle}, out.mutable_ask_dossier()); },
                  [&](const ClearFlags& order) {

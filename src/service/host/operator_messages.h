@@ -36,7 +36,7 @@ struct AskFlags {
 struct AskEvidence {
   RegionId region{};
   VehicleId vehicle{};
-  std::uint32_t serial = 0;
+  FlagKey flag;
 };
 
 // Any node finds the holder.

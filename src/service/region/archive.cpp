@@ -16,20 +16,28 @@ namespace {
 constexpr std::size_t kMostClips = 256;
 constexpr std::size_t kMostRecords = 8192;
 
-Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.serial); }
+Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.key()); }
+
+struct UnmarkedOutcome : FlagOutcome {
+  void fields(auto& io) { io(Varint{serial}, kind, hold); }
+};
+
+std::optional<std::vector<FlagOutcome>> outcomes_in(const pb::Outcomes& saved) {
+  if (const auto unmarked = decode<std::vector<UnmarkedOutcome>>(schema::bytes_in(saved.unmarked())))
+    return std::vector<FlagOutcome>(unmarked->begin(), unmarked->end());
+  return decode<std::vector<FlagOutcome>>(schema::bytes_in(saved.outcomes()));
+}
 
 }  // namespace
 
-bool is_closed(std::uint32_t serial, std::span<const FlagOutcome> outcomes) {
+bool is_closed(FlagKey flag, std::span<const FlagOutcome> outcomes) {
   bool is_held = false;
   bool is_worked_off = false;
   for (const FlagOutcome& outcome : outcomes) {
-    if (outcome.kind == FlagEventKind::kCleared) {
-      if (outcome.serial >= serial) return true;
-    } else if (outcome.serial == serial && !is_raising(outcome) &&
-               (outcome.kind != FlagEventKind::kHeld || outcome.hold != HoldCause::kSetting)) {
+    if (!outcome.covers(flag) || is_raising(outcome)) continue;
+    if (outcome.kind == FlagEventKind::kCleared) return true;
+    if (outcome.kind != FlagEventKind::kHeld || outcome.hold != HoldCause::kSetting)
       (outcome.kind == FlagEventKind::kWorkedOff ? is_worked_off : is_held) = true;
-    }
   }
   return is_worked_off && !is_held;
 }
@@ -44,8 +52,7 @@ Archive::Archive(const State& synced) {
         events.emplace(event->time, std::pair(key, *event));
     } else if (key.table == Table::kOutcomes) {
       const auto saved = schema::parse<pb::Outcomes>(value).value_or(pb::Outcomes{});
-      if (auto outcomes = decode<std::vector<FlagOutcome>>(schema::bytes_in(saved.outcomes())))
-        outcomes_[VehicleId{key.id}] = std::move(*outcomes);
+      if (auto outcomes = outcomes_in(saved)) outcomes_[VehicleId{key.id}] = std::move(*outcomes);
     }
   }
   std::ranges::stable_sort(flags_, {}, &FlagRecord::time);
@@ -64,11 +71,11 @@ Key Archive::new_key_for(const FlagEvent& event) const {
 
 void Archive::keep_outcome(const FlagEvent& event, Changes& out) {
   std::vector<FlagOutcome>& kept = outcomes_[event.vehicle];
-  const auto is_same = [&](const FlagOutcome& outcome) {
-    return outcome.serial == event.serial && outcome.kind == event.kind && outcome.hold == event.hold;
-  };
-  if (std::ranges::any_of(kept, is_same)) return;
-  kept.push_back({event.serial, event.kind, event.hold});
+  const std::size_t before = kept.size();
+  for (const FlagOutcome& outcome : outcomes_of(event)) {
+    if (!contains(kept, outcome)) kept.push_back(outcome);
+  }
+  if (kept.size() == before) return;
   pb::Outcomes saved;
   saved.set_outcomes(schema::field_of(encode(kept)));
   out.push_back({{Table::kOutcomes, raw(event.vehicle)}, schema::serialize(saved)});
@@ -81,11 +88,12 @@ FlagOutcomes Archive::histories(const std::function<bool(VehicleId)>& wanted) co
   }
   for (const FlagRecord& flag : flags_) {
     if (!wanted(flag.vehicle)) continue;
-    known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, HoldCause::kNone});
-    if (flag.held()) known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, flag.hold});
+    known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, HoldCause::kNone, flag.mark});
+    if (flag.held()) known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, flag.hold, flag.mark});
   }
   for (const FlagEvent& event : events_) {
-    if (wanted(event.vehicle)) known[event.vehicle].push_back({event.serial, event.kind, event.hold});
+    if (wanted(event.vehicle))
+      std::ranges::copy(outcomes_of(event), std::back_inserter(known[event.vehicle]));
   }
   return known;
 }
@@ -97,7 +105,7 @@ void Archive::drop_old_flags(const IsClosed& shows_closed, Changes& out) {
   std::set<Key> dropped;
   for (std::size_t index = 0; index < old; ++index) {
     const FlagRecord& flag = flags_[index];
-    if (is_closed(flag.serial, known.at(flag.vehicle)) || shows_closed(flag)) dropped.insert(key_of(flag));
+    if (is_closed(flag.key(), known.at(flag.vehicle)) || shows_closed(flag)) dropped.insert(key_of(flag));
   }
   for (const Key& key : dropped) out.push_back({key, std::nullopt});
   std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });

@@ -15,7 +15,7 @@ inline bool is_raising(const FlagOutcome& outcome) {
   return outcome.kind == FlagEventKind::kHeld && outcome.hold == HoldCause::kNone;
 }
 // Whether these show that flag of their vehicle to be cleared or worked off.
-bool is_closed(std::uint32_t serial, std::span<const FlagOutcome> outcomes);
+bool is_closed(FlagKey flag, std::span<const FlagOutcome> outcomes);
 
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
@@ -26,8 +26,8 @@ class Archive {
   Archive() = default;
   explicit Archive(const State& synced);
 
-  static Key flag_key(VehicleId vehicle, std::uint32_t serial) {
-    return {Table::kFlag, raw(vehicle), serial};
+  static Key flag_key(VehicleId vehicle, FlagKey flag) {
+    return {Table::kFlag, raw(vehicle), std::uint64_t{raw(flag.mark)} << 32 | flag.serial};
   }
 
   void add(FlagEvidence evidence) { new_flags_.push_back(std::move(evidence)); }

@@ -51,11 +51,12 @@ pb::CrossCheckAnswer answer_for(RegionId home, std::size_t region_count, const A
 bool has_lost(const trust::Dossier& dossier, const pb::OnRecord& on_record) {
   const std::vector<FlagOutcome> outcomes = outcomes_in(on_record.outcomes());
   return std::ranges::any_of(outcomes, [&](const FlagOutcome& outcome) {
-    if (outcome.serial > dossier.last_serial()) return true;
-    // It was skipped for a loss that an operator has accepted, but an open flag should have been put back.
-    if (!dossier.knows_of(outcome.serial))
-      return on_record.is_whole() && is_raising(outcome) && !is_closed(outcome.serial, outcomes);
-    const auto own = std::ranges::find(dossier.open_flags, outcome.serial, &trust::OpenFlag::serial);
+    if (!dossier.knows_of(outcome.key())) {
+      if (!dossier.has_skipped_past(outcome.serial)) return true;
+      // An operator has accepted its loss, but an open flag should have been put back.
+      return on_record.is_whole() && is_raising(outcome) && !is_closed(outcome.key(), outcomes);
+    }
+    const auto own = std::ranges::find(dossier.open_flags, outcome.key(), &trust::OpenFlag::key);
     return own != dossier.open_flags.end() && is_lasting_hold(outcome) &&
            trust::is_less_firm(*own, {own->kind, outcome.kind == FlagEventKind::kConfirmed});
   });

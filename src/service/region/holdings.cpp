@@ -105,8 +105,7 @@ bool Holdings::shows_closed(const FlagRecord& flag) const {
   const auto found = index_.find(flag.vehicle);
   if (found == index_.end() || !found->second->is_believed()) return false;
   const trust::Dossier& dossier = found->second->dossier;
-  return dossier.knows_of(flag.serial) &&
-         !contains(dossier.open_flags, flag.serial, &trust::OpenFlag::serial);
+  return dossier.knows_of(flag.key()) && !contains(dossier.open_flags, flag.key(), &trust::OpenFlag::key);
 }
 
 Held* Holdings::find(VehicleId vehicle) {

@@ -154,6 +154,7 @@ std::string Region::carry_out(const pb::Inquiry& inquiry, Held& held) {
   if (!seen) return "the order is malformed";
   trust::Ruling ruling = trust::carry_out(order, *seen, held.amend());
   if (!ruling.carried_out) return std::move(ruling.refusal);
+  order.flags = std::move(ruling.flags);
   if (order.closes()) {
     engine_.close(order.vehicle);
   } else {

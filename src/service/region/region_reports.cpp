@@ -172,6 +172,8 @@ std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& 
   sync_now_ |= !judgement.flags.empty() || !judgement.events.empty();
   for (FlagEvidence& evidence : judgement.flags) {
     evidence.flag.time = now.wall;
+    evidence.flag.mark = mark_at(now.wall);
+    held.dossier.mark(evidence.flag.key());
     if (const auto segment = setup_.city.segment_at(evidence.flag.position))
       evidence.flag.segment = setup_.city.segment(*segment).name;
     archive_.add(std::move(evidence));

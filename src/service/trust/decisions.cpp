@@ -8,10 +8,19 @@
 namespace harborline::trust {
 namespace {
 
+// The flag that a hold means. One that gives only a serial means the open flag that has it.
+FlagKey subject_of(const FlagEvent& order, const Seen& seen, const Dossier& dossier) {
+  for (const SeenFlag& flag : seen.flags) {
+    if (flag.key.serial == order.serial) return flag.key;
+  }
+  const auto own = std::ranges::find(dossier.open_flags, order.serial, &OpenFlag::serial);
+  return own != dossier.open_flags.end() ? own->key() : FlagKey{order.serial};
+}
+
 // Copies of an order are dated by different nodes, so the time is left out.
-std::uint64_t digest_of(const FlagEvent& order) {
-  return text_hash("decision:", fmt::format("{} {} {} {} {}", raw(order.kind), order.serial, order.by.size(),
-                                            order.by, order.reason));
+std::uint64_t digest_of(const FlagEvent& order, FlagKey subject) {
+  return text_hash("decision:", fmt::format("{} {} {} {} {} {}", raw(order.kind), subject.serial,
+                                            raw(subject.mark), order.by.size(), order.by, order.reason));
 }
 
 std::string obstacle_to_clear(const FlagEvent& order, const Seen& seen, const Dossier& dossier) {
@@ -19,7 +28,7 @@ std::string obstacle_to_clear(const FlagEvent& order, const Seen& seen, const Do
     return fmt::format("the vehicle's latest flag is number {}, not {}", dossier.flags_raised, order.serial);
   if (dossier.open_flags.empty() && !dossier.behind) return "the vehicle has no open flag";
   for (const OpenFlag& flag : dossier.open_flags) {
-    const auto chosen = std::ranges::find(seen.flags, flag.serial, &SeenFlag::serial);
+    const auto chosen = std::ranges::find(seen.flags, flag.key(), &SeenFlag::key);
     if (chosen == seen.flags.end() || flag.serial > order.serial) {
       return fmt::format("clearing takes all of a vehicle's flags, and its flag number {} is open too",
                          flag.serial);
@@ -39,34 +48,38 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
   if (std::string obstacle = obstacle_to_clear(order, seen, dossier); !obstacle.empty())
     return {.refusal = is_known ? "" : std::move(obstacle)};
   if (dossier.behind) dossier.skip_serials(order.time);
+  Ruling ruling{.carried_out = true};
+  for (const OpenFlag& flag : dossier.open_flags) ruling.flags.push_back(flag.key());
   dossier.clear_flags();
   dossier.decisions.latest.clear();
-  return {.carried_out = true};
+  return ruling;
 }
 
-Ruling put_back(std::uint32_t serial, const LostFlag& lost, Dossier& dossier) {
-  const auto own = std::ranges::find(dossier.open_flags, serial, &OpenFlag::serial);
+Ruling put_back(FlagKey key, const LostFlag& lost, Dossier& dossier) {
+  const auto [serial, mark] = key;
+  const auto own = std::ranges::find(dossier.open_flags, key, &OpenFlag::key);
   if (own != dossier.open_flags.end()) {
     if (!is_less_firm(*own, lost)) return {};
     if (!own->held_until_cleared()) own->hold = HoldCause::kOperator;
     if (lost.confirmed) own->confirmed = Confirmed::kYes;
     ++dossier.version;
-    return {.carried_out = true};
+    return {.carried_out = true, .flags = {key}};
   }
-  if (serial == 0 || dossier.knows_of(serial)) return {};
+  if (serial == 0 || dossier.knows_of(key)) return {};
   Dossier only_it{.flags_raised = serial,
                   .open_flags = {{.serial = serial,
                                   .kind = lost.kind,
                                   .hold = HoldCause::kOperator,
-                                  .confirmed = lost.confirmed ? Confirmed::kYes : Confirmed::kNo}}};
+                                  .confirmed = lost.confirmed ? Confirmed::kYes : Confirmed::kNo,
+                                  .mark = mark}}};
   if (serial > 1) only_it.skipped = {{0, serial - 1}};
   dossier.merge_flags(only_it);
-  return {.carried_out = true};
+  return {.carried_out = true, .flags = {key}};
 }
 
-Ruling hold(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& dossier) {
-  if (seen.lost) return put_back(order.serial, *seen.lost, dossier);
-  const auto flag = std::ranges::find(dossier.open_flags, order.serial, &OpenFlag::serial);
+Ruling hold(const FlagEvent& order, FlagKey key, const Seen& seen, bool is_known, Dossier& dossier) {
+  if (seen.lost) return put_back(key, *seen.lost, dossier);
+  const auto flag = std::ranges::find(dossier.open_flags, key, &OpenFlag::key);
   if (flag == dossier.open_flags.end()) return {.refusal = "the vehicle has no such open flag"};
   if (is_known) return {};
   if (!remembers_since(seen, dossier))
@@ -75,7 +88,7 @@ Ruling hold(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& do
   if (order.kind == FlagEventKind::kConfirmed) flag->confirmed = Confirmed::kYes;
   // Even if the stamp is otherwise the same, so that a copy that lacks the decision is seen to be behind.
   ++dossier.version;
-  return {.carried_out = true};
+  return {.carried_out = true, .flags = {key}};
 }
 
 }  // namespace
@@ -92,7 +105,7 @@ bool is_less_firm(const OpenFlag& flag, const LostFlag& lost) {
 
 Seen seen_in(const Dossier& dossier) {
   Seen seen{dossier.decisions.count};
-  for (const OpenFlag& flag : dossier.open_flags) seen.flags.push_back({flag.serial, firmness_of(flag)});
+  for (const OpenFlag& flag : dossier.open_flags) seen.flags.push_back({flag.key(), firmness_of(flag)});
   return seen;
 }
 
@@ -102,9 +115,12 @@ bool remembers_since(const Seen& seen, const Dossier& dossier) {
 
 Ruling carry_out(const FlagEvent& order, const Seen& seen, Dossier& dossier) {
   if (order.kind == FlagEventKind::kWorkedOff) return {.refusal = "only evidence works a flag off"};
-  const std::uint64_t digest = digest_of(order);
+  const FlagKey subject = order.closes() ? FlagKey{order.serial} : subject_of(order, seen, dossier);
+  const std::uint64_t digest = digest_of(order, subject);
   std::vector<std::uint64_t>& latest = dossier.decisions.latest;
-  Ruling ruling = (order.closes() ? clear : hold)(order, seen, contains(latest, digest), dossier);
+  const bool is_known = contains(latest, digest);
+  Ruling ruling =
+      order.closes() ? clear(order, seen, is_known, dossier) : hold(order, subject, seen, is_known, dossier);
   if (!ruling.carried_out) return ruling;
   ++dossier.decisions.count;
   latest.push_back(digest);

@@ -25,6 +25,7 @@ bool remembers_since(const Seen& seen, const Dossier& dossier);
 struct Ruling {
   bool carried_out = false;  // False with no refusal is a repeat, which has been carried out before.
   std::string refusal;
+  std::vector<FlagKey> flags;  // Those that it was carried out on.
 };
 
 Ruling carry_out(const FlagEvent& order, const Seen& seen, Dossier& dossier);

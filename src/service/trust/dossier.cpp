@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -22,6 +24,13 @@ std::vector<Skipped> unknown_to_both(const Dossier& one, const Dossier& other) {
   return common;
 }
 
+// Flags that share a serial are forgotten together, or one of them would seem to be lost.
+void remember(FlagKey flag, std::vector<FlagKey>& latest) {
+  if (!contains(latest, flag)) latest.insert(std::ranges::upper_bound(latest, flag), flag);
+  if (latest.size() <= kFlagsRemembered) return;
+  std::erase_if(latest, [oldest = latest.front().serial](FlagKey each) { return each.serial == oldest; });
+}
+
 }  // namespace
 
 Stamp Dossier::stamp() const {
@@ -38,10 +47,19 @@ void Dossier::skip_serials(WallTime lost_before) {
   skipped.back().through = through;
 }
 
-bool Dossier::knows_of(std::uint32_t serial) const {
+bool Dossier::knows_of(FlagKey flag) const {
+  const std::uint32_t serial = flag.serial;
+  if (contains(latest_flags, serial, &FlagKey::serial)) return contains(latest_flags, flag);
   return serial <= flags_raised && std::ranges::none_of(skipped, [serial](const Skipped& range) {
            return range.after < serial && serial <= range.through;
          });
+}
+
+void Dossier::mark(FlagKey flag) {
+  for (OpenFlag& open : open_flags) {
+    if (open.serial == flag.serial) open.mark = flag.mark;
+  }
+  remember(flag, latest_flags);
 }
 
 std::uint32_t Dossier::count_of_flags() const {
@@ -65,19 +83,23 @@ bool Dossier::hold_flags(std::uint32_t first_serial, std::uint32_t last_serial) 
 
 void Dossier::merge_flags(const Dossier& rival) {
   const Stamp before = stamp();
+  std::vector<FlagKey> learnt = rival.latest_flags;
+  std::erase_if(learnt, [this](FlagKey flag) { return knows_of(flag); });
   for (OpenFlag flag : rival.open_flags) {
-    const auto own = std::ranges::find(open_flags, flag.serial, &OpenFlag::serial);
+    const auto own = std::ranges::find(open_flags, flag.key(), &OpenFlag::key);
     if (own != open_flags.end()) {
       if (!own->held_until_cleared() && flag.held()) own->hold = flag.hold;
       own->confirmed = std::max(own->confirmed, flag.confirmed);
     }
-    if (own != open_flags.end() || knows_of(flag.serial)) continue;
+    if (own != open_flags.end() || knows_of(flag.key())) continue;
+    learnt.push_back(flag.key());
     // How its episode ended is not known here.
     if (!flag.held_until_cleared()) flag.hold = HoldCause::kInterrupted;
     if (open_flags.size() < kMaxOpenFlags) open_flags.push_back(flag);
     trust = std::min(trust, kFlaggedTrust);
   }
-  std::ranges::sort(open_flags, {}, &OpenFlag::serial);
+  std::ranges::sort(open_flags, {}, &OpenFlag::key);
+  for (const FlagKey flag : learnt) remember(flag, latest_flags);
   skipped = unknown_to_both(*this, rival);
   flags_raised = std::max(flags_raised, rival.flags_raised);
   if (rival.decisions.count > decisions.count) decisions = rival.decisions;

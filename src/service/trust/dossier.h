@@ -56,7 +56,9 @@ struct OpenFlag {
   HoldCause hold = HoldCause::kNone;
   float agreed_s = 0;  // Of witnessed agreement since. At kWorkOffS it is worked off, unless held.
   Confirmed confirmed = Confirmed::kNo;
+  FlagMark mark{};
 
+  FlagKey key() const { return {serial, mark}; }
   bool held() const { return hold != HoldCause::kNone; }
   // By more than a setting, which may be turned off.
   bool held_until_cleared() const { return held() && hold != HoldCause::kSetting; }
@@ -75,6 +77,8 @@ struct Dossier {
   std::uint32_t flags_raised = 0;  // The serial of the latest.
   std::vector<Skipped> skipped;  // In rising order. One at most for each loss that an operator has accepted.
   std::vector<OpenFlag> open_flags;  // Oldest first.
+  // In rising order, open or closed. A flag that has one of these serials and another mark is a lost copy's.
+  std::vector<FlagKey> latest_flags;
   Decisions decisions;
   float lied_s = 0;              // Witnessed, in the episodes of the open flags.
   float history = 0;             // The count of past flags, which witnessed agreement fades.
@@ -112,15 +116,24 @@ struct Dossier {
   std::uint32_t last_serial() const {
     return std::max(flags_raised, skipped.empty() ? 0 : skipped.back().through);
   }
-  bool knows_of(std::uint32_t serial) const;
+  bool has_skipped_past(std::uint32_t serial) const {
+    return !skipped.empty() && serial <= skipped.back().through;
+  }
+  // Whether it has the flag, or has closed it.
+  bool knows_of(FlagKey flag) const;
+  // Gives its mark to a flag that has just been raised.
+  void mark(FlagKey flag);
   std::uint32_t count_of_flags() const;
 
   // An operator's act: holds the open flags with these serials. False if there is none.
   bool hold_flags(std::uint32_t first_serial, std::uint32_t last_serial);
   // An operator's act: drops the flags, their cap and the evidence behind them.
   void clear_flags() {
-    *this = {
-        .version = version + 1, .flags_raised = flags_raised, .skipped = skipped, .decisions = decisions};
+    *this = {.version = version + 1,
+             .flags_raised = flags_raised,
+             .skipped = skipped,
+             .latest_flags = latest_flags,
+             .decisions = decisions};
   }
   // Takes on the open flags of a rival copy, apart from those that this one has closed.
   void merge_flags(const Dossier& rival);

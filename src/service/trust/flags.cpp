@@ -10,7 +10,8 @@ FlagEvent event_of(VehicleId vehicle, const OpenFlag& flag, FlagEventKind kind) 
           .serial = flag.serial,
           .kind = kind,
           .hold = flag.hold,
-          .first_serial = flag.serial};
+          .first_serial = flag.serial,
+          .flags = {flag.key()}};
 }
 
 }  // namespace

@@ -13,10 +13,10 @@ namespace harborline::trust {
 enum class Firmness : std::uint8_t { kOpen, kHeld, kPerhapsConfirmed, kConfirmed, kLast = kConfirmed };
 
 struct SeenFlag {
-  std::uint32_t serial = 0;
+  FlagKey key;
   Firmness firmness{};
 
-  void fields(auto& io) { io(serial, firmness); }
+  void fields(auto& io) { io(key, firmness); }
 };
 
 // What the regions' archives say of an open flag that its dossier has lost.
@@ -28,8 +28,9 @@ struct LostFlag {
 };
 
 struct Seen {
-  std::uint32_t decisions = 0;   // The dossier's count of them.
-  std::vector<SeenFlag> flags;   // Those that a clear may take, unless they have grown firmer.
+  std::uint32_t decisions = 0;  // The dossier's count of them.
+  std::vector<SeenFlag>
+      flags;  // The one that a hold means, or those that a clear may take unless firmer now.
   std::optional<LostFlag> lost;  // A hold puts it back, unless the dossier knows it to be closed.
 
   void fields(auto& io) { io(decisions, flags, lost); }

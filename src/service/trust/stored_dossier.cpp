@@ -148,7 +148,8 @@ std::vector<Skipped> skipped_in(const pb::Dossier& in) {
 }
 
 std::optional<Dossier> read(const pb::Dossier& in) {
-  if (in.open_flags_size() > int{kMaxOpenFlags}) return std::nullopt;
+  if (in.open_flags_size() > int{kMaxOpenFlags} || in.latest_serials_size() > int{kFlagsRemembered})
+    return std::nullopt;
   Numbers numbers;
   Dossier dossier{.version = in.version(),
                   .flags_raised = in.flags_raised(),
@@ -173,8 +174,11 @@ std::optional<Dossier> read(const pb::Dossier& in) {
   for (const pb::Dossier::Flag& flag : in.open_flags()) {
     dossier.open_flags.push_back({flag.serial(), schema::enum_of<FlagKind>(flag.kind()),
                                   schema::enum_of(flag.hold(), HoldCause::kUpgrade),
-                                  numbers.from_zero(flag.agreed_s()), confirmation_of(flag)});
+                                  numbers.from_zero(flag.agreed_s()), confirmation_of(flag),
+                                  FlagMark{flag.mark()}});
   }
+  for (int index = 0; index < std::min(in.latest_serials_size(), in.latest_marks_size()); ++index)
+    dossier.latest_flags.push_back({in.latest_serials(index), FlagMark{in.latest_marks(index)}});
   if (const auto& values = in.alignment(); values.size() == 4)
     dossier.bearings.alignment = {
         {numbers.any(values[0]), numbers.any(values[1])}, numbers.any(values[2]), numbers.any(values[3])};
@@ -251,6 +255,11 @@ Bytes stored(const Dossier& dossier) {
     written.set_hold(raw(flag.hold));
     written.set_agreed_s(flag.agreed_s);
     if (flag.confirmed != Confirmed::kPerhaps) written.set_confirmed(flag.confirmed == Confirmed::kYes);
+    written.set_mark(raw(flag.mark));
+  }
+  for (const FlagKey flag : dossier.latest_flags) {
+    out.add_latest_serials(flag.serial);
+    out.add_latest_marks(raw(flag.mark));
   }
   out.set_decisions(dossier.decisions.count);
   out.mutable_latest_decisions()->Add(dossier.decisions.latest.begin(), dossier.decisions.latest.end());

@@ -1,6 +1,7 @@
 #include "console/clearance.h"
 
 #include "base/error.h"
+#include "console/flag_id.h"
 #include "trust/decisions.h"
 
 namespace harborline::console {
@@ -33,22 +34,25 @@ trust::Seen terms_of(const Clearance& clearance, const trust::Dossier& dossier, 
   trust::Seen seen{dossier.decisions.count};
   for (const trust::OpenFlag& flag : dossier.open_flags) {
     const Firmness firmness =
-        firmness_to_accept(flag, ledger.find(clearance.vehicle, flag.serial), ledger.silent.empty());
+        firmness_to_accept(flag, ledger.find(clearance.vehicle, flag.key()), ledger.silent.empty());
+    const std::string id =
+        id_of(clearance.name, flag.key(),
+              flags_fitting({.serial = flag.serial}, clearance.vehicle, ledger, dossier).size() > 1);
     const auto refuse_unchosen = [&](std::string_view why) {
-      throw Error("clearing takes all of a vehicle's flags, and {}-{} was not chosen though {}",
-                  clearance.name, flag.serial, why);
+      throw Error("clearing takes all of a vehicle's flags, and {} was not chosen though {}", id, why);
     };
-    const auto chosen = clearance.chosen.lower_bound(flag.serial);
-    const bool is_chosen = chosen != clearance.chosen.end() && chosen->first == flag.serial;
+    const auto chosen = clearance.chosen.find(flag.key());
+    const bool is_chosen = chosen != clearance.chosen.end();
+    const bool is_earlier =
+        !clearance.chosen.empty() && flag.serial < clearance.chosen.rbegin()->first.serial;
     const Firmness accepted = is_chosen ? chosen->second : Firmness::kHeld;
     if (!is_chosen && firmness > accepted) refuse_unchosen(words_for(firmness, ledger));
-    if (!is_chosen && (!clearance.takes_earlier || chosen == clearance.chosen.end()))
-      refuse_unchosen("it is open too");
+    if (!is_chosen && (!clearance.takes_earlier || !is_earlier)) refuse_unchosen("it is open too");
     if (firmness > accepted) {
-      throw Error("{}-{} is not as it was listed: {}. Look at it again, or clear it by its id",
-                  clearance.name, flag.serial, words_for(firmness, ledger));
+      throw Error("{} is not as it was listed: {}. Look at it again, or clear it by its id", id,
+                  words_for(firmness, ledger));
     }
-    seen.flags.push_back({flag.serial, std::max(accepted, trust::firmness_of(flag))});
+    seen.flags.push_back({flag.key(), std::max(accepted, trust::firmness_of(flag))});
   }
   return seen;
 }

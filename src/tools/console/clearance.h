@@ -8,9 +8,9 @@ namespace harborline::console {
 
 struct Clearance {
   VehicleId vehicle{};
-  std::string name;                                 // The vehicle's.
-  std::map<std::uint32_t, trust::Firmness> chosen;  // By serial, as the operator saw them.
-  bool takes_earlier = false;                       // Those that are not confirmed need not be chosen.
+  std::string name;                           // The vehicle's.
+  std::map<FlagKey, trust::Firmness> chosen;  // As the operator saw them.
+  bool takes_earlier = false;                 // Those that are not confirmed need not be chosen.
 };
 
 // What the order says to the vehicle's holder, which has the last word. The ledger must have been read after

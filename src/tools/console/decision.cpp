@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/utc.h"
 #include "console/clearance.h"
+#include "console/flag_id.h"
 #include "console/lost_flags.h"
 #include "custody/custody.h"
 #include "custody/limits.h"
@@ -22,21 +23,26 @@ constexpr std::size_t kOrdersAtOnce = 32;
 
 // A clear of one vehicle's flags, or a hold of one flag.
 struct Order {
+  struct Cover {
+    FlagId id;
+    trust::Firmness seen{};
+    Outcome* outcome = nullptr;
+    std::optional<FlagKey> flag;  // Once it is known which the id means.
+  };
+
   VehicleId vehicle{};
-  std::map<std::uint32_t, trust::Firmness> chosen;
-  std::vector<std::pair<std::uint32_t, Outcome*>> covers;  // It decides these, by serial.
-  trust::Dossier dossier;                                  // As it was before.
+  std::vector<Cover> covers;  // It decides these.
+  std::map<FlagKey, trust::Firmness> chosen;
+  trust::Dossier dossier;  // As it was before.
   bool has_dossier = false;
   std::string failure;
 
-  std::uint32_t serial() const { return chosen.rbegin()->first; }
-  bool was_open(std::uint32_t serial) const {
-    return std::ranges::count(dossier.open_flags, serial, &trust::OpenFlag::serial) > 0;
-  }
+  FlagKey latest() const { return chosen.rbegin()->first; }
+  bool was_open(FlagKey flag) const { return contains(dossier.open_flags, flag, &trust::OpenFlag::key); }
   // A clear may be given by the vehicle's latest id alone, even if that flag is closed.
-  bool may_have_decided(std::uint32_t serial) const {
-    return failure.empty() && (was_open(serial) || std::ranges::none_of(covers, [&](auto cover) {
-                                 return was_open(cover.first);
+  bool may_have_decided(FlagKey flag) const {
+    return failure.empty() && (was_open(flag) || std::ranges::none_of(chosen, [&](const auto& each) {
+                                 return was_open(each.first);
                                }));
   }
 };
@@ -73,19 +79,35 @@ void put_back_lost(Desk& desk, const Ledger& ledger, std::vector<Order>& orders)
   });
 }
 
+void choose_flags(const Ledger& ledger, std::vector<Order>& orders) {
+  step_each(orders, [&](Order& order) {
+    for (Order::Cover& cover : order.covers) {
+      cover.flag = flag_meant(cover.id, order.vehicle, ledger, order.dossier);
+      order.chosen[*cover.flag] = cover.seen;
+    }
+  });
+}
+
+// Whether only the ledger can say which flag a hold means, or give it back.
+bool needs_ledger(const Order& order) {
+  return order.failure.empty() &&
+         (order.dossier.behind ||
+          flags_fitting(order.covers.front().id, order.vehicle, {}, order.dossier).empty());
+}
+
 void clear(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) {
   require_all_lost_flags(ledger, order.dossier);
   const Clearance clearance{order.vehicle, desk.registry().name_of(order.vehicle), order.chosen,
                             decision.clears_earlier};
-  desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.serial(), decision.reason,
+  desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.latest().serial, decision.reason,
                                              terms_of(clearance, order.dossier, ledger)});
 }
 
 void hold(Desk& desk, const Decision& decision, Order& order) {
   for (;;) {
-    const trust::Seen seen{order.dossier.decisions.count};
+    const trust::Seen seen{order.dossier.decisions.count, {{order.latest()}}};
     try {
-      desk.order(order.vehicle, host::HoldFlag{order.vehicle, order.serial(), decision.reason,
+      desk.order(order.vehicle, host::HoldFlag{order.vehicle, order.latest().serial, decision.reason,
                                                decision.kind == FlagEventKind::kConfirmed, seen});
       return;
     } catch (const Desk::Refused&) {
@@ -118,18 +140,19 @@ void settle(const LedgerFlag& flag, const Decision& decision, const std::string&
 }
 
 std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<Outcome>& outcomes) {
-  std::map<std::pair<VehicleId, std::uint32_t>, Order> orders;
+  std::map<std::tuple<VehicleId, std::uint32_t, std::optional<FlagMark>>, Order> orders;
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
     Outcome& outcome = outcomes[index];
-    const auto flag = desk.flag_named(outcome.flag);
-    if (!flag) {
+    const auto id = parse_flag_id(outcome.flag);
+    if (!id) {
       outcome.failure = fmt::format("'{}' is not a flag's id, such as v17-1", outcome.flag);
       continue;
     }
-    Order& order = orders[{flag->vehicle, decision.kind == FlagEventKind::kCleared ? 0 : flag->serial}];
-    order.vehicle = flag->vehicle;
-    order.chosen[flag->serial] = decision.flags[index].seen;
-    order.covers.emplace_back(flag->serial, &outcome);
+    const VehicleId vehicle = desk.vehicle_named(id->name);
+    const FlagId subject = decision.kind == FlagEventKind::kCleared ? FlagId{} : *id;
+    Order& order = orders[{vehicle, subject.serial, subject.mark}];
+    order.vehicle = vehicle;
+    order.covers.push_back({*id, decision.flags[index].seen, &outcome});
   }
   std::vector<Order> list;
   list.reserve(orders.size());
@@ -176,26 +199,27 @@ std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
   for (const Choice& choice : decision.flags) outcomes.push_back({choice.flag});
   std::vector<Order> orders = orders_for(desk, decision, outcomes);
   read_dossiers(desk, orders);
-  if (decision.kind == FlagEventKind::kCleared) {
-    const Ledger ledger = desk.ledger(Desk::Wait::kOneRound);
-    put_back_lost(desk, ledger, orders);
-    step_each(orders, [&](Order& order) { clear(desk, decision, ledger, order); });
-  } else {
-    const auto is_unknown = [](const Order& order) {
-      return order.failure.empty() && !order.dossier.knows_of(order.serial());
-    };
-    if (std::ranges::any_of(orders, is_unknown))
-      put_back_lost(desk, desk.ledger(Desk::Wait::kOneRound), orders);
-    step_each(orders, [&](Order& order) { hold(desk, decision, order); });
-  }
+  const bool clears = decision.kind == FlagEventKind::kCleared;
+  const bool reads_ledger = clears || std::ranges::any_of(orders, needs_ledger);
+  const Ledger ledger = reads_ledger ? desk.ledger(Desk::Wait::kOneRound) : Ledger{};
+  choose_flags(ledger, orders);
+  const auto is_unknown = [](const Order& order) {
+    return order.failure.empty() && !order.dossier.knows_of(order.latest());
+  };
+  if (clears || std::ranges::any_of(orders, is_unknown)) put_back_lost(desk, ledger, orders);
+  step_each(orders, [&](Order& order) {
+    clears ? clear(desk, decision, ledger, order) : hold(desk, decision, order);
+  });
 
   std::optional<Ledger> after;
   for (const Order& order : orders) {
-    for (const auto& [serial, outcome] : order.covers) {
-      if (order.may_have_decided(serial)) continue;
+    for (const auto& [id, seen, outcome, meant] : order.covers) {
+      if (meant && order.may_have_decided(*meant)) continue;
       outcome->failure = order.failure.empty() ? "it was not open" : order.failure;
       if (!after) after = desk.ledger(Desk::Wait::kOneRound);
-      if (const LedgerFlag* flag = after->find(order.vehicle, serial))
+      const std::set<FlagKey> fitting = flags_fitting(id, order.vehicle, *after, order.dossier);
+      if (const LedgerFlag* flag =
+              fitting.size() == 1 ? after->find(order.vehicle, *fitting.begin()) : nullptr)
         settle(*flag, decision, desk.operator_name(), *outcome);
     }
   }

@@ -7,6 +7,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/whole_number.h"
+#include "console/flag_id.h"
 
 namespace harborline::console {
 namespace {
@@ -55,13 +56,6 @@ VehicleId Desk::vehicle_named(std::string_view name) {
   const auto id = name.size() == 2 * sizeof(VehicleId) ? whole_number<std::uint64_t>(name, 16) : std::nullopt;
   return id && !registry().find(vehicle_id(name)) ? VehicleId{*id}
                                                   : vehicle_id(registry().name_as_enrolled(name));
-}
-
-std::optional<FlagId> Desk::flag_named(std::string_view id) {
-  const std::size_t dash = id.rfind('-');
-  const auto serial = whole_number<std::uint32_t>(id.substr(dash + 1));
-  if (dash == std::string_view::npos || serial.value_or(0) == 0) return std::nullopt;
-  return FlagId{vehicle_named(id.substr(0, dash)), *serial};
 }
 
 host::AskFlags Desk::question_for(NodeId node) {
@@ -147,8 +141,9 @@ Ledger Desk::ledger(Wait wait) {
 }
 
 std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {
-  const FlagId id = flag_named(flag_id).value_or(FlagId{});
-  const LedgerFlag* flag = ledger.find(id.vehicle, id.serial);
+  const auto id = parse_flag_id(flag_id);
+  const VehicleId vehicle = id ? vehicle_named(id->name) : VehicleId{};
+  const LedgerFlag* flag = id ? ledger.find(vehicle, flag_meant(*id, vehicle, ledger, {})) : nullptr;
   if (flag == nullptr) {
     throw Error("there is no flag '{}'{}", flag_id,
                 ledger.silent.empty() ? "" : " in the regions that answered");
@@ -161,7 +156,7 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
   const Instant deadline = read_clocks().mono + patience_;
   const bool answered = persist(patience_, [&] {
     for (link::Reply& reply :
-         client_.ask(leader(), host::AskEvidence{flag->region, id.vehicle, id.serial}, kAttempt)) {
+         client_.ask(leader(), host::AskEvidence{flag->region, vehicle, flag->record.key()}, kAttempt)) {
       if (auto* found = std::get_if<FlagEvidence>(&reply)) {
         clip = std::move(*found);
         return true;

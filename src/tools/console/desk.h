@@ -16,11 +16,6 @@ struct HeldDossier {
   trust::Dossier dossier;
 };
 
-struct FlagId {
-  VehicleId vehicle{};
-  std::uint32_t serial = 0;
-};
-
 // An operator's questions and orders to a cluster. Requests can be lost, so each is repeated until it is
 // answered or `patience` runs out. Every call throws Error with the cause. Safe across threads.
 class Desk {
@@ -43,8 +38,6 @@ class Desk {
 
   // A name, or the hexadecimal id that stands for a vehicle whose enrolment is not known here.
   VehicleId vehicle_named(std::string_view name);
-  // "v17-2". Nothing if it has no such form.
-  std::optional<FlagId> flag_named(std::string_view id);
 
   enum class Wait : std::uint8_t { kForEveryRegion, kOneRound };
   // A silent region keeps what it last told this desk.

@@ -35,19 +35,21 @@ void apply(const Step& step, LedgerFlag& flag) {
 
 void add_steps(const FlagOutcomes& dropped, std::vector<Step>& steps) {
   for (const auto& [vehicle, outcomes] : dropped) {
-    for (const auto& [serial, kind, hold] : outcomes) {
+    for (const auto& [serial, kind, hold, mark] : outcomes) {
       const std::uint32_t first = kind == FlagEventKind::kCleared ? 1 : serial;
-      steps.push_back(
-          {{.vehicle = vehicle, .serial = serial, .kind = kind, .hold = hold, .first_serial = first}, false});
+      FlagEvent event{
+          .vehicle = vehicle, .serial = serial, .kind = kind, .hold = hold, .first_serial = first};
+      if (mark != FlagMark::kNone) event.flags = {{serial, mark}};
+      steps.push_back({std::move(event), false});
     }
   }
 }
 
 }  // namespace
 
-const LedgerFlag* Ledger::find(VehicleId vehicle, std::uint32_t serial) const {
+const LedgerFlag* Ledger::find(VehicleId vehicle, FlagKey key) const {
   const auto found = std::ranges::find_if(flags, [&](const LedgerFlag& flag) {
-    return flag.record.vehicle == vehicle && flag.record.serial == serial;
+    return flag.record.vehicle == vehicle && flag.record.key() == key;
   });
   return found == flags.end() ? nullptr : &*found;
 }
@@ -62,7 +64,7 @@ std::size_t Ledger::open_count() const {
 
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,
             bool holds_all_flags) {
-  std::map<std::pair<VehicleId, std::uint32_t>, LedgerFlag> flags;
+  std::map<std::pair<VehicleId, FlagKey>, LedgerFlag> flags;
   std::map<std::tuple<WallTime, VehicleId, std::uint32_t, FlagEventKind, std::string_view, std::string_view>,
            std::pair<RegionId, FlagEvent>>
       events;
@@ -71,7 +73,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   for (const auto& [region, stored] : regions) {
     add_steps(stored.outcomes, steps);
     for (const FlagRecord& flag : stored.flags) {
-      flags[{flag.vehicle, flag.serial}] = {
+      flags[{flag.vehicle, flag.key()}] = {
           flag, region, flag.held() && flag.hold != HoldCause::kSetting ? FlagState::kHeld : FlagState::kOpen,
           flag.hold};
     }
@@ -91,12 +93,16 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   std::ranges::stable_sort(steps, {}, &Step::turn);
   for (const Step& step : steps) {
     const FlagEvent& event = step.event;
-    for (auto flag = flags.lower_bound({event.vehicle, event.first_serial});
-         flag != flags.end() && flag->first <= std::pair{event.vehicle, event.serial}; ++flag) {
-      apply(step, flag->second);
+    const auto last = std::pair(event.vehicle, FlagKey{event.serial, FlagMark{UINT32_MAX}});
+    for (auto flag = flags.lower_bound({event.vehicle, {event.first_serial}});
+         flag != flags.end() && flag->first <= last; ++flag) {
+      if (event.covers(flag->first.second)) apply(step, flag->second);
     }
   }
   for (auto& [id, flag] : flags) {
+    if (LedgerFlag* before = ledger.flags.empty() ? nullptr : &ledger.flags.back();
+        before != nullptr && before->record.vehicle == id.first && before->record.serial == id.second.serial)
+      before->shares_serial = flag.shares_serial = true;
     // The setting holds a flag only while it is on.
     if (flag.state == FlagState::kOpen) {
       flag.state = holds_all_flags ? FlagState::kHeld : FlagState::kOpen;

@@ -18,6 +18,7 @@ struct LedgerFlag {
   FlagState state = FlagState::kOpen;
   HoldCause hold = HoldCause::kNone;  // Why it was first held.
   std::vector<FlagEvent> history;     // The events that are still kept, oldest first.
+  bool shares_serial = false;         // With another flag of its vehicle.
 
   bool is_closed() const { return state >= FlagState::kWorkedOff; }
   // Null if it is open, or the event is no longer kept.
@@ -32,7 +33,7 @@ struct Ledger {
   std::vector<std::pair<RegionId, replica::VouchRecord>> vouches;
   std::vector<RegionId> silent;  // These did not answer, so flags or events may be missing.
 
-  const LedgerFlag* find(VehicleId vehicle, std::uint32_t serial) const;
+  const LedgerFlag* find(VehicleId vehicle, FlagKey key) const;
   std::size_t count(FlagState state) const;
   std::size_t open_count() const;
 };

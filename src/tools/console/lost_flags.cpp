@@ -7,8 +7,8 @@ namespace {
 
 // The flag itself, or a decision about it.
 bool has_lost(const trust::Dossier& dossier, const LedgerFlag& flag, const trust::LostFlag& listed) {
-  const auto own = std::ranges::find(dossier.open_flags, flag.record.serial, &trust::OpenFlag::serial);
-  if (own == dossier.open_flags.end()) return !dossier.knows_of(flag.record.serial);
+  const auto own = std::ranges::find(dossier.open_flags, flag.record.key(), &trust::OpenFlag::key);
+  if (own == dossier.open_flags.end()) return !dossier.knows_of(flag.record.key());
   const bool is_held = flag.state == FlagState::kHeld && flag.hold != HoldCause::kSetting;
   return (is_held || listed.confirmed) && trust::is_less_firm(*own, listed);
 }
@@ -28,7 +28,11 @@ std::vector<host::HoldFlag> orders_to_put_back(const Ledger& ledger, VehicleId v
   for (const LedgerFlag& flag : ledger.flags) {
     const trust::LostFlag listed{flag.record.kind, flag.state == FlagState::kConfirmed};
     if (flag.record.vehicle == vehicle && !flag.is_closed() && has_lost(dossier, flag, listed))
-      orders.push_back({vehicle, flag.record.serial, "its dossier had lost it", false, {.lost = listed}});
+      orders.push_back({vehicle,
+                        flag.record.serial,
+                        "its dossier had lost it",
+                        false,
+                        {.flags = {{flag.record.key()}}, .lost = listed}});
   }
   if (!orders.empty()) require_whole(ledger);
   return orders;

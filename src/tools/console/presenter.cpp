@@ -4,6 +4,7 @@
 
 #include "base/compass.h"
 #include "cluster/makes.h"
+#include "console/flag_id.h"
 
 namespace harborline::console {
 namespace {
@@ -104,6 +105,7 @@ Json Presenter::flag(const LedgerFlag& flag) {
   Json history = Json::array();
   for (const FlagEvent& event : flag.history) history.push_back(event_of(event));
   json.update(make_and_group(flag.record.vehicle, flag.record.make, flag.record.group));
+  if (flag.shares_serial) json["id"] = id_of(json["vehicle"].get<std::string>(), flag.record.key(), true);
   json.update({{"serial", flag.record.serial},
                {"region", region_name(flag.region)},
                {"state", kFlagStateNames.at(raw(flag.state))},
@@ -228,12 +230,18 @@ Json Presenter::dossier(const HeldDossier& held) {
 
 Json Presenter::audit(const Ledger& ledger) {
   std::multimap<WallTime, Json> by_time;
-  for (const LedgerFlag& entry : ledger.flags) by_time.emplace(entry.record.time, flag(entry));
+  std::set<std::pair<VehicleId, FlagKey>> sharing;
+  for (const LedgerFlag& entry : ledger.flags) {
+    by_time.emplace(entry.record.time, flag(entry));
+    if (entry.shares_serial) sharing.emplace(entry.record.vehicle, entry.record.key());
+  }
   for (const auto& [region, event] : ledger.events) {
     constexpr std::array kTypes{"clearance", "worked_off", "hold", "confirmation"};
     const std::string vehicle = registry_.name_of(event.vehicle);
+    const FlagKey latest = event.flags.empty() ? FlagKey{event.serial} : event.flags.back();
+    const bool shares_serial = sharing.contains({event.vehicle, latest});
     Json row{{"type", kTypes.at(raw(event.kind))},
-             {"id", fmt::format("{}-{}", vehicle, event.serial)},
+             {"id", id_of(vehicle, shares_serial ? latest : FlagKey{event.serial}, shares_serial)},
              {"vehicle", vehicle},
              {"region", region_name(region)}};
     row.update(event_of(event));

@@ -14,7 +14,7 @@ class FlagNews {
   // Any other kind of record is new if it comes after `start`.
   bool is_new(const Record& record, WallTime start) {
     if (const auto* flag = std::get_if<FlagRecord>(&record)) {
-      const bool is_new = flags_.emplace(flag->vehicle, flag->serial).second && flag->time >= start;
+      const bool is_new = flags_.emplace(flag->vehicle, flag->key()).second && flag->time >= start;
       new_flags_ += is_new ? 1 : 0;
       return is_new;
     }
@@ -27,7 +27,7 @@ class FlagNews {
   std::size_t flags() const { return new_flags_; }
 
  private:
-  std::set<std::pair<VehicleId, std::uint32_t>> flags_;
+  std::set<std::pair<VehicleId, FlagKey>> flags_;
   std::set<std::tuple<VehicleId, std::uint32_t, FlagEventKind, WallTime>> events_;
   std::size_t new_flags_ = 0;
 };

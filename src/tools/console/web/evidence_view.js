@@ -34,7 +34,7 @@ function offerOn(flag, flags) {
   const open =
     flags.filter((other) => other.vehicle === flag.vehicle && other.open).sort((a, b) => b.serial - a.serial);
   const later = flag.open && open[0]?.serial > flag.serial ? open[0] : null;
-  const earlier = flag.open && !later ? open.filter(({serial}) => serial < flag.serial) : [];
+  const earlier = flag.open && !later ? open.filter(({id}) => id !== flag.id) : [];
   const idsOf = (some) => some.map(({id}) => id);
   const cleared = flag.open && !later ? [flag, ...earlier] : [];
   const remark = later
