@@ -34,6 +34,13 @@ The case above now has no weight in 113 scenes of 113, and its control is as bef
 
 **Cost.** A vehicle whose flag was closed in the silent region has no weight until an operator restores it.
 
-**Limits.** The liar has a newcomer's weight for those 2 s. If the home restarts on disks in doubt before it has found the loss, it waits for every region again.
+**Second fix.** The first left the liar a newcomer's weight for those 2 s, and a home that restarted meanwhile waited for every region again, because it knew of the acceptance only by a vouch later than its restart.
+The record now says which accepted loss a finished cross-check has followed. Until one has, the home doubts each dossier of its own vehicles that comes from its own state, from a takeover until it has stopped waiting and compared that dossier.
+Silence is now counted in questions, since a region that can send and not receive set the gap back with each question of its own.
 
-**Tests.** `SkippedFlagTest` in `tests/region/cross_check_test.cpp`. Its test of stuck regions was seen to fail with the fix taken out.
+**Its cost.** After an accepted loss the home's vehicles that start up, or that it holds, wait for one round of answers. While a region is stuck that is about 2 s, at each takeover of the home. The record changes once more.
+
+**Limits.** A flag that is on record in a stuck region alone counts only once that region is back, as after any restore.
+
+**Tests.** `SkippedFlagTest` in `tests/region/cross_check_test.cpp`. Its test of stuck regions was seen to fail with the fix taken out. So were the tests of the second fix,
+`NorDoesItUntilASlowAnswerComesThoughTheHomeRestartsMeanwhile` and `NorDoTheyAfterARestartThatFollowsIt`.

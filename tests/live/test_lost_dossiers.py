@@ -120,7 +120,8 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
         assert set(ids) == {"confirmed", "cleared"}
         for state, region in (("confirmed", "r0"), ("cleared", "r4")):
             assert json.loads(cluster.run("flags show", ids[state], "--json").stdout)["region"] == region
-        assert ids["confirmed"] in cluster.run("flags clear", "bus35-1", "--reason", "which?", check=False).stderr
+        refused = cluster.run("flags clear", "bus35-1", "--reason", "which?", check=False)
+        assert refused.returncode != 0 and ids["confirmed"] in refused.stderr
         cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
         cluster.run("flags clear", ids["cleared"], "--reason", "a false flag")
         assert (dossier(cluster, "bus35")["flags"], states(cluster)[ids["confirmed"]]) == (1, "confirmed")

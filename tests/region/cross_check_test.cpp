@@ -146,6 +146,38 @@ TEST_F(CrossCheckTest, AnAcceptedLossFreesNoVehicleWithAnOpenFlag) {
   EXPECT_FALSE(has_weight("liar"));
 }
 
+TEST_F(CrossCheckTest, NorDoesItUntilASlowAnswerComesThoughTheHomeRestartsMeanwhile) {
+  catch_liar();
+  away.mail_delay = 600ms;
+  park_and_accept_loss_of_home();
+  home.scenes.clear();
+  gather(-away_m, 400ms);
+  restart(home_site);
+  gather(-away_m, 3s);
+  EXPECT_TRUE(home.stamp_of("a") && home.stamp_of("b") && home.stamp_of("c"));
+  for (const SceneRecord& scene : home.scenes) {
+    for (const Contributor& contributor : scene.vehicles)
+      ASSERT_FALSE(contributor.vehicle == liar && contributor.stamp);
+  }
+}
+
+TEST_F(CrossCheckTest, AStuckRegionKeepsWeightFromNobodyForLongAfterAnAcceptedLoss) {
+  away.cut_off = true;
+  park_and_accept_loss_of_home();
+  gather(-away_m, 2500ms);
+  EXPECT_TRUE(home.stamp_of("liar"));
+}
+
+TEST_F(CrossCheckTest, OnceAnAcceptedLossIsCheckedARestartWaitsForNoAnswer) {
+  park_and_accept_loss_of_home();
+  gather(-away_m, 2s);
+  away.cut_off = true;
+  home.restart = {Epoch{home.epoch + 1}};
+  cut_power(home_site);
+  gather(-away_m, 700ms);
+  EXPECT_TRUE(home.stamp_of("liar"));
+}
+
 TEST_F(CrossCheckTest, AnAcceptedLossOfAClosedFlagRaisesNoAlarmAtAnyRestart) {
   catch_liar();
   order(FlagEventKind::kCleared);
@@ -251,8 +283,7 @@ class SkippedFlagTest : public testing::Test {
  protected:
   SkippedFlagTest() { dossier.skip_serials(from_unix_seconds(1799150000)); }
 
-  void begin(bool loss_is_accepted) {
-    State state;
+  void begin(bool loss_is_accepted, State state = {}) {
     if (loss_is_accepted) state[{Table::kVouch, 3}] = {};
     check = {RegionId{0}, 4, {Epoch{2}, false}, state};
     answer(RegionId{1}, FlagEventKind::kHeld);
@@ -283,6 +314,11 @@ TEST_F(SkippedFlagTest, StuckRegionsDoNotKeepAnOpenFlagFromCountingAfterAnAccept
   begin(true);
   EXPECT_TRUE(is_found_lost_within(2500ms));
   EXPECT_FALSE(check.is_finished());
+}
+
+TEST_F(SkippedFlagTest, NorDoTheyAfterARestartThatFollowsIt) {
+  begin(false, {{{Table::kAcceptedLoss}, encode(WallTime{1s})}});
+  EXPECT_TRUE(is_found_lost_within(2500ms));
 }
 
 TEST_F(SkippedFlagTest, AClearingThatComesASecondLaterIsWaitedFor) {

@@ -20,9 +20,10 @@ constexpr std::size_t kSmallCity = 16;
 // more often.
 constexpr Duration kFirstGap = 250ms;
 constexpr Duration kLongestGap = 4s;
-// A region is silent once its gap has grown to this. Longer leaves a liar its weight for longer after an
-// accepted loss. Shorter takes weight from more vehicles whose flag a slow region has cleared.
-constexpr Duration kGapOfSilence = 2s;
+// A region is silent once it has been asked this often, which takes about 2 s. More keeps weight from a
+// home's vehicles for longer after an accepted loss. Fewer takes it from more whose flag a slow region has
+// cleared.
+constexpr std::size_t kTriesOfSilence = 4;
 
 std::vector<FlagOutcome> outcomes_in(const std::string& packed) {
   return decode<std::vector<FlagOutcome>>(schema::bytes_in(packed)).value_or(std::vector<FlagOutcome>{});
@@ -69,7 +70,15 @@ CrossCheck::CrossCheck(RegionId self, std::size_t region_count, const Restart& r
       is_due_(decode<Epoch>(value_of(state, kCrossCheckedKey)).value_or(Epoch{}) < restart.epoch) {
   const auto later_vouch = state.upper_bound({Table::kVouch, raw(restart.epoch)});
   loss_is_accepted_ = later_vouch != state.end() && later_vouch->first.table == Table::kVouch;
+  if (const ByteView loss = value_of(state, {Table::kAcceptedLoss});
+      !std::ranges::equal(loss, value_of(state, kLossCheckedKey)))
+    unchecked_loss_.assign(loss.begin(), loss.end());
   if (!restart.is_founding || region_count <= kSmallCity) begin_if_due();
+}
+
+bool CrossCheck::withholds(VehicleId vehicle) const {
+  return is_open_ && !unchecked_loss_.empty() && custody::home_of(vehicle, region_count_) == self_ &&
+         (!has_stopped_waiting_ || unsettled_.contains(vehicle));
 }
 
 // Each home begins with the region after it, or a city that starts would all ask the same one at once.
@@ -92,14 +101,16 @@ std::vector<Id> CrossCheck::take_due(absl::btree_map<Id, Retry>& retries, std::s
     Retry& retry = retries.at(id);
     retry.gap = std::clamp(2 * retry.gap, kFirstGap, kLongestGap);
     retry.at = now + retry.gap;
+    ++retry.tries;
   }
   return due;
 }
 
 std::vector<RegionId> CrossCheck::regions_to_ask(Instant now) {
   // An accepted loss has given weight again, so a stuck region must not keep the others' flags from counting.
-  const auto is_silent = [](const auto& entry) { return entry.second.gap >= kGapOfSilence; };
-  if (loss_is_accepted_ && is_open_ && !has_stopped_waiting_ && std::ranges::all_of(awaited_, is_silent))
+  const auto is_silent = [](const auto& entry) { return entry.second.tries >= kTriesOfSilence; };
+  if ((loss_is_accepted_ || !unchecked_loss_.empty()) && is_open_ && !has_stopped_waiting_ &&
+      std::ranges::all_of(awaited_, is_silent))
     stop_waiting();
   return take_due(awaited_, kAskedPerRound, now);
 }
@@ -111,7 +122,7 @@ void CrossCheck::stop_waiting() {
 
 void CrossCheck::heard_from(RegionId region, Instant now) {
   if (const auto found = awaited_.find(region); found != awaited_.end())
-    found->second = {std::min(found->second.at, now)};
+    found->second = {.at = std::min(found->second.at, now), .tries = found->second.tries};
 }
 
 void CrossCheck::take_answer(RegionId from, const pb::CrossCheckAnswer& answer) {
@@ -149,6 +160,7 @@ void CrossCheck::settle(VehicleId vehicle, const pb::OnRecord& compared_with) {
 void CrossCheck::prepare_commit(Changes& out) {
   if (!is_finished()) return;
   out.push_back({kCrossCheckedKey, encode(restarted_in_)});
+  if (!unchecked_loss_.empty()) out.push_back({kLossCheckedKey, unchecked_loss_});
   *this = {};
 }
 

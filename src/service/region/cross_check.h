@@ -1,6 +1,6 @@
 // Disks that all go back together look sound to their own region. Other regions still have the flags of its
 // vehicles on record, so after a takeover that rested on disks in doubt, a home asks every one of them.
-// Nothing waits for the answers, or one dead region would keep weight from every vehicle that starts up.
+// Nothing waits for every answer, or one dead region would keep weight from every vehicle that starts up.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -28,6 +28,9 @@ class CrossCheck {
   bool is_open() const { return is_open_; }
   // An operator has accepted a loss since that takeover, so the loss itself is no news.
   bool loss_is_accepted() const { return loss_is_accepted_; }
+  // Whether the home must keep weight from a dossier of its own state, because an accepted loss may have left
+  // it without a flag. It ends once the regions that are up have answered.
+  bool withholds(VehicleId vehicle) const;
 
   // In a large city, a region that has just been founded begins only at a sign that it had a past.
   void begin_if_due();
@@ -41,12 +44,14 @@ class CrossCheck {
 
   bool is_finished() const { return is_open_ && awaited_.empty() && unsettled_.empty(); }
   // Its mark is working state. In the record, it would make a restart look like a change that can be lost.
+  // Only the end of the check that follows an accepted loss is in the record.
   void prepare_commit(Changes& out);
 
  private:
   struct Retry {
     Instant at = Instant::min();
     Duration gap{};
+    std::size_t tries = 0;
   };
 
   template <class Id>
@@ -60,6 +65,7 @@ class CrossCheck {
   bool is_due_ = false;
   bool is_open_ = false;
   bool loss_is_accepted_ = false;
+  Bytes unchecked_loss_;  // When it was accepted, if no check has finished since.
   bool has_stopped_waiting_ = false;
   absl::btree_map<RegionId, Retry> awaited_;
   FlagOutcomes known_;

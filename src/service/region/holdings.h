@@ -39,7 +39,7 @@ struct Held {
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
   // unjudged only while that one is being synced.
   std::optional<Leaving> leaving;
-  bool doubted = false;   // It comes from a state that lacks commits. It has no weight, and stays here.
+  bool doubted = false;   // It comes from a state that may lack commits. It has no weight, and stays here.
   bool unsynced = false;  // The record lacks a change.
   bool recorded = false;  // The record has some copy.
 };

@@ -9,6 +9,8 @@ namespace harborline::region {
 // Four bytes, which every version can read.
 inline constexpr Key kFormatKey{Table::kRound, 3};
 inline constexpr Key kRollbackKey{Table::kRound, 5};
+// The time of the latest accepted loss after which a cross-check has finished.
+inline constexpr Key kLossCheckedKey{Table::kRound, 6};
 inline constexpr Key kStampsKey{Table::kWorking, 1};
 inline constexpr Key kTracksKey{Table::kWorking, 2};
 inline constexpr Key kWorkingCopiesKey{Table::kWorking, 3};

@@ -53,6 +53,7 @@ void Region::restore(const State& committed, Now now) {
   if (!lacks_commits_) cross_check_ = {setup_.id, setup_.city.region_count(), setup_.restart, committed};
   if (cross_check_.is_open()) custody_.ask_homes_again(now.mono);
   holdings_.restore(committed, custody_, lacks_commits_, now.mono);
+  for (const auto& [vehicle, held] : holdings_.all()) doubt_until_checked(vehicle, *holdings_.find(vehicle));
   archive_ = Archive(committed);
   if (const ByteView stored = value_of(committed, kRollbackKey); !stored.empty())
     rollback_seen_ =

@@ -156,6 +156,7 @@ class Region {
 
   // region_cross_check.cpp
   void continue_cross_check(Now now);
+  void doubt_until_checked(VehicleId vehicle, Held& held);
   void take_cross_check_mail(RegionId from, const pb::Envelope& envelope, Now now);
   bool parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) const;
   void compare_with_record(const pb::ForHolder& message, Held* held, Now now);
@@ -191,6 +192,7 @@ class Region {
   StampBook stamps_;
   Archive archive_;
   CrossCheck cross_check_;
+  std::vector<VehicleId> withheld_;  // Their dossiers are doubted for as long as the cross-check says.
   Admission admission_;
   Post post_;
   Neighbours neighbours_;

@@ -16,7 +16,18 @@ void Region::continue_cross_check(Now now) {
     *envelope.mutable_for_holder() = std::move(comparison);
     pass_to_holder(envelope, std::nullopt, now);
   }
+  std::erase_if(withheld_, [this](VehicleId vehicle) {
+    if (cross_check_.withholds(vehicle)) return false;
+    if (Held* held = holdings_.find(vehicle)) held->doubted = false;
+    return true;
+  });
   if (cross_check_.is_finished()) wake(now.mono);
+}
+
+void Region::doubt_until_checked(VehicleId vehicle, Held& held) {
+  if (!cross_check_.withholds(vehicle)) return;
+  held.doubted = true;
+  withheld_.push_back(vehicle);
 }
 
 void Region::take_cross_check_mail(RegionId from, const pb::Envelope& envelope, Now now) {

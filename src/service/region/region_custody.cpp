@@ -73,6 +73,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       if (held == nullptr) return;
       held->doubted = lacks_commits_;
       holdings_.allow_for_loss(held->dossier);
+      doubt_until_checked(vehicle, *held);
     }
   }
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), held, now.mono);
