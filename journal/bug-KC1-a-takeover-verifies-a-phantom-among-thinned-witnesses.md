@@ -17,3 +17,7 @@ A witness whose omissions are excused could stay yet to speak until they are not
 
 **To repeat.** Stand the witnesses at (-15, 0), (20, 0), (8, 25), (22, -20) and (-10, 22), and the liars at (0, 0), (-6, -14) and (30, 14). All list each other, the witnesses once a second.
 The liars list a car at (4, 11) from 7 s. Kill the leader at 8 s, start it at once, and read the car's status in `drive`'s log.
+
+**Other triggers.** If the radio delays every report by 0.7 s, for 0.7 s, no node fails, and the phantom is verified for 0.6 s in scenes that are **not marked at all**. That was so in 15 of 20 streets, twice, and with a single lying street.
+The liars' trust rises, and some are never caught. Pausing every node for 0.6 s verifies it too. With the roles turned, three that hide a real car get it `refuted` for up to 0.3 s after an outage of 3 s, in two or three streets of 20.
+With witnesses that send whole lists, neither the delay nor the outage makes a scene wrong.
