@@ -21,3 +21,4 @@ The liars list a car at (4, 11) from 7 s. Kill the leader at 8 s, start it at on
 **Other triggers.** If the radio delays every report by 0.7 s, for 0.7 s, no node fails, and the phantom is verified for 0.6 s in scenes that are **not marked at all**. That was so in 15 of 20 streets, twice, and with a single lying street.
 The liars' trust rises, and some are never caught. Pausing every node for 0.6 s verifies it too. With the roles turned, three that hide a real car get it `refuted` for up to 0.3 s after an outage of 3 s, in two or three streets of 20.
 With witnesses that send whole lists, neither the delay nor the outage makes a scene wrong.
+A radio that loses everything for 3 s verifies the phantom for a second, unmarked, in 18 of 20 streets. After one kill, three that move a real car by 4 m get it verified in the false place, in 15.
