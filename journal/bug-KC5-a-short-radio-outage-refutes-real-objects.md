@@ -1,0 +1,27 @@
+# KC5: after the radio is out for 1 to 2 s, honest thinned senders refute real cars and people
+
+Found by a tester of the core, on 80c963b. It takes no liar and no fault of a node.
+
+**The promise.** A fault may delay answers, but never makes one wrong. `refuted` needs two witnesses that miss the object in clear view, and a driver may ignore what is refuted. Thinned lists are understood.
+
+**How it showed.** 24 convoys of six honest vehicles with exact sensors brake and pull away, past parked cars and people. All are enrolled as `thinned`, and follow ETSI's rules at 10 Hz. Three times, no report arrives for a while.
+Once reports are back, real objects that everyone sees are shown only as `refuted`, for 0.1 to 0.4 s, in fresh scenes that are neither degraded nor truncated. Most are cars, and about one in twenty is a person. Nobody is flagged.
+
+| each outage | real objects refuted |
+| --- | --- |
+| 0.5 s | one truck |
+| 1 s | 10 |
+| 1.4 s | 203 |
+| 1.8 s | 153 on three nodes. `replay` shows it too |
+| 2.5 s, or none | none |
+
+**Controls.** Nothing is refuted with no outage, or with whole lists at 2, 5 or 10 Hz.
+
+**Cause,** from reading the code, and not traced. A listing that was lost in the outage still stands for its sender, who omits the object until it is next due.
+`may_have_listed_anything` (fusion/looks.cpp) excuses every omission only after a gap of over 2 s, or if the node itself dropped reports. After a shorter gap `LostListings` excuses only tracks that the sender had listed and that are still held.
+The tracks were pruned after 1.3 s, or the object came into view in the outage. So the first sender that lists it again begins a track that has no protection, and all the others miss it.
+A gap of the sender's own could set `after_drop` for tracks that are younger than the gap, if that gives a hider nothing.
+
+**To repeat.** Make such a recording, delete all its lines in a span of 1.4 s, and run `replay`. Compare each refuted object with the truth.
+
+**Also seen,** in one live run and not repeated: with whole lists at 10 Hz, a few real cars were refuted for up to 0.2 s after an outage of 1.8 s. They seemed to be the bodies of flagged vehicles.
