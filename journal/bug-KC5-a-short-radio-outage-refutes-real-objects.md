@@ -15,7 +15,9 @@ Once reports are back, real objects that everyone sees are shown only as `refute
 | 1.8 s | 153 on three nodes. `replay` shows it too |
 | 2.5 s, or none | none |
 
-**Controls.** Nothing is refuted with no outage, or with whole lists at 2, 5 or 10 Hz.
+When the network drops the datagrams for 1.4 s, rather than the recording lacking them, 174 are refuted.
+
+**Controls.** Nothing is refuted with no outage, with whole lists at 2, 5 or 10 Hz, or if every node is paused or killed for about as long instead.
 
 **Cause,** from reading the code, and not traced. A listing that was lost in the outage still stands for its sender, who omits the object until it is next due.
 `may_have_listed_anything` (fusion/looks.cpp) excuses every omission only after a gap of over 2 s, or if the node itself dropped reports. After a shorter gap `LostListings` excuses only tracks that the sender had listed and that are still held.
@@ -23,5 +25,3 @@ The tracks were pruned after 1.3 s, or the object came into view in the outage. 
 A gap of the sender's own could set `after_drop` for tracks that are younger than the gap, if that gives a hider nothing.
 
 **To repeat.** Make such a recording, delete all its lines in a span of 1.4 s, and run `replay`. Compare each refuted object with the truth.
-
-**Also seen,** in one live run and not repeated: with whole lists at 10 Hz, a few real cars were refuted for up to 0.2 s after an outage of 1.8 s. They seemed to be the bodies of flagged vehicles.
